@@ -1,0 +1,1 @@
+//! Matrix PDUs: canonical JSON, event IDs, signatures and a packed form.
