@@ -1,0 +1,5 @@
+//! One room's DAG.
+
+mod log;
+
+pub use log::{Log, MemoryLog};
