@@ -1,0 +1,5 @@
+//! The laboratory: everything that puts roomstate to the test, and that no server needs.
+//!
+//! Each subcommand of `roomstate-lab` is one module, with its `Args` and a `run` function.
+
+pub mod generate;

@@ -1,0 +1,23 @@
+//! The `roomstate-lab` command.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Generated rooms, benchmarks, load and faults for roomstate.
+#[derive(Parser)]
+#[command(name = "roomstate-lab", version)]
+enum Command {
+    /// Write a seeded, validly signed room.
+    Generate(roomstate_lab::generate::Args),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Generate(args) => roomstate_lab::generate::run(args),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}
