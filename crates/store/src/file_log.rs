@@ -1,0 +1,91 @@
+//! A log in a scratch file, so that the command line can resolve rooms larger than its memory.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
+
+use roomstate_room::Log;
+
+const FLUSH_BYTES: usize = 1 << 20;
+/// Enough to get nearly every record and its length with one system call.
+const READ_AHEAD_BYTES: usize = 512;
+
+/// Records, each after its length as four little-endian bytes. A record's place is its offset.
+///
+/// The file has no name and disappears with the process. Nothing is synced or checksummed.
+#[derive(Debug)]
+pub struct FileLog {
+    file: File,
+    flushed_bytes: u64,
+    /// Whole records that follow those in the file.
+    tail: Vec<u8>,
+    removed: HashSet<u64>,
+}
+
+impl FileLog {
+    /// An empty log in the system's folder for temporary files (`TMPDIR`).
+    pub fn scratch() -> io::Result<Self> {
+        let file = tempfile::tempfile()?;
+        Ok(Self { file, flushed_bytes: 0, tail: Vec::new(), removed: HashSet::new() })
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.seek(SeekFrom::Start(self.flushed_bytes))?;
+        self.file.write_all(&self.tail)?;
+        self.flushed_bytes += self.tail.len() as u64;
+        self.tail.clear();
+        Ok(())
+    }
+}
+
+impl Log for FileLog {
+    fn append(&mut self, record: &[u8]) -> io::Result<u64> {
+        let length = u32::try_from(record.len()).map_err(io::Error::other)?;
+        if self.tail.len() >= FLUSH_BYTES {
+            self.flush()?;
+        }
+        let at = self.flushed_bytes + self.tail.len() as u64;
+        self.tail.extend_from_slice(&length.to_le_bytes());
+        self.tail.extend_from_slice(record);
+        Ok(at)
+    }
+
+    fn read(&mut self, at: u64, record: &mut Vec<u8>) -> io::Result<()> {
+        if self.removed.contains(&at) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        if let Some(offset) = at.checked_sub(self.flushed_bytes) {
+            let mut rest = self.tail.get(offset as usize..).ok_or(io::ErrorKind::NotFound)?;
+            return read_record(&mut rest, record);
+        }
+        self.file.seek(SeekFrom::Start(at))?;
+        read_record(&mut BufReader::with_capacity(READ_AHEAD_BYTES, &self.file), record)
+    }
+
+    fn remove(&mut self, at: u64) -> io::Result<()> {
+        self.removed.insert(at);
+        Ok(())
+    }
+
+    fn scan(&mut self, visit: &mut dyn FnMut(u64, &[u8]) -> io::Result<()>) -> io::Result<()> {
+        self.flush()?;
+        self.file.rewind()?;
+        let mut input = BufReader::with_capacity(FLUSH_BYTES, &self.file);
+        let (mut at, mut record) = (0, Vec::new());
+        while at < self.flushed_bytes {
+            read_record(&mut input, &mut record)?;
+            if !self.removed.contains(&at) {
+                visit(at, &record)?;
+            }
+            at += (size_of::<u32>() + record.len()) as u64;
+        }
+        Ok(())
+    }
+}
+
+fn read_record(input: &mut impl Read, record: &mut Vec<u8>) -> io::Result<()> {
+    let mut length = [0; size_of::<u32>()];
+    input.read_exact(&mut length)?;
+    record.resize(u32::from_le_bytes(length) as usize, 0);
+    input.read_exact(record)
+}

@@ -1,0 +1,13 @@
+//! Durability.
+//!
+//! A [`Database`] is one file that holds a room's [`Log`](roomstate_room::Log) and named blobs,
+//! every one checksummed. A [`FileLog`] is a log that lasts only as long as the process, for the
+//! command line.
+
+mod checksum;
+mod database;
+mod file_log;
+
+pub use checksum::is_damage;
+pub use database::{Database, sync_folder_of};
+pub use file_log::FileLog;
