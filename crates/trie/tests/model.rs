@@ -1,0 +1,109 @@
+//! The trie against a sorted map.
+
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use roomstate_trie::{
+    Forest, Hash, Leaves, Path, Root, diff, get, leaves, subtree, subtree_hash, update,
+};
+
+/// A leaf is `slot << 8 | value`. Slots differ in their first and their last bits only, which
+/// makes both shallow and very deep subtrees.
+struct Slots;
+
+impl Leaves for Slots {
+    fn path(&self, leaf: u32) -> Path {
+        let slot = (leaf >> 8) as u8;
+        let mut path = Path::default();
+        (path.0[0], path.0[31]) = (slot & !3, slot & 3);
+        path
+    }
+
+    fn hash(&self, leaf: u32) -> Hash {
+        Hash::leaf(&self.path(leaf), &leaf.to_be_bytes())
+    }
+}
+
+type Model = BTreeMap<u8, u32>;
+type Batch = BTreeMap<u8, Option<u8>>;
+
+fn path(slot: u8) -> Path {
+    Slots.path(u32::from(slot) << 8)
+}
+
+fn hashed(leaves: impl IntoIterator<Item = u32>) -> Vec<(Path, Hash)> {
+    leaves.into_iter().map(|leaf| (Slots.path(leaf), Slots.hash(leaf))).collect()
+}
+
+/// Applies each batch to some earlier version.
+fn versions(forest: &mut Forest, batches: Vec<(usize, Batch)>) -> Vec<(Root, Model)> {
+    let mut versions = vec![(Root::EMPTY, Model::new())];
+    for (base, batch) in batches {
+        let (root, mut model) = versions[base % versions.len()].clone();
+        let mut changes = Vec::new();
+        for (slot, value) in batch {
+            let leaf = value.map(|value| u32::from(slot) << 8 | u32::from(value));
+            model.remove(&slot);
+            model.extend(leaf.map(|leaf| (slot, leaf)));
+            changes.push((path(slot), leaf));
+        }
+        let Ok(root) = update(&mut forest.view(Slots), root, &mut changes);
+        forest.keep(root);
+        versions.push((root, model));
+    }
+    versions
+}
+
+fn batches() -> impl Strategy<Value = Vec<(usize, Batch)>> {
+    let batch = prop::collection::btree_map(0..40u8, prop::option::of(0..3u8), 0..12);
+    prop::collection::vec((any::<usize>(), batch), 1..12)
+}
+
+proptest! {
+    #[test]
+    fn versions_match_their_models_and_leave_nothing_behind(batches in batches()) {
+        let mut forest = Forest::default();
+        let mut versions = versions(&mut forest, batches);
+        while let Some((root, model)) = versions.pop() {
+            let view = &mut forest.view(Slots);
+            let expected = subtree_hash(&hashed(model.values().copied()), 0);
+            prop_assert_eq!(roomstate_trie::Nodes::hash(view, root), expected);
+            for slot in 0..40 {
+                prop_assert_eq!(get(view, root, &path(slot)), Ok(model.get(&slot).copied()));
+            }
+            for (other_root, other) in &versions {
+                let sides = (0..40).map(|slot| [&model, other].map(|m| m.get(&slot).copied()));
+                let expected = sides.filter(|[a, b]| a != b).collect();
+                prop_assert_eq!(diff(view, [root, *other_root]), Ok(expected));
+            }
+            forest.release(root);
+        }
+        prop_assert_eq!(forest.branches(), 0);
+    }
+
+    #[test]
+    fn only_the_true_leaves_pass(batches in batches(), slot in 0..40u8, depth in 0..=256usize) {
+        let mut forest = Forest::default();
+        let (root, model) = versions(&mut forest, batches).pop().unwrap();
+        let (view, path) = (&mut forest.view(Slots), path(slot));
+        let root_hash = subtree_hash(&hashed(model.into_values()), 0);
+        let Ok((node, proof)) = subtree(view, root, &path, depth);
+        let Ok(found) = leaves(view, node, proof.0.len());
+        prop_assert_eq!(proof.check(root_hash, &path, &hashed(found.clone())), Ok(()));
+
+        for at in 0..proof.0.len() {
+            let mut wrong = proof.clone();
+            wrong.0[at].0[0] ^= 1;
+            prop_assert!(wrong.check(root_hash, &path, &hashed(found.clone())).is_err());
+        }
+        for at in 0..found.len() {
+            let (mut fewer, mut repeated, mut changed) = (found.clone(), found.clone(), found.clone());
+            fewer.remove(at);
+            repeated.insert(at, found[at]);
+            changed[at] ^= 1;
+            for wrong in [fewer, repeated, changed] {
+                prop_assert!(proof.check(root_hash, &path, &hashed(wrong)).is_err());
+            }
+        }
+    }
+}
