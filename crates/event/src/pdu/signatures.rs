@@ -1,0 +1,146 @@
+//! Who must sign an event, and whether they have.
+
+use std::borrow::Cow;
+
+use super::{Pdu, Span, append};
+use crate::{Keys, SignatureError, SigningKey, VerifyingKey, base64, json, server_of};
+
+/// A signature that a copy carries, right or wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Signature<'a> {
+    /// The server that it is filed under.
+    pub server: &'a str,
+    /// The key ID that it is filed under.
+    pub key_id: &'a str,
+    /// The signature itself.
+    pub bytes: &'a [u8; 64],
+}
+
+#[derive(Clone)]
+pub(super) struct StoredSignature {
+    server: Span,
+    key_id: Span,
+    bytes: [u8; 64],
+}
+
+impl Pdu {
+    /// The signatures on this copy, in order of server and key ID.
+    pub fn signatures(&self) -> impl ExactSizeIterator<Item = Signature<'_>> {
+        self.signatures.iter().map(|stored| Signature {
+            server: self.str(stored.server),
+            key_id: self.str(stored.key_id),
+            bytes: &stored.bytes,
+        })
+    }
+
+    /// The servers that must have signed this copy, each once: the sender's, except on an invite
+    /// that comes from a third-party invite, and on a restricted join the authoriser's too.
+    pub fn required_signers(&self) -> impl Iterator<Item = Cow<'_, str>> {
+        let origin = (!self.is_invite_by_third_party()).then(|| Cow::Borrowed(self.origin()));
+        let authoriser = self.authorising_server().flatten().filter(|name| name != self.origin());
+        origin.into_iter().chain(authoriser)
+    }
+
+    /// Checks that every required signer has signed.
+    pub fn verify(&self, keys: &Keys) -> Result<(), SignatureError> {
+        self.check_signatures(keys, VerifyingKey::verify)
+    }
+
+    /// Checks that one server has signed, whether it had to or not.
+    pub fn verify_signer(&self, server: &str, keys: &Keys) -> Result<(), SignatureError> {
+        self.check_signer(server, keys, &self.signed_bytes(), &mut VerifyingKey::verify)
+    }
+
+    /// This copy with one more signature.
+    ///
+    /// That can take a copy at the very edge over the size limit, and others will then refuse it.
+    #[must_use]
+    pub fn sign(&self, key: &SigningKey) -> Pdu {
+        let mut copy = self.clone();
+        copy.set_signature(key.server(), &[key.key_id()], key.sign(&self.signed_bytes()));
+        copy
+    }
+
+    /// This copy without any signatures.
+    #[must_use]
+    pub fn unsigned_copy(&self) -> Pdu {
+        let mut copy = self.clone();
+        copy.signatures.clear();
+        copy
+    }
+
+    /// [`verify`](Self::verify), with `check` judging each key, message and signature.
+    pub(crate) fn check_signatures(
+        &self,
+        keys: &Keys,
+        mut check: impl FnMut(&VerifyingKey, &[u8], &[u8; 64]) -> bool,
+    ) -> Result<(), SignatureError> {
+        let message = self.signed_bytes();
+        let mut outcome = Ok(());
+        for server in self.required_signers() {
+            match self.check_signer(&server, keys, &message, &mut check) {
+                // Only worth reporting if learning keys could help, so look at the others first.
+                unknown @ Err(SignatureError::UnknownKey { .. }) => outcome = outcome.and(unknown),
+                other => other?,
+            }
+        }
+        outcome
+    }
+
+    fn check_signer(
+        &self,
+        server: &str,
+        keys: &Keys,
+        message: &[u8],
+        check: &mut impl FnMut(&VerifyingKey, &[u8], &[u8; 64]) -> bool,
+    ) -> Result<(), SignatureError> {
+        let by_server = self.signatures().filter(|signature| signature.server == server);
+        let by_server = by_server.map(|signature| (signature.key_id, signature.bytes));
+        keys.check_signatures(server, by_server, |key, signature| check(key, message, signature))
+    }
+
+    fn is_invite_by_third_party(&self) -> bool {
+        self.state_key.is_some()
+            && self.membership() == Some(r#""invite""#)
+            && json::get(self.content(), "third_party_invite")
+                .and_then(|invite| json::get(invite, "signed"))
+                .is_some_and(|signed| signed.starts_with('{'))
+    }
+
+    /// `Some` for a join that names an authoriser, with that user's server if it has one.
+    pub(super) fn authorising_server(&self) -> Option<Option<Cow<'_, str>>> {
+        if self.bare_membership().is_some() {
+            return None;
+        }
+        let user = json::get(self.content(), "join_authorised_via_users_server")?;
+        (self.membership()? == r#""join""#).then(|| match json::string(user)? {
+            Cow::Borrowed(user) => server_of(user).map(Cow::Borrowed),
+            Cow::Owned(user) => server_of(&user).map(|server| server.to_owned().into()),
+        })
+    }
+
+    /// Adds or replaces a signature. The key ID comes in pieces.
+    pub(super) fn set_signature(&mut self, server: &str, key_id: &[&str], bytes: [u8; 64]) {
+        let new = StoredSignature {
+            server: append(&mut self.text, &[server]),
+            key_id: append(&mut self.text, key_id),
+            bytes,
+        };
+        let names = |stored: &StoredSignature| (self.str(stored.server), self.str(stored.key_id));
+        match self.signatures.binary_search_by_key(&names(&new), names) {
+            Ok(index) => self.signatures[index] = new,
+            Err(index) => self.signatures.insert(index, new),
+        }
+    }
+
+    /// The value of `signatures`.
+    pub(super) fn signatures_json(&self) -> String {
+        let signatures: Vec<_> = self.signatures().collect();
+        json::object(signatures.chunk_by(|a, b| a.server == b.server).map(|by_server| {
+            let by_key = by_server.iter().map(|signature| {
+                (signature.key_id, ["\"", &base64::encode(signature.bytes), "\""].concat())
+            });
+            (by_server[0].server, json::object(by_key))
+        }))
+    }
+}

@@ -1,0 +1,55 @@
+//! Making new events.
+
+use super::limits::{MAX_INPUT_BYTES, require};
+use super::{Fields, Pdu};
+use crate::{EventError, EventId, RoomVersion, json};
+
+/// The fields of a new event.
+#[derive(Clone, Debug, Default)]
+pub struct Template {
+    /// The room. A version 12 create event ignores it.
+    pub room_id: String,
+    /// The sender's user ID.
+    pub sender: String,
+    /// The `type`.
+    pub event_type: String,
+    /// The state key, for a state event.
+    pub state_key: Option<String>,
+    /// A JSON object, which need not be canonical.
+    pub content: String,
+    /// The events that come right before this one.
+    pub prev_events: Vec<EventId>,
+    /// The events that authorise this one. In version 12, not the create event.
+    pub auth_events: Vec<EventId>,
+    /// One more than the greatest depth among `prev_events`, if the sender is honest.
+    pub depth: u64,
+    /// The time, in milliseconds since 1970.
+    pub origin_server_ts: i64,
+}
+
+impl Template {
+    /// The whole event, still to be [signed](Pdu::sign). Its ID is final.
+    pub fn build(&self, version: RoomVersion) -> Result<Pdu, EventError> {
+        let texts = [&self.room_id, &self.sender, &self.event_type, &self.content];
+        let size = texts.into_iter().chain(&self.state_key).map(String::len).sum();
+        if size > MAX_INPUT_BYTES {
+            return Err(EventError::TooLarge(size));
+        }
+        let content = json::canonical_within(self.content.as_bytes(), json::MAX_NESTING - 1)?;
+        require(content.starts_with('{'), "content", "be an object")?;
+        let fields = Fields {
+            version,
+            room_id: &self.room_id,
+            sender: &self.sender,
+            event_type: &self.event_type,
+            state_key: self.state_key.as_deref(),
+            content: &[&content],
+            extra: "",
+            prev_events: &self.prev_events,
+            auth_events: &self.auth_events,
+            origin_server_ts: self.origin_server_ts,
+            depth: self.depth,
+        };
+        Pdu::assemble(&fields).finish()
+    }
+}
