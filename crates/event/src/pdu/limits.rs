@@ -41,6 +41,10 @@ impl Pdu {
         let in_range = (-MAX_INTEGER..=MAX_INTEGER).contains(&self.origin_server_ts);
         require(in_range, "origin_server_ts", "lie within ±(2^53 - 1)")?;
         require(self.prev_count <= MAX_PREV_EVENTS, "prev_events", "list at most 20 events")?;
+        // Synapse's database cannot hold such an event, so most of the network never has it.
+        let prev = self.prev_events();
+        let repeats = (1..prev.len()).any(|index| prev[..index].contains(&prev[index]));
+        require(!repeats, "prev_events", "list no event twice")?;
 
         let mut auth_count = self.auth_events().len();
         if self.has_derived_room_id() {

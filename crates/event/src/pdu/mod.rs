@@ -135,7 +135,7 @@ impl Pdu {
         self.state_key.map(|span| self.str(span))
     }
 
-    /// The `prev_events`, as written: in any order, perhaps with repeats.
+    /// The `prev_events`, in the order written, each once.
     #[inline]
     pub fn prev_events(&self) -> &[EventId] {
         &self.edges[..self.prev_count]
