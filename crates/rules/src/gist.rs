@@ -1,0 +1,319 @@
+//! What the rules need to know of one event.
+
+use std::sync::Arc;
+
+use roomstate_event::{EventId, Pdu, server_of};
+use smallvec::SmallVec;
+
+use crate::create::Create;
+use crate::json::Json;
+use crate::names::Symbol;
+use crate::power_levels::PowerLevels;
+use crate::third_party::{InviteKeys, SignedToken};
+use crate::{Key, Names, Rule};
+
+/// All that the rules need of one event, in 24 bytes. Cheap to clone.
+///
+/// A whole copy and a redacted copy have the same gist, unless [`Pdu::needs_whole`].
+#[derive(Clone, Debug)]
+pub struct Gist(Repr);
+
+/// A user's standing in a room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Membership {
+    /// In the room.
+    Join,
+    /// Asked in.
+    Invite,
+    /// Asking to be let in.
+    Knock,
+    /// Gone, by choice or by a kick.
+    Leave,
+    /// Kept out.
+    Ban,
+}
+
+impl Gist {
+    /// Reads `pdu`, an event of the room that `create` began. Whatever is malformed in its content
+    /// is noted, and rejects the event when it is checked.
+    pub fn of(pdu: &Pdu, create: EventId, names: &mut Names) -> Gist {
+        let event_type = names.symbol(pdu.event_type());
+        let sender = names.user(pdu.sender());
+        let key = pdu.state_key().map(|state_key| {
+            let own_membership = event_type == Symbol::MEMBER && state_key == pdu.sender();
+            if own_membership { sender } else { names.key_of(event_type, state_key) }
+        });
+        let server = names.symbol(pdu.origin());
+        let mut facts = Facts { key, sender, server, event_type, via: None, kind: Kind::Other };
+
+        match facts.read_content(pdu, create, names) {
+            Ok(None) => Gist(Repr::Plain(facts)),
+            Ok(Some(detail)) => Gist(Repr::Detailed(Arc::new((facts, detail)))),
+            Err(rule) => Gist(Repr::Plain(Facts { kind: Kind::Flawed(rule), ..facts })),
+        }
+    }
+
+    /// The state entry that the event sets, if it is a state event.
+    #[inline]
+    pub fn key(&self) -> Option<Key> {
+        self.facts().key
+    }
+
+    /// Who sent the event.
+    #[inline]
+    pub fn sender(&self) -> Key {
+        self.facts().sender
+    }
+
+    /// The membership that a well-formed `m.room.member` event gives its target.
+    #[inline]
+    pub fn membership(&self) -> Option<Membership> {
+        match self.facts().kind {
+            Kind::Member(change) => Some(change.membership),
+            _ => None,
+        }
+    }
+
+    /// Whether state resolution takes the event in its first phase. Unlike the specification,
+    /// Synapse counts the create event, and requires an empty state key.
+    #[inline]
+    pub fn is_power_event(&self) -> bool {
+        match self.key() {
+            Some(Key::CREATE | Key::POWER_LEVELS | Key::JOIN_RULES) => true,
+            target => {
+                matches!(self.membership(), Some(Membership::Leave | Membership::Ban))
+                    && target != Some(self.sender())
+            }
+        }
+    }
+
+    /// The auth events selection: every key that the event may cite and that [`check`] may read,
+    /// each once, the create event included.
+    ///
+    /// [`check`]: crate::check
+    pub fn auth_keys(&self) -> SmallVec<[Key; 8]> {
+        let facts = self.facts();
+        let mut keys = SmallVec::new();
+        if facts.event_type == Symbol::CREATE {
+            return keys;
+        }
+        keys.extend_from_slice(&[Key::CREATE, Key::POWER_LEVELS, facts.sender]);
+        if let Some(membership) = self.membership() {
+            let enters = !matches!(membership, Membership::Leave | Membership::Ban);
+            let more = [facts.key, enters.then_some(Key::JOIN_RULES), facts.via];
+            for key in more.into_iter().flatten() {
+                if !keys.contains(&key) {
+                    keys.push(key);
+                }
+            }
+        }
+        keys
+    }
+
+    #[inline]
+    pub(crate) fn facts(&self) -> &Facts {
+        match &self.0 {
+            Repr::Plain(facts) => facts,
+            Repr::Detailed(both) => &both.0,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn detail(&self) -> Option<&Detail> {
+        match &self.0 {
+            Repr::Plain(_) => None,
+            Repr::Detailed(both) => Some(&both.1),
+        }
+    }
+
+    pub(crate) fn create(&self) -> Option<&Create> {
+        match self.detail()? {
+            Detail::Create(create) => Some(create),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn power_levels(&self) -> Option<&PowerLevels> {
+        match self.detail()? {
+            Detail::PowerLevels(levels) => Some(levels),
+            _ => None,
+        }
+    }
+}
+
+/// Nearly every event is plain, and then takes no allocation.
+#[derive(Clone, Debug)]
+enum Repr {
+    Plain(Facts),
+    Detailed(Arc<(Facts, Detail)>),
+}
+
+/// What every event has.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Facts {
+    pub key: Option<Key>,
+    pub sender: Key,
+    /// The sender's server.
+    pub server: Symbol,
+    pub event_type: Symbol,
+    /// The entry that vouches for a member event: the authoriser of a join, or the
+    /// `m.room.third_party_invite` behind an invite.
+    pub via: Option<Key>,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Kind {
+    /// Rejected in any state.
+    Flawed(Rule),
+    Create {
+        federates: bool,
+    },
+    Member(MemberChange),
+    JoinRules(JoinRule),
+    Other,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct MemberChange {
+    pub membership: Membership,
+    pub target_server: TargetServer,
+    /// The create event is the only previous event.
+    pub follows_create: bool,
+}
+
+/// The server of the user in the state key, as seen from the sender's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum TargetServer {
+    Same,
+    Other,
+    Missing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum JoinRule {
+    Public,
+    Invite,
+    Knock,
+    Restricted,
+    KnockRestricted,
+    Unknown,
+}
+
+/// What only rare events have.
+#[derive(Debug)]
+pub(crate) enum Detail {
+    Create(Create),
+    PowerLevels(PowerLevels),
+    /// Of an `m.room.third_party_invite`.
+    InviteKeys(InviteKeys),
+    /// Of an invite that redeems one.
+    SignedToken(SignedToken),
+}
+
+impl Facts {
+    /// Fills in what depends on the type. Fails with any rule that no state could satisfy.
+    fn read_content(
+        &mut self,
+        pdu: &Pdu,
+        create: EventId,
+        names: &mut Names,
+    ) -> Result<Option<Detail>, Rule> {
+        Rule::FieldTooLong.unless(!pdu.has_overlong_identifier())?;
+
+        let content = Json::content_of(pdu);
+        match self.event_type {
+            Symbol::MEMBER => return self.read_member(pdu, create, names),
+            Symbol::CREATE => {
+                // Rule 4. The specification closes the room on `false`, Synapse on all but `true`.
+                let federates = content.get("m.federate").is_none_or(Json::is_true);
+                self.kind = Kind::Create { federates };
+                return Ok(Some(Detail::Create(Create::read(pdu, names)?)));
+            }
+            Symbol::THIRD_PARTY_INVITE => {
+                return Ok(Some(Detail::InviteKeys(InviteKeys::read(pdu))));
+            }
+            _ => {}
+        }
+
+        // Rule 9.
+        let owner = pdu.state_key().filter(|state_key| state_key.starts_with('@'));
+        Rule::StateKeyOfOtherUser.unless(owner.is_none_or(|owner| owner == pdu.sender()))?;
+
+        if self.event_type == Symbol::POWER_LEVELS {
+            Rule::LevelsWithoutStateKey.unless(self.key.is_some())?;
+            return Ok(Some(Detail::PowerLevels(PowerLevels::read(content, names)?)));
+        }
+        if self.key == Some(Key::JOIN_RULES) {
+            self.kind = Kind::JoinRules(JoinRule::read(content));
+        }
+        Ok(None)
+    }
+
+    fn read_member(
+        &mut self,
+        pdu: &Pdu,
+        create: EventId,
+        names: &mut Names,
+    ) -> Result<Option<Detail>, Rule> {
+        // Rules 5.1 and 5.8.
+        let content = Json::content_of(pdu);
+        let [authoriser, membership, third_party_invite] =
+            content.pick(["join_authorised_via_users_server", "membership", "third_party_invite"]);
+        let (target, membership) = pdu.state_key().zip(membership).ok_or(Rule::MemberMalformed)?;
+        let membership = Membership::read(membership).ok_or(Rule::UnknownMembership)?;
+
+        let target_server = match server_of(target) {
+            Some(server) if server == pdu.origin() => TargetServer::Same,
+            Some(_) => TargetServer::Other,
+            None => TargetServer::Missing,
+        };
+        let follows_create = pdu.prev_events() == [create];
+        self.kind = Kind::Member(MemberChange { membership, target_server, follows_create });
+
+        match (membership, authoriser, third_party_invite) {
+            // Rule 5.2, which Synapse applies to joins only. The signature belongs to a copy and
+            // not to the event, so it is checked along with the sender's.
+            (Membership::Join, Some(authoriser), _) => {
+                self.via = authoriser.as_str().map(|user| names.user(&user));
+                Ok(None)
+            }
+            (Membership::Invite, _, Some(invite)) => {
+                let (token, signed) = SignedToken::read(invite, target)?;
+                self.via = Some(names.key_of(Symbol::THIRD_PARTY_INVITE, &token));
+                Ok(Some(Detail::SignedToken(signed)))
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+impl Membership {
+    fn read(value: Json) -> Option<Membership> {
+        match &*value.as_str()? {
+            "join" => Some(Membership::Join),
+            "invite" => Some(Membership::Invite),
+            "knock" => Some(Membership::Knock),
+            "leave" => Some(Membership::Leave),
+            "ban" => Some(Membership::Ban),
+            _ => None,
+        }
+    }
+}
+
+impl JoinRule {
+    /// The specification is silent on a missing join rule; Synapse takes it for `invite`.
+    pub(crate) const DEFAULT: JoinRule = JoinRule::Invite;
+
+    fn read(content: Json) -> JoinRule {
+        let Some(rule) = content.get("join_rule") else { return JoinRule::DEFAULT };
+        match rule.as_str().as_deref() {
+            Some("public") => JoinRule::Public,
+            Some("invite") => JoinRule::Invite,
+            Some("knock") => JoinRule::Knock,
+            Some("restricted") => JoinRule::Restricted,
+            Some("knock_restricted") => JoinRule::KnockRestricted,
+            _ => JoinRule::Unknown,
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Small numbers for the strings that a room uses.
+
+use std::hash::BuildHasher;
+use std::num::NonZeroU32;
+
+use hashbrown::HashTable;
+
+/// An interned `(type, state_key)`. A user is the key of its `m.room.member` entry.
+///
+/// Keys are dense and numbered in order of first sight, so their order means nothing outside the
+/// [`Names`] that made them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key(NonZeroU32);
+
+impl Key {
+    /// `("m.room.create", "")`
+    pub const CREATE: Key = Key::from_index(0);
+    /// `("m.room.power_levels", "")`
+    pub const POWER_LEVELS: Key = Key::from_index(1);
+    /// `("m.room.join_rules", "")`
+    pub const JOIN_RULES: Key = Key::from_index(2);
+
+    /// The key's number, below [`Names::len`].
+    #[inline]
+    pub const fn index(self) -> usize {
+        self.0.get() as usize - 1
+    }
+
+    /// The inverse of [`Key::index`].
+    #[inline]
+    pub const fn from_index(index: usize) -> Key {
+        Key(NonZeroU32::MIN.saturating_add(index as u32))
+    }
+}
+
+/// An interned event type, server name or notification name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Symbol(u32);
+
+impl Symbol {
+    pub(crate) const CREATE: Symbol = Symbol(0);
+    pub(crate) const POWER_LEVELS: Symbol = Symbol(1);
+    pub(crate) const JOIN_RULES: Symbol = Symbol(2);
+    pub(crate) const MEMBER: Symbol = Symbol(3);
+    pub(crate) const THIRD_PARTY_INVITE: Symbol = Symbol(4);
+
+    /// The text of the constants above, in their order.
+    const WELL_KNOWN: [&str; 5] = [
+        "m.room.create",
+        "m.room.power_levels",
+        "m.room.join_rules",
+        "m.room.member",
+        "m.room.third_party_invite",
+    ];
+}
+
+/// The interner of one room. It only grows.
+#[derive(Clone, Debug)]
+pub struct Names {
+    symbols: Interner<()>,
+    keys: Interner<Symbol>,
+}
+
+impl Names {
+    /// The key of this state entry, made if it is new.
+    pub fn key(&mut self, event_type: &str, state_key: &str) -> Key {
+        let event_type = self.symbol(event_type);
+        self.key_of(event_type, state_key)
+    }
+
+    /// The key of this state entry, if there is one already.
+    pub fn find(&self, event_type: &str, state_key: &str) -> Option<Key> {
+        let event_type = Symbol(self.symbols.find((), event_type)?);
+        self.keys.find(event_type, state_key).map(|index| Key::from_index(index as usize))
+    }
+
+    /// The type and state key of `key`, which must have come from this interner.
+    pub fn name(&self, key: Key) -> (&str, &str) {
+        let (event_type, state_key) = self.keys.entries.get(key.index() as u32);
+        (self.symbols.entries.get(event_type.0).1, state_key)
+    }
+
+    /// How many keys there are.
+    #[expect(clippy::len_without_is_empty, reason = "the constant keys are always there")]
+    pub fn len(&self) -> usize {
+        self.keys.entries.ends.len()
+    }
+
+    pub(crate) fn symbol(&mut self, text: &str) -> Symbol {
+        Symbol(self.symbols.intern((), text))
+    }
+
+    pub(crate) fn key_of(&mut self, event_type: Symbol, state_key: &str) -> Key {
+        Key::from_index(self.keys.intern(event_type, state_key) as usize)
+    }
+
+    pub(crate) fn user(&mut self, user_id: &str) -> Key {
+        self.key_of(Symbol::MEMBER, user_id)
+    }
+}
+
+impl Default for Names {
+    fn default() -> Names {
+        let mut names = Names { symbols: Interner::new(), keys: Interner::new() };
+        for event_type in Symbol::WELL_KNOWN {
+            names.symbol(event_type);
+        }
+        for event_type in [Symbol::CREATE, Symbol::POWER_LEVELS, Symbol::JOIN_RULES] {
+            names.key_of(event_type, "");
+        }
+        names
+    }
+}
+
+/// Numbers tagged strings. The table holds only the numbers, so each string is stored once.
+#[derive(Clone, Debug)]
+struct Interner<Tag> {
+    entries: Entries<Tag>,
+    table: HashTable<u32>,
+    hasher: foldhash::fast::RandomState,
+}
+
+impl<Tag: Copy + Eq + std::hash::Hash> Interner<Tag> {
+    fn new() -> Self {
+        let entries = Entries { tags: Vec::new(), ends: Vec::new(), text: String::new() };
+        Interner { entries, table: HashTable::new(), hasher: Default::default() }
+    }
+
+    fn find(&self, tag: Tag, text: &str) -> Option<u32> {
+        let hash = self.hasher.hash_one((tag, text));
+        self.table.find(hash, |&index| self.entries.get(index) == (tag, text)).copied()
+    }
+
+    fn intern(&mut self, tag: Tag, text: &str) -> u32 {
+        self.find(tag, text).unwrap_or_else(|| {
+            let index = self.entries.push(tag, text);
+            let hash_of = |&index: &u32| self.hasher.hash_one(self.entries.get(index));
+            self.table.insert_unique(hash_of(&index), index, hash_of);
+            index
+        })
+    }
+}
+
+/// Tagged strings, back to back in one allocation.
+#[derive(Clone, Debug)]
+struct Entries<Tag> {
+    tags: Vec<Tag>,
+    ends: Vec<usize>,
+    text: String,
+}
+
+impl<Tag: Copy> Entries<Tag> {
+    fn get(&self, index: u32) -> (Tag, &str) {
+        let index = index as usize;
+        let start = index.checked_sub(1).map_or(0, |before| self.ends[before]);
+        (self.tags[index], &self.text[start..self.ends[index]])
+    }
+
+    fn push(&mut self, tag: Tag, text: &str) -> u32 {
+        let index = u32::try_from(self.ends.len()).expect("memory ends before 2^32 names");
+        self.text.push_str(text);
+        self.ends.push(self.text.len());
+        self.tags.push(tag);
+        index
+    }
+}
