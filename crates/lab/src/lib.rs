@@ -3,3 +3,5 @@
 //! Each subcommand of `roomstate-lab` is one module, with its `Args` and a `run` function.
 
 pub mod generate;
+mod graph;
+pub mod reference;
