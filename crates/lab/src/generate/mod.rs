@@ -1,16 +1,54 @@
-//! `roomstate-lab generate`: seeded, validly signed rooms.
+//! `roomstate-lab generate`: seeded, validly signed rooms, up to the size of #open-harbor.
+//!
+//! A [`Recipe`] says what the room is made of. `story` lays out its course, `life` decides who
+//! does what, `timeline` keeps the little state that this takes, `script` writes the events
+//! down, and `mint` hashes and signs them. None of it uses the resolver that it is there to test.
 
-use std::process::ExitCode;
+mod command;
+mod content;
+mod life;
+mod manifest;
+mod mint;
+mod population;
+mod recipe;
+mod script;
+mod story;
+mod timeline;
 
-/// Arguments of `roomstate-lab generate`.
-#[derive(Debug, clap::Args)]
-pub struct Args {
-    /// The same seed gives the same room.
-    #[arg(long, default_value_t = 1)]
-    pub seed: u64,
+use roomstate_event::Pdu;
+
+pub use command::{Args, parse_scale, run, write_room};
+pub use manifest::{Manifest, Partition, Side};
+pub use population::Servers;
+pub use recipe::{Recipe, Shape};
+
+/// A whole generated room, in memory.
+pub struct GeneratedRoom {
+    /// The signed events, ancestors first.
+    pub events: Vec<Pdu>,
+    /// Where to find what among them.
+    pub manifest: Manifest,
+    /// The servers that signed them.
+    pub servers: Servers,
 }
 
-/// Runs the subcommand.
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("no room shape is known for seed {}", args.seed)
+/// Generates a room in memory.
+pub fn generate(recipe: &Recipe) -> anyhow::Result<GeneratedRoom> {
+    let mut events = Vec::new();
+    let manifest = stream(recipe, |batch| {
+        events.extend(batch);
+        Ok(())
+    })?;
+    Ok(GeneratedRoom { events, servers: manifest.servers(), manifest })
+}
+
+/// Generates a room and passes its events to `sink` in batches, ancestors first.
+pub fn stream(
+    recipe: &Recipe,
+    sink: impl FnMut(Vec<Pdu>) -> anyhow::Result<()> + Send,
+) -> anyhow::Result<Manifest> {
+    let servers = Servers::new(recipe.seed, recipe.servers);
+    let story = story::tell(recipe, &servers);
+    let (room_id, ids) = mint::mint(&story.script, sink)?;
+    Ok(Manifest::new(&story, room_id, &ids))
 }
