@@ -1,0 +1,145 @@
+//! The one place where this program opens an outbound socket, so the one place that has to
+//! refuse private addresses and obey the proxy.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpStream, lookup_host};
+
+use super::ClientError;
+
+const MAX_ADDRESSES: usize = 4;
+/// The head start of each address over the next one (RFC 8305).
+const HEAD_START: Duration = Duration::from_millis(250);
+const MAX_PROXY_REPLY_BYTES: usize = 4096;
+
+pub(super) struct Dialer {
+    pub allow_private_addresses: bool,
+    pub proxy: Option<Proxy>,
+}
+
+impl Dialer {
+    /// Connects to the very addresses that were checked, so a second DNS answer changes nothing.
+    pub async fn dial(&self, host: &str, port: u16) -> Result<TcpStream, ClientError> {
+        let mut attempts: FuturesUnordered<_> = lookup_host((host, port))
+            .await?
+            .filter(|address| self.allow_private_addresses || is_public(address.ip()))
+            .take(MAX_ADDRESSES)
+            .zip(0..)
+            .map(|(address, rank)| self.dial_address(address, HEAD_START * rank))
+            .collect();
+        let mut failure = ClientError::PrivateAddress;
+        while let Some(attempt) = attempts.next().await {
+            match attempt {
+                Ok(stream) => return Ok(stream),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
+    async fn dial_address(
+        &self,
+        address: SocketAddr,
+        delay: Duration,
+    ) -> Result<TcpStream, ClientError> {
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        let stream = match &self.proxy {
+            Some(proxy) => proxy.tunnel(address).await?,
+            None => TcpStream::connect(address).await?,
+        };
+        stream.set_nodelay(true)?;
+        Ok(stream)
+    }
+}
+
+/// An HTTP proxy that opens tunnels with `CONNECT`.
+pub(super) struct Proxy {
+    address: String,
+    /// A whole header line, or nothing.
+    authorization: String,
+}
+
+impl Proxy {
+    /// Reads `http://[user:password@]host:port`.
+    pub fn parse(url: &str) -> Option<Self> {
+        let rest = url.strip_prefix("http://")?.trim_end_matches('/');
+        let (authorization, address) = match rest.rsplit_once('@') {
+            Some((credentials, address)) => {
+                let credentials: Vec<u8> =
+                    percent_encoding::percent_decode_str(credentials).collect();
+                (
+                    format!("Proxy-Authorization: Basic {}\r\n", STANDARD.encode(credentials)),
+                    address,
+                )
+            }
+            None => (String::new(), rest),
+        };
+        crate::ServerName::parse(address)?.port?;
+        Some(Self { address: address.to_owned(), authorization })
+    }
+
+    async fn tunnel(&self, target: SocketAddr) -> Result<TcpStream, ClientError> {
+        let mut stream = TcpStream::connect(&self.address).await?;
+        let request =
+            format!("CONNECT {target} HTTP/1.1\r\nHost: {target}\r\n{}\r\n", self.authorization);
+        stream.write_all(request.as_bytes()).await?;
+        // In TLS the client speaks first, so nothing follows the reply.
+        let mut reply = Vec::with_capacity(256);
+        while !reply.ends_with(b"\r\n\r\n") && reply.len() < MAX_PROXY_REPLY_BYTES {
+            if stream.read_buf(&mut reply).await? == 0 {
+                break;
+            }
+        }
+        let reply = String::from_utf8_lossy(&reply);
+        let status_line = reply.lines().next().unwrap_or("nothing");
+        match status_line.split(' ').nth(1) {
+            Some("200") => Ok(stream),
+            _ => Err(ClientError::Unreachable(format!("the proxy said {status_line}"))),
+        }
+    }
+}
+
+/// Whether the address belongs to the open internet.
+fn is_public(address: IpAddr) -> bool {
+    match address.to_canonical() {
+        IpAddr::V4(v4) => {
+            let special = matches!(
+                v4.octets(),
+                [0 | 224.., ..] | [100, 64..128, ..] | [192, 0, 0, _] | [198, 18 | 19, ..]
+            );
+            let local = v4.is_private() || v4.is_loopback() || v4.is_link_local();
+            !(special || local || v4.is_documentation())
+        }
+        // Global unicast, without Teredo and 6to4, which can wrap a private IPv4 address.
+        IpAddr::V6(v6) => match v6.segments() {
+            [0x2001, 0 | 0xdb8, ..] | [0x2002, ..] => false,
+            [first, ..] => (0x2000..0x4000).contains(&first),
+        },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn private_addresses_are_told_from_public_ones() {
+        let private = "127.0.0.1 10.1.2.3 172.16.0.1 192.168.1.1 169.254.169.254 100.64.0.1 \
+            0.0.0.0 224.0.0.1 255.255.255.255 ::1 :: fe80::1 fd00::1 ::ffff:10.0.0.1 \
+            64:ff9b::a00:1 2002:a00:1::";
+        for address in private.split_whitespace() {
+            assert!(!is_public(address.parse().unwrap()), "{address}");
+        }
+        for address in ["1.2.3.4", "100.128.0.1", "172.32.0.1", "2a00::1", "::ffff:1.2.3.4"] {
+            assert!(is_public(address.parse().unwrap()), "{address}");
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Connections kept for reuse. Their number follows recent use, not the federation's size.
+
+use std::num::NonZeroUsize;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use lru::LruCache;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::connection::{Connection, Connector, Endpoint};
+use super::discovery::discover;
+use super::{ClientError, Lane};
+
+const MAX_SLOTS: NonZeroUsize = NonZeroUsize::new(128).unwrap();
+const MAX_ENDPOINTS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+/// HTTP/1.1 carries one request at a time, so such a peer gets several connections.
+const MAX_KEPT_PER_SLOT: usize = 4;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Shorter than the listener's, so that we seldom send on a connection as the peer closes it.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+const ENDPOINT_LIFETIME: Duration = Duration::from_secs(3600);
+
+pub(super) struct Pool {
+    connector: Connector,
+    slots: Mutex<LruCache<(String, Lane), SharedSlot>>,
+    endpoints: Mutex<LruCache<String, (Endpoint, Instant)>>,
+}
+
+type SharedSlot = Arc<Mutex<Slot>>;
+
+/// The connections to one server in one lane.
+struct Slot {
+    kept: Vec<Connection>,
+    /// The attempt under way, which all who need a connection wait for.
+    connecting: Option<Shared<BoxFuture<'static, Result<(), ClientError>>>>,
+    used_at: Instant,
+}
+
+impl Pool {
+    pub fn start(connector: Connector) -> Arc<Self> {
+        let pool = Arc::new(Self {
+            connector,
+            slots: Mutex::new(LruCache::new(MAX_SLOTS)),
+            endpoints: Mutex::new(LruCache::new(MAX_ENDPOINTS)),
+        });
+        tokio::spawn(close_idle(Arc::downgrade(&pool)));
+        pool
+    }
+
+    /// A connection that can take a request, and whether it was open before this call.
+    pub async fn take(
+        self: &Arc<Self>,
+        server: &str,
+        lane: Lane,
+    ) -> Result<(Connection, bool), ClientError> {
+        let slot = self.slot(server, lane);
+        let attempt = {
+            let mut locked = slot.lock();
+            if let Some(connection) = locked.take() {
+                return Ok((connection, true));
+            }
+            locked.connecting.get_or_insert_with(|| self.fill(&slot, server, lane)).clone()
+        };
+        attempt.await?;
+        let taken = slot.lock().take();
+        match taken {
+            Some(connection) => Ok((connection, false)),
+            // It speaks HTTP/1.1, and another request was quicker.
+            None => Ok((self.open(server, Some(lane)).await?, false)),
+        }
+    }
+
+    /// Takes back a connection whose response has begun.
+    pub fn give_back(&self, server: &str, lane: Lane, connection: Connection) {
+        if connection.share().is_none() {
+            let slot = self.slot(server, lane);
+            let kept = &mut slot.lock().kept;
+            if kept.len() < MAX_KEPT_PER_SLOT {
+                kept.push(connection);
+            }
+        }
+    }
+
+    /// Makes the next request start afresh. Requests under way are not disturbed.
+    pub fn forget(&self, server: &str, lane: Lane) {
+        self.slot(server, lane).lock().kept.clear();
+    }
+
+    /// Opens a connection that the pool does not keep.
+    pub async fn open(&self, server: &str, lane: Option<Lane>) -> Result<Connection, ClientError> {
+        let known = self.endpoints.lock().pop(server);
+        let opening = async {
+            let (endpoint, found_at) = match known {
+                Some(known) if known.1.elapsed() < ENDPOINT_LIFETIME => known,
+                _ => (discover(&self.connector, server).await?, Instant::now()),
+            };
+            let connection = self.connector.connect(&endpoint, lane).await?;
+            // Only an endpoint that works is remembered.
+            self.endpoints.lock().put(server.to_owned(), (endpoint, found_at));
+            Ok(connection)
+        };
+        timeout(CONNECT_TIMEOUT, opening).await?
+    }
+
+    pub fn connections(&self) -> usize {
+        let open = |slot: &Slot| slot.kept.iter().filter(|kept| !kept.is_closed()).count();
+        self.slots.lock().iter().map(|(_, slot)| open(&slot.lock())).sum()
+    }
+
+    fn slot(&self, server: &str, lane: Lane) -> SharedSlot {
+        let empty = || Slot { kept: Vec::new(), connecting: None, used_at: Instant::now() };
+        let mut slots = self.slots.lock();
+        slots.get_or_insert((server.to_owned(), lane), || Arc::new(Mutex::new(empty()))).clone()
+    }
+
+    /// Connects in a task of its own, which outlives a caller who loses patience.
+    fn fill(
+        self: &Arc<Self>,
+        slot: &SharedSlot,
+        server: &str,
+        lane: Lane,
+    ) -> Shared<BoxFuture<'static, Result<(), ClientError>>> {
+        let (pool, slot, server) = (self.clone(), slot.clone(), server.to_owned());
+        let task = tokio::spawn(async move {
+            let opened = pool.open(&server, Some(lane)).await;
+            let mut slot = slot.lock();
+            slot.connecting = None;
+            opened.map(|connection| slot.kept.push(connection))
+        });
+        task.map(|ended| ended.unwrap_or(Err(ClientError::TimedOut))).boxed().shared()
+    }
+}
+
+impl Slot {
+    fn take(&mut self) -> Option<Connection> {
+        self.used_at = Instant::now();
+        self.kept.retain(|connection| !connection.is_closed());
+        let free = self.kept.iter().position(Connection::is_free)?;
+        Some(self.kept[free].share().unwrap_or_else(|| self.kept.swap_remove(free)))
+    }
+}
+
+async fn close_idle(pool: Weak<Pool>) {
+    loop {
+        sleep(IDLE_TIMEOUT / 4).await;
+        let Some(pool) = pool.upgrade() else { return };
+        let mut slots = pool.slots.lock();
+        while slots.peek_lru().is_some_and(|(_, slot)| slot.lock().used_at.elapsed() > IDLE_TIMEOUT)
+        {
+            slots.pop_lru();
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! Building a request and reading its response.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::upgrade::Upgraded;
+use hyper::{Method, StatusCode, header};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::{Client, ClientError, Lane};
+use crate::MatrixError;
+use crate::signed::{self, BINARY, Covered, STAPLED_KEY};
+
+const USER_AGENT: &str = concat!("roomstate/", env!("CARGO_PKG_VERSION"));
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+const DEFAULT_MAX_RESPONSE_BYTES: usize = 4 << 20;
+const MAX_ERROR_BYTES: usize = 16 << 10;
+
+/// A request being put together. It may reach the peer twice, so it must be safe to repeat.
+#[must_use]
+pub struct Request {
+    client: Client,
+    method: Method,
+    server: String,
+    path: String,
+    /// The content type and the body.
+    body: Result<Option<(&'static str, Bytes)>, ClientError>,
+    lane: Lane,
+    timeout: Duration,
+    max_response_bytes: usize,
+}
+
+impl Request {
+    pub(super) fn new(client: Client, method: Method, server: &str, path: String) -> Self {
+        Self {
+            client,
+            method,
+            server: server.to_owned(),
+            path,
+            body: Ok(None),
+            lane: Lane::Interactive,
+            timeout: DEFAULT_TIMEOUT,
+            max_response_bytes: DEFAULT_MAX_RESPONSE_BYTES,
+        }
+    }
+
+    /// Sets a JSON body. An event goes in as a `serde_json::value::RawValue`.
+    pub fn json(mut self, body: &impl Serialize) -> Self {
+        let body = serde_json::to_vec(body).map_err(|e| ClientError::BadRequest(e.to_string()));
+        self.body = body.map(|body| Some(("application/json", body.into())));
+        self
+    }
+
+    /// Sets a binary body, which only roomstate's own endpoints take.
+    pub fn bytes(mut self, body: impl Into<Bytes>) -> Self {
+        self.body = Ok(Some((BINARY, body.into())));
+        self
+    }
+
+    /// Chooses the connection. The default is [`Lane::Interactive`].
+    pub fn lane(mut self, lane: Lane) -> Self {
+        self.lane = lane;
+        self
+    }
+
+    /// Limits the whole exchange, connecting included; for a response read with
+    /// [`Response::chunk`], each wait instead. The default is 10 s.
+    pub fn timeout(mut self, timeout: Duration) -> Self {
+        self.timeout = timeout;
+        self
+    }
+
+    /// Limits the response's body. The default is 4 MiB.
+    pub fn max_response_bytes(mut self, bytes: usize) -> Self {
+        self.max_response_bytes = bytes;
+        self
+    }
+
+    /// Signs and sends the request. Any status but success is [`ClientError::Refused`].
+    pub async fn send(self) -> Result<Response, ClientError> {
+        let deadline = Instant::now() + self.timeout;
+        let sent = timeout_at(deadline, self.exchange(self.build()?)).await;
+        if sent.is_err() {
+            // The path may be dead, and a new connection finds that out sooner than TCP does.
+            self.client.0.pool.forget(&self.server, self.lane);
+        }
+        let mut response = Response::new(sent??, self.max_response_bytes, self.timeout);
+        response.deadline = deadline;
+        if response.status.is_success() { Ok(response) } else { Err(response.refusal().await) }
+    }
+
+    /// Sends the request on a connection of its own, and switches that to another protocol.
+    pub(crate) async fn upgrade(self, protocol: &'static str) -> Result<Upgraded, ClientError> {
+        let mut request = self.build()?;
+        let headers = request.headers_mut();
+        headers.insert(header::CONNECTION, header::HeaderValue::from_static("upgrade"));
+        headers.insert(header::UPGRADE, header::HeaderValue::from_static(protocol));
+        let upgrading = async {
+            let mut connection = self.client.0.pool.open(&self.server, None).await?;
+            let response = connection.send(request).await?;
+            if response.status() != StatusCode::SWITCHING_PROTOCOLS {
+                return Err(Response::new(response, 0, self.timeout).refusal().await);
+            }
+            Ok(hyper::upgrade::on(response).await?)
+        };
+        timeout(self.timeout, upgrading).await?
+    }
+
+    async fn exchange(
+        &self,
+        request: hyper::Request<Full<Bytes>>,
+    ) -> Result<hyper::Response<Incoming>, ClientError> {
+        let pool = &self.client.0.pool;
+        let mut may_retry = true;
+        loop {
+            let (mut connection, reused) = pool.take(&self.server, self.lane).await?;
+            match connection.send(request.clone()).await {
+                Ok(response) => {
+                    pool.give_back(&self.server, self.lane, connection);
+                    return Ok(response);
+                }
+                // The peer may have closed an idle connection just as we used it.
+                Err(_) if reused && may_retry => pool.forget(&self.server, self.lane),
+                Err(error) => return Err(error),
+            }
+            may_retry = false;
+        }
+    }
+
+    fn build(&self) -> Result<hyper::Request<Full<Bytes>>, ClientError> {
+        crate::ServerName::parse(&self.server).ok_or(ClientError::BadName)?;
+        let key = &self.client.0.key;
+        let (content_type, body) = self.body.clone()?.unzip();
+        let body = body.unwrap_or_default();
+        let covered = Covered {
+            method: self.method.as_str(),
+            uri: &self.path,
+            origin: key.server(),
+            destination: &self.server,
+            body: &body,
+            binary: content_type == Some(BINARY),
+        };
+        let authorization = signed::authorization(&covered, key)
+            .map_err(|error| ClientError::BadRequest(error.message))?;
+        let mut request = hyper::Request::builder()
+            .method(self.method.clone())
+            .uri(&self.path)
+            .header(header::USER_AGENT, USER_AGENT)
+            .header(header::AUTHORIZATION, authorization);
+        if let Some(content_type) = content_type {
+            request = request.header(header::CONTENT_TYPE, content_type);
+        }
+        if let Some(document) = self.client.0.stapled.read().clone() {
+            request = request.header(STAPLED_KEY, document);
+        }
+        request.body(Full::new(body)).map_err(|error| ClientError::BadRequest(error.to_string()))
+    }
+}
+
+/// A successful response whose body is still to be read.
+pub struct Response {
+    status: StatusCode,
+    body: Incoming,
+    bytes_left: usize,
+    patience: Duration,
+    deadline: Instant,
+}
+
+impl Response {
+    pub(super) fn new(
+        response: hyper::Response<Incoming>,
+        max_bytes: usize,
+        patience: Duration,
+    ) -> Self {
+        let (status, body) = (response.status(), response.into_body());
+        Self { status, body, bytes_left: max_bytes, patience, deadline: Instant::now() + patience }
+    }
+
+    /// The whole body as JSON.
+    pub async fn json<T: DeserializeOwned>(self) -> Result<T, ClientError> {
+        let bytes = self.bytes().await?;
+        serde_json::from_slice(&bytes).map_err(|error| ClientError::BadResponse(error.to_string()))
+    }
+
+    /// The whole body.
+    pub async fn bytes(mut self) -> Result<Bytes, ClientError> {
+        let mut bytes = Vec::new();
+        while let Some(chunk) = timeout_at(self.deadline, self.chunk()).await?? {
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok(bytes.into())
+    }
+
+    /// The next piece of the body, or `None` at its end.
+    pub async fn chunk(&mut self) -> Result<Option<Bytes>, ClientError> {
+        let Some(frame) = timeout(self.patience, self.body.frame()).await? else { return Ok(None) };
+        let data = frame?.into_data().unwrap_or_default();
+        let too_large = || ClientError::BadResponse("the body is too large".into());
+        self.bytes_left = self.bytes_left.checked_sub(data.len()).ok_or_else(too_large)?;
+        Ok(Some(data))
+    }
+
+    async fn refusal(mut self) -> ClientError {
+        let status = self.status;
+        self.bytes_left = MAX_ERROR_BYTES;
+        let body = self.bytes().await.unwrap_or_default();
+        ClientError::Refused(MatrixError::received(status, &body))
+    }
+}

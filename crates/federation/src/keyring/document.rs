@@ -1,0 +1,148 @@
+//! The signed document in which a server publishes its keys.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use roomstate_event::{
+    SigningKey, VerifyingKey, base64, json::canonical, sign_json, signable_json,
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+pub(super) const MAX_DOCUMENT_BYTES: usize = 16 << 10;
+
+/// A key document of the right shape. Holding one says nothing about who signed it.
+#[derive(Clone, Debug)]
+pub struct KeyDocument(Arc<Parsed>);
+
+#[derive(Debug)]
+struct Parsed {
+    json: String,
+    server: String,
+    valid_until_ms: i64,
+    keys: Vec<ListedKey>,
+}
+
+#[derive(Debug)]
+pub(super) struct ListedKey {
+    pub id: String,
+    pub key: VerifyingKey,
+    /// A retired key still vouches for old events, but not for requests.
+    pub retired: bool,
+}
+
+impl KeyDocument {
+    /// Reads a document. Keys of other algorithms than Ed25519 are left out.
+    pub fn parse(json: &str) -> Option<Self> {
+        (json.len() <= MAX_DOCUMENT_BYTES).then_some(())?;
+        Self::from_value(serde_json::from_str(json).ok()?)
+    }
+
+    /// The document that publishes `key`, signed with it.
+    pub fn publishing(key: &SigningKey, valid_until_ms: i64) -> Option<Self> {
+        let public = base64::encode(key.verifying_key().as_bytes());
+        let unsigned = json!({
+            "server_name": key.server(),
+            "valid_until_ts": valid_until_ms,
+            "verify_keys": { key.key_id(): { "key": public } },
+            "old_verify_keys": {},
+            "signatures": {},
+        });
+        Self::from_value(unsigned)?.countersigned(key)
+    }
+
+    /// The server whose keys these are.
+    pub fn server(&self) -> &str {
+        &self.0.server
+    }
+
+    /// The document with all its signatures, as canonical JSON.
+    pub fn json(&self) -> &str {
+        &self.0.json
+    }
+
+    /// The same document with one more signature, as a notary hands it out.
+    pub fn countersigned(&self, key: &SigningKey) -> Option<Self> {
+        let mut value = self.value();
+        sign_json(&mut value, key).ok()?;
+        Self::from_value(value)
+    }
+
+    pub(super) fn valid_until_ms(&self) -> i64 {
+        self.0.valid_until_ms
+    }
+
+    pub(super) fn keys(&self) -> &[ListedKey] {
+        &self.0.keys
+    }
+
+    pub(super) fn key(&self, id: &str) -> Option<&ListedKey> {
+        self.keys().iter().find(|listed| listed.id == id)
+    }
+
+    pub(super) fn value(&self) -> Value {
+        serde_json::from_str(self.json()).unwrap_or_default()
+    }
+
+    pub(super) fn is_self_signed(&self) -> bool {
+        let current = |id: &str| self.key(id).filter(|listed| !listed.retired).map(|l| l.key);
+        self.is_signed_by(self.server(), current)
+    }
+
+    /// Whether one of `signer`'s signatures holds under a key that `find` gives for its ID.
+    pub(super) fn is_signed_by(
+        &self,
+        signer: &str,
+        find: impl Fn(&str) -> Option<VerifyingKey>,
+    ) -> bool {
+        let Ok(message) = signable_json(self.json().as_bytes()) else { return false };
+        let value = self.value();
+        let holds = |(id, signature): (&String, &Value)| {
+            Some(find(id)?.verify(message.as_bytes(), &base64::decode_array(signature.as_str()?)?))
+        };
+        let mut signatures = value["signatures"][signer].as_object().into_iter().flatten();
+        signatures.any(|signature| holds(signature) == Some(true))
+    }
+
+    /// The IDs of the keys with which `signer` seems to have signed.
+    pub(super) fn signature_ids(&self, signer: &str) -> Vec<String> {
+        let value = self.value();
+        value["signatures"][signer]
+            .as_object()
+            .into_iter()
+            .flat_map(|m| m.keys().cloned())
+            .collect()
+    }
+
+    fn from_value(value: Value) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Shape {
+            server_name: String,
+            valid_until_ts: i64,
+            verify_keys: BTreeMap<String, Entry>,
+            #[serde(default)]
+            old_verify_keys: BTreeMap<String, Entry>,
+            #[serde(rename = "signatures")]
+            _signatures: BTreeMap<String, BTreeMap<String, String>>,
+        }
+        #[derive(Deserialize)]
+        struct Entry {
+            key: String,
+        }
+
+        let shape = Shape::deserialize(value.as_object()?).ok()?;
+        crate::ServerName::parse(&shape.server_name)?;
+        let current = shape.verify_keys.into_iter().map(|entry| (entry, false));
+        let retired = shape.old_verify_keys.into_iter().map(|entry| (entry, true));
+        let keys = current.chain(retired).filter_map(|((id, entry), retired)| {
+            let key = VerifyingKey::from_base64(&entry.key)?;
+            id.starts_with("ed25519:").then_some(ListedKey { id, key, retired })
+        });
+        Some(Self(Arc::new(Parsed {
+            keys: keys.collect(),
+            server: shape.server_name,
+            valid_until_ms: shape.valid_until_ts,
+            json: canonical(value.to_string().as_bytes()).ok()?,
+        })))
+    }
+}

@@ -1,0 +1,181 @@
+//! Asking for keys: once at a time for each server, and not again at once after a failure.
+
+use std::collections::{BTreeMap, HashMap};
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, Shared};
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use lru::LruCache;
+use roomstate_event::VerifyingKey;
+use tokio::time::{Instant, sleep};
+
+use super::document::MAX_DOCUMENT_BYTES;
+use super::notary::{Criteria, MAX_QUERIED_SERVERS, Query, ServerKeys};
+use super::notary::{OWN_KEYS_PATH, QUERY_PATH, STORED_KEYS_PATH};
+use super::{KeyDocument, KeyName, Keyring};
+use crate::now_ms;
+
+const MAX_FETCHES: usize = 512;
+/// One caller's share of those, so that a download leaves room for the keys of joining servers.
+const FETCHES_PER_CALLER: usize = 16;
+const MAX_PAUSED_SERVERS: NonZeroUsize = NonZeroUsize::new(8192).unwrap();
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+/// Short, because a partition may heal at any moment.
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+const DIRECT_TIMEOUT: Duration = Duration::from_secs(5);
+const STAPLE_LIFETIME: Duration = Duration::from_secs(6 * 3600);
+
+pub(super) struct Fetches {
+    running: HashMap<String, Shared<BoxFuture<'static, ()>>>,
+    /// When each server was last asked, and how long it is left alone after that.
+    paused: LruCache<String, (Instant, Duration)>,
+}
+
+impl Default for Fetches {
+    fn default() -> Self {
+        Self { running: HashMap::new(), paused: LruCache::new(MAX_PAUSED_SERVERS) }
+    }
+}
+
+impl Keyring {
+    /// Finds one key by asking its server and our notaries at the same time.
+    pub async fn obtain_one(&self, server: &str, key_id: &str) -> Option<VerifyingKey> {
+        if let Some(key) = self.key(server, key_id) {
+            return Some(key);
+        }
+        let wanted = [(server.to_owned(), key_id.to_owned())];
+        let mut attempts = FuturesUnordered::new();
+        if self.0.fetches.lock().may_ask(server) {
+            attempts.extend(self.notaries().map(|n| self.ask(n, QUERY_PATH, &wanted).boxed()));
+        }
+        attempts.push(self.fetch_directly(server, key_id).boxed());
+        while attempts.next().await.is_some() && self.key(server, key_id).is_none() {}
+        self.key(server, key_id)
+    }
+
+    /// Finds many keys with few requests, and returns those that it could not find. `carrier`
+    /// is the roomstate server that sent the events, which has their notary-signed keys at hand.
+    pub async fn obtain(&self, mut wanted: Vec<KeyName>, carrier: Option<&str>) -> Vec<KeyName> {
+        wanted.sort_unstable();
+        wanted.dedup();
+        self.drop_known(&mut wanted);
+        if let Some(carrier) = carrier.filter(|_| !self.0.notaries.is_empty()) {
+            self.ask(carrier, STORED_KEYS_PATH, &wanted).await;
+            self.drop_known(&mut wanted);
+        }
+        if wanted.len() > FETCHES_PER_CALLER {
+            for notary in self.notaries() {
+                self.ask(notary, QUERY_PATH, &wanted).await;
+                self.drop_known(&mut wanted);
+            }
+        }
+        let singly = stream::iter(wanted.clone());
+        singly
+            .for_each_concurrent(FETCHES_PER_CALLER, |(server, key_id)| async move {
+                self.obtain_one(&server, &key_id).await;
+            })
+            .await;
+        self.drop_known(&mut wanted);
+        wanted
+    }
+
+    /// Keeps a notary's signature on our own key, for the client to staple to its requests.
+    /// It runs for as long as it is polled, unless there are no notaries.
+    pub async fn keep_stapled(self) {
+        let own = [(self.own_name().to_owned(), self.0.client.signing_key().key_id().to_owned())];
+        let mut pause = FIRST_PAUSE;
+        for notary in self.notaries().collect::<Vec<_>>().into_iter().cycle() {
+            self.ask(notary, QUERY_PATH, &own).await;
+            let lasting = now_ms() + STAPLE_LIFETIME.as_millis() as i64;
+            let fit = |d: &KeyDocument| d.key(&own[0].1).is_some() && d.valid_until_ms() > lasting;
+            pause = match self.notarised(self.own_name()).into_iter().find(fit) {
+                Some(document) => {
+                    self.0.client.staple(&document);
+                    STAPLE_LIFETIME
+                }
+                None => (pause * 2).min(6 * LONGEST_PAUSE),
+            };
+            sleep(pause).await;
+        }
+    }
+
+    /// Asks the server itself, or waits for the request that is already under way.
+    pub(super) async fn fetch_directly(&self, server: &str, key_id: &str) {
+        let running = {
+            let mut fetches = self.0.fetches.lock();
+            if !fetches.running.contains_key(server) && fetches.may_ask(server) {
+                let task = self.clone().fetch_task(server.to_owned(), key_id.to_owned());
+                let task = tokio::spawn(task).map(drop).boxed().shared();
+                fetches.running.insert(server.to_owned(), task);
+            }
+            fetches.running.get(server).cloned()
+        };
+        if let Some(running) = running {
+            running.await;
+        }
+    }
+
+    async fn fetch_task(self, server: String, key_id: String) {
+        let request = self.0.client.get(&server, OWN_KEYS_PATH);
+        let request = request.timeout(DIRECT_TIMEOUT).max_response_bytes(MAX_DOCUMENT_BYTES);
+        match async { request.send().await?.bytes().await }.await {
+            Ok(body) => {
+                let document = str::from_utf8(&body).ok().and_then(KeyDocument::parse);
+                if let Some(document) = document.filter(|document| document.server() == server) {
+                    self.learn(&document, false);
+                }
+            }
+            Err(error) => tracing::debug!(server, %error, "cannot fetch keys"),
+        }
+        let found = self.key(&server, &key_id).is_some();
+        let mut fetches = self.0.fetches.lock();
+        fetches.running.remove(&server);
+        let pause = match fetches.paused.peek(&server) {
+            Some((_, pause)) if !found => (*pause * 2).min(LONGEST_PAUSE),
+            _ => FIRST_PAUSE,
+        };
+        fetches.paused.put(server, (Instant::now(), pause));
+    }
+
+    /// Queries a server for others' documents. It is believed no more than anybody else:
+    /// only a notary's signature on a document counts.
+    pub(super) async fn ask(&self, server: &str, path: &str, wanted: &[KeyName]) {
+        for batch in wanted.chunks(MAX_QUERIED_SERVERS) {
+            let mut query = Query { server_keys: BTreeMap::new() };
+            for (name, key_id) in batch {
+                let criteria = query.server_keys.entry(name.clone()).or_default();
+                criteria.insert(key_id.clone(), Criteria::default());
+            }
+            let request = self.0.client.post(server, path).json(&query);
+            let answer = match async { request.send().await?.json::<ServerKeys>().await }.await {
+                Ok(answer) => answer,
+                Err(error) => return tracing::debug!(server, %error, "cannot query keys"),
+            };
+            let documents =
+                answer.server_keys.iter().filter_map(|raw| KeyDocument::parse(raw.get()));
+            for document in documents.filter(|d| query.server_keys.contains_key(d.server())) {
+                self.offer(&document).await;
+                tokio::task::coop::consume_budget().await;
+            }
+        }
+    }
+
+    /// Our notaries. Several servers may share one list, so it can name this one.
+    pub(super) fn notaries(&self) -> impl Iterator<Item = &str> {
+        self.0.notaries.iter().map(String::as_str).filter(|notary| *notary != self.own_name())
+    }
+
+    fn drop_known(&self, wanted: &mut Vec<KeyName>) {
+        let keys = self.keys();
+        wanted.retain(|(server, key_id)| keys.get(server, key_id).is_none());
+    }
+}
+
+impl Fetches {
+    fn may_ask(&self, server: &str) -> bool {
+        let rested = self.paused.peek(server).is_none_or(|(at, pause)| at.elapsed() >= *pause);
+        rested && self.running.len() < MAX_FETCHES
+    }
+}

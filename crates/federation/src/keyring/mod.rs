@@ -1,0 +1,216 @@
+//! Other servers' keys.
+//!
+//! A key comes from the pinned file, from its own server, or with the signature of one of our
+//! own notaries. Who *delivers* a notary-signed document does not matter, so such documents
+//! travel with requests and events. Nothing else is believed, and no key is ever replaced.
+
+mod document;
+mod fetch;
+mod notary;
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use roomstate_event::{Keys, VerifyingKey};
+use tokio::sync::watch;
+
+pub use self::document::KeyDocument;
+use self::fetch::Fetches;
+use crate::{Client, now_ms};
+
+/// Limits on what strangers can make us remember. Pinned keys do not count.
+const MAX_REMEMBERED_BYTES: usize = 32 << 20;
+const MAX_DOCUMENTS_PER_SERVER: usize = 32;
+const NOTARISED: &str = "notarised";
+
+/// A server name and a key ID.
+pub type KeyName = (String, String);
+
+/// Stores a document under a name, replacing what had that name, for [`Keyring::restore`] at
+/// the next start. It is called before the document's keys are used, and should return quickly.
+pub type SaveDocument = Box<dyn Fn(&str, &str) + Send + Sync>;
+
+/// The keys that this server believes, and the means to learn more. Clones share everything.
+#[derive(Clone)]
+pub struct Keyring(Arc<Inner>);
+
+struct Inner {
+    client: Client,
+    notaries: Vec<String>,
+    keys: RwLock<Keys>,
+    archive: Mutex<Archive>,
+    fetches: Mutex<Fetches>,
+    save: SaveDocument,
+    learnt: watch::Sender<()>,
+}
+
+/// The documents that the keys came in.
+#[derive(Default)]
+struct Archive {
+    by_server: HashMap<String, Vec<Filed>>,
+    retired: HashSet<KeyName>,
+    bytes: usize,
+}
+
+struct Filed {
+    name: String,
+    document: KeyDocument,
+}
+
+impl Keyring {
+    /// A keyring that holds the pinned keys and the client's own.
+    pub fn new(
+        client: Client,
+        mut pinned: Keys,
+        notaries: Vec<String>,
+        save: SaveDocument,
+    ) -> Self {
+        let own = client.signing_key();
+        pinned.insert(own.server(), own.key_id(), own.verifying_key());
+        Self(Arc::new(Inner {
+            client,
+            notaries,
+            keys: RwLock::new(pinned),
+            archive: Mutex::default(),
+            fetches: Mutex::default(),
+            save,
+            learnt: watch::Sender::new(()),
+        }))
+    }
+
+    /// Takes back what was given to the [`SaveDocument`] hook, without checking it again.
+    pub fn restore(&self, name: &str, json: &str) {
+        if let Some(document) = KeyDocument::parse(json) {
+            self.file(name.to_owned(), document, |_, _| ());
+        }
+    }
+
+    /// The keys known now. Hold the guard briefly: no key can be learnt meanwhile.
+    pub fn keys(&self) -> RwLockReadGuard<'_, Keys> {
+        self.0.keys.read()
+    }
+
+    /// Changes whenever a key is learnt.
+    pub fn learnt(&self) -> watch::Receiver<()> {
+        self.0.learnt.subscribe()
+    }
+
+    /// Learns from a document that anybody may have delivered, if one of our notaries signed it.
+    pub async fn offer(&self, document: &KeyDocument) -> bool {
+        for notary in &self.0.notaries {
+            let ids = document.signature_ids(notary);
+            let Some(first) = ids.first() else { continue };
+            if ids.iter().all(|id| self.key(notary, id).is_none()) {
+                self.fetch_directly(notary, first).await;
+            }
+            if document.is_signed_by(notary, |id| self.key(notary, id)) {
+                return self.learn(document, true);
+            }
+        }
+        false
+    }
+
+    /// The notary-signed documents that we hold for a server, to send along with its events.
+    pub fn notarised(&self, server: &str) -> Vec<KeyDocument> {
+        self.documents(server, |filed| filed.name.ends_with(NOTARISED))
+    }
+
+    pub(crate) fn own_name(&self) -> &str {
+        self.0.client.signing_key().server()
+    }
+
+    /// The key for checking a request, from the stapled document or the network if need be.
+    pub(crate) async fn request_key(
+        &self,
+        server: &str,
+        key_id: &str,
+        stapled: &str,
+    ) -> Option<VerifyingKey> {
+        if self.key(server, key_id).is_none()
+            && let Some(document) = KeyDocument::parse(stapled)
+            && document.server() == server
+            && document.valid_until_ms() > now_ms()
+        {
+            self.offer(&document).await;
+        }
+        let key = self.obtain_one(server, key_id).await?;
+        let name = (server.to_owned(), key_id.to_owned());
+        (!self.0.archive.lock().retired.contains(&name)).then_some(key)
+    }
+
+    fn key(&self, server: &str, key_id: &str) -> Option<VerifyingKey> {
+        self.keys().get(server, key_id).copied()
+    }
+
+    fn documents(&self, server: &str, wanted: impl Fn(&Filed) -> bool) -> Vec<KeyDocument> {
+        let archive = self.0.archive.lock();
+        let filed = archive.by_server.get(server).into_iter().flatten();
+        filed.filter(|filed| wanted(filed)).map(|filed| filed.document.clone()).collect()
+    }
+
+    /// Takes a document from a source that we trust for it.
+    fn learn(&self, document: &KeyDocument, notarised: bool) -> bool {
+        // A newer document with the same keys from the same kind of source replaces the older.
+        let ids: Vec<&str> = document.keys().iter().map(|listed| &*listed.id).collect();
+        let source = if notarised { NOTARISED } else { "direct" };
+        let name = format!("{} {} {source}", document.server(), ids.join(","));
+        document.is_self_signed() && self.file(name, document.clone(), &self.0.save)
+    }
+
+    fn file(&self, name: String, document: KeyDocument, save: impl Fn(&str, &str)) -> bool {
+        let (server, mut archive) = (document.server(), self.0.archive.lock());
+        let contradicts = |listed: &document::ListedKey| {
+            self.key(server, &listed.id).is_some_and(|known| known != listed.key)
+        };
+        if document.keys().iter().any(contradicts) {
+            tracing::warn!(server, "ignored a key document that gives a known key ID a new key");
+            return false;
+        }
+        match archive.put(&name, &document) {
+            Put::Stored => save(&name, document.json()),
+            Put::NothingNew => return true,
+            Put::Full => return false,
+        }
+        // Waiting for the readers of the keys must not hold up the archive's.
+        drop(archive);
+        let mut keys = self.0.keys.write();
+        for listed in document.keys() {
+            keys.insert(server, &listed.id, listed.key);
+        }
+        drop(keys);
+        self.0.learnt.send_replace(());
+        true
+    }
+}
+
+enum Put {
+    Stored,
+    NothingNew,
+    Full,
+}
+
+impl Archive {
+    fn put(&mut self, name: &str, document: &KeyDocument) -> Put {
+        let server = document.server();
+        let held = self.by_server.get(server).map_or(&[][..], Vec::as_slice);
+        let replaced = held.iter().position(|filed| filed.name == name);
+        let older = replaced.map(|place| &held[place].document);
+        if older.is_some_and(|older| older.valid_until_ms() >= document.valid_until_ms()) {
+            return Put::NothingNew;
+        }
+        let bytes = self.bytes + document.json().len() - older.map_or(0, |old| old.json().len());
+        if bytes > MAX_REMEMBERED_BYTES || older.is_none() && held.len() >= MAX_DOCUMENTS_PER_SERVER
+        {
+            tracing::warn!(server, "no room for another key document");
+            return Put::Full;
+        }
+        self.bytes = bytes;
+        let retired = document.keys().iter().filter(|listed| listed.retired);
+        self.retired.extend(retired.map(|listed| (server.to_owned(), listed.id.clone())));
+        let held = self.by_server.entry(server.to_owned()).or_default();
+        held.retain(|filed| filed.name != name);
+        held.push(Filed { name: name.to_owned(), document: document.clone() });
+        Put::Stored
+    }
+}

@@ -1,0 +1,31 @@
+//! The wire between servers. It knows nothing about rooms or their state.
+//!
+//! - [`Listener`] serves HTTP, over TLS or plain, with a limit on everything.
+//! - [`Client`] finds other servers, keeps connections to them and signs requests.
+//! - [`Signed`] is a request whose `X-Matrix` signature was checked.
+//! - [`Keyring`] learns other servers' keys, and only from sources that the operator chose.
+//! - [`Gossip`] is one room's gossipsub mesh, carried over the same port as everything else.
+
+mod client;
+mod error;
+mod gossip;
+mod keyring;
+mod listener;
+mod name;
+mod signed;
+mod tls;
+
+pub use client::{Client, ClientError, ClientSettings, Lane, Request, Response, escape};
+pub use error::MatrixError;
+pub use gossip::{Gossip, MAX_MESSAGE_BYTES, Rumour, Validation};
+pub use keyring::{KeyDocument, KeyName, Keyring, SaveDocument};
+pub use listener::{Limits, Listener, read_body};
+pub use name::ServerName;
+pub use signed::Signed;
+pub use tls::{Identity, TlsError};
+
+/// Milliseconds since the Unix epoch, which is how Matrix tells the time.
+pub fn now_ms() -> i64 {
+    let elapsed = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+    i64::try_from(elapsed.as_millis()).unwrap_or(i64::MAX)
+}

@@ -1,0 +1,331 @@
+//! An HTTP/1.1 and HTTP/2 server that a slow or greedy client cannot tie up.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::ConnectInfo;
+use axum::http::{Request, StatusCode};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::{Body as _, Frame, Incoming, SizeHint};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tower_service::Service;
+
+use crate::{Identity, MatrixError};
+
+/// Connections that the kernel holds for us during a burst.
+const BACKLOG: u32 = 4096;
+const MAX_HEADER_BYTES: usize = 32 << 10;
+const MAX_STREAMS: u32 = 256;
+/// A body earns time at this rate, so a large one may take long and a trickle may not.
+const MIN_BODY_BYTES_PER_SECOND: f64 = 16_384.0;
+/// When every place is taken, connections that were idle this long make room.
+const CROWDED_IDLE: Duration = Duration::from_secs(1);
+/// How long a closing connection may take to finish its requests.
+const CLOSING: Duration = Duration::from_secs(3);
+
+/// What one listener puts up with.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Open connections. Further ones wait in the kernel while idle ones are closed.
+    pub connections: usize,
+    /// For the TLS handshake, and again for the first request's headers.
+    pub header_timeout: Duration,
+    /// For a request's body, plus a second for every 16 KiB of it that has arrived.
+    pub body_timeout: Duration,
+    /// A connection is closed when no handler runs and no response moves for this long.
+    pub idle_timeout: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 512,
+            header_timeout: Duration::from_secs(10),
+            body_timeout: Duration::from_secs(15),
+            idle_timeout: Duration::from_secs(60),
+        }
+    }
+}
+
+/// A bound port.
+pub struct Listener {
+    socket: TcpListener,
+    tls: Option<Identity>,
+    limits: Limits,
+}
+
+impl Listener {
+    /// Binds the address. Without an identity, the listener speaks plain HTTP.
+    pub fn bind(address: SocketAddr, tls: Option<Identity>, limits: Limits) -> io::Result<Self> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        Ok(Self { socket: socket.listen(BACKLOG)?, tls, limits })
+    }
+
+    /// The bound address, which tells the port if 0 was asked for.
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// Serves until `shutdown` completes, then gives open requests a moment to finish.
+    /// Handlers can extract `ConnectInfo<SocketAddr>`.
+    pub async fn serve(self, router: Router, shutdown: impl Future<Output = ()>) {
+        let places = Arc::new(Semaphore::new(self.limits.connections));
+        let shared = Arc::new(Shared {
+            router: router.with_state(()),
+            tls: self.tls.map(|identity| TlsAcceptor::from(identity.0)),
+            limits: self.limits,
+            crowded: Notify::new(),
+            stopping: CancellationToken::new(),
+        });
+        let accepting = async {
+            loop {
+                let Ok(Ok(place)) =
+                    timeout(CROWDED_IDLE / 10, places.clone().acquire_owned()).await
+                else {
+                    shared.crowded.notify_waiters();
+                    continue;
+                };
+                match self.socket.accept().await {
+                    Ok((stream, peer)) => {
+                        let shared = shared.clone();
+                        tokio::spawn(async move {
+                            shared.greet(stream, peer).await;
+                            drop(place);
+                        });
+                    }
+                    Err(error) => {
+                        // Most likely out of file descriptors, which takes time to pass.
+                        tracing::warn!(%error, "cannot accept a connection");
+                        shared.crowded.notify_waiters();
+                        sleep(CROWDED_IDLE / 10).await;
+                    }
+                }
+            }
+        };
+        tokio::select! {
+            () = accepting => {}
+            () = shutdown => {}
+        }
+        drop(self.socket);
+        shared.stopping.cancel();
+        let _ = timeout(CLOSING, places.acquire_many(self.limits.connections as u32)).await;
+    }
+}
+
+/// Reads a request's whole body, of at most `max_bytes`.
+pub async fn read_body(mut body: Body, max_bytes: usize) -> Result<Bytes, MatrixError> {
+    let mut bytes = Vec::new();
+    while (bytes.len() as u64).saturating_add(body.size_hint().lower()) <= max_bytes as u64 {
+        let Some(frame) = body.frame().await else { return Ok(bytes.into()) };
+        let frame = frame.map_err(|error| {
+            let message = format!("the body did not arrive: {error}");
+            MatrixError::new(StatusCode::REQUEST_TIMEOUT, "M_UNKNOWN", message)
+        })?;
+        bytes.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
+    }
+    let message = format!("the body is larger than {max_bytes} bytes");
+    Err(MatrixError::new(StatusCode::PAYLOAD_TOO_LARGE, "M_TOO_LARGE", message))
+}
+
+/// What all connections of one listener have in common.
+struct Shared {
+    router: Router,
+    tls: Option<TlsAcceptor>,
+    limits: Limits,
+    crowded: Notify,
+    stopping: CancellationToken,
+}
+
+impl Shared {
+    async fn greet(&self, stream: TcpStream, peer: SocketAddr) {
+        let _ = stream.set_nodelay(true);
+        let Some(tls) = &self.tls else { return self.converse(stream, peer).await };
+        if let Ok(Ok(stream)) = timeout(self.limits.header_timeout, tls.accept(stream)).await {
+            self.converse(stream, peer).await;
+        }
+    }
+
+    async fn converse<S>(&self, stream: S, peer: SocketAddr)
+    where
+        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        let activity = Arc::new(Activity::new());
+        let service = hyper::service::service_fn(|request: Request<Incoming>| {
+            let handling = Handling::begin(activity.clone());
+            let mut request = request.map(|body| Deadlined::new(body, self.limits.body_timeout));
+            request.extensions_mut().insert(ConnectInfo(peer));
+            let response = self.router.clone().call(request);
+            async move {
+                let response = response.await?;
+                let activity = handling.0.clone();
+                drop(handling);
+                Ok::<_, Infallible>(response.map(|body| Watched { body, activity }))
+            }
+        });
+        let mut builder = auto::Builder::new(TokioExecutor::new());
+        builder.http1().max_buf_size(8 * MAX_HEADER_BYTES);
+        builder
+            .http2()
+            .timer(TokioTimer::new())
+            .max_concurrent_streams(MAX_STREAMS)
+            .max_header_list_size(MAX_HEADER_BYTES as u32);
+        let mut connection =
+            pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
+        tokio::select! {
+            _ = connection.as_mut() => return,
+            () = self.outstayed(&activity) => {}
+            () = self.stopping.cancelled() => {}
+        }
+        connection.as_mut().graceful_shutdown();
+        let _ = timeout(CLOSING, connection).await;
+    }
+
+    /// Completes when the connection has done nothing useful for too long. Pings and headers
+    /// that arrive byte by byte do not count as useful.
+    async fn outstayed(&self, activity: &Activity) {
+        let mut crowded = false;
+        loop {
+            let Progress { handlers, requests, at } = *activity.0.lock();
+            let since = if handlers > 0 { Instant::now() } else { at };
+            let allowed =
+                if requests == 0 { self.limits.header_timeout } else { self.limits.idle_timeout };
+            if since.elapsed() >= if crowded { CROWDED_IDLE } else { allowed } {
+                return;
+            }
+            crowded = tokio::select! {
+                () = sleep_until(since + allowed) => false,
+                () = self.crowded.notified() => true,
+            };
+        }
+    }
+}
+
+/// When a connection last did something useful.
+struct Activity(Mutex<Progress>);
+
+#[derive(Clone, Copy)]
+struct Progress {
+    handlers: usize,
+    requests: u64,
+    at: Instant,
+}
+
+impl Activity {
+    fn new() -> Self {
+        Self(Mutex::new(Progress { handlers: 0, requests: 0, at: Instant::now() }))
+    }
+}
+
+/// Marks a connection as busy while a handler runs.
+struct Handling(Arc<Activity>);
+
+impl Handling {
+    fn begin(activity: Arc<Activity>) -> Self {
+        let mut progress = activity.0.lock();
+        progress.handlers += 1;
+        progress.requests += 1;
+        drop(progress);
+        Self(activity)
+    }
+}
+
+impl Drop for Handling {
+    fn drop(&mut self) {
+        let mut progress = self.0.0.lock();
+        progress.handlers -= 1;
+        progress.at = Instant::now();
+    }
+}
+
+/// A response body that counts as activity for as long as the client keeps reading it.
+struct Watched {
+    body: Body,
+    activity: Arc<Activity>,
+}
+
+impl hyper::body::Body for Watched {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
+        let polled = Pin::new(&mut self.body).poll_frame(context);
+        if polled.is_ready() {
+            self.activity.0.lock().at = Instant::now();
+        }
+        polled
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+/// A request body that fails when it arrives too slowly.
+struct Deadlined {
+    body: Incoming,
+    deadline: Pin<Box<Sleep>>,
+}
+
+impl Deadlined {
+    fn new(body: Incoming, timeout: Duration) -> Self {
+        Self { body, deadline: Box::pin(sleep(timeout)) }
+    }
+}
+
+impl hyper::body::Body for Deadlined {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        match Pin::new(&mut self.body).poll_frame(context) {
+            Poll::Ready(Some(Ok(frame))) => {
+                let bytes = frame.data_ref().map_or(0, Bytes::len) as f64;
+                let earned = Duration::from_secs_f64(bytes / MIN_BODY_BYTES_PER_SECOND);
+                let deadline = self.deadline.deadline() + earned;
+                self.deadline.as_mut().reset(deadline);
+                Poll::Ready(Some(Ok(frame)))
+            }
+            Poll::Ready(end) => Poll::Ready(end.map(|result| result.map_err(io::Error::other))),
+            Poll::Pending => {
+                let expired = self.deadline.as_mut().poll(context);
+                expired.map(|()| Some(Err(io::ErrorKind::TimedOut.into())))
+            }
+        }
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}

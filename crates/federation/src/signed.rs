@@ -1,0 +1,183 @@
+//! `X-Matrix` request signatures: making them and checking them.
+
+use std::time::Duration;
+
+use axum::extract::{FromRef, FromRequest, OriginalUri, Request};
+use axum::http::{HeaderMap, StatusCode, header};
+use bytes::Bytes;
+use hyper::upgrade::OnUpgrade;
+use roomstate_event::json::canonical_with_any_numbers;
+use roomstate_event::{SigningKey, base64};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use sha2::{Digest, Sha256};
+
+use crate::{Keyring, MatrixError, read_body};
+
+pub(crate) const BINARY: &str = "application/octet-stream";
+/// The header that carries the sender's notary-signed key document.
+pub(crate) const STAPLED_KEY: &str = "x-roomstate-key";
+/// A transaction of 50 events of the largest size fits.
+const MAX_BODY_BYTES: usize = 4 << 20;
+
+/// A request from another server, whose signature was checked. It is the last argument of a
+/// handler whose state gives a [`Keyring`].
+pub struct Signed {
+    /// The server that signed the request.
+    pub origin: String,
+    /// The body, which the signature covers.
+    pub body: Bytes,
+    /// Whether the sender says that it runs roomstate, and so has our own endpoints.
+    pub is_roomstate: bool,
+    /// The connection, if the sender asks to switch it to another protocol.
+    pub upgrade: Option<OnUpgrade>,
+}
+
+impl Signed {
+    /// The body as JSON.
+    pub fn json<T: DeserializeOwned>(&self) -> Result<T, MatrixError> {
+        serde_json::from_slice(&self.body).map_err(MatrixError::bad_json)
+    }
+}
+
+impl<S: Sync> FromRequest<S> for Signed
+where
+    Keyring: FromRef<S>,
+{
+    type Rejection = MatrixError;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, MatrixError> {
+        let keyring = Keyring::from_ref(state);
+        let (mut parts, body) = request.into_parts();
+        let claim = Claim::parse(text(&parts.headers, header::AUTHORIZATION.as_str()))
+            .ok_or_else(|| MatrixError::unauthorized("no valid X-Matrix authorization header"))?;
+        let destination = keyring.own_name();
+        if claim.destination.as_ref().is_some_and(|named| named != destination) {
+            return Err(MatrixError::unauthorized("this request is meant for another server"));
+        }
+        let stapled = text(&parts.headers, STAPLED_KEY);
+        let Some(key) = keyring.request_key(&claim.origin, &claim.key_id, stapled).await else {
+            let message = format!("cannot find key {} of {}", claim.key_id, claim.origin);
+            let retry_after = Duration::from_secs(1).as_millis() as u64;
+            return Err(MatrixError::unauthorized(message).with("retry_after_ms", retry_after));
+        };
+
+        let body = read_body(body, MAX_BODY_BYTES).await?;
+        let uri = parts.extensions.get::<OriginalUri>().map_or(&parts.uri, |original| &original.0);
+        let covered = Covered {
+            method: parts.method.as_str(),
+            uri: uri.path_and_query().map_or("/", |path| path.as_str()),
+            origin: &claim.origin,
+            destination,
+            body: &body,
+            binary: text(&parts.headers, header::CONTENT_TYPE.as_str()) == BINARY,
+        };
+        if !key.verify(covered.message()?.as_bytes(), &claim.signature) {
+            return Err(MatrixError::unauthorized("the request's signature is wrong"));
+        }
+        let agent = text(&parts.headers, header::USER_AGENT.as_str());
+        Ok(Self {
+            origin: claim.origin,
+            body,
+            is_roomstate: agent.starts_with("roomstate/"),
+            upgrade: parts.extensions.remove(),
+        })
+    }
+}
+
+/// What a request's signature covers.
+pub(crate) struct Covered<'a> {
+    pub method: &'a str,
+    pub uri: &'a str,
+    pub origin: &'a str,
+    pub destination: &'a str,
+    pub body: &'a [u8],
+    pub binary: bool,
+}
+
+impl Covered<'_> {
+    /// Matrix signs JSON bodies only. A binary one is covered by its hash, under a name of its own.
+    fn message(&self) -> Result<String, MatrixError> {
+        // Floats are not allowed in events, but one such event must not void its transaction.
+        let canonical = |text: &[u8]| {
+            canonical_with_any_numbers(text)
+                .map_err(|error| MatrixError::new(StatusCode::BAD_REQUEST, "M_NOT_JSON", error))
+        };
+        let content = match self.body {
+            body if self.binary => {
+                format!(r#""content_sha256":"{}","#, base64::encode(Sha256::digest(body)))
+            }
+            [] => String::new(),
+            body => format!(r#""content":{},"#, canonical(body)?),
+        };
+        let [destination, method, origin, uri] =
+            [self.destination, self.method, self.origin, self.uri].map(Value::from);
+        Ok(format!(
+            r#"{{{content}"destination":{destination},"method":{method},"origin":{origin},"uri":{uri}}}"#
+        ))
+    }
+}
+
+/// The value of the `Authorization` header.
+pub(crate) fn authorization(covered: &Covered, key: &SigningKey) -> Result<String, MatrixError> {
+    let signature = base64::encode(key.sign(covered.message()?.as_bytes()));
+    let (origin, destination, key_id) = (covered.origin, covered.destination, key.key_id());
+    Ok(format!(
+        r#"X-Matrix origin="{origin}",destination="{destination}",key="{key_id}",sig="{signature}""#
+    ))
+}
+
+/// An `Authorization` header, not yet checked.
+#[derive(Debug, PartialEq)]
+struct Claim {
+    origin: String,
+    destination: Option<String>,
+    key_id: String,
+    signature: [u8; 64],
+}
+
+impl Claim {
+    fn parse(header: &str) -> Option<Self> {
+        let (scheme, parameters) = header.split_once(' ')?;
+        let parameter = |wanted: &str| {
+            let mut pairs = parameters.split(',').filter_map(|pair| pair.split_once('='));
+            let (_, value) = pairs.find(|(name, _)| name.trim().eq_ignore_ascii_case(wanted))?;
+            // No valid value holds a comma, a quote or a backslash.
+            Some(value.trim().trim_matches('"').replace('\\', ""))
+        };
+        let claim = Self {
+            origin: parameter("origin")?,
+            destination: parameter("destination"),
+            key_id: parameter("key")?,
+            signature: base64::decode_array(&parameter("sig")?)?,
+        };
+        let valid = scheme.eq_ignore_ascii_case("X-Matrix") && claim.key_id.len() <= 255;
+        (valid && crate::ServerName::parse(&claim.origin).is_some()).then_some(claim)
+    }
+}
+
+fn text<'a>(headers: &'a HeaderMap, name: &str) -> &'a str {
+    headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn headers_are_read_in_every_style_that_servers_send() {
+        let sig = base64::encode([7; 64]);
+        let expected = Some(Claim {
+            origin: "a.org:8448".into(),
+            destination: None,
+            key_id: "ed25519:1".into(),
+            signature: [7; 64],
+        });
+        let old = format!(r#"X-Matrix origin=a.org:8448,key="ed25519:1",sig="{sig}""#);
+        let loose = format!(r#"x-matrix  SIG="{sig}==" , Key=ed25519:1,x=y, origin="a\.org:8448""#);
+        assert_eq!(Claim::parse(&old), expected);
+        assert_eq!(Claim::parse(&loose), expected);
+        assert_eq!(Claim::parse(&old.replace("X-Matrix", "Bearer")), None);
+        assert_eq!(Claim::parse(&old.replace("a.org", "a/b")), None);
+    }
+}

@@ -1,0 +1,247 @@
+//! Real listeners and clients on loopback.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::Request;
+use axum::middleware::{Next, from_fn};
+use axum::routing::{get, post};
+use futures::FutureExt;
+use futures::future::{join_all, pending};
+use parking_lot::Mutex;
+use roomstate_event::{Keys, SigningKey};
+use roomstate_federation::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+const KEY_ID: &str = "ed25519:a";
+
+struct Node {
+    name: String,
+    client: Client,
+    keyring: Keyring,
+    gossip: Gossip,
+    heard: mpsc::UnboundedReceiver<Vec<u8>>,
+    saved: Arc<Mutex<Vec<(String, String)>>>,
+    key_requests: Arc<AtomicUsize>,
+    serving: JoinHandle<()>,
+}
+
+fn trial() -> ClientSettings {
+    ClientSettings { accept_self_signed: true, allow_private_addresses: true, ..Default::default() }
+}
+
+fn key_of(server: &str, seed: u8) -> SigningKey {
+    SigningKey::from_seed(server, KEY_ID, [seed; 32])
+}
+
+/// A server that echoes signed requests, and relays every rumour but those that begin with "bad".
+fn node(seed: u8, notaries: &[&Node], settings: ClientSettings) -> Node {
+    let identity = Identity::self_signed("127.0.0.1").unwrap();
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), Some(identity), Limits::default());
+    let listener = listener.unwrap();
+    let name = listener.local_addr().unwrap().to_string();
+    let client = Client::new(key_of(&name, seed), &settings).unwrap();
+    let saved = Arc::<Mutex<Vec<_>>>::default();
+    let disk = saved.clone();
+    let save = Box::new(move |name: &str, json: &str| disk.lock().push((name.into(), json.into())));
+    let notaries = notaries.iter().map(|notary| notary.name.clone()).collect();
+    let keyring = Keyring::new(client.clone(), Keys::default(), notaries, save);
+
+    let (hear, heard) = mpsc::unbounded_channel();
+    let gossip = Gossip::start(client.clone(), "/gossip".into(), move |rumour| {
+        let good = !rumour.data.starts_with(b"bad");
+        hear.send(rumour.data).unwrap();
+        async move { if good { Validation::Relay } else { Validation::Ignore } }.boxed()
+    });
+    let mesh = gossip.clone();
+    let key_requests = Arc::<AtomicUsize>::default();
+    let counter = key_requests.clone();
+    let router = Router::new()
+        .route(
+            "/echo",
+            post(async |signed: Signed| [signed.origin.as_bytes(), &signed.body].concat()),
+        )
+        .route(
+            "/gossip",
+            get(async move |signed: Signed| mesh.accept(signed.origin, signed.upgrade)),
+        )
+        .merge(keyring.routes().layer(from_fn(move |request: Request, next: Next| {
+            counter.fetch_add(1, SeqCst);
+            next.run(request)
+        })))
+        .with_state(keyring.clone());
+    let serving = tokio::spawn(listener.serve(router, pending()));
+    Node { name, client, keyring, gossip, heard, saved, key_requests, serving }
+}
+
+async fn echo(client: &Client, server: &str) -> Result<bytes::Bytes, ClientError> {
+    client.post(server, "/echo?x=%24").bytes(&b"\xff!"[..]).send().await?.bytes().await
+}
+
+fn errcode(result: Result<impl Sized, ClientError>) -> String {
+    match result.map(drop) {
+        Err(ClientError::Refused(error)) => error.errcode.into(),
+        other => panic!("not a refusal: {other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn many_signed_requests_share_one_connection_and_one_key_fetch() {
+    let (a, b) = (node(1, &[], trial()), node(2, &[], trial()));
+    for reply in join_all((0..50).map(|_| echo(&a.client, &b.name))).await {
+        assert_eq!(reply.unwrap(), [a.name.as_bytes(), b"\xff!"].concat());
+    }
+    assert_eq!((a.client.connections(), a.key_requests.load(SeqCst)), (1, 1));
+    let json = a.client.post(&b.name, "/echo").json(&serde_json::json!({"b": 1.5, "a": "é"}));
+    json.send().await.unwrap();
+}
+
+#[tokio::test]
+async fn impostors_and_oversized_bodies_are_refused() {
+    let (a, b) = (node(1, &[], trial()), node(2, &[], trial()));
+    let impostor = Client::new(key_of(&a.name, 9), &trial()).unwrap();
+    assert_eq!(errcode(echo(&impostor, &b.name).await), "M_UNAUTHORIZED");
+    let alias = b.name.replace("127.0.0.1", "localhost");
+    assert_eq!(errcode(echo(&a.client, &alias).await), "M_UNAUTHORIZED");
+    let large = a.client.post(&b.name, "/echo").bytes(vec![0; 5 << 20]);
+    assert_eq!(errcode(large.send().await), "M_TOO_LARGE");
+    let reply = a.client.post(&b.name, "/echo").max_response_bytes(4).send().await.unwrap();
+    assert!(matches!(reply.bytes().await, Err(ClientError::BadResponse(_))));
+}
+
+#[tokio::test]
+async fn private_addresses_and_self_signed_certificates_need_permission() {
+    let b = node(2, &[], trial());
+    let client = |settings| Client::new(key_of("a.example", 1), &settings).unwrap();
+    let public_only = client(ClientSettings { allow_private_addresses: false, ..trial() });
+    for name in [b.name.clone(), b.name.replace("127.0.0.1", "localhost")] {
+        assert!(matches!(echo(&public_only, &name).await, Err(ClientError::PrivateAddress)));
+    }
+    let strict = client(ClientSettings { accept_self_signed: false, ..trial() });
+    let error = echo(&strict, &b.name).await.unwrap_err();
+    assert!(error.to_string().contains("certificate"), "{error}");
+}
+
+#[tokio::test]
+async fn keys_of_a_vanished_server_count_only_with_our_own_notary_s_signature() {
+    let (notary, stranger) = (node(1, &[], trial()), node(2, &[], trial()));
+    let gone = node(3, &[], trial());
+    let wanted = vec![(gone.name.clone(), KEY_ID.to_owned())];
+    let carrier = node(4, &[&notary], trial());
+    notary.keyring.obtain_one(&gone.name, KEY_ID).await.unwrap();
+    let document = KeyDocument::publishing(&key_of(&gone.name, 3), 1).unwrap();
+    let forged = KeyDocument::publishing(&key_of(&gone.name, 9), 1).unwrap();
+    let countersigned = |document: &KeyDocument, name: &str, seed| {
+        document.countersigned(&key_of(name, seed)).unwrap()
+    };
+    assert!(!carrier.keyring.offer(&forged).await);
+    assert!(!carrier.keyring.offer(&countersigned(&forged, &stranger.name, 2)).await);
+    assert!(!carrier.keyring.offer(&countersigned(&forged, &notary.name, 9)).await);
+    assert!(carrier.keyring.offer(&countersigned(&document, &notary.name, 1)).await);
+    assert!(!carrier.keyring.offer(&countersigned(&forged, &notary.name, 1)).await, "replaced");
+
+    // A name that nothing listens on stands for the server after it has gone.
+    gone.serving.abort();
+    let _ = gone.serving.await;
+    let distrustful = node(5, &[&stranger], trial());
+    assert_eq!(distrustful.keyring.obtain(wanted.clone(), Some(&carrier.name)).await, wanted);
+    let via_carrier = node(6, &[&notary], trial());
+    let before = notary.key_requests.load(SeqCst);
+    assert_eq!(via_carrier.keyring.obtain(wanted.clone(), Some(&carrier.name)).await, []);
+    assert_eq!(notary.key_requests.load(SeqCst), before + 1, "only the notary's own key");
+    assert_eq!(node(7, &[&notary], trial()).keyring.obtain(wanted, None).await, []);
+
+    let restarted = node(8, &[], trial());
+    for (name, json) in via_carrier.saved.lock().iter() {
+        restarted.keyring.restore(name, json);
+    }
+    assert!(restarted.keyring.keys().get(&gone.name, KEY_ID).is_some());
+    assert_eq!(restarted.keyring.notarised(&gone.name).len(), 1);
+}
+
+#[tokio::test]
+async fn a_stapled_key_saves_the_fetch() {
+    let notary = node(1, &[], trial());
+    let (newcomer, resident) = (node(2, &[&notary], trial()), node(3, &[&notary], trial()));
+    tokio::spawn(newcomer.keyring.clone().keep_stapled());
+    while newcomer.keyring.notarised(&newcomer.name).is_empty() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let before = newcomer.key_requests.load(SeqCst);
+    echo(&newcomer.client, &resident.name).await.unwrap();
+    assert_eq!(newcomer.key_requests.load(SeqCst), before);
+}
+
+/// A proxy that reports the target of each tunnel.
+async fn proxy() -> (String, mpsc::UnboundedReceiver<String>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (report, targets) = mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let mut head = Vec::new();
+            while !head.ends_with(b"\r\n\r\n") {
+                head.push(client.read_u8().await.unwrap());
+            }
+            let target = String::from_utf8(head).unwrap().split(' ').nth(1).unwrap().to_owned();
+            let mut server = TcpStream::connect(&target).await.unwrap();
+            report.send(target).unwrap();
+            client.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.unwrap();
+            tokio::spawn(
+                async move { tokio::io::copy_bidirectional(&mut client, &mut server).await },
+            );
+        }
+    });
+    (url, targets)
+}
+
+#[tokio::test]
+async fn gossip_goes_through_the_proxy_and_relays_only_what_is_valid() {
+    let (url, mut targets) = proxy().await;
+    let a = node(1, &[], ClientSettings { proxy: Some(url), ..trial() });
+    let (b, mut c) = (node(2, &[], trial()), node(3, &[], trial()));
+    a.gossip.dial(&b.name);
+    c.gossip.dial(&b.name);
+    assert_eq!(targets.recv().await.unwrap(), b.name);
+
+    // Gossip forgets what is said before the mesh stands, so repeat until something arrives.
+    for round in 0..=u8::MAX {
+        a.gossip.publish(vec![b'b', b'a', b'd', round]);
+        a.gossip.publish(vec![round; MAX_MESSAGE_BYTES]);
+        if let Ok(heard) = tokio::time::timeout(Duration::from_millis(200), c.heard.recv()).await {
+            return assert_eq!(heard.unwrap().len(), MAX_MESSAGE_BYTES);
+        }
+    }
+    panic!("nothing was relayed");
+}
+
+#[tokio::test]
+async fn slow_clients_lose_their_place() {
+    let short = Duration::from_millis(200);
+    let limits =
+        Limits { connections: 1, header_timeout: short, body_timeout: short, ..Limits::default() };
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None, limits).unwrap();
+    let address = listener.local_addr().unwrap();
+    let router = Router::new().route("/", post(async |body| read_body(body, 100).await));
+    tokio::spawn(listener.serve(router, pending()));
+
+    let mut clients = Vec::new();
+    let head = "POST / HTTP/1.1\r\nHost: x\r\nContent-Length: 2\r\n\r\n";
+    for sent in ["", "POST / HT", &format!("{head}x"), &format!("{head}xy"), &format!("{head}xy")] {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(sent.as_bytes()).await.unwrap();
+        clients.push(stream);
+    }
+    let mut replies = Vec::new();
+    for client in &mut clients {
+        let mut reply = [0; 12];
+        let length = client.read(&mut reply).await.unwrap_or(0);
+        replies.push(String::from_utf8_lossy(&reply[..length]).into_owned());
+    }
+    assert_eq!(replies, ["", "", "HTTP/1.1 408", "HTTP/1.1 200", "HTTP/1.1 200"]);
+}
