@@ -23,7 +23,7 @@ pub fn reach<'a, Edges: Iterator<Item = &'a EventId>>(
 
 /// The events on a path of `auth_events` from one conflicted event to another, ends included.
 pub fn conflicted_subgraph<'a>(
-    conflicted: &'a EventSet,
+    conflicted: &EventSet,
     auth_events: impl Fn(&EventId) -> &'a [EventId],
 ) -> EventSet {
     let mut citers: HashMap<EventId, Vec<EventId>> = HashMap::new();

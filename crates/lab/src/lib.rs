@@ -4,4 +4,5 @@
 
 pub mod generate;
 mod graph;
+pub mod peers;
 pub mod reference;
