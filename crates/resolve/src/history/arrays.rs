@@ -1,0 +1,112 @@
+//! Persistent arrays of numbers.
+//!
+//! Keys and events are numbered densely, so a state and its closure are just two arrays. Reading,
+//! changing and comparing them needs no hashing, and touches far less memory than a Merkle trie.
+
+use std::ops::ControlFlow;
+
+const BITS: u32 = 4;
+const WIDTH: usize = 1 << BITS;
+const TOP_SHIFT: u32 = 6 * BITS;
+
+/// How long every array is.
+pub const LENGTH: usize = 1 << (TOP_SHIFT + BITS);
+
+/// The nodes of any number of arrays, which share whatever they have in common.
+#[derive(Debug)]
+pub struct Arrays {
+    /// Node 0 is all zeros. As a leaf it holds zeros, and above that it points to itself.
+    nodes: Vec<Node>,
+    free: Vec<u32>,
+    /// How many nodes were in use after the last collection.
+    survivors: usize,
+}
+
+/// One array. The default is all zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Array(u32);
+
+#[derive(Clone, Copy, Debug)]
+struct Node([u32; WIDTH]);
+
+impl Default for Arrays {
+    fn default() -> Self {
+        Self { nodes: vec![Node([0; WIDTH])], free: Vec::new(), survivors: 0 }
+    }
+}
+
+impl Arrays {
+    pub fn get(&self, array: Array, index: usize) -> u32 {
+        let levels = (0..=TOP_SHIFT / BITS).rev();
+        levels.fold(array.0, |node, level| self.nodes[node as usize].0[slot(index, level * BITS)])
+    }
+
+    /// `array` with `changes`, which must be in the order of their indexes.
+    pub fn set<T>(&mut self, array: Array, changes: &[T], read: impl Fn(&T) -> (usize, u32) + Copy) -> Array {
+        if changes.is_empty() { array } else { Array(self.set_below(array.0, TOP_SHIFT, changes, read)) }
+    }
+
+    /// Visits, in order, every index at which two arrays differ, with the value on each side.
+    pub fn diff(
+        &self,
+        [a, b]: [Array; 2],
+        visit: &mut impl FnMut(usize, [u32; 2]) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
+        self.diff_below([a.0, b.0], TOP_SHIFT, 0, visit)
+    }
+
+    /// Whether enough has been made since the last collection to pay for another.
+    pub fn wants_collecting(&self) -> bool {
+        self.free.len() < 64 && self.nodes.len() > 4096 + self.survivors * 3 / 2
+    }
+
+    /// Frees every node that none of `live` uses. All other arrays become invalid.
+    pub fn collect(&mut self, live: impl IntoIterator<Item = Array>) {
+        let mut used = vec![false; self.nodes.len()];
+        used[0] = true;
+        let mut stack: Vec<_> = live.into_iter().map(|array| (array.0, TOP_SHIFT)).collect();
+        while let Some((node, shift)) = stack.pop() {
+            if !std::mem::replace(&mut used[node as usize], true) && shift > 0 {
+                let unseen = self.nodes[node as usize].0.into_iter().filter(|&n| !used[n as usize]);
+                stack.extend(unseen.map(|child| (child, shift - BITS)));
+            }
+        }
+        self.free.clear();
+        self.free.extend((0..used.len() as u32).rev().filter(|&node| !used[node as usize]));
+        self.survivors = self.nodes.len() - self.free.len();
+    }
+
+    fn set_below<T>(&mut self, node: u32, shift: u32, changes: &[T], read: impl Fn(&T) -> (usize, u32) + Copy) -> u32 {
+        let mut copy = self.nodes[node as usize];
+        for run in changes.chunk_by(|a, b| read(a).0 >> shift == read(b).0 >> shift) {
+            let (index, value) = read(&run[0]);
+            let child = &mut copy.0[slot(index, shift)];
+            *child = if shift == 0 { value } else { self.set_below(*child, shift - BITS, run, read) };
+        }
+        let Some(place) = self.free.pop() else {
+            self.nodes.push(copy);
+            return self.nodes.len() as u32 - 1;
+        };
+        self.nodes[place as usize] = copy;
+        place
+    }
+
+    fn diff_below(
+        &self,
+        nodes: [u32; 2],
+        shift: u32,
+        start: usize,
+        visit: &mut impl FnMut(usize, [u32; 2]) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
+        let [a, b] = nodes.map(|node| &self.nodes[node as usize].0);
+        for slot in (0..WIDTH).filter(|&slot| a[slot] != b[slot]) {
+            let (index, sides) = (start | slot << shift, [a[slot], b[slot]]);
+            if shift == 0 { visit(index, sides)? } else { self.diff_below(sides, shift - BITS, index, visit)? }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn slot(index: usize, shift: u32) -> usize {
+    index >> shift & (WIDTH - 1)
+}

@@ -1,0 +1,275 @@
+//! The [`World`] that holds a whole room: every event, and the state at each.
+//!
+//! Nothing here is hashed. A server commits to these states in Merkle tries of its own, and the
+//! verifier of a whole history needs no tries at all.
+
+mod arrays;
+mod events;
+mod reading;
+mod reuse;
+mod saved;
+mod states;
+
+use hashbrown::HashMap;
+use roomstate_event::{EventId, Pdu, RoomVersion};
+use roomstate_rules::{Gist, Key, Names};
+
+use self::arrays::Arrays;
+use self::events::{EventTable, Row};
+use self::reuse::Reuse;
+pub use self::saved::Saved;
+use self::states::States;
+pub use self::states::{Change, Moment, Snapshot, StateId};
+use crate::closure::recount;
+use crate::{Edges, Event, Outcome, Verdict, World, apply, step};
+
+/// How many of the states that were used last stay ready to read.
+const RECENT_STATES: usize = 1024;
+/// How many of the newest heads keep their states ready, however long ago those were used.
+const PINNED_HEADS: usize = 8192;
+
+/// A room's resolved events, ancestors first.
+#[derive(Debug)]
+pub struct History {
+    version: RoomVersion,
+    create: EventId,
+    room_id: String,
+    names: Names,
+    events: EventTable,
+    states: States,
+    arrays: Arrays,
+    reuse: Option<Reuse>,
+    /// How many states may be ready to read before some are forgotten.
+    live_limit: usize,
+}
+
+/// Why an event cannot be part of a history.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HistoryError {
+    /// The event has another room ID or room version.
+    #[error("the event belongs to another room, {0}")]
+    OtherRoom(String),
+    /// A room is its create event, so a second one begins another room.
+    #[error("the room already has another create event, {0}")]
+    OtherCreate(EventId),
+    /// Redaction strips a field that decides this event's verdict.
+    #[error("this event counts only as a whole copy, and this copy is redacted")]
+    NeedsWhole,
+    /// The room has as many events or keys as can be numbered.
+    #[error("the room is full")]
+    Full,
+}
+
+impl History {
+    /// The history of the room that `create` begins. It is empty: that event must be added too.
+    pub fn new(create: &Pdu) -> Self {
+        Self {
+            version: create.version(),
+            create: create.id(),
+            room_id: create.room_id().into(),
+            names: Names::default(),
+            events: EventTable::default(),
+            states: States::default(),
+            arrays: Arrays::default(),
+            reuse: Some(Reuse::default()),
+            live_limit: 2 * RECENT_STATES,
+        }
+    }
+
+    /// Switches the reuse of work between merges on or off. It changes no result.
+    pub fn set_reuse(&mut self, reuse: bool) {
+        self.reuse = reuse.then(Reuse::default);
+    }
+
+    /// Whether this copy of an event could ever be added.
+    pub fn check_copy(&self, pdu: &Pdu) -> Result<(), HistoryError> {
+        if pdu.room_id() != self.room_id || pdu.version() != self.version {
+            Err(HistoryError::OtherRoom(pdu.room_id().into()))
+        } else if pdu.is_create() && pdu.id() != self.create {
+            Err(HistoryError::OtherCreate(self.create))
+        } else if pdu.needs_whole() && !pdu.is_whole() {
+            Err(HistoryError::NeedsWhole)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The parents of `pdu`, or the first of them that is not here.
+    pub fn find_edges(&self, pdu: &Pdu) -> Result<Edges, EventId> {
+        Edges::of(pdu, self.create, |id| self.find(id).ok_or(*id))
+    }
+
+    /// Takes the [`step`] to a new event, whose parents are `edges`.
+    pub fn add(&mut self, pdu: &Pdu, edges: &Edges) -> Result<Event, HistoryError> {
+        let gist = self.admit(pdu)?;
+        self.tidy();
+        let Ok(Outcome { before, verdict, facts }) = step(self, &gist, edges);
+        let key = gist.key().filter(|_| verdict.is_ok());
+        let row = Row::new(gist, pdu.origin_server_ts(), verdict, [before.id; 2]);
+        let event = self.events.push(pdu.id(), row, edges, facts);
+        let Ok(after) = apply(self, before, key.map(|key| (key, Some(event))));
+        self.events.set_after(event, after.id);
+        self.states.claim(before.id, event);
+        self.states.claim(after.id, event);
+        Ok(event)
+    }
+
+    /// What the rules need of an event that may or may not be added later.
+    pub fn gist_of(&mut self, pdu: &Pdu) -> Gist {
+        Gist::of(pdu, self.create, &mut self.names)
+    }
+
+    /// Makes a state ready to read. That costs its distance from the nearest one that is.
+    pub fn snapshot(&mut self, state: StateId) -> Snapshot {
+        if let Some(snapshot) = self.states.touch(state) {
+            return snapshot;
+        }
+        let route = self.states.route(state);
+        let undone = route.undo.iter().map(|&state| (state, 0));
+        let redone = route.redo.iter().rev().map(|&state| (state, 1));
+        let mut entries = HashMap::new();
+        for (state, side) in undone.chain(redone) {
+            entries.extend(self.states.changes(state).iter().map(|&c| (self.key_of(c), c[side])));
+        }
+        let mut changes: Vec<_> = entries
+            .into_iter()
+            .filter_map(|(key, new)| Some((key?, [self.get(route.start, key?), new])))
+            .filter(|(_, [old, new])| old != new)
+            .collect();
+        changes.sort_unstable();
+        let Ok(counts) = recount(self, route.start, &changes);
+        self.write(state, route.start, &changes, &counts)
+    }
+
+    /// Whether a state is ready to read.
+    pub fn is_live(&self, state: StateId) -> bool {
+        self.states.peek(state).is_some()
+    }
+
+    /// Frees memory if that is due, which makes every [`Snapshot`] invalid. [`Self::add`] does
+    /// this by itself; whoever only reads should call it now and then.
+    pub fn tidy(&mut self) {
+        if self.states.live().len() > self.live_limit {
+            let heads = self.events.heads().iter().rev().take(PINNED_HEADS);
+            let heads = heads.map(|&head| self.events.row(head)).flat_map(|row| [row.before, row.after]);
+            self.states.forget(RECENT_STATES, heads.chain(self.reuse.iter().flat_map(Reuse::states)));
+            self.live_limit = self.states.live().len() + RECENT_STATES;
+        }
+        if self.arrays.wants_collecting() {
+            self.arrays.collect(self.states.live().flat_map(|state| [state.entries, state.counts]));
+        }
+    }
+
+    /// The room's create event.
+    pub fn create_id(&self) -> EventId {
+        self.create
+    }
+
+    /// The room's ID.
+    pub fn room_id(&self) -> &str {
+        &self.room_id
+    }
+
+    /// The types and state keys behind each [`Key`].
+    pub fn names(&self) -> &Names {
+        &self.names
+    }
+
+    /// How many events there are.
+    pub fn len(&self) -> usize {
+        self.events.len()
+    }
+
+    /// Whether not even the create event is here.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The event with this ID.
+    pub fn find(&self, id: &EventId) -> Option<Event> {
+        self.events.find(id)
+    }
+
+    /// An event's parents.
+    pub fn edges(&self, event: Event) -> Edges {
+        Edges { prev: self.events.prev(event).into(), auth: self.events.auth(event).into() }
+    }
+
+    /// An event's parents of both kinds.
+    pub fn parents(&self, event: Event) -> impl Iterator<Item = Event> {
+        self.events.prev(event).iter().chain(self.events.auth(event)).copied()
+    }
+
+    /// What the rules need of an event.
+    pub fn gist_at(&self, event: Event) -> &Gist {
+        &self.events.row(event).gist
+    }
+
+    /// An event's verdict.
+    pub fn verdict(&self, event: Event) -> Verdict {
+        self.events.row(event).verdict
+    }
+
+    /// The state before an event.
+    pub fn before(&self, event: Event) -> StateId {
+        self.events.row(event).before
+    }
+
+    /// The state after an event.
+    pub fn after(&self, event: Event) -> StateId {
+        self.events.row(event).after
+    }
+
+    /// The states that `state` was made from, the nearest first. Each differs little from the last.
+    pub fn lineage(&self, state: StateId) -> impl Iterator<Item = StateId> {
+        std::iter::successors(Some(state), |&at| (at != StateId::EMPTY).then(|| self.states.base(at)))
+    }
+
+    /// The accepted events that have no accepted descendant, oldest first.
+    pub fn heads(&self) -> impl DoubleEndedIterator<Item = Event> + ExactSizeIterator {
+        self.events.heads().iter().copied()
+    }
+
+    /// A state's entry for `key`.
+    pub fn get(&self, state: Snapshot, key: Key) -> Option<Event> {
+        Event::decode(self.arrays.get(state.entries, key.index()))
+    }
+
+    /// The count of `event` in a state's closure.
+    pub fn count_in(&self, state: Snapshot, event: Event) -> u32 {
+        self.arrays.get(state.counts, event.index())
+    }
+
+    /// All of a state's entries.
+    pub fn entries(&mut self, state: Snapshot) -> impl Iterator<Item = (Key, Event)> + use<> {
+        let Ok(entries) = self.differing_entries([Snapshot::default(), state]);
+        entries.into_iter().filter_map(|(key, [_, event])| Some((key, event?)))
+    }
+
+    fn admit(&mut self, pdu: &Pdu) -> Result<Gist, HistoryError> {
+        self.check_copy(pdu)?;
+        // One event names fewer keys than it has bytes.
+        let numbers = self.len().max(self.names.len() + 65_536);
+        if numbers >= arrays::LENGTH || !self.events.has_room() || !self.states.has_room() {
+            return Err(HistoryError::Full);
+        }
+        Ok(self.gist_of(pdu))
+    }
+
+    fn key_of(&self, [old, new]: Change) -> Option<Key> {
+        self.gist_at(old.or(new)?).key()
+    }
+
+    /// Makes `state` ready to read, from another state and changes that are in order.
+    fn write(&mut self, state: StateId, from: Snapshot, entries: &[(Key, Change)], counts: &[(Event, u32)]) -> Snapshot {
+        let present = |side: usize| entries.iter().filter(|(_, change)| change[side].is_some()).count() as u32;
+        let snapshot = Snapshot {
+            id: state,
+            entries: self.arrays.set(from.entries, entries, |(key, [_, new])| (key.index(), Event::encode(*new))),
+            counts: self.arrays.set(from.counts, counts, |(event, count)| (event.index(), *count)),
+            len: from.len + present(1) - present(0),
+        };
+        self.states.remember(snapshot);
+        snapshot
+    }
+}

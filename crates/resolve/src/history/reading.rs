@@ -1,0 +1,90 @@
+//! How the step function reads a [`History`].
+
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+use roomstate_event::{EventId, RoomVersion};
+use roomstate_rules::{Gist, Key};
+use smallvec::SmallVec;
+
+use super::{Change, History, Snapshot};
+use crate::{Event, Events, Facts, World};
+
+impl World for History {
+    type State = Snapshot;
+    type Error = Infallible;
+
+    fn version(&self) -> RoomVersion {
+        self.version
+    }
+
+    fn id(&self, event: Event) -> EventId {
+        self.events.id(event)
+    }
+
+    fn gist(&mut self, event: Event) -> Result<Gist, Infallible> {
+        Ok(self.gist_at(event).clone())
+    }
+
+    fn timestamp(&mut self, event: Event) -> Result<i64, Infallible> {
+        Ok(self.events.row(event).timestamp)
+    }
+
+    fn key(&mut self, event: Event) -> Result<Option<Key>, Infallible> {
+        Ok(self.gist_at(event).key())
+    }
+
+    fn auth_events(&mut self, event: Event) -> Result<Events, Infallible> {
+        Ok(Events::from_slice(self.events.auth(event)))
+    }
+
+    fn is_accepted(&mut self, event: Event) -> Result<bool, Infallible> {
+        Ok(self.verdict(event).is_ok())
+    }
+
+    fn facts(&mut self, event: Event) -> Result<Facts, Infallible> {
+        Ok(self.events.facts(event))
+    }
+
+    fn state_after(&mut self, events: &[Event]) -> Result<Snapshot, Infallible> {
+        let mut states: SmallVec<[_; 4]> = events.iter().map(|&event| self.after(event)).collect();
+        states.sort_unstable();
+        states.dedup();
+        Ok(match states[..] {
+            [] => Snapshot::default(),
+            [only] => self.snapshot(only),
+            _ => self.merge(&states),
+        })
+    }
+
+    fn entry(&mut self, state: Snapshot, key: Key) -> Result<Option<Event>, Infallible> {
+        Ok(self.get(state, key))
+    }
+
+    fn count(&mut self, state: Snapshot, event: Event) -> Result<u32, Infallible> {
+        Ok(self.count_in(state, event))
+    }
+
+    fn differing_entries(&mut self, states: [Snapshot; 2]) -> Result<Vec<(Key, Change)>, Infallible> {
+        let mut found = Vec::new();
+        let _ = self.arrays.diff(states.map(|state| state.entries), &mut |key, events| {
+            found.push((Key::from_index(key), events.map(Event::decode)));
+            ControlFlow::Continue(())
+        });
+        Ok(found)
+    }
+
+    fn differing_counts(&mut self, states: [Snapshot; 2]) -> Result<Vec<(Event, [u32; 2])>, Infallible> {
+        let mut found = Vec::new();
+        let _ = self.arrays.diff(states.map(|state| state.counts), &mut |event, counts| {
+            found.push((Event::from_index(event), counts));
+            ControlFlow::Continue(())
+        });
+        Ok(found)
+    }
+
+    fn derive(&mut self, state: Snapshot, entries: &[(Key, Change)], counts: &[(Event, u32)]) -> Result<Snapshot, Infallible> {
+        let id = self.states.add(state.id, entries.iter().map(|(_, change)| *change));
+        Ok(self.write(id, state, entries, counts))
+    }
+}

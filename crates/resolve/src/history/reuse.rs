@@ -1,0 +1,166 @@
+//! Reuse of work between merges.
+//!
+//! After a partition heals, hundreds of merges meet nearly the same conflict. A large [`Merge`] is
+//! therefore kept, and shifted to the next parents that are close to its own.
+
+use std::ops::ControlFlow;
+
+use hashbrown::HashMap;
+use roomstate_rules::Key;
+use smallvec::SmallVec;
+
+use super::{History, Snapshot, StateId};
+use crate::merge::Merge;
+use crate::{Event, resolve};
+
+/// A smaller conflict is resolved anew faster than a similar one is found.
+const SMALLEST_KEPT: usize = 32;
+const MOST_KEPT: usize = 8;
+/// In all the kept merges together. Each event costs about 150 bytes.
+const MOST_EVENTS_KEPT: usize = 400_000;
+const MOST_RESULTS: usize = 1024;
+/// Pairing up old and new parents is quadratic.
+const MOST_PARENTS: usize = 20;
+
+#[derive(Debug, Default)]
+pub struct Reuse {
+    /// What recent sets of parents resolved to.
+    results: HashMap<SmallVec<[StateId; 4]>, StateId>,
+    /// The most recently used last.
+    kept: Vec<Kept>,
+}
+
+#[derive(Debug)]
+struct Kept {
+    merge: Merge,
+    parents: Vec<StateId>,
+    resolved: StateId,
+}
+
+/// Where new parents differ from those of a kept merge.
+#[derive(Default)]
+struct Shift {
+    /// The new parents, the counterpart of the old first parent first.
+    parents: Vec<Snapshot>,
+    keys: Vec<Key>,
+    events: Vec<Event>,
+}
+
+impl Reuse {
+    /// The states that the kept merges will want to read.
+    pub fn states(&self) -> impl Iterator<Item = StateId> {
+        self.kept.iter().flat_map(|kept| kept.parents.iter().copied().chain([kept.resolved]))
+    }
+
+    fn keep(&mut self, kept: Kept) {
+        if !(SMALLEST_KEPT..=MOST_EVENTS_KEPT).contains(&kept.merge.size()) || kept.parents.len() > MOST_PARENTS {
+            return;
+        }
+        self.kept.push(kept);
+        while self.kept.iter().map(|kept| kept.merge.size()).sum::<usize>() > MOST_EVENTS_KEPT {
+            self.kept.remove(0);
+        }
+        if self.kept.len() > MOST_KEPT {
+            // Of the older half, the cheapest to redo goes: small merges must not flush a huge one.
+            let older = 0..MOST_KEPT / 2;
+            self.kept.remove(older.min_by_key(|&at| self.kept[at].merge.size()).unwrap_or(0));
+        }
+    }
+}
+
+impl History {
+    /// The resolution of two or more distinct states, which are in order.
+    pub(super) fn merge(&mut self, states: &[StateId]) -> Snapshot {
+        if let Some(&known) = self.reuse.as_ref().and_then(|reuse| reuse.results.get(states)) {
+            return self.snapshot(known);
+        }
+        let parents: Vec<_> = states.iter().rev().map(|&state| self.snapshot(state)).collect();
+        let Some(mut reuse) = self.reuse.take() else {
+            let Ok(resolved) = resolve(self, parents[0], &parents[1..]);
+            return resolved;
+        };
+        let (merge, parents, resolved) = match self.find_similar(&reuse.kept, &parents) {
+            Some((at, Shift { parents, keys, events })) => {
+                let Kept { mut merge, resolved, .. } = reuse.kept.remove(at);
+                let resolved = self.snapshot(resolved);
+                let Ok(resolved) = merge.shift(self, resolved, &parents, &keys, &events);
+                (merge, parents, resolved)
+            }
+            None => {
+                let Ok((merge, resolved)) = Merge::new(self, &parents);
+                (merge, parents, resolved)
+            }
+        };
+        let parents = parents.iter().map(Snapshot::id).collect();
+        reuse.keep(Kept { merge, parents, resolved: resolved.id });
+        if reuse.results.len() == MOST_RESULTS {
+            reuse.results.clear();
+        }
+        reuse.results.insert(states.into(), resolved.id);
+        self.reuse = Some(reuse);
+        resolved
+    }
+
+    /// Looks ever further afield, until starting afresh would be no more work.
+    fn find_similar(&mut self, kept: &[Kept], parents: &[Snapshot]) -> Option<(usize, Shift)> {
+        let largest = kept.iter().map(|kept| kept.merge.size()).max()?;
+        let mut limit = SMALLEST_KEPT / 2;
+        while limit < largest && parents.len() <= MOST_PARENTS {
+            let is_small = |&other| self.add_differences([parents[0], other], 2 * limit, &mut Shift::default());
+            if parents[1..].iter().all(is_small) {
+                break;
+            }
+            for (at, kept) in kept.iter().enumerate().rev().filter(|(_, kept)| kept.merge.size() > limit) {
+                let old: Vec<_> = kept.parents.iter().map(|&state| self.snapshot(state)).collect();
+                if let Some(shift) = self.pair_up(&old, parents, limit) {
+                    return Some((at, shift));
+                }
+            }
+            limit *= 4;
+        }
+        None
+    }
+
+    /// Finds each old parent a new one within `limit` changes of it, and each new one an old one.
+    fn pair_up(&self, old: &[Snapshot], new: &[Snapshot], limit: usize) -> Option<Shift> {
+        let mut shift = Shift::default();
+        for &old in old {
+            let &near = new.iter().find(|&&new| self.add_differences([old, new], limit, &mut shift))?;
+            if !shift.parents.contains(&near) {
+                shift.parents.push(near);
+            }
+        }
+        for &new in new {
+            if !shift.parents.contains(&new) {
+                old.iter().find(|&&old| self.add_differences([old, new], limit, &mut shift))?;
+                shift.parents.push(new);
+            }
+        }
+        shift.keys.sort_unstable();
+        shift.keys.dedup();
+        shift.events.sort_unstable();
+        shift.events.dedup();
+        Some(shift)
+    }
+
+    /// Adds to `shift` where two states differ, unless that is in more than `limit` places.
+    fn add_differences(&self, states: [Snapshot; 2], limit: usize, shift: &mut Shift) -> bool {
+        let (keys, events) = (shift.keys.len(), shift.events.len());
+        let within = |found: usize| if found > limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+        let mut flow = self.arrays.diff(states.map(|state| state.counts), &mut |event, _| {
+            shift.events.push(Event::from_index(event));
+            within(shift.events.len() - events)
+        });
+        if flow.is_continue() {
+            flow = self.arrays.diff(states.map(|state| state.entries), &mut |key, _| {
+                shift.keys.push(Key::from_index(key));
+                within(shift.keys.len() - keys)
+            });
+        }
+        if flow.is_break() {
+            shift.keys.truncate(keys);
+            shift.events.truncate(events);
+        }
+        flow.is_continue()
+    }
+}

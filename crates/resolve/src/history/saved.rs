@@ -1,0 +1,70 @@
+//! What must be stored so that an event can be added again without resolving anything.
+
+use hashbrown::HashMap;
+use roomstate_event::Pdu;
+
+use super::events::Row;
+use super::{Change, History, HistoryError, Moment, StateId};
+use crate::step::derive_facts;
+use crate::{Edges, Event, Verdict};
+
+/// The outcome of a step, in terms of earlier events alone.
+#[derive(Clone, Debug)]
+pub struct Saved {
+    /// The event's verdict.
+    pub verdict: Verdict,
+    /// The earlier state from which the state before the event is made. By default, the empty one.
+    pub base: Option<Moment>,
+    /// What makes it.
+    pub changes: Vec<Change>,
+    /// The entry that the event replaces.
+    pub replaced: Option<Event>,
+}
+
+impl History {
+    /// What [`Self::restore`] needs to add `event` again.
+    pub fn saved(&self, event: Event) -> Saved {
+        let row = self.events.row(event);
+        // On the way may lie states that only a query has made. They will not exist next time.
+        let (mut at, mut unsaved) = (row.before, Vec::new());
+        let earlier_owner = |state| self.states.owner(state).filter(|&owner| owner < event);
+        while at != StateId::EMPTY && earlier_owner(at).is_none() {
+            unsaved.push(at);
+            at = self.states.base(at);
+        }
+        let mut changes = HashMap::<_, Change>::new();
+        for &change in unsaved.iter().rev().flat_map(|&state| self.states.changes(state)) {
+            changes.entry(self.key_of(change)).or_insert(change)[1] = change[1];
+        }
+        let mut changes: Vec<_> = changes.into_values().filter(|[old, new]| old != new).collect();
+        changes.sort_unstable();
+        Saved {
+            verdict: row.verdict,
+            base: earlier_owner(at).map(|event| Moment { event, after: self.before(event) != at }),
+            changes,
+            replaced: self.states.changes(row.after).first().filter(|_| row.after != row.before).and_then(|c| c[0]),
+        }
+    }
+
+    /// Adds an event as [`Self::add`] once did. `saved` may name only events that are here.
+    pub fn restore(&mut self, pdu: &Pdu, edges: &Edges, saved: Saved) -> Result<Event, HistoryError> {
+        let (gist, event) = (self.admit(pdu)?, Event::from_index(self.len()));
+        let mut before = match saved.base {
+            Some(Moment { event, after: true }) => self.after(event),
+            Some(Moment { event, after: false }) => self.before(event),
+            None => StateId::EMPTY,
+        };
+        if !saved.changes.is_empty() {
+            before = self.states.add(before, saved.changes);
+        }
+        let after = match gist.key() {
+            Some(_) if saved.verdict.is_ok() => self.states.add(before, [[saved.replaced, Some(event)]]),
+            _ => before,
+        };
+        let Ok(facts) = derive_facts(self, &gist, saved.verdict, &edges.auth);
+        self.states.claim(before, event);
+        self.states.claim(after, event);
+        let row = Row::new(gist, pdu.origin_server_ts(), saved.verdict, [before, after]);
+        Ok(self.events.push(pdu.id(), row, edges, facts))
+    }
+}

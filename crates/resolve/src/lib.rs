@@ -1,0 +1,22 @@
+//! State resolution and the step function.
+//!
+//! [`step`] takes an event and its parents to the event's verdict and the state before it. It is
+//! pure, and generic over the [`World`] that it reads: a [`History`] holds everything, and a
+//! verifier holds only what a certificate opens. A [`Record`] commits to the outcome.
+
+mod closure;
+mod commitment;
+mod history;
+mod mainline;
+mod merge;
+mod seal;
+mod step;
+mod world;
+
+pub use closure::apply;
+pub use commitment::{ClosureLeaf, Roots, closure_path, state_hash, state_leaf, state_path};
+pub use history::{Change, History, HistoryError, Moment, Saved, Snapshot, StateId};
+pub use merge::resolve;
+pub use seal::{Link, RULE_SET, Record};
+pub use step::{Edges, Outcome, Verdict, step};
+pub use world::{Event, Events, Facts, World};

@@ -1,0 +1,50 @@
+//! The iterative auth checks.
+
+use hashbrown::HashMap;
+use roomstate_rules::Key;
+
+use super::conflict::Conflict;
+use crate::step::judge;
+use crate::world::find;
+use crate::{Event, World};
+
+/// The entries that a replay has set.
+pub type Written = HashMap<Key, Event>;
+
+/// The state that the first replay starts from.
+pub struct Base<'a, State> {
+    pub conflict: &'a Conflict,
+    /// A parent whose unconflicted entries count. v2.1 starts from nothing.
+    pub unconflicted: Option<State>,
+}
+
+impl<State: Copy> Base<'_, State> {
+    pub fn entry<W: World<State = State>>(&self, world: &mut W, key: Key) -> Result<Option<Event>, W::Error> {
+        self.unconflicted.map_or(Ok(None), |parent| self.conflict.unconflicted(world, parent, key))
+    }
+}
+
+/// Checks each event against the state so far, with its own `auth_events` for what that lacks.
+///
+/// No verdicts are looked up: a closure holds accepted events only.
+pub fn replay<W: World>(
+    world: &mut W,
+    order: &[Event],
+    mut start: impl FnMut(&mut W, Key) -> Result<Option<Event>, W::Error>,
+) -> Result<Written, W::Error> {
+    let mut written = Written::with_capacity(order.len());
+    for &event in order {
+        let (gist, auth) = (world.gist(event)?, world.auth_events(event)?);
+        let verdict = judge(world, &gist, |world, key| {
+            let so_far = match written.get(&key) {
+                Some(&entry) => Some(entry),
+                None => start(world, key)?,
+            };
+            if so_far.is_some() { Ok(so_far) } else { find(world, &auth, key) }
+        })?;
+        if verdict.is_ok() {
+            written.extend(gist.key().map(|key| (key, event)));
+        }
+    }
+    Ok(written)
+}

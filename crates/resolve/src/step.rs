@@ -1,0 +1,110 @@
+//! The step function: from an event and its parents to its verdict.
+
+use roomstate_event::{EventId, Pdu, RoomVersion};
+use roomstate_rules::{AuthEvent, Gist, Key, Rule, check, check_auth_events};
+use smallvec::SmallVec;
+
+use crate::world::{consult, find};
+use crate::{Event, Events, Facts, World, mainline};
+
+/// Accepted, or the rule that rejects.
+pub type Verdict = Result<(), Rule>;
+
+/// An event's parents.
+#[derive(Clone, Debug, Default)]
+pub struct Edges {
+    /// Its `prev_events`, as written.
+    pub prev: Events,
+    /// Its `auth_events`, as written and then as [implied](Self::implied_auth_event).
+    pub auth: Events,
+}
+
+/// What a step finds.
+#[derive(Clone, Copy, Debug)]
+pub struct Outcome<State> {
+    /// The state before the event.
+    pub before: State,
+    /// Whether the event is accepted.
+    pub verdict: Verdict,
+    /// The event's derived facts.
+    pub facts: Facts,
+}
+
+/// Works out the state before an event, and judges the event by its `auth_events` and that state.
+pub fn step<W: World>(
+    world: &mut W,
+    event: &Gist,
+    edges: &Edges,
+) -> Result<Outcome<W::State>, W::Error> {
+    let before = world.state_after(&edges.prev)?;
+    edges.auth.iter().for_each(|&auth| world.expect_in(before, auth));
+    let mut verdict = judge_by_auth_events(world, event, &edges.auth)?;
+    if verdict.is_ok() {
+        verdict = judge(world, event, |world, key| world.entry(before, key))?;
+    }
+    let facts = derive_facts(world, event, verdict, &edges.auth)?;
+    Ok(Outcome { before, verdict, facts })
+}
+
+impl Edges {
+    /// Numbers the parents of `pdu`, in the room that `create` began.
+    pub fn of<E>(
+        pdu: &Pdu,
+        create: EventId,
+        mut number: impl FnMut(&EventId) -> Result<Event, E>,
+    ) -> Result<Self, E> {
+        let implied = (Self::implied_auth_event(pdu.version()) && pdu.id() != create).then_some(&create);
+        Ok(Self {
+            prev: pdu.prev_events().iter().map(&mut number).collect::<Result<_, _>>()?,
+            auth: pdu.auth_events().iter().chain(implied).map(number).collect::<Result<_, _>>()?,
+        })
+    }
+
+    /// Whether events cite the create event through their room ID instead of their `auth_events`.
+    pub fn implied_auth_event(version: RoomVersion) -> bool {
+        version == RoomVersion::V12
+    }
+
+    /// Parents of both kinds.
+    pub fn iter(&self) -> impl Iterator<Item = Event> {
+        self.prev.iter().chain(&self.auth).copied()
+    }
+}
+
+/// Checks the rules that depend on state, reading the state through `lookup`.
+pub(crate) fn judge<W: World>(
+    world: &mut W,
+    event: &Gist,
+    lookup: impl FnMut(&mut W, Key) -> Result<Option<Event>, W::Error>,
+) -> Result<Verdict, W::Error> {
+    let version = world.version();
+    consult(world, lookup, |mut state| check(version, event, &mut state))
+}
+
+fn judge_by_auth_events<W: World>(
+    world: &mut W,
+    event: &Gist,
+    auth: &[Event],
+) -> Result<Verdict, W::Error> {
+    let mut cited = SmallVec::<[AuthEvent; 6]>::new();
+    for &event in auth {
+        cited.push(AuthEvent { key: world.key(event)?, accepted: world.is_accepted(event)? });
+    }
+    match check_auth_events(world.version(), event, &cited) {
+        Ok(()) => judge(world, event, |world, key| find(world, auth, key)),
+        rejected => Ok(rejected),
+    }
+}
+
+pub(crate) fn derive_facts<W: World>(world: &mut W, event: &Gist, verdict: Verdict, auth: &[Event]) -> Result<Facts, W::Error> {
+    let (Some(key), Ok(())) = (event.key(), verdict) else { return Ok(Facts::default()) };
+    let power_levels = find(world, auth, Key::POWER_LEVELS)?;
+    let mut facts = Facts { power_levels, ..Facts::default() };
+    for &event in auth {
+        facts.height = facts.height.max(world.facts(event)?.height.saturating_add(1));
+    }
+    if key == Key::POWER_LEVELS {
+        (facts.depth, facts.skip) = mainline::extend(world, power_levels)?;
+    }
+    Ok(facts)
+}
