@@ -46,7 +46,7 @@ pub fn state_leaf(path: &Path, id: &EventId) -> Hash {
 pub fn state_hash(entries: impl IntoIterator<Item = (Path, EventId)>) -> Hash {
     let leaves = entries.into_iter().map(|(path, id)| (path, state_leaf(&path, &id)));
     let mut leaves: Vec<_> = leaves.collect();
-    leaves.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+    leaves.sort_unstable_by_key(|leaf| leaf.0);
     subtree_hash(&leaves, 0)
 }
 

@@ -15,7 +15,7 @@ pub type Verdict = Result<(), Rule>;
 pub struct Edges {
     /// Its `prev_events`, as written.
     pub prev: Events,
-    /// Its `auth_events`, as written and then as [implied](Self::implied_auth_event).
+    /// Its `auth_events`, as written. In room version 12, the implied create event follows.
     pub auth: Events,
 }
 
@@ -53,16 +53,17 @@ impl Edges {
         create: EventId,
         mut number: impl FnMut(&EventId) -> Result<Event, E>,
     ) -> Result<Self, E> {
-        let implied = (Self::implied_auth_event(pdu.version()) && pdu.id() != create).then_some(&create);
+        let implied =
+            (pdu.version().room_id_is_create_id() && pdu.id() != create).then_some(&create);
         Ok(Self {
             prev: pdu.prev_events().iter().map(&mut number).collect::<Result<_, _>>()?,
             auth: pdu.auth_events().iter().chain(implied).map(number).collect::<Result<_, _>>()?,
         })
     }
 
-    /// Whether events cite the create event through their room ID instead of their `auth_events`.
-    pub fn implied_auth_event(version: RoomVersion) -> bool {
-        version == RoomVersion::V12
+    /// The `auth_events` as the event has them, without the implied one.
+    pub fn written_auth(&self, version: RoomVersion) -> &[Event] {
+        &self.auth[..self.auth.len().saturating_sub(version.room_id_is_create_id().into())]
     }
 
     /// Parents of both kinds.
@@ -96,7 +97,12 @@ fn judge_by_auth_events<W: World>(
     }
 }
 
-pub(crate) fn derive_facts<W: World>(world: &mut W, event: &Gist, verdict: Verdict, auth: &[Event]) -> Result<Facts, W::Error> {
+pub(crate) fn derive_facts<W: World>(
+    world: &mut W,
+    event: &Gist,
+    verdict: Verdict,
+    auth: &[Event],
+) -> Result<Facts, W::Error> {
     let (Some(key), Ok(())) = (event.key(), verdict) else { return Ok(Facts::default()) };
     let power_levels = find(world, auth, Key::POWER_LEVELS)?;
     let mut facts = Facts { power_levels, ..Facts::default() };

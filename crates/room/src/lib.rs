@@ -1,5 +1,19 @@
-//! One room's DAG.
+//! One room's DAG: waiting events, heads, seals and proofs.
+//!
+//! A [`Room`] takes events in any order and answers for any of them. It does no I/O of its own:
+//! what need not be in memory goes to a [`Log`], from which the room can also be restored.
 
+mod commitments;
+mod entry;
 mod log;
+mod queries;
+mod restore;
+mod room;
+mod servers;
+mod waiting;
 
 pub use log::{Log, MemoryLog};
+pub use queries::{Answer, Resolved};
+pub use room::{Inserted, Room, RoomError};
+pub use roomstate_resolve::{HistoryError, StateId, Verdict, begins_room};
+pub use roomstate_trie::Hash;

@@ -38,6 +38,7 @@ pub trait Nodes {
     fn hash(&self, node: Self::Ref) -> Hash;
 }
 
+type Sides<Leaf> = [Option<Leaf>; 2];
 type Opened<N> = Result<Node<<N as Nodes>::Ref, <N as Nodes>::Leaf>, <N as Nodes>::Error>;
 
 /// The leaf at `path`.
@@ -76,10 +77,7 @@ pub fn leaves<N: Nodes>(
 }
 
 /// The leaf on each side, for every path at which two tries differ. Shared subtrees stay closed.
-pub fn diff<N: Nodes>(
-    nodes: &mut N,
-    roots: [N::Ref; 2],
-) -> Result<Vec<[Option<N::Leaf>; 2]>, N::Error> {
+pub fn diff<N: Nodes>(nodes: &mut N, roots: [N::Ref; 2]) -> Result<Vec<Sides<N::Leaf>>, N::Error> {
     let mut found = Vec::new();
     let mut stack = vec![(roots, 0)];
     while let Some(([a, b], depth)) = stack.pop() {
@@ -108,7 +106,7 @@ pub fn update<N: Nodes>(
     root: N::Ref,
     changes: &mut [(Path, Option<N::Leaf>)],
 ) -> Result<N::Ref, N::Error> {
-    changes.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+    changes.sort_unstable_by_key(|change| change.0);
     update_below(nodes, root, 0, changes)
 }
 

@@ -42,8 +42,17 @@ impl Arrays {
     }
 
     /// `array` with `changes`, which must be in the order of their indexes.
-    pub fn set<T>(&mut self, array: Array, changes: &[T], read: impl Fn(&T) -> (usize, u32) + Copy) -> Array {
-        if changes.is_empty() { array } else { Array(self.set_below(array.0, TOP_SHIFT, changes, read)) }
+    pub fn set<T>(
+        &mut self,
+        array: Array,
+        changes: &[T],
+        read: impl Fn(&T) -> (usize, u32) + Copy,
+    ) -> Array {
+        if changes.is_empty() {
+            array
+        } else {
+            Array(self.set_below(array.0, TOP_SHIFT, changes, read))
+        }
     }
 
     /// Visits, in order, every index at which two arrays differ, with the value on each side.
@@ -76,12 +85,19 @@ impl Arrays {
         self.survivors = self.nodes.len() - self.free.len();
     }
 
-    fn set_below<T>(&mut self, node: u32, shift: u32, changes: &[T], read: impl Fn(&T) -> (usize, u32) + Copy) -> u32 {
+    fn set_below<T>(
+        &mut self,
+        node: u32,
+        shift: u32,
+        changes: &[T],
+        read: impl Fn(&T) -> (usize, u32) + Copy,
+    ) -> u32 {
         let mut copy = self.nodes[node as usize];
         for run in changes.chunk_by(|a, b| read(a).0 >> shift == read(b).0 >> shift) {
             let (index, value) = read(&run[0]);
             let child = &mut copy.0[slot(index, shift)];
-            *child = if shift == 0 { value } else { self.set_below(*child, shift - BITS, run, read) };
+            *child =
+                if shift == 0 { value } else { self.set_below(*child, shift - BITS, run, read) };
         }
         let Some(place) = self.free.pop() else {
             self.nodes.push(copy);
@@ -101,7 +117,11 @@ impl Arrays {
         let [a, b] = nodes.map(|node| &self.nodes[node as usize].0);
         for slot in (0..WIDTH).filter(|&slot| a[slot] != b[slot]) {
             let (index, sides) = (start | slot << shift, [a[slot], b[slot]]);
-            if shift == 0 { visit(index, sides)? } else { self.diff_below(sides, shift - BITS, index, visit)? }
+            if shift == 0 {
+                visit(index, sides)?
+            } else {
+                self.diff_below(sides, shift - BITS, index, visit)?
+            }
         }
         ControlFlow::Continue(())
     }

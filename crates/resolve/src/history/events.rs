@@ -41,7 +41,12 @@ pub struct Row {
 }
 
 impl Row {
-    pub fn new(gist: Gist, timestamp: i64, verdict: Verdict, [before, after]: [StateId; 2]) -> Self {
+    pub fn new(
+        gist: Gist,
+        timestamp: i64,
+        verdict: Verdict,
+        [before, after]: [StateId; 2],
+    ) -> Self {
         Self {
             gist,
             timestamp,

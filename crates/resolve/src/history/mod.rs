@@ -60,6 +60,11 @@ pub enum HistoryError {
     Full,
 }
 
+/// Whether this is a create event without ancestors. One with ancestors is merely rejected.
+pub fn begins_room(pdu: &Pdu) -> bool {
+    pdu.is_create() && pdu.prev_events().is_empty() && pdu.auth_events().is_empty()
+}
+
 impl History {
     /// The history of the room that `create` begins. It is empty: that event must be added too.
     pub fn new(create: &Pdu) -> Self {
@@ -85,7 +90,7 @@ impl History {
     pub fn check_copy(&self, pdu: &Pdu) -> Result<(), HistoryError> {
         if pdu.room_id() != self.room_id || pdu.version() != self.version {
             Err(HistoryError::OtherRoom(pdu.room_id().into()))
-        } else if pdu.is_create() && pdu.id() != self.create {
+        } else if begins_room(pdu) && pdu.id() != self.create {
             Err(HistoryError::OtherCreate(self.create))
         } else if pdu.needs_whole() && !pdu.is_whole() {
             Err(HistoryError::NeedsWhole)
@@ -151,8 +156,10 @@ impl History {
     pub fn tidy(&mut self) {
         if self.states.live().len() > self.live_limit {
             let heads = self.events.heads().iter().rev().take(PINNED_HEADS);
-            let heads = heads.map(|&head| self.events.row(head)).flat_map(|row| [row.before, row.after]);
-            self.states.forget(RECENT_STATES, heads.chain(self.reuse.iter().flat_map(Reuse::states)));
+            let heads =
+                heads.map(|&head| self.events.row(head)).flat_map(|row| [row.before, row.after]);
+            self.states
+                .forget(RECENT_STATES, heads.chain(self.reuse.iter().flat_map(Reuse::states)));
             self.live_limit = self.states.live().len() + RECENT_STATES;
         }
         if self.arrays.wants_collecting() {
@@ -222,7 +229,9 @@ impl History {
 
     /// The states that `state` was made from, the nearest first. Each differs little from the last.
     pub fn lineage(&self, state: StateId) -> impl Iterator<Item = StateId> {
-        std::iter::successors(Some(state), |&at| (at != StateId::EMPTY).then(|| self.states.base(at)))
+        std::iter::successors(Some(state), |&at| {
+            (at != StateId::EMPTY).then(|| self.states.base(at))
+        })
     }
 
     /// The accepted events that have no accepted descendant, oldest first.
@@ -261,11 +270,21 @@ impl History {
     }
 
     /// Makes `state` ready to read, from another state and changes that are in order.
-    fn write(&mut self, state: StateId, from: Snapshot, entries: &[(Key, Change)], counts: &[(Event, u32)]) -> Snapshot {
-        let present = |side: usize| entries.iter().filter(|(_, change)| change[side].is_some()).count() as u32;
+    fn write(
+        &mut self,
+        state: StateId,
+        from: Snapshot,
+        entries: &[(Key, Change)],
+        counts: &[(Event, u32)],
+    ) -> Snapshot {
+        let present = |side: usize| {
+            entries.iter().filter(|(_, change)| change[side].is_some()).count() as u32
+        };
         let snapshot = Snapshot {
             id: state,
-            entries: self.arrays.set(from.entries, entries, |(key, [_, new])| (key.index(), Event::encode(*new))),
+            entries: self
+                .arrays
+                .set(from.entries, entries, |(key, [_, new])| (key.index(), Event::encode(*new))),
             counts: self.arrays.set(from.counts, counts, |(event, count)| (event.index(), *count)),
             len: from.len + present(1) - present(0),
         };

@@ -65,7 +65,10 @@ impl World for History {
         Ok(self.count_in(state, event))
     }
 
-    fn differing_entries(&mut self, states: [Snapshot; 2]) -> Result<Vec<(Key, Change)>, Infallible> {
+    fn differing_entries(
+        &mut self,
+        states: [Snapshot; 2],
+    ) -> Result<Vec<(Key, Change)>, Infallible> {
         let mut found = Vec::new();
         let _ = self.arrays.diff(states.map(|state| state.entries), &mut |key, events| {
             found.push((Key::from_index(key), events.map(Event::decode)));
@@ -74,7 +77,10 @@ impl World for History {
         Ok(found)
     }
 
-    fn differing_counts(&mut self, states: [Snapshot; 2]) -> Result<Vec<(Event, [u32; 2])>, Infallible> {
+    fn differing_counts(
+        &mut self,
+        states: [Snapshot; 2],
+    ) -> Result<Vec<(Event, [u32; 2])>, Infallible> {
         let mut found = Vec::new();
         let _ = self.arrays.diff(states.map(|state| state.counts), &mut |event, counts| {
             found.push((Event::from_index(event), counts));
@@ -83,7 +89,12 @@ impl World for History {
         Ok(found)
     }
 
-    fn derive(&mut self, state: Snapshot, entries: &[(Key, Change)], counts: &[(Event, u32)]) -> Result<Snapshot, Infallible> {
+    fn derive(
+        &mut self,
+        state: Snapshot,
+        entries: &[(Key, Change)],
+        counts: &[(Event, u32)],
+    ) -> Result<Snapshot, Infallible> {
         let id = self.states.add(state.id, entries.iter().map(|(_, change)| *change));
         Ok(self.write(id, state, entries, counts))
     }

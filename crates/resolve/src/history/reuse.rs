@@ -53,7 +53,9 @@ impl Reuse {
     }
 
     fn keep(&mut self, kept: Kept) {
-        if !(SMALLEST_KEPT..=MOST_EVENTS_KEPT).contains(&kept.merge.size()) || kept.parents.len() > MOST_PARENTS {
+        if !(SMALLEST_KEPT..=MOST_EVENTS_KEPT).contains(&kept.merge.size())
+            || kept.parents.len() > MOST_PARENTS
+        {
             return;
         }
         self.kept.push(kept);
@@ -106,11 +108,15 @@ impl History {
         let largest = kept.iter().map(|kept| kept.merge.size()).max()?;
         let mut limit = SMALLEST_KEPT / 2;
         while limit < largest && parents.len() <= MOST_PARENTS {
-            let is_small = |&other| self.add_differences([parents[0], other], 2 * limit, &mut Shift::default());
+            let is_small = |&other| {
+                self.add_differences([parents[0], other], 2 * limit, &mut Shift::default())
+            };
             if parents[1..].iter().all(is_small) {
                 break;
             }
-            for (at, kept) in kept.iter().enumerate().rev().filter(|(_, kept)| kept.merge.size() > limit) {
+            for (at, kept) in
+                kept.iter().enumerate().rev().filter(|(_, kept)| kept.merge.size() > limit)
+            {
                 let old: Vec<_> = kept.parents.iter().map(|&state| self.snapshot(state)).collect();
                 if let Some(shift) = self.pair_up(&old, parents, limit) {
                     return Some((at, shift));
@@ -125,7 +131,8 @@ impl History {
     fn pair_up(&self, old: &[Snapshot], new: &[Snapshot], limit: usize) -> Option<Shift> {
         let mut shift = Shift::default();
         for &old in old {
-            let &near = new.iter().find(|&&new| self.add_differences([old, new], limit, &mut shift))?;
+            let &near =
+                new.iter().find(|&&new| self.add_differences([old, new], limit, &mut shift))?;
             if !shift.parents.contains(&near) {
                 shift.parents.push(near);
             }
@@ -146,7 +153,9 @@ impl History {
     /// Adds to `shift` where two states differ, unless that is in more than `limit` places.
     fn add_differences(&self, states: [Snapshot; 2], limit: usize, shift: &mut Shift) -> bool {
         let (keys, events) = (shift.keys.len(), shift.events.len());
-        let within = |found: usize| if found > limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+        let within = |found: usize| {
+            if found > limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
         let mut flow = self.arrays.diff(states.map(|state| state.counts), &mut |event, _| {
             shift.events.push(Event::from_index(event));
             within(shift.events.len() - events)

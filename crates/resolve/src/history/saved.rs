@@ -42,12 +42,22 @@ impl History {
             verdict: row.verdict,
             base: earlier_owner(at).map(|event| Moment { event, after: self.before(event) != at }),
             changes,
-            replaced: self.states.changes(row.after).first().filter(|_| row.after != row.before).and_then(|c| c[0]),
+            replaced: self
+                .states
+                .changes(row.after)
+                .first()
+                .filter(|_| row.after != row.before)
+                .and_then(|c| c[0]),
         }
     }
 
     /// Adds an event as [`Self::add`] once did. `saved` may name only events that are here.
-    pub fn restore(&mut self, pdu: &Pdu, edges: &Edges, saved: Saved) -> Result<Event, HistoryError> {
+    pub fn restore(
+        &mut self,
+        pdu: &Pdu,
+        edges: &Edges,
+        saved: Saved,
+    ) -> Result<Event, HistoryError> {
         let (gist, event) = (self.admit(pdu)?, Event::from_index(self.len()));
         let mut before = match saved.base {
             Some(Moment { event, after: true }) => self.after(event),
@@ -58,7 +68,9 @@ impl History {
             before = self.states.add(before, saved.changes);
         }
         let after = match gist.key() {
-            Some(_) if saved.verdict.is_ok() => self.states.add(before, [[saved.replaced, Some(event)]]),
+            Some(_) if saved.verdict.is_ok() => {
+                self.states.add(before, [[saved.replaced, Some(event)]])
+            }
             _ => before,
         };
         let Ok(facts) = derive_facts(self, &gist, saved.verdict, &edges.auth);

@@ -156,8 +156,10 @@ impl States {
 
     /// A short way to `target` from a state that is ready to read.
     pub fn route(&self, target: StateId) -> Route {
-        let nearest = self.live().chain([Snapshot::default()]).min_by_key(|s| (s.id.distance(target), s.id));
-        let mut route = Route { start: nearest.unwrap_or_default(), undo: Vec::new(), redo: Vec::new() };
+        let nearest =
+            self.live().chain([Snapshot::default()]).min_by_key(|s| (s.id.distance(target), s.id));
+        let mut route =
+            Route { start: nearest.unwrap_or_default(), undo: Vec::new(), redo: Vec::new() };
         let (mut from, mut to) = (route.start.id, target);
         while from != to {
             if from > to {

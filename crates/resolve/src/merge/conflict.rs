@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use hashbrown::{HashMap, HashSet};
-use roomstate_event::RoomVersion;
 use roomstate_rules::Key;
 
 use super::subgraph::Subgraph;
@@ -123,7 +122,7 @@ impl Conflict {
         first: W::State,
         observed: Observed,
     ) -> Result<Vec<(Key, Event)>, W::Error> {
-        let has_subgraph = world.version() == RoomVersion::V12;
+        let has_subgraph = world.version().state_resolution_v2_1();
         self.keys.reserve(observed.entries.len());
         self.events.reserve(observed.entries.len() + observed.presence.len());
 
@@ -140,7 +139,8 @@ impl Conflict {
         }
         for (event, new) in observed.presence {
             let old = std::mem::replace(&mut self.events.entry(event).or_default().presence, new);
-            let change = i32::from(new == Presence::SomeWithFirst) - i32::from(old == Presence::SomeWithFirst);
+            let change = i32::from(new == Presence::SomeWithFirst)
+                - i32::from(old == Presence::SomeWithFirst);
             touched.push(event);
             if has_subgraph && change != 0 {
                 for cited in world.auth_events(event)? {

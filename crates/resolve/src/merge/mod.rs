@@ -13,7 +13,6 @@ mod replay;
 mod subgraph;
 
 use hashbrown::{HashMap, HashSet};
-use roomstate_event::RoomVersion;
 use roomstate_rules::Key;
 
 use self::conflict::{Conflict, Observed};
@@ -50,7 +49,10 @@ const SETTINGS: [Key; 3] = [Key::POWER_LEVELS, Key::JOIN_RULES, Key::CREATE];
 
 impl Merge {
     /// Resolves two or more states.
-    pub fn new<W: World>(world: &mut W, parents: &[W::State]) -> Result<(Self, W::State), W::Error> {
+    pub fn new<W: World>(
+        world: &mut W,
+        parents: &[W::State],
+    ) -> Result<(Self, W::State), W::Error> {
         let observed = Observed::by_diff(world, parents)?;
         let mut merge = Self::default();
         let entries = merge.update(world, parents[0], observed)?;
@@ -89,8 +91,9 @@ impl Merge {
     ) -> Result<Vec<(Key, Option<Event>)>, W::Error> {
         let mut dirty: Vec<Key> = observed.keys().collect();
         let moved = self.conflict.update(world, first, observed)?;
-        let from_unconflicted = world.version() != RoomVersion::V12;
-        let base = Base { conflict: &self.conflict, unconflicted: from_unconflicted.then_some(first) };
+        let from_unconflicted = !world.version().state_resolution_v2_1();
+        let base =
+            Base { conflict: &self.conflict, unconflicted: from_unconflicted.then_some(first) };
 
         if self.power.is_stale(world, &moved, &dirty)? {
             let old = std::mem::replace(&mut self.power, PowerPhase::run(world, &base)?);
@@ -111,10 +114,11 @@ impl Merge {
         let events = keys.iter().flat_map(|&key| self.conflict.writers(key));
         let events = events.copied().filter(|&event| !self.power.contains(event));
         let events = mainline_order(world, events, settings[0], &mut self.positions)?;
-        let written = replay(world, &events, |world, key| match SETTINGS.iter().position(|&k| k == key) {
-            Some(setting) => Ok(settings[setting]),
-            None => self.power.entry(world, &base, key),
-        })?;
+        let written =
+            replay(world, &events, |world, key| match SETTINGS.iter().position(|&k| k == key) {
+                Some(setting) => Ok(settings[setting]),
+                None => self.power.entry(world, &base, key),
+            })?;
         keys.into_iter().map(|key| Ok((key, self.resolved(world, first, &written, key)?))).collect()
     }
 

@@ -68,7 +68,12 @@ impl PowerPhase {
     }
 
     /// The state after this phase.
-    pub fn entry<W: World>(&self, world: &mut W, base: &Base<W::State>, key: Key) -> Result<Option<Event>, W::Error> {
+    pub fn entry<W: World>(
+        &self,
+        world: &mut W,
+        base: &Base<W::State>,
+        key: Key,
+    ) -> Result<Option<Event>, W::Error> {
         match self.written.get(&key) {
             Some(&event) => Ok(Some(event)),
             None => base.entry(world, key),
@@ -78,13 +83,18 @@ impl PowerPhase {
     /// The keys at which two runs left different entries or took different events.
     pub fn differences<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Key> + 'a {
         [(self, other), (other, self)].into_iter().flat_map(|(a, b)| {
-            let differs = |event, key| !b.contains(event) || a.written.get(&key) != b.written.get(&key);
+            let differs =
+                |event, key| !b.contains(event) || a.written.get(&key) != b.written.get(&key);
             a.events.iter().filter(move |(event, key)| differs(**event, **key)).map(|(_, key)| *key)
         })
     }
 
     /// Like Synapse, this follows `auth_events` only through the full conflicted set.
-    fn graph<W: World>(&mut self, world: &mut W, base: &Base<W::State>) -> Result<Vec<Vertex>, W::Error> {
+    fn graph<W: World>(
+        &mut self,
+        world: &mut W,
+        base: &Base<W::State>,
+    ) -> Result<Vec<Vertex>, W::Error> {
         let vertex = |event| Vertex { event, unsorted_auth_events: 0, citers: SmallVec::new() };
         let mut graph: Vec<_> = base.conflict.power_events().map(vertex).collect();
         let mut places: HashMap<_, _> = base.conflict.power_events().zip(0..).collect();

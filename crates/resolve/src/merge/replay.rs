@@ -19,7 +19,11 @@ pub struct Base<'a, State> {
 }
 
 impl<State: Copy> Base<'_, State> {
-    pub fn entry<W: World<State = State>>(&self, world: &mut W, key: Key) -> Result<Option<Event>, W::Error> {
+    pub fn entry<W: World<State = State>>(
+        &self,
+        world: &mut W,
+        key: Key,
+    ) -> Result<Option<Event>, W::Error> {
         self.unconflicted.map_or(Ok(None), |parent| self.conflict.unconflicted(world, parent, key))
     }
 }

@@ -36,7 +36,11 @@ impl Subgraph {
     }
 
     /// Whether there is an end in the auth chain of `start`.
-    pub fn leads_to_an_end<W: World>(&mut self, world: &mut W, start: Event) -> Result<bool, W::Error> {
+    pub fn leads_to_an_end<W: World>(
+        &mut self,
+        world: &mut W,
+        start: Event,
+    ) -> Result<bool, W::Error> {
         if self.floor.is_none() {
             self.floor = self.ends.values().copied().min();
         }

@@ -1,0 +1,144 @@
+//! The records of a room's log. Each starts with a byte that tells its kind.
+//!
+//! | Kind | Then |
+//! |---|---|
+//! | header | the rule set, the room version, the room ID, the packed create event |
+//! | waiting | the packed event |
+//! | resolved | an [`Entry`], the event's packed body |
+//!
+//! A second resolved record for one event holds a whole copy in place of a redacted one.
+
+use roomstate_event::codec::{DecodeError, Reader, Write};
+use roomstate_event::{EventId, Pdu, RoomVersion};
+use roomstate_resolve::{
+    Edges, Event, Events, History, Link, Moment, RULE_SET, Roots, Saved, World,
+};
+use roomstate_rules::Rule;
+use roomstate_trie::Hash;
+use smallvec::SmallVec;
+
+use crate::RoomError;
+
+const HEADER: u8 = 0;
+pub const WAITING: u8 = 1;
+const RESOLVED: u8 = 2;
+
+/// All that was worked out for one event. Other events appear as their numbers.
+#[derive(Debug)]
+pub struct Entry {
+    pub link: Link,
+    pub roots: Roots,
+    pub edges: Edges,
+    pub saved: Saved,
+}
+
+pub fn write_header(out: &mut Vec<u8>, create: &Pdu) {
+    out.clear();
+    out.extend([HEADER, RULE_SET, create.version().number()]);
+    out.put_str(create.room_id());
+    create.pack(out);
+}
+
+/// The create event.
+pub fn read_header(record: &[u8]) -> Result<Pdu, RoomError> {
+    let mut input = open(record, HEADER)?;
+    if input.byte()? != RULE_SET {
+        return Err(DecodeError("the log was written under another rule set").into());
+    }
+    let version =
+        RoomVersion::from_number(input.byte()?).ok_or(DecodeError("unknown room version"))?;
+    let room_id = input.str()?;
+    Ok(Pdu::unpack(&mut input, version, room_id)?)
+}
+
+pub fn write_waiting(out: &mut Vec<u8>, pdu: &Pdu) {
+    out.clear();
+    out.push(WAITING);
+    pdu.pack(out);
+}
+
+pub fn read_waiting(record: &[u8], history: &History) -> Result<Pdu, RoomError> {
+    Ok(Pdu::unpack(&mut open(record, WAITING)?, history.version(), history.room_id())?)
+}
+
+pub fn write_resolved(out: &mut Vec<u8>, entry: &Entry, pdu: &Pdu) {
+    let Entry { link, roots, edges, saved } = entry;
+    let put = |out: &mut Vec<u8>, event| out.put_varint(Event::encode(event).into());
+    out.clear();
+    out.push(RESOLVED);
+    out.extend([*link.id.as_bytes(), link.seal.0, roots.state.0, roots.closure.0].as_flattened());
+    out.put_varint(roots.entries);
+    out.push(saved.verdict.err().map_or(0, Rule::code));
+    for events in [&edges.prev, &edges.auth] {
+        out.put_varint(events.len() as u64);
+        events.iter().for_each(|&event| put(out, Some(event)));
+    }
+    put(out, saved.base.map(|base| base.event));
+    out.push(saved.base.is_some_and(|base| base.after).into());
+    out.put_varint(saved.changes.len() as u64);
+    saved.changes.as_flattened().iter().for_each(|&event| put(out, event));
+    put(out, saved.replaced);
+    pdu.pack_body(out);
+}
+
+/// The entry, and the packed body that follows it.
+pub fn read_resolved<'a>(
+    record: &'a [u8],
+    history: &History,
+) -> Result<(Entry, Reader<'a>), DecodeError> {
+    let event = |input: &mut Reader| match input.varint()? {
+        number if number <= history.len() as u64 => Ok(Event::decode(number as u32)),
+        _ => Err(DecodeError("a record names an event that does not come before it")),
+    };
+    let events = |input: &mut Reader| -> Result<Events, DecodeError> {
+        (0..input.count(u8::MAX.into())?)
+            .map(|_| event(input)?.ok_or(DecodeError("an edge leads nowhere")))
+            .collect()
+    };
+    let mut reader = open(record, RESOLVED)?;
+    let input = &mut reader;
+    let link = Link { id: EventId::from_bytes(input.array()?), seal: Hash(input.array()?) };
+    let roots = Roots {
+        state: Hash(input.array()?),
+        closure: Hash(input.array()?),
+        entries: input.varint()?,
+    };
+    let verdict = match input.byte()? {
+        0 => Ok(()),
+        code => Err(Rule::from_code(code).ok_or(DecodeError("unknown rule"))?),
+    };
+    let edges = Edges { prev: events(input)?, auth: events(input)? };
+    let (base, after) = (event(input)?, input.byte()? != 0);
+    let changes = (0..input.count(usize::MAX)?).map(|_| Ok([event(input)?, event(input)?]));
+    let changes = changes.collect::<Result<_, DecodeError>>()?;
+    let base = base.map(|event| Moment { event, after });
+    let saved = Saved { verdict, base, changes, replaced: event(input)? };
+    Ok((Entry { link, roots, edges, saved }, reader))
+}
+
+impl Entry {
+    /// The event, from the body that followed this entry.
+    pub fn unpack(&self, mut body: Reader, history: &History) -> Result<Pdu, RoomError> {
+        let ids = |events: &[Event]| {
+            events.iter().map(|&event| history.id(event)).collect::<SmallVec<[_; 6]>>()
+        };
+        let (prev, auth) = (ids(&self.edges.prev), ids(self.edges.written_auth(history.version())));
+        Ok(Pdu::unpack_stored(
+            &mut body,
+            history.version(),
+            history.room_id(),
+            &prev,
+            &auth,
+            self.link.id,
+        )?)
+    }
+}
+
+fn open(record: &[u8], kind: u8) -> Result<Reader<'_>, DecodeError> {
+    let mut input = Reader::new(record);
+    if input.byte()? == kind {
+        Ok(input)
+    } else {
+        Err(DecodeError("a record is of the wrong kind"))
+    }
+}

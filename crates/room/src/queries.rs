@@ -1,0 +1,242 @@
+//! What a room can be asked.
+
+use roomstate_event::{EventId, Pdu, RoomVersion};
+use roomstate_resolve::{Event, History, Snapshot, StateId, Verdict, World};
+use roomstate_rules::{Key, Membership, check};
+use roomstate_trie::Hash;
+
+use crate::{Log, Room, RoomError};
+
+/// What is known of an event.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// All its ancestors are here. This answer never changes.
+    Resolved(Resolved),
+    /// It is not yet resolvable.
+    Waiting {
+        /// The ancestors that have not come, in order. Of very many, the first 64.
+        missing: Vec<EventId>,
+    },
+    /// It has not come.
+    Unknown,
+}
+
+/// An event's verdict, and the state before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Resolved {
+    /// Accepted, or the rule that rejects it.
+    pub verdict: Verdict,
+    /// The hash of the state before it.
+    pub state_hash: Hash,
+    /// How many entries that state has.
+    pub entries: u64,
+    /// The hash of the whole computation.
+    pub seal: Hash,
+}
+
+/// Events.
+impl<L: Log> Room<L> {
+    /// The room's create event.
+    pub fn create_id(&self) -> EventId {
+        self.dag.history.create_id()
+    }
+
+    /// The room's ID.
+    pub fn room_id(&self) -> &str {
+        self.dag.history.room_id()
+    }
+
+    /// The room's version.
+    pub fn version(&self) -> RoomVersion {
+        self.dag.history.version()
+    }
+
+    /// How many events are resolved. Their positions run from 0, ancestors first, and survive a
+    /// restore. Other servers have other positions.
+    #[expect(clippy::len_without_is_empty, reason = "a room has its create event")]
+    pub fn len(&self) -> usize {
+        self.dag.history.len()
+    }
+
+    /// How many events wait for an ancestor.
+    pub fn waiting_len(&self) -> usize {
+        self.dag.waiting.len()
+    }
+
+    /// Whether this event is here, and waits for an ancestor.
+    pub fn is_waiting(&self, id: &EventId) -> bool {
+        self.dag.waiting.place(id).is_some()
+    }
+
+    /// Up to `limit` events that have not come, and that others wait for.
+    pub fn missing(&self, limit: usize) -> Vec<EventId> {
+        self.dag.waiting.absent().take(limit).collect()
+    }
+
+    /// The accepted events that have no accepted descendant, in the order of their IDs.
+    pub fn heads(&self) -> Vec<EventId> {
+        let history = &self.dag.history;
+        let mut heads: Vec<_> = history.heads().map(|head| history.id(head)).collect();
+        heads.sort_unstable();
+        heads
+    }
+
+    /// The verdict and state hash at an event, or why there are none yet.
+    pub fn answer(&mut self, id: &EventId) -> Result<Answer, RoomError> {
+        if let Some(place) = self.dag.waiting.place(id) {
+            return Ok(Answer::Waiting { missing: self.missing_below(place)? });
+        }
+        let Some(event) = self.dag.history.find(id) else { return Ok(Answer::Unknown) };
+        let entry = self.read_entry(event)?;
+        Ok(Answer::Resolved(Resolved {
+            verdict: entry.saved.verdict,
+            state_hash: entry.roots.state,
+            entries: entry.roots.entries,
+            seal: entry.link.seal,
+        }))
+    }
+
+    /// The best copy of an event that has come, resolved or waiting.
+    pub fn event(&mut self, id: &EventId) -> Result<Option<Pdu>, RoomError> {
+        match self.dag.history.find(id) {
+            Some(event) => self.read_pdu(event).map(Some),
+            None => self.dag.waiting.place(id).map(|place| self.read_waiting(place)).transpose(),
+        }
+    }
+
+    /// Resolved events of which only a redacted copy has come.
+    pub fn redacted(&self) -> impl Iterator<Item = EventId> {
+        self.dag.redacted.iter().map(|&event| self.dag.history.id(event))
+    }
+
+    /// The position of a resolved event.
+    pub fn position(&self, id: &EventId) -> Option<usize> {
+        self.dag.history.find(id).map(Event::index)
+    }
+
+    /// The ID at a position below [`Self::len`].
+    pub fn id_at(&self, position: usize) -> EventId {
+        self.dag.history.id(Event::from_index(position))
+    }
+
+    /// The event at a position below [`Self::len`].
+    pub fn event_at(&mut self, position: usize) -> Result<Pdu, RoomError> {
+        self.read_pdu(Event::from_index(position))
+    }
+
+    /// The verdict of the event at a position below [`Self::len`].
+    pub fn verdict_at(&self, position: usize) -> Verdict {
+        self.dag.history.verdict(Event::from_index(position))
+    }
+
+    /// The positions of the `prev_events` and `auth_events` of the event at a position.
+    pub fn parents_at(&self, position: usize) -> impl Iterator<Item = usize> {
+        self.dag.history.parents(Event::from_index(position)).map(Event::index)
+    }
+
+    pub(crate) fn resolved(&self, id: &EventId) -> Result<Event, RoomError> {
+        self.dag.history.find(id).ok_or(RoomError::Unresolved(*id))
+    }
+}
+
+/// States.
+impl<L: Log> Room<L> {
+    /// The state before a resolved event.
+    pub fn state_before(&self, id: &EventId) -> Result<StateId, RoomError> {
+        Ok(self.dag.history.before(self.resolved(id)?))
+    }
+
+    /// The resolution of the states after some resolved events. For the heads, the current state.
+    pub fn state_after(&mut self, ids: &[EventId]) -> Result<StateId, RoomError> {
+        let events = ids.iter().map(|id| self.resolved(id)).collect::<Result<Vec<_>, _>>()?;
+        self.dag.history.tidy();
+        let Ok(state) = self.dag.history.state_after(&events);
+        Ok(state.id())
+    }
+
+    /// A state's hash.
+    pub fn state_hash(&mut self, state: StateId) -> Hash {
+        let dag = &mut self.dag;
+        dag.history.tidy();
+        dag.commitments.roots(&mut dag.history, &dag.seals, state).state
+    }
+
+    /// How many entries a state has.
+    pub fn entries(&mut self, state: StateId) -> u64 {
+        self.snapshot(state).entries()
+    }
+
+    /// One entry of a state.
+    pub fn get(&mut self, state: StateId, event_type: &str, state_key: &str) -> Option<EventId> {
+        let (state, history) = (self.snapshot(state), &self.dag.history);
+        let key = history.names().find(event_type, state_key)?;
+        history.get(state, key).map(|event| history.id(event))
+    }
+
+    /// A whole state, in the order of type and state key.
+    pub fn state(&mut self, state: StateId) -> Vec<(String, String, EventId)> {
+        let (state, history) = (self.snapshot(state), &mut self.dag.history);
+        let entries = history.entries(state).map(|(key, event)| {
+            let (event_type, state_key) = history.names().name(key);
+            (event_type.into(), state_key.into(), history.id(event))
+        });
+        let mut entries: Vec<_> = entries.collect();
+        entries.sort_unstable();
+        entries
+    }
+
+    /// The auth chain of a state's events, ancestors first.
+    pub fn auth_chain(&mut self, state: StateId) -> Vec<EventId> {
+        let (state, history) = (self.snapshot(state), &mut self.dag.history);
+        let Ok(closure) = history.differing_counts([Snapshot::default(), state]);
+        let in_state = |event| {
+            history.gist_at(event).key().and_then(|key| history.get(state, key)) == Some(event)
+        };
+        let cited =
+            closure.into_iter().filter(|&(event, [_, count])| count > u32::from(in_state(event)));
+        cited.map(|(event, _)| history.id(event)).collect()
+    }
+
+    /// Whether a user of `server` is joined.
+    pub fn has_joined_member(&mut self, state: StateId, server: &str) -> bool {
+        let (state, dag) = (self.snapshot(state), &mut self.dag);
+        let users = dag.servers.users(dag.history.names()).get(server);
+        users.is_some_and(|users| any_joined(&dag.history, state, users))
+    }
+
+    /// The servers with a joined user, in order.
+    pub fn joined_servers(&mut self, state: StateId) -> Vec<String> {
+        let (state, dag) = (self.snapshot(state), &mut self.dag);
+        let servers = dag.servers.users(dag.history.names()).iter();
+        let joined = servers.filter(|(_, users)| any_joined(&dag.history, state, users));
+        let mut joined: Vec<_> = joined.map(|(server, _)| server.clone()).collect();
+        joined.sort_unstable();
+        joined
+    }
+
+    /// The `auth_events` that an event like `pdu` should have after `state`.
+    pub fn auth_events_for(&mut self, state: StateId, pdu: &Pdu) -> Vec<EventId> {
+        let (state, history) = (self.snapshot(state), &mut self.dag.history);
+        let implied = pdu.version().room_id_is_create_id().then_some(Key::CREATE);
+        let keys = history.gist_of(pdu).auth_keys().into_iter().filter(|&key| Some(key) != implied);
+        keys.filter_map(|key| history.get(state, key)).map(|event| history.id(event)).collect()
+    }
+
+    /// Whether the rules would allow `pdu` after `state`. For templates and soft failure.
+    pub fn check_against(&mut self, state: StateId, pdu: &Pdu) -> Verdict {
+        let (state, history) = (self.snapshot(state), &mut self.dag.history);
+        let gist = history.gist_of(pdu);
+        let mut lookup = |key| history.get(state, key).map(|event| history.gist_at(event).clone());
+        check(history.version(), &gist, &mut lookup)
+    }
+
+    pub(crate) fn snapshot(&mut self, state: StateId) -> Snapshot {
+        self.dag.history.tidy();
+        self.dag.history.snapshot(state)
+    }
+}
+
+fn any_joined(history: &History, state: Snapshot, users: &[Key]) -> bool {
+    let mut memberships = users.iter().filter_map(|&user| history.get(state, user));
+    memberships.any(|event| history.gist_at(event).membership() == Some(Membership::Join))
+}

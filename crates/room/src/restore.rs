@@ -1,0 +1,53 @@
+//! Getting a room back from its log, without checking a signature or resolving a merge.
+
+use std::io;
+
+use roomstate_event::codec::DecodeError;
+
+use crate::entry;
+use crate::room::Dag;
+use crate::{Log, Room, RoomError};
+
+impl<L: Log> Room<L> {
+    /// The room that wrote `log`.
+    pub fn restore(mut log: L) -> Result<Self, RoomError> {
+        let (mut dag, mut waiting) = (None::<Dag>, Vec::new());
+        log.scan(&mut |place, record| {
+            let restored = match &mut dag {
+                None => entry::read_header(record).map(|create| dag = Some(Dag::new(&create))),
+                Some(_) if record.first() == Some(&entry::WAITING) => {
+                    waiting.push(place);
+                    Ok(())
+                }
+                Some(dag) => dag.restore_resolved(place, record),
+            };
+            restored.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+        })?;
+        let dag = dag.filter(|dag| !dag.history.is_empty());
+        let mut room =
+            Self { log, dag: dag.ok_or(DecodeError("the log holds no room"))?, buffer: Vec::new() };
+        for place in waiting {
+            let pdu = room.read_waiting(place)?;
+            let Err(missing) = room.dag.history.find_edges(&pdu) else {
+                return Err(DecodeError("an event waits though it lacks nothing").into());
+            };
+            room.dag.waiting.hold(pdu.id(), place, missing);
+        }
+        Ok(room)
+    }
+}
+
+impl Dag {
+    fn restore_resolved(&mut self, place: u64, record: &[u8]) -> Result<(), RoomError> {
+        let (entry, body) = entry::read_resolved(record, &self.history)?;
+        if let Some(event) = self.history.find(&entry.link.id) {
+            self.redacted.remove(&event);
+            self.places[event.index()] = place;
+            return Ok(());
+        }
+        let pdu = entry.unpack(body, &self.history)?;
+        let event = self.history.restore(&pdu, &entry.edges, entry.saved)?;
+        self.note(event, entry.link.seal, place, &pdu);
+        Ok(())
+    }
+}

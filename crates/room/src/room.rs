@@ -1,0 +1,240 @@
+//! Taking events in.
+
+use std::io;
+
+use hashbrown::HashSet;
+use roomstate_event::codec::DecodeError;
+use roomstate_event::{EventError, EventId, Pdu};
+use roomstate_resolve::{
+    Edges, Event, History, HistoryError, Link, Outcome, Record, Roots, World, begins_room,
+};
+use roomstate_trie::Hash;
+
+use crate::commitments::Commitments;
+use crate::entry::{self, Entry};
+use crate::log::Log;
+use crate::servers::Servers;
+use crate::waiting::Waiting;
+
+/// A room. It trusts its caller to have checked every event's signatures.
+#[derive(Debug)]
+pub struct Room<L> {
+    pub(crate) log: L,
+    pub(crate) dag: Dag,
+    /// Reused for every record that is read or written.
+    pub(crate) buffer: Vec<u8>,
+}
+
+/// The part of a room that is in memory.
+#[derive(Debug)]
+pub(crate) struct Dag {
+    pub history: History,
+    /// By event.
+    pub seals: Vec<Hash>,
+    /// By event, where the log has it.
+    pub places: Vec<u64>,
+    /// The resolved events of which only a redacted copy has come.
+    pub redacted: HashSet<Event>,
+    pub commitments: Commitments,
+    pub waiting: Waiting,
+    pub servers: Servers,
+}
+
+/// What became of an event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Inserted {
+    /// It is resolved, and so is whatever waited only for it.
+    Resolved,
+    /// It is kept until its ancestors arrive.
+    Waiting,
+    /// It was here already. A whole copy has replaced a redacted one.
+    Duplicate,
+}
+
+/// Why a room could not do what was asked.
+#[derive(Debug, thiserror::Error)]
+pub enum RoomError {
+    /// This copy of the event is refused. The room is as it was.
+    #[error(transparent)]
+    Refused(#[from] HistoryError),
+    /// A room begins with its create event.
+    #[error("{0} is not a create event without ancestors")]
+    NotCreate(EventId),
+    /// The event is not here, or waits for its ancestors.
+    #[error("{0} is not resolved here")]
+    Unresolved(EventId),
+    /// The log failed, or is damaged. The room must not be used again.
+    #[error("the room's log failed: {0}")]
+    Log(#[from] io::Error),
+}
+
+impl<L: Log> Room<L> {
+    /// Begins a room, in an empty log.
+    pub fn create(create: Pdu, mut log: L) -> Result<Self, RoomError> {
+        if !begins_room(&create) {
+            return Err(RoomError::NotCreate(create.id()));
+        }
+        let dag = Dag::new(&create);
+        dag.history.check_copy(&create)?;
+        let mut buffer = Vec::new();
+        entry::write_header(&mut buffer, &create);
+        log.append(&buffer)?;
+        let mut room = Self { log, dag, buffer };
+        room.insert(&create)?;
+        Ok(room)
+    }
+
+    /// Takes an event in, and resolves all that then can be.
+    pub fn insert(&mut self, pdu: &Pdu) -> Result<Inserted, RoomError> {
+        self.dag.history.check_copy(pdu)?;
+        if let Some(event) = self.dag.history.find(&pdu.id()) {
+            self.keep_better_copy(event, pdu)?;
+            return Ok(Inserted::Duplicate);
+        }
+        if let Some(place) = self.dag.waiting.place(&pdu.id()) {
+            if pdu.is_whole() && !self.read_waiting(place)?.is_whole() {
+                let better = self.write_waiting(pdu)?;
+                self.dag.waiting.move_to(&pdu.id(), better);
+                self.log.remove(place)?;
+            }
+            return Ok(Inserted::Duplicate);
+        }
+        match self.dag.history.find_edges(pdu) {
+            Ok(edges) => {
+                self.resolve(pdu, &edges)?;
+                self.wake(pdu.id())?;
+                Ok(Inserted::Resolved)
+            }
+            Err(missing) => {
+                let place = self.write_waiting(pdu)?;
+                self.dag.waiting.hold(pdu.id(), place, missing);
+                Ok(Inserted::Waiting)
+            }
+        }
+    }
+
+    /// Switches the reuse of work between merges on or off. It changes no answer.
+    pub fn set_reuse(&mut self, reuse: bool) {
+        self.dag.history.set_reuse(reuse);
+    }
+
+    /// The room's log, for its owner to make durable.
+    pub fn log_mut(&mut self) -> &mut L {
+        &mut self.log
+    }
+
+    /// Closes the room.
+    pub fn into_log(self) -> L {
+        self.log
+    }
+
+    fn resolve(&mut self, pdu: &Pdu, edges: &Edges) -> Result<(), RoomError> {
+        let dag = &mut self.dag;
+        let event = dag.history.add(pdu, edges)?;
+        let before = dag.history.before(event);
+        let roots = dag.commitments.roots(&mut dag.history, &dag.seals, before);
+        let link = dag.record(event, roots).link();
+        let entry = Entry { link, roots, edges: edges.clone(), saved: dag.history.saved(event) };
+        entry::write_resolved(&mut self.buffer, &entry, pdu);
+        dag.note(event, link.seal, self.log.append(&self.buffer)?, pdu);
+        Ok(())
+    }
+
+    /// Resolves whatever waited only for `id`, and so on.
+    fn wake(&mut self, id: EventId) -> Result<(), RoomError> {
+        let mut woken = Vec::new();
+        self.dag.waiting.release(&id, &mut woken);
+        while let Some(place) = woken.pop() {
+            let pdu = self.read_waiting(place)?;
+            match self.dag.history.find_edges(&pdu) {
+                Ok(edges) => {
+                    self.resolve(&pdu, &edges)?;
+                    self.log.remove(place)?;
+                    self.dag.waiting.release(&pdu.id(), &mut woken);
+                }
+                Err(missing) => self.dag.waiting.hold(pdu.id(), place, missing),
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_better_copy(&mut self, event: Event, pdu: &Pdu) -> Result<(), RoomError> {
+        if pdu.is_whole() && self.dag.redacted.remove(&event) {
+            let entry = self.read_entry(event)?;
+            entry::write_resolved(&mut self.buffer, &entry, pdu);
+            self.dag.places[event.index()] = self.log.append(&self.buffer)?;
+        }
+        Ok(())
+    }
+
+    fn write_waiting(&mut self, pdu: &Pdu) -> io::Result<u64> {
+        entry::write_waiting(&mut self.buffer, pdu);
+        self.log.append(&self.buffer)
+    }
+
+    pub(crate) fn read_waiting(&mut self, place: u64) -> Result<Pdu, RoomError> {
+        self.log.read(place, &mut self.buffer)?;
+        entry::read_waiting(&self.buffer, &self.dag.history)
+    }
+
+    pub(crate) fn read_entry(&mut self, event: Event) -> Result<Entry, RoomError> {
+        self.log.read(self.dag.places[event.index()], &mut self.buffer)?;
+        Ok(entry::read_resolved(&self.buffer, &self.dag.history)?.0)
+    }
+
+    pub(crate) fn read_pdu(&mut self, event: Event) -> Result<Pdu, RoomError> {
+        self.log.read(self.dag.places[event.index()], &mut self.buffer)?;
+        let (entry, body) = entry::read_resolved(&self.buffer, &self.dag.history)?;
+        entry.unpack(body, &self.dag.history)
+    }
+}
+
+impl Dag {
+    pub fn new(create: &Pdu) -> Self {
+        Self {
+            history: History::new(create),
+            seals: Vec::new(),
+            places: Vec::new(),
+            redacted: HashSet::new(),
+            commitments: Commitments::default(),
+            waiting: Waiting::default(),
+            servers: Servers::default(),
+        }
+    }
+
+    /// Fills in the columns of the newest event.
+    pub fn note(&mut self, event: Event, seal: Hash, place: u64, pdu: &Pdu) {
+        self.seals.push(seal);
+        self.places.push(place);
+        if !pdu.is_whole() {
+            self.redacted.insert(event);
+        }
+    }
+
+    pub fn link(&self, event: Event) -> Link {
+        Link { id: self.history.id(event), seal: self.seals[event.index()] }
+    }
+
+    /// What the seal of `event` is the hash of, given the roots before it.
+    pub fn record(&mut self, event: Event, before: Roots) -> Record {
+        let Ok(facts) = self.history.facts(event);
+        let history = &self.history;
+        let outcome = Outcome { before, verdict: history.verdict(event), facts };
+        let key = history.gist_at(event).key().map(|key| history.names().name(key));
+        let link = |event| Ok::<_, std::convert::Infallible>(self.link(event));
+        let Ok(record) = Record::of(history.id(event), key, &history.edges(event), &outcome, link);
+        record
+    }
+}
+
+impl From<DecodeError> for RoomError {
+    fn from(error: DecodeError) -> Self {
+        Self::Log(io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+}
+
+impl From<EventError> for RoomError {
+    fn from(error: EventError) -> Self {
+        Self::Log(io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+}

@@ -1,0 +1,145 @@
+//! Events that wait for an ancestor.
+//!
+//! A whole room may be here, if it arrives backwards, so the events themselves stay in the log.
+//! Each waits for just one of the parents that it lacks, and is looked at again when that resolves.
+
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use foldhash::fast::RandomState;
+use hashbrown::{HashMap, HashTable};
+use roomstate_event::EventId;
+
+use crate::{Log, Room, RoomError};
+
+/// How many missing ancestors an answer names at most.
+const MOST_NAMED: usize = 64;
+const ABSENT: u64 = u64::MAX;
+const END: u32 = u32::MAX;
+
+#[derive(Debug, Default)]
+pub struct Waiting {
+    slots: Vec<Slot>,
+    free: Vec<u32>,
+    by_id: HashTable<u32>,
+    hasher: RandomState,
+    /// The slots of events that are waited for, and are not here even to wait.
+    absent: BTreeSet<u32>,
+    /// By place in the log, the missing ancestors that have been worked out since the last change.
+    named: HashMap<u64, Arc<[EventId]>>,
+}
+
+/// An event that waits, is waited for, or both.
+#[derive(Debug)]
+struct Slot {
+    id: EventId,
+    place: u64,
+    first_waiter: u32,
+    /// The next event that waits for the same parent as this one.
+    next_waiter: u32,
+}
+
+impl Waiting {
+    pub fn len(&self) -> usize {
+        self.by_id.len() - self.absent.len()
+    }
+
+    /// Where the log has this waiting event.
+    pub fn place(&self, id: &EventId) -> Option<u64> {
+        self.find(id).map(|slot| self.slots[slot as usize].place).filter(|&place| place != ABSENT)
+    }
+
+    pub fn absent(&self) -> impl Iterator<Item = EventId> {
+        self.absent.iter().map(|&slot| self.slots[slot as usize].id)
+    }
+
+    /// Makes an event wait for `missing`. It must not be waiting for anything else.
+    pub fn hold(&mut self, id: EventId, place: u64, missing: EventId) {
+        let (waiter, awaited) = (self.move_to(&id, place), self.slot(&missing));
+        let next = std::mem::replace(&mut self.slots[awaited as usize].first_waiter, waiter);
+        self.slots[waiter as usize].next_waiter = next;
+    }
+
+    /// Notes where the log has an event. Returns its slot.
+    pub fn move_to(&mut self, id: &EventId, place: u64) -> u32 {
+        let slot = self.slot(id);
+        self.slots[slot as usize].place = place;
+        self.absent.remove(&slot);
+        self.named = HashMap::new();
+        slot
+    }
+
+    /// Forgets an event that is now resolved, and adds the places of its waiters to `woken`.
+    pub fn release(&mut self, id: &EventId, woken: &mut Vec<u64>) {
+        self.named = HashMap::new();
+        let entry =
+            self.by_id.find_entry(self.hasher.hash_one(id), |&s| self.slots[s as usize].id == *id);
+        let Ok(entry) = entry else { return };
+        let slot = entry.remove().0;
+        let mut waiter = self.slots[slot as usize].first_waiter;
+        while let Some(slot) = self.slots.get(waiter as usize) {
+            woken.push(slot.place);
+            waiter = slot.next_waiter;
+        }
+        self.absent.remove(&slot);
+        if self.by_id.is_empty() {
+            *self = Self::default();
+        } else {
+            self.free.push(slot);
+        }
+    }
+
+    fn find(&self, id: &EventId) -> Option<u32> {
+        self.by_id
+            .find(self.hasher.hash_one(id), |&slot| self.slots[slot as usize].id == *id)
+            .copied()
+    }
+
+    fn slot(&mut self, id: &EventId) -> u32 {
+        if let Some(slot) = self.find(id) {
+            return slot;
+        }
+        let fresh = Slot { id: *id, place: ABSENT, first_waiter: END, next_waiter: END };
+        let slot = self.free.pop().unwrap_or(self.slots.len() as u32);
+        match self.slots.get_mut(slot as usize) {
+            Some(old) => *old = fresh,
+            None => self.slots.push(fresh),
+        }
+        let hash = |slot: &u32| self.hasher.hash_one(self.slots[*slot as usize].id);
+        self.by_id.insert_unique(hash(&slot), slot, hash);
+        self.absent.insert(slot);
+        slot
+    }
+}
+
+impl<L: Log> Room<L> {
+    /// The absent ancestors of the waiting event at `start`: all of them, or else the least IDs.
+    pub(crate) fn missing_below(&mut self, start: u64) -> Result<Vec<EventId>, RoomError> {
+        let mut stack = vec![start];
+        while let Some(&place) = stack.last() {
+            if !self.dag.waiting.named.contains_key(&place) {
+                let (pdu, height) = (self.read_waiting(place)?, stack.len());
+                let (history, waiting) = (&self.dag.history, &mut self.dag.waiting);
+                let (mut missing, mut shared) = (Vec::new(), None);
+                for id in pdu.prev_events().iter().chain(pdu.auth_events()) {
+                    match waiting.place(id).map(|place| (place, waiting.named.get(&place))) {
+                        Some((_, Some(named))) => missing.extend_from_slice(shared.insert(named)),
+                        Some((parent, None)) => stack.push(parent),
+                        None => missing.extend(history.find(id).is_none().then_some(id)),
+                    }
+                }
+                if stack.len() > height {
+                    continue;
+                }
+                missing.sort_unstable();
+                missing.dedup();
+                missing.truncate(MOST_NAMED);
+                let shared = shared.filter(|named| named[..] == missing).cloned();
+                waiting.named.insert(place, shared.unwrap_or_else(|| missing.into()));
+            }
+            stack.pop();
+        }
+        Ok(self.dag.waiting.named[&start].to_vec())
+    }
+}
