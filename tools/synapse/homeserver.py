@@ -6,6 +6,7 @@ in which Synapse treats an event that it pulls from another server.
 """
 
 import logging
+import traceback
 from pathlib import Path
 
 from signedjson.key import decode_verify_key_base64
@@ -13,7 +14,7 @@ from synapse.api.constants import RejectedReason
 from synapse.api.room_versions import KNOWN_ROOM_VERSIONS
 from synapse.app.homeserver import create_homeserver
 from synapse.config.homeserver import HomeServerConfig
-from synapse.event_auth import validate_event_for_room_version
+from synapse.event_auth import check_state_dependent_auth_rules, validate_event_for_room_version
 from synapse.federation.federation_base import InvalidEventSignatureError, event_from_pdu_json
 from synapse.storage.keys import FetchKeyResult
 from synapse.util.json import json_decoder
@@ -75,7 +76,10 @@ class Homeserver:
         if await self.store.have_events_in_timeline(ancestors) != ancestors:
             return {"outcome": "waiting"}
 
-        context = await self.hs.get_state_handler().compute_event_context(event)
+        try:
+            context = await self.hs.get_state_handler().compute_event_context(event)
+        except Exception as error:
+            return failure("raised_in_merge" if in_rules(error) else "failed", error)
         state = sorted((await context.get_prev_state_ids()).values())
         try:
             # As history, so that soft failure and "current state", which depend on the order of
@@ -103,6 +107,11 @@ class Homeserver:
         except Exception as second:
             return failure("unstorable", second)
         return failure("raised", error)
+
+
+def in_rules(error: Exception) -> bool:
+    frames = traceback.walk_tb(error.__traceback__)
+    return any(frame.f_code is check_state_dependent_auth_rules.__code__ for frame, _ in frames)
 
 
 def failure(outcome: str, error: Exception) -> dict:

@@ -10,6 +10,8 @@ Answers each with one line, a list with an entry for each PDU:
 
     accepted, rejected   Synapse's verdict
     raised               its rules raised some other error instead of deciding
+    raised_in_merge      they did so while it resolved the state before the event
+    failed               that resolution failed for another reason
     unstorable           its database cannot hold the event
     waiting              it lacks an ancestor
     malformed, unsigned  it drops this copy: for its shape or size, or for its signatures

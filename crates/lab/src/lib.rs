@@ -4,5 +4,6 @@
 
 pub mod generate;
 mod graph;
+pub mod hostile;
 pub mod peers;
 pub mod reference;

@@ -55,7 +55,8 @@ impl<'a> Merge<'a> {
             conflicted_subgraph(&not_in_all(&sets), auth_events)
         });
 
-        let states = states.iter().map(|state| state.iter().map(|id| by_id[id]).collect()).collect();
+        let states =
+            states.iter().map(|state| state.iter().map(|id| by_id[id]).collect()).collect();
         Merge { create, events, states, auth_chains, subgraph }
     }
 

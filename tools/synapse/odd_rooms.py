@@ -1,0 +1,235 @@
+"""Prints tiny rooms that each end in one odd PDU, in the input format of `judge.py`.
+
+The hostile rooms test the rules and the resolution; these test what comes before: JSON, shape,
+limits, hashes, IDs and signatures. Synapse hashes and signs them, so that our code has no part in
+making them. A PDU that Synapse cannot even parse has no valid signature.
+"""
+
+import hashlib
+import itertools
+import json
+
+from signedjson.key import decode_signing_key_base64, encode_verify_key_base64
+from synapse.api.room_versions import KNOWN_ROOM_VERSIONS
+from synapse.crypto.event_signing import add_hashes, compute_event_signature
+from synapse.events import make_event_from_dict
+from unpaddedbase64 import encode_base64
+
+ALICE = "@alice:a.test"
+ABSENT = object()
+UNKNOWN_ID = "$" + "A" * 43
+KEY = decode_signing_key_base64("ed25519", "1", encode_base64(hashlib.sha256(b"odd").digest()))
+SERVERS = ["a.test", "b.test", "a.test:8448", "[::1]", "not a host", ""]
+SERIALS = itertools.count(1000)
+ODD_VALUES = [ABSENT, None, True, 1, "x", [], {}]
+
+
+class Room:
+    """A create event and its creator's join, to which one PDU is added."""
+
+    def __init__(self, version: str, name: str):
+        self.version, self.name = version, name
+        self.room_version = KNOWN_ROOM_VERSIONS[version]
+        # Keeps apart the IDs of PDUs that differ only in what redaction removes.
+        self.serial = next(SERIALS)
+        content = {"room_version": version, "creator": ALICE}
+        self.create = event("m.room.create", "", content, [], [])
+        if version != "12":
+            self.create["room_id"] = f"!v{version}:a.test"
+
+        create = self.parse(self.signed(self.create))
+        self.create_id, self.room_id = create.event_id, create.room_id
+        auth = [] if version == "12" else [create.event_id]
+        self.join = event("m.room.member", ALICE, {"membership": "join"}, [create.event_id], auth)
+        self.join["room_id"] = self.room_id
+        self.join_id = self.parse(self.signed(self.join)).event_id
+        self.pdu = event("m.room.topic", "", {"topic": "t"}, [self.join_id], [*auth, self.join_id])
+        self.pdu.update(room_id=self.room_id, origin_server_ts=self.serial)
+
+    def parse(self, pdu: dict):
+        return make_event_from_dict(pdu, self.room_version)
+
+    def signed(self, pdu: dict, servers=("a.test",), rehash=True) -> dict:
+        pdu = {"signatures": {}, **pdu}
+        try:
+            if rehash:
+                add_hashes(pdu)
+            for server in servers:
+                pdu["signatures"] = compute_event_signature(self.parse(pdu), server, KEY)
+        except Exception:
+            pass
+        return pdu
+
+    def ending_in(self, text: str, alone=False) -> dict:
+        before = [] if alone else [dumps(self.signed(pdu)) for pdu in (self.create, self.join)]
+        keys = {server: {"ed25519:1": encode_verify_key_base64(KEY.verify_key)} for server in SERVERS}
+        return {"name": self.name, "version": self.version, "keys": keys, "pdus": [*before, text]}
+
+
+def event(event_type, state_key, content, prev_events, auth_events) -> dict:
+    return {
+        "type": event_type, "state_key": state_key, "sender": ALICE, "content": content,
+        "prev_events": prev_events, "auth_events": auth_events, "depth": 1, "origin_server_ts": 1,
+    }  # fmt: skip
+
+
+def dumps(value) -> str:
+    return json.dumps(value, separators=(",", ":"))
+
+
+def changed(pdu: dict, **fields) -> dict:
+    return {name: value for name, value in {**pdu, **fields}.items() if value is not ABSENT}
+
+
+def label(fields: dict) -> str:
+    texts = {name: "absent" if value is ABSENT else dumps(value) for name, value in fields.items()}
+    brief = lambda text: text if len(text) < 90 else f"{text[:30]}...({len(text)})"
+    return " ".join(f"{name}={brief(text)}" for name, text in texts.items())
+
+
+def nested(depth: int):
+    return json.loads("[" * depth + "]" * depth)
+
+
+def signed_fields():
+    """Top-level fields as their sender signs them."""
+    for name in (
+        "type state_key sender room_id content depth origin_server_ts prev_events auth_events "
+        "origin membership prev_state redacts event_id age_ts outlier destinations replaces_state "
+        "prev_content prev_state_events msc4354_sticky other"
+    ).split():
+        yield from ({name: value} for value in ODD_VALUES)
+    for number in (-(2**53), -(2**53) + 1, -1, 0, 2**53 - 1, 2**53, 2**64, 1.0):
+        yield from ({"depth": number}, {"origin_server_ts": number}, {"content": {"n": number}})
+    for text in ("", "x" * 255, "x" * 256, "é" * 127, "é" * 128, "é" * 256, "\0", "\x7f\u2028😀"):
+        yield from ({"type": text}, {"state_key": text}, {"content": {text: text}})
+    for localpart in ("@", "", "alice", "@É", "@a b", "@\0", "@" + "x" * 247, "@" + "x" * 248):
+        yield {"sender": f"{localpart}:a.test"}
+    yield from ({"sender": f"@alice:{server}"} for server in SERVERS[1:])
+    yield from ({"content": {"n": nested(depth)}} for depth in (100, 124, 125, 126, 127, 128, 200))
+    for name in ("prev_events", "auth_events"):
+        for ids in ([UNKNOWN_ID], ["$x:a.test"], [UNKNOWN_ID[:-1] + "B"], [1], [[UNKNOWN_ID, {}]]):
+            yield {name: ids}
+        yield from ({name: [f"${n:042}A" for n in range(count)]} for count in (10, 11, 20, 21))
+    member = {"type": "m.room.member", "state_key": "@bob:b.test"}
+    for value in ODD_VALUES:
+        yield {**member, "content": changed({}, membership=value)}
+        for invite in (value, changed({"a": 1}, signed=value)):
+            yield {**member, "content": changed({"membership": "invite"}, third_party_invite=invite)}
+    yield from ({"type": kind, "content": KEPT_KEYS} for kind in KEPT_TYPES)
+
+
+# Redaction keeps some of these keys for some of these types, and so they decide the event ID.
+KEPT_TYPES = [
+    f"m.room.{name}"
+    for name in "create member join_rules power_levels aliases history_visibility redaction".split()
+]
+KEPT_KEYS = dict.fromkeys(
+    "creator membership join_rule allow ban events events_default invite kick redact state_default "
+    "users users_default notifications aliases history_visibility redacts other".split(),
+    "x",
+)
+
+
+def relayed_fields():
+    """What a relay can change after the signing."""
+    for name in ("unsigned", "signatures", "hashes", "event_id", "age_ts", "other"):
+        yield from ({name: value} for value in ODD_VALUES)
+    yield from ({"content": {}}, {"content": {"topic": "forged"}}, {"depth": 2})
+    yield from ({"unsigned": {"n": 1.5}}, {"unsigned": {"age": 1.5}}, {"unsigned": {"n": "x" * 70000}})
+
+
+def signatures(good: str):
+    for text in (good + "==", good + "=", good[:-1], " " + good, good[:-1] + chr(ord(good[-1]) + 1)):
+        yield {"a.test": {"ed25519:1": text}}
+    yield {"a.test": {"ed25519:1": good.replace("+", "-").replace("/", "_")}}
+    yield from ({"a.test": {"ed25519:2": good}}, {"b.test": {"ed25519:1": good}}, {"a.test": {}})
+    for value in ODD_VALUES[1:]:
+        yield {"a.test": {"ed25519:1": good, "ed25519:2": value}}
+        yield {"a.test": {"ed25519:1": good, "other:1": value}}
+        yield {"a.test": {"ed25519:1": good}, "b.test": value}
+
+
+def hashes(good: str):
+    for text in (good + "=", good[:-1], good[:-2], good.replace("+", "-").replace("/", "_"), "", "!"):
+        yield {"sha256": text}
+    yield from ({}, {"sha512": good}, {"sha256": 1})
+    yield from ({"sha256": good, "sha512": value} for value in ODD_VALUES[1:])
+
+
+# Other spellings of `"n":0`, signed as that.
+SPELLINGS = [
+    '"n":-0', '"n":0.0', '"n":0e0', '"n":00', '"n":+0', '"n":NaN', '"n" :\t0', '"\\u006e":0',
+    '"n":1,"n":0', '"n":0,"n":1', '"n":1.5,"n":0', '"n":0,', '"n":"\\ud800","n":0', '"n":"\\ud800"',
+    '"n":"\\ud83d\\ude00"', '"n":"\t"', '"n":"\\x"', '"n":99999999999999999999,"n":0',
+]  # fmt: skip
+
+
+def create_fields(version: str):
+    content = {"room_version": version, "creator": ALICE}
+    for name in ("room_version", "creator", "m.federate", "additional_creators"):
+        yield from ({"content": changed(content, **{name: value})} for value in ODD_VALUES)
+    yield from ({"content": {**content, "room_version": other}} for other in ("1", "10", "12", "99"))
+    for user in ("@b:b.test", "b", "@:b", "@b:", "@b:not a host", "@b:b:x", "@b:[::1]:1", "@É:é", 1):
+        yield {"content": {**content, "additional_creators": [user]}}
+    yield from ({"content": {**content, "additional_creators": [f"@{'b' * n}:b"]}} for n in (252, 253))
+    yield from ({"room_id": room_id} for room_id in (f"!{version}:b.test", f"!{version}", f"{version}:a.test"))
+    yield from ({"state_key": "x"}, {"state_key": ABSENT}, {"sender": "@bob:b.test"})
+
+
+def rooms(version: str):
+    for fields in signed_fields():
+        room = Room(version, label(fields))
+        sender = str(fields.get("sender", ALICE))
+        servers = [sender.partition(":")[2]] if ":" in sender else ["a.test"]
+        yield room.ending_in(dumps(room.signed(changed(room.pdu, **fields), servers)))
+    for fields in relayed_fields():
+        room = Room(version, "relayed " + label(fields))
+        yield room.ending_in(dumps(changed(room.signed(room.pdu), **fields)))
+    for index, shape in enumerate(signatures("GOOD+/A")):
+        room = Room(version, label({"signatures": shape}))
+        pdu = room.signed(room.pdu)
+        odd = list(signatures(pdu["signatures"]["a.test"]["ed25519:1"]))[index]
+        yield room.ending_in(dumps(changed(pdu, signatures=odd)))
+    for index, shape in enumerate(hashes("GOOD+/A")):
+        room = Room(version, label({"hashes": shape}))
+        odd = list(hashes(room.signed(room.pdu)["hashes"]["sha256"]))[index]
+        yield room.ending_in(dumps(room.signed(changed(room.pdu, hashes=odd), rehash=False)))
+    for spelling in SPELLINGS:
+        room = Room(version, "spelt " + spelling)
+        text = dumps(room.signed(changed(room.pdu, content={"n": 0})))
+        yield room.ending_in(text.replace('"n":0', spelling))
+    for before, after in ((" ", "\n"), ("\ufeff", ""), ("", "x"), ("[", "]")):
+        room = Room(version, label({"between": [before, after]}))
+        yield room.ending_in(before + dumps(room.signed(room.pdu)) + after)
+    for size in (65_521, 65_522, 65_523, 65_535, 65_536, 65_537):
+        room = Room(version, f"{size} bytes")
+        padding = size - len(dumps(room.signed(changed(room.pdu, content={"n": ""}))))
+        yield room.ending_in(dumps(room.signed(changed(room.pdu, content={"n": "x" * padding}))))
+    for name, cited in (("prev_events", "join"), ("auth_events", "join"), ("auth_events", "create")):
+        room = Room(version, f"{name} repeats the {cited} event")
+        ids = [*room.pdu[name], getattr(room, f"{cited}_id")]
+        yield room.ending_in(dumps(room.signed(changed(room.pdu, **{name: ids}))))
+    for servers in (["a.test"], ["b.test"], ["a.test", "b.test"]):
+        for content in (
+            {"membership": "join", "join_authorised_via_users_server": "@bob:b.test"},
+            {"membership": "leave", "join_authorised_via_users_server": "@bob:b.test"},
+            {"membership": "invite", "third_party_invite": {"signed": {"token": "t"}}},
+            {"membership": "invite", "third_party_invite": {}},
+        ):
+            room = Room(version, label({"signers": servers, "content": content}))
+            pdu = changed(room.pdu, type="m.room.member", state_key=ALICE, content=content)
+            yield room.ending_in(dumps(room.signed(pdu, servers)))
+    for fields in create_fields(version):
+        room = Room(version, "create " + label(fields))
+        pdu = changed(room.create, origin_server_ts=room.serial)
+        if "room_id" in pdu:
+            pdu["room_id"] = f"!{room.serial}:a.test"
+        pdu = changed(pdu, **fields)
+        yield room.ending_in(dumps(room.signed(pdu, [pdu["sender"].partition(":")[2]])), alone=True)
+
+
+if __name__ == "__main__":
+    for version in ("10", "11", "12"):
+        for room in rooms(version):
+            print(json.dumps(room))
