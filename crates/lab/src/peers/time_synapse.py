@@ -9,7 +9,7 @@ import json
 import sys
 import time
 
-import synapse.state  # Before synapse.event_auth, with which it forms an import cycle.
+import synapse.event_auth  # First, or synapse.state fails on an import cycle.
 from synapse.api.room_versions import KNOWN_ROOM_VERSIONS
 from synapse.events import make_event_from_dict
 from synapse.state.v2 import resolve_events_with_store
