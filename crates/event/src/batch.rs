@@ -50,11 +50,14 @@ impl SignatureBatch {
     }
 
     /// Adds the signatures that [`Pdu::verify`] would check. `Ok` says only that they are there,
-    /// well-formed and under known keys: [`verify`](Self::verify) has the last word.
+    /// well-formed and under known keys: [`verify`](Self::verify) has the last word. An error
+    /// fails the batch too.
     pub fn add(&mut self, event: &Pdu, keys: &Keys) -> Result<(), SignatureError> {
-        event.check_signatures(keys, |key, message, signature| {
+        let added = event.check_signatures(keys, |key, message, signature| {
             self.add_signature(key, message, signature)
-        })
+        });
+        self.failed |= added.is_err();
+        added
     }
 
     /// Adds a signature on any message. A malformed one, or one under a key of small order, gives

@@ -1,0 +1,190 @@
+//! Keys, signatures and batches.
+
+use std::path::Path;
+
+use roomstate_event::RoomVersion::{V10, V11};
+use roomstate_event::{
+    Keys, Pdu, SignatureBatch, SignatureError, SigningKey, VerifyingKey, sign_json, verify_json,
+};
+use serde_json::{Value, json};
+
+use crate::{event, key, keys, parse, signers};
+
+/// The key in the appendix of the spec.
+fn spec_key() -> SigningKey {
+    SigningKey::from_file_text("domain", "ed25519 1 YJDBA9Xnr2sVqXD9Vj7XVUnmFZcZrlw8Md7kMW+3XA1\n")
+        .unwrap()
+}
+
+#[test]
+fn the_specs_signed_objects() {
+    let keys = br#"{"domain": {"ed25519:1": "XGX0JRS2Af3be3knz2fBiRbApjm2Dh61gXDJA8kcJNI"}}"#;
+    let keys = Keys::from_json(keys).unwrap();
+    for (mut object, expected) in [
+        (
+            json!({}),
+            "K8280/U9SSy9IVtjBuVeLr+HpOB4BQFWbg+UZaADMtTdGYI7Geitb76LTrr5QV/7Xg4ahLwYGYZzuHGZKM5ZAQ",
+        ),
+        (
+            json!({"one": 1, "two": "Two"}),
+            "KqmLSbO39/Bzb0QIYE82zqLwsA+PDzYIpIRA2sRQ4sL53+sN6/fpNSoqE7BP7vBZhG6kYdD13EIMJpvhJI+6Bw",
+        ),
+    ] {
+        sign_json(&mut object, &spec_key()).unwrap();
+        assert_eq!(object["signatures"]["domain"]["ed25519:1"], expected);
+        object["unsigned"] = json!({"age": 1});
+        assert_eq!(verify_json(&object, "domain", &keys), Ok(()));
+        object["one"] = json!(2);
+        assert!(matches!(verify_json(&object, "domain", &keys), Err(SignatureError::Bad { .. })));
+    }
+}
+
+#[test]
+fn the_specs_signed_event() {
+    let unhashed = br#"{
+        "room_id": "!x:domain", "sender": "@a:domain", "origin": "domain",
+        "origin_server_ts": 1000000, "signatures": {}, "hashes": {}, "type": "X", "content": {},
+        "prev_events": [], "auth_events": [], "depth": 3, "unsigned": {"age_ts": 1000000}
+    }"#;
+    let signed = Pdu::from_unhashed_json(unhashed, V10).unwrap().sign(&spec_key());
+    let json: Value = serde_json::from_str(&signed.to_json()).unwrap();
+    assert_eq!(json["hashes"]["sha256"], "5jM4wQpv6lnBo7CLIghJuHdW+s2CMBJPUOGOC89ncos");
+    assert_eq!(
+        json["signatures"]["domain"]["ed25519:1"],
+        "KxwGjPSDEtvnFgU00fwFz+l6d2pJM6XBIaMEn81SXPTRl16AqLAYqfIReFGZlHi5KLjAWbOoMszkwsQma+lYAg"
+    );
+}
+
+#[test]
+fn key_files_round_trip_and_keys_only_accumulate() {
+    let read = SigningKey::from_file_text("a", &key("a").to_file_text()).unwrap();
+    assert_eq!((read.key_id(), read.verifying_key()), ("ed25519:1", key("a").verifying_key()));
+    assert!(SigningKey::from_file_text("a", "ed25519 1 AAAA").is_err());
+
+    let mut known = keys(&["a", "b"]);
+    assert!(!known.insert("a", "ed25519:1", key("b").verifying_key()));
+    assert_eq!(Keys::from_json(known.to_json().as_bytes()), Ok(keys(&["a", "b"])));
+    assert!(Keys::from_json(br#"{"a": {"ed25519:1": "AAAA"}}"#).is_err());
+}
+
+#[test]
+fn who_must_sign() {
+    let via = "join_authorised_via_users_server";
+    for (content, expected) in [
+        (json!({"membership": "join"}), &["a"][..]),
+        (json!({"membership": "join", via: "@bob:b"}), &["a", "b"]),
+        (json!({"membership": "join", via: "@bob:a"}), &["a"]),
+        (json!({"membership": "leave", via: "@bob:b"}), &["a"]),
+        (json!({"membership": "invite", "third_party_invite": {"signed": {}}}), &[]),
+        (json!({"membership": "invite", "third_party_invite": {"signed": 1}}), &["a"]),
+        (json!({"membership": "join", "third_party_invite": {"signed": {}}}), &["a"]),
+    ] {
+        assert_eq!(
+            signers(&parse(&event(json!({"content": content})), V10)),
+            expected,
+            "{content}"
+        );
+        let not_a_member_event = event(json!({"type": "x", "content": content}));
+        assert_eq!(signers(&parse(&not_a_member_event, V10)), ["a"]);
+    }
+}
+
+#[test]
+fn what_counts_as_signed() {
+    let content =
+        json!({"membership": "join", "join_authorised_via_users_server": "@bob:b", "x": 1});
+    let half = parse(&event(json!({"content": content})), V11).sign(&key("a"));
+    let signed = half.sign(&key("b"));
+    let both = keys(&["a", "b"]);
+    assert_eq!(signed.verify(&both), Ok(()));
+    assert_eq!(signed.redacted().verify(&both), Ok(()));
+    assert_eq!(half.verify(&both), Err(SignatureError::Missing { server: "b".into() }));
+    assert_eq!(half.verify(&keys(&[])), Err(SignatureError::Missing { server: "b".into() }));
+    let unknown = SignatureError::UnknownKey { server: "a".into(), key_id: "ed25519:1".into() };
+    assert_eq!(signed.verify(&keys(&["b"])), Err(unknown));
+
+    // A wrong signature beside a right one matters only once its key ID is known.
+    let twice = signed.sign(&SigningKey::from_seed("a", "2", [0; 32]));
+    assert_eq!(twice.verify(&both), Ok(()));
+    let mut more = both.clone();
+    more.insert("a", "ed25519:2", key("c").verifying_key());
+    let bad = SignatureError::Bad { server: "a".into(), key_id: "ed25519:2".into() };
+    assert_eq!(twice.verify(&more), Err(bad));
+}
+
+fn batch_passes<'a>(events: impl IntoIterator<Item = &'a Pdu>, keys: &Keys) -> bool {
+    let mut batch = SignatureBatch::new();
+    events.into_iter().for_each(|event| batch.add(event, keys).unwrap());
+    batch.verify()
+}
+
+#[test]
+fn one_forgery_fails_a_batch() {
+    let servers = ["a", "b", "c"];
+    let signed = |depth: usize, key: SigningKey| {
+        let sender = format!("@user:{}", key.server());
+        parse(&event(json!({"depth": depth, "sender": sender})), V11).sign(&key)
+    };
+    let events: Vec<_> = (0..20).map(|n| signed(n, key(servers[n % 3]))).collect();
+    let forged = signed(0, SigningKey::from_seed("a", "1", [0; 32]));
+    let keys = keys(&servers);
+    assert!(batch_passes(&events, &keys) && batch_passes([], &keys));
+    for at in 0..=events.len() {
+        assert!(!batch_passes(events[..at].iter().chain([&forged]).chain(&events[at..]), &keys));
+    }
+    // Enough for the batch to settle early, which it must not forget.
+    let many = || events.iter().cycle().take(17_000);
+    assert!(batch_passes(many(), &keys));
+    assert!(!batch_passes([&forged].into_iter().chain(many()), &keys));
+}
+
+#[test]
+fn errors_in_a_batch_do_not_cancel() {
+    let key = key("a");
+    let mut batch = SignatureBatch::new();
+    for (message, change) in [(b"one", 1), (b"two", -1)] {
+        let mut signature = key.sign(message);
+        signature[32] = signature[32].checked_add_signed(change).unwrap();
+        assert!(batch.add_signature(&key.verifying_key(), message, &signature));
+    }
+    assert!(!batch.verify());
+}
+
+#[test]
+fn an_event_that_could_not_be_added_fails_the_batch() {
+    let mut batch = SignatureBatch::new();
+    assert!(batch.add(&parse(&event(json!({})), V11), &keys(&["a"])).is_err());
+    assert!(!batch.verify());
+}
+
+/// ed25519-speccheck's twelve edge cases, if they have been put beside the repository.
+#[test]
+fn edge_cases_of_ed25519() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let Ok(cases) = std::fs::read(root.join("../shared/vectors/ed25519-speccheck/cases.json"))
+    else {
+        return eprintln!("skipped: no ed25519-speccheck vectors");
+    };
+    let (mut pass_singly, mut pass_in_a_batch) = (Vec::new(), Vec::new());
+    for (index, case) in serde_json::from_slice::<Vec<Value>>(&cases).unwrap().iter().enumerate() {
+        let bytes = |field: &str| -> Vec<u8> {
+            let hex = case[field].as_str().unwrap();
+            (0..hex.len())
+                .step_by(2)
+                .map(|at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap())
+                .collect()
+        };
+        let key = VerifyingKey::from_bytes(&bytes("pub_key").try_into().unwrap()).unwrap();
+        let (message, signature) = (bytes("message"), bytes("signature").try_into().unwrap());
+        if key.verify(&message, &signature) {
+            pass_singly.push(index);
+        }
+        let mut batch = SignatureBatch::new();
+        if batch.add_signature(&key, &message, &signature) && batch.verify() {
+            pass_in_a_batch.push(index);
+        }
+    }
+    assert_eq!(pass_singly, [3], "libsodium's answer");
+    // 0, 1, 10 and 11 have keys of small order, for which anyone can sign.
+    assert_eq!(pass_in_a_batch, [2, 3, 4, 5, 9]);
+}
