@@ -5,5 +5,6 @@
 pub mod generate;
 mod graph;
 pub mod hostile;
+pub mod judge;
 pub mod peers;
 pub mod reference;

@@ -10,11 +10,14 @@ use clap::Parser;
 enum Command {
     /// Write a seeded, validly signed room.
     Generate(roomstate_lab::generate::Args),
+    /// Compare verdicts and states with those of a real Synapse.
+    Judge(roomstate_lab::judge::Args),
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Generate(args) => roomstate_lab::generate::run(args),
+        Command::Judge(args) => roomstate_lab::judge::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

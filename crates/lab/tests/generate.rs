@@ -29,7 +29,10 @@ fn events_are_validly_signed_and_nearly_all_accepted() {
                 assert!(received.is_whole());
                 rejected += usize::from(reference.insert(&received).is_err());
             }
-            assert!(rejected * 100 <= room.events.len(), "{shape:?} {version}: {rejected} rejected");
+            assert!(
+                rejected * 100 <= room.events.len(),
+                "{shape:?} {version}: {rejected} rejected"
+            );
         }
     }
 }
@@ -55,7 +58,9 @@ fn each_side_of_the_partition_stands_alone() {
         let own = &room.events[side.lines.clone()];
         let (mut known, mut heads) = (HashSet::new(), HashSet::<EventId>::new());
         for event in room.events[partition.common.clone()].iter().chain(own) {
-            assert!(event.prev_events().iter().chain(event.auth_events()).all(|id| known.contains(id)));
+            assert!(
+                event.prev_events().iter().chain(event.auth_events()).all(|id| known.contains(id))
+            );
             known.insert(event.id());
             heads.retain(|head| !event.prev_events().contains(head));
             heads.insert(event.id());
@@ -63,7 +68,8 @@ fn each_side_of_the_partition_stands_alone() {
         assert_eq!(heads, side.heads.iter().copied().collect());
         assert!(own.iter().any(|event| event.event_type() == "m.room.power_levels"));
         for event in own {
-            let server = room.servers.signing_keys().iter().position(|key| key.server() == event.origin());
+            let server =
+                room.servers.signing_keys().iter().position(|key| key.server() == event.origin());
             assert_eq!(server.map(Servers::side), Some(number));
         }
     }
