@@ -2,6 +2,7 @@
 //!
 //! Each subcommand of `roomstate-lab` is one module, with its `Args` and a `run` function.
 
+pub mod bench;
 pub mod generate;
 mod graph;
 pub mod hostile;

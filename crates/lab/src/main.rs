@@ -12,12 +12,15 @@ enum Command {
     Generate(roomstate_lab::generate::Args),
     /// Compare verdicts and states with those of a real Synapse.
     Judge(roomstate_lab::judge::Args),
+    /// Measure speed and memory against their targets.
+    Bench(roomstate_lab::bench::Args),
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Generate(args) => roomstate_lab::generate::run(args),
         Command::Judge(args) => roomstate_lab::judge::run(args),
+        Command::Bench(args) => roomstate_lab::bench::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -58,6 +58,11 @@ impl<L: Log> Room<L> {
         self.dag.history.len()
     }
 
+    /// The summed sizes of the conflicts resolved since the room was opened. Its work follows this.
+    pub fn conflicts_met(&self) -> u64 {
+        self.dag.history.conflicts_met()
+    }
+
     /// How many events wait for an ancestor.
     pub fn waiting_len(&self) -> usize {
         self.dag.waiting.len()

@@ -41,6 +41,7 @@ pub struct History {
     reuse: Option<Reuse>,
     /// How many states may be ready to read before some are forgotten.
     live_limit: usize,
+    conflicts_met: u64,
 }
 
 /// Why an event cannot be part of a history.
@@ -78,6 +79,7 @@ impl History {
             arrays: Arrays::default(),
             reuse: Some(Reuse::default()),
             live_limit: 2 * RECENT_STATES,
+            conflicts_met: 0,
         }
     }
 
@@ -185,6 +187,11 @@ impl History {
     /// How many events there are.
     pub fn len(&self) -> usize {
         self.events.len()
+    }
+
+    /// The summed sizes of the full conflicted sets of the merges worked out so far.
+    pub fn conflicts_met(&self) -> u64 {
+        self.conflicts_met
     }
 
     /// Whether not even the create event is here.

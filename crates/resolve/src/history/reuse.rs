@@ -10,8 +10,8 @@ use roomstate_rules::Key;
 use smallvec::SmallVec;
 
 use super::{History, Snapshot, StateId};
+use crate::Event;
 use crate::merge::Merge;
-use crate::{Event, resolve};
 
 /// A smaller conflict is resolved anew faster than a similar one is found.
 const SMALLEST_KEPT: usize = 32;
@@ -78,7 +78,8 @@ impl History {
         }
         let parents: Vec<_> = states.iter().rev().map(|&state| self.snapshot(state)).collect();
         let Some(mut reuse) = self.reuse.take() else {
-            let Ok(resolved) = resolve(self, parents[0], &parents[1..]);
+            let Ok((merge, resolved)) = Merge::new(self, &parents);
+            self.conflicts_met += merge.size() as u64;
             return resolved;
         };
         let (merge, parents, resolved) = match self.find_similar(&reuse.kept, &parents) {
@@ -93,6 +94,7 @@ impl History {
                 (merge, parents, resolved)
             }
         };
+        self.conflicts_met += merge.size() as u64;
         let parents = parents.iter().map(Snapshot::id).collect();
         reuse.keep(Kept { merge, parents, resolved: resolved.id });
         if reuse.results.len() == MOST_RESULTS {

@@ -1,0 +1,98 @@
+//! `roomstate-lab bench`: speed and memory against their targets, with every answer checked.
+//!
+//! A missed target is reported. Only a wrong answer makes the command fail.
+
+mod cliffs;
+mod harbor;
+mod intake;
+mod memory;
+mod merges;
+mod orders;
+mod report;
+mod rooms;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::ValueEnum;
+use roomstate_event::RoomVersion;
+
+use self::harbor::Harbor;
+use self::report::Report;
+use crate::generate::{Recipe, Shape, parse_scale, write_room};
+
+/// Arguments of `roomstate-lab bench`.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// What to measure. By default, everything.
+    #[arg(value_enum)]
+    pub suites: Vec<Suite>,
+    /// The share of the full size. The targets are set for 1, which takes about 15 minutes and 12 GiB.
+    #[arg(long, default_value_t = 0.05, value_parser = parse_scale)]
+    pub scale: f64,
+    /// 10, 11 or 12.
+    #[arg(long, default_value = "12")]
+    pub room_version: RoomVersion,
+    /// The same seed gives the same rooms.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Use the room that `generate` wrote to this folder as #open-harbor.
+    #[arg(long, value_name = "FOLDER")]
+    pub room: Option<PathBuf>,
+    /// A Python that has `matrix-synapse` installed. Without it, Synapse is not timed.
+    #[arg(long)]
+    pub python: Option<PathBuf>,
+    /// Print one JSON object a line.
+    #[arg(long)]
+    pub json: bool,
+    /// How the memory suite calls this program: the database to fill or restore.
+    #[arg(long, hide = true, requires = "room")]
+    pub footprint: Option<PathBuf>,
+}
+
+/// A group of figures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Suite {
+    /// A small fork and a healing partition, beside ruma and Synapse.
+    Merges,
+    /// Taking in the whole room on one core, beside its signatures alone.
+    Intake,
+    /// Memory and disk for the whole room, and restoring it.
+    Memory,
+    /// Unusual shapes of history, beside an ordinary room.
+    Cliffs,
+    /// The same seals in any order of arrival, with and without reuse.
+    Orders,
+}
+
+/// Runs the subcommand.
+pub fn run(args: Args) -> Result<ExitCode> {
+    let scratch = tempfile::tempdir()?;
+    let harbor = || {
+        let folder = args.room.as_deref().unwrap_or(scratch.path());
+        if args.room.is_none() && !folder.join("manifest.json").exists() {
+            write_room(
+                &Recipe::new(Shape::Harbor, args.room_version, args.scale, args.seed),
+                folder,
+            )?;
+        }
+        Harbor::open(folder)
+    };
+    if let Some(database) = &args.footprint {
+        return memory::measure(&harbor()?, database).map(|()| ExitCode::SUCCESS);
+    }
+
+    let mut report = Report::new(args.json);
+    for suite in if args.suites.is_empty() { Suite::value_variants() } else { &args.suites } {
+        report.begin(&format!("{suite:?}").to_lowercase());
+        match suite {
+            Suite::Merges => merges::run(&harbor()?, args.python.as_deref(), &mut report)?,
+            Suite::Intake => intake::run(&harbor()?, &mut report)?,
+            Suite::Memory => memory::run(&harbor()?, &mut report)?,
+            Suite::Cliffs => cliffs::run(args.scale, args.seed, &mut report)?,
+            Suite::Orders => orders::run(&harbor()?.events()?, args.seed, &mut report)?,
+        }
+    }
+    Ok(if report.finish() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
