@@ -1,0 +1,60 @@
+//! The real resolver against the plain one, and against itself in every order of arrival.
+//!
+//! A failure names its seed. `ROOMSTATE_SOAK=100` tries a hundred times as many rooms.
+
+mod arrival;
+mod compare;
+mod partition;
+mod vectors;
+
+use rayon::prelude::*;
+use roomstate_event::Pdu;
+use roomstate_lab::hostile;
+use roomstate_lab::reference::{Reference, Variant};
+
+use compare::{assert_agrees, room_of};
+
+#[test]
+fn hostile_rooms() {
+    seeds(300).for_each(|seed| put_to_the_test(seed, &hostile::room_of(seed).pdus));
+}
+
+#[test]
+fn small_partitions() {
+    seeds(45).for_each(|seed| put_to_the_test(seed, &partition::room(seed, 40, 60)));
+}
+
+#[test]
+fn larger_partitions() {
+    seeds(6).for_each(|seed| put_to_the_test(seed, &partition::room(seed, 200, 150)));
+}
+
+/// Long enough for states and tries to be forgotten, and rebuilt when they are asked for.
+#[test]
+fn long_heals() {
+    seeds(3).for_each(|seed| put_to_the_test(seed, &partition::room(seed, 40, 750)));
+}
+
+/// Agreeing with the reference would mean little on rooms where a wrong resolver agrees too.
+#[test]
+fn every_wrong_resolver_is_caught() {
+    let rooms: Vec<_> = (0..300).into_par_iter().map(|seed| hostile::room_of(seed).pdus).collect();
+    for variant in Variant::wrong() {
+        let caught = rooms.par_iter().any(|events| {
+            let (wrong, mut room) = (Reference::of(events, variant), room_of(events));
+            events.iter().any(|event| compare::difference(&mut room, &wrong, &event.id()).is_some())
+        });
+        assert!(caught, "{variant:?} passes");
+    }
+}
+
+fn seeds(count: u64) -> impl ParallelIterator<Item = u64> {
+    let soak = std::env::var("ROOMSTATE_SOAK").map_or(1, |factor| factor.parse().unwrap());
+    (0..count * soak).into_par_iter()
+}
+
+fn put_to_the_test(seed: u64, events: &[Pdu]) {
+    let mut room = room_of(events);
+    assert_agrees(&mut room, events, &format!("seed {seed}"));
+    arrival::assert_order_is_irrelevant(seed, events, &mut room);
+}
