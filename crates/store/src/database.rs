@@ -28,6 +28,8 @@ const SCHEMA: &str = "
     PRAGMA user_version = 1;
     COMMIT;";
 
+const CHECKPOINT: &str = "PRAGMA wal_checkpoint(TRUNCATE)";
+
 const TALLY_SHELF: &str = "tally";
 
 /// A durable [`Log`], with named blobs beside it.
@@ -70,7 +72,7 @@ impl Database {
             other @ i64::MIN.. => return Err(damage(format!("unknown format {other}"))),
         }
         // A killed process can leave a commit written but never synced. It is about to be served.
-        connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").map_err(to_io)?;
+        connection.execute_batch(CHECKPOINT).map_err(to_io)?;
         let tally = Tally::default();
         let mut database =
             Self { connection, tally, committed_tally: tally, dirty: false, failure: None };
@@ -95,6 +97,17 @@ impl Database {
             self.dirty = false;
         }
         Ok(())
+    }
+
+    /// Commits, and leaves everything in the one file, which can then be copied or renamed.
+    pub fn close(mut self) -> io::Result<()> {
+        self.commit()?;
+        self.connection.execute_batch(CHECKPOINT).map_err(to_io)
+    }
+
+    /// Reads every blob, to find damage now and not when one is needed.
+    pub fn check_blobs(&mut self) -> io::Result<()> {
+        self.each_stored_blob(|_, _, value| value.map(drop))
     }
 
     /// Whether [`commit`](Self::commit) has something to do: writes to sync, or a failure to report.
@@ -142,14 +155,21 @@ impl Database {
     pub fn salvage(&mut self, into: &mut Database) -> io::Result<()> {
         // The scans are expected to end in damage. A failure to write surfaces in the commit.
         let _ = self.scan(&mut |at, record| into.insert(at, record));
-        let _ = self.query("SELECT shelf, name, value FROM blobs", [], |row| {
-            let (shelf, name) = (String::from_utf8_lossy(blob(row, 0)?), blob(row, 1)?);
-            match checksum::unwrap(place_of_blob(&shelf, name), blob(row, 2)?) {
-                Ok(value) if shelf != TALLY_SHELF => into.put(&shelf, name, value),
-                _ => Ok(()),
-            }
+        let _ = self.each_stored_blob(|shelf, name, value| match value {
+            Ok(value) if shelf != TALLY_SHELF => into.put(shelf, name, value),
+            _ => Ok(()),
         });
         into.commit()
+    }
+
+    fn each_stored_blob(
+        &mut self,
+        mut visit: impl FnMut(&str, &[u8], io::Result<&[u8]>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.query("SELECT shelf, name, value FROM blobs", [], |row| {
+            let (shelf, name) = (String::from_utf8_lossy(blob(row, 0)?), blob(row, 1)?);
+            visit(&shelf, name, checksum::unwrap(place_of_blob(&shelf, name), blob(row, 2)?))
+        })
     }
 
     fn insert(&mut self, at: u64, record: &[u8]) -> io::Result<()> {

@@ -1,0 +1,172 @@
+//! Events in and out.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::http::header;
+use axum::response::IntoResponse;
+use roomstate_event::EventId;
+use roomstate_federation::MatrixError;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::Error;
+use super::lines::Lines;
+use crate::{Priority, Server, Source};
+
+/// A body with more bad lines than this is not a file of events.
+const MAX_REFUSED: usize = 100_000;
+const EXPORTED_PER_JOB: usize = 512;
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Acknowledgement {
+    /// The events that are now durable, in the order of their lines.
+    #[schema(value_type = Vec<String>)]
+    saved: Vec<EventId>,
+    refused: Vec<Refused>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Imported {
+    /// How many lines are now durable.
+    saved: u64,
+    refused: Vec<Refused>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Refused {
+    /// The first line is 1.
+    line: u64,
+    error: String,
+}
+
+/// Save events
+///
+/// One PDU a line, of any rooms and in any order. The answer comes once they are durable here and,
+/// unless this server runs alone, on a peer. Events that have to wait are saved too. After any
+/// error it is safe to send the same lines again.
+#[utoipa::path(
+    post,
+    path = "/_roomstate/v1/events",
+    request_body(content = String, content_type = "application/x-ndjson"),
+    responses((status = 200, body = Acknowledgement), (status = 429, body = Error))
+)]
+pub(super) async fn save(
+    State(server): State<Arc<Server>>,
+    body: Body,
+) -> Result<Json<Acknowledgement>, MatrixError> {
+    let mut saved = Vec::new();
+    let refused = acknowledge(&server, body, Priority::Live, |id| saved.push(id)).await?;
+    Ok(Json(Acknowledgement { saved, refused }))
+}
+
+/// Import a file of events
+///
+/// Like saving events, but it gives way to everything else, and counts the events without listing them.
+#[utoipa::path(
+    post,
+    path = "/_roomstate/v1/import",
+    request_body(content = String, content_type = "application/x-ndjson"),
+    responses((status = 200, body = Imported), (status = 429, body = Error))
+)]
+pub(super) async fn import(
+    State(server): State<Arc<Server>>,
+    body: Body,
+) -> Result<Json<Imported>, MatrixError> {
+    let mut saved = 0;
+    let refused = acknowledge(&server, body, Priority::Bulk, |_| saved += 1).await?;
+    Ok(Json(Imported { saved, refused }))
+}
+
+async fn acknowledge(
+    server: &Arc<Server>,
+    body: Body,
+    mut priority: Priority,
+    mut on_saved: impl FnMut(EventId),
+) -> Result<Vec<Refused>, MatrixError> {
+    let (mut lines, mut refused) = (Lines::new(body), Vec::new());
+    while let Some(batch) = lines.next_batch().await? {
+        let too_long = |&line| Refused { line, error: "the line is too long for an event".into() };
+        refused.extend(batch.overlong.iter().map(too_long));
+        let outcomes = server.submit(Source::Operator, priority, batch.lines.clone()).await?;
+        let mut saved = Vec::new();
+        for ((line, json), outcome) in batch.numbers.into_iter().zip(batch.lines).zip(outcomes) {
+            match outcome {
+                Ok(event) => {
+                    on_saved(event.id);
+                    saved.push(json);
+                }
+                Err(error) if error.retry_after().is_some() => return Err(error),
+                Err(error) => refused.push(Refused { line, error: error.message }),
+            }
+        }
+        if refused.len() > MAX_REFUSED {
+            return Err(MatrixError::bad_json(format!("too many bad lines: {}", refused[0].error)));
+        }
+        // Duplicates too: they may be here from an attempt that failed for want of a copy.
+        server.save_copies(&saved).await?;
+        // The rest of a long body waits for its turn, where a refusal would waste the first part.
+        priority = Priority::Bulk;
+    }
+    refused.sort_by_key(|refused| refused.line);
+    Ok(refused)
+}
+
+/// Export a room
+///
+/// Every resolved event as of now, one a line, ancestors first. A transfer that fails midway is cut off
+/// without its last chunk, so it cannot be mistaken for a whole one.
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/export",
+    params(("room_id" = String, Path)),
+    responses(
+        (status = 200, body = String, content_type = "application/x-ndjson"),
+        (status = 404, body = Error)
+    )
+)]
+pub(super) async fn export(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+) -> Result<impl IntoResponse, MatrixError> {
+    let room = server.room(&room_id)?;
+    let last = room.run(Priority::Bulk, |room| Ok((room.len(), room.id_at(room.len() - 1))));
+    let (length, last) = last.await?;
+    let slices = futures::stream::iter((0..length).step_by(EXPORTED_PER_JOB));
+    let chunks = futures::StreamExt::then(slices, move |first| {
+        let room = room.clone();
+        async move {
+            let job = room.run_admitted(Priority::Bulk, 1, move |room| {
+                if room.position(&last) != Some(length - 1) {
+                    return Err(MatrixError::internal("the room was repaired meanwhile").into());
+                }
+                let positions = first..length.min(first + EXPORTED_PER_JOB);
+                Ok(positions.map(|at| room.event_at(at)).collect::<Result<Vec<_>, _>>()?)
+            });
+            job.await.map(|events| events.iter().map(|it| it.to_json() + "\n").collect::<String>())
+        }
+    });
+    Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)))
+}
+
+/// One event
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/events/{event_id}",
+    params(("room_id" = String, Path), ("event_id" = String, Path)),
+    responses((status = 200, description = "The PDU", body = Object), (status = 404, body = Error))
+)]
+pub(super) async fn one(
+    State(server): State<Arc<Server>>,
+    Path((room_id, event_id)): Path<(String, String)>,
+) -> Result<impl IntoResponse, MatrixError> {
+    let id = super::state::parse_event_id(&event_id)?;
+    let job = move |room: &mut crate::LiveRoom| match room.event(&id)? {
+        Some(event) => Ok(event.to_json()),
+        None => Err(room.unknown_event().into()),
+    };
+    let json = server.room(&room_id)?.run(Priority::Live, job).await?;
+    Ok(([(header::CONTENT_TYPE, "application/json")], json))
+}

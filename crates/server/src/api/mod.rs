@@ -1,0 +1,114 @@
+//! The local API: plain HTTP, for the operator and for the programs that serve this server's users.
+
+mod events;
+mod lines;
+mod rooms;
+mod state;
+mod status;
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use axum::routing::get;
+use axum::{Json, Router};
+use roomstate_federation::{MatrixError, ServerName, read_body};
+use serde::de::DeserializeOwned;
+use sha2::{Digest, Sha256};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::{OpenApi, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::{AppState, Server};
+
+const MAX_JSON_BYTES: usize = 128 << 10;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "roomstate",
+        description = "The local API. Errors have Matrix's shape. Any request can get 429 (a queue \
+                       is full) or 503 (catching up or stopping), both with `Retry-After`."
+    ),
+    security((), ("token" = [])),
+    components(schemas(Error))
+)]
+struct Api;
+
+/// An error.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it describes what `MatrixError` sends")]
+struct Error {
+    #[schema(example = "M_LIMIT_EXCEEDED")]
+    errcode: String,
+    error: String,
+    /// Present if the same request may succeed later.
+    retry_after_ms: Option<u64>,
+}
+
+pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
+    let (guarded, mut description) = OpenApiRouter::with_openapi(Api::openapi())
+        .routes(routes!(status::page))
+        .routes(routes!(status::health))
+        .routes(routes!(status::ready))
+        .routes(routes!(status::metrics))
+        .routes(routes!(events::save))
+        .routes(routes!(events::import))
+        .routes(routes!(events::export))
+        .routes(routes!(events::one))
+        .routes(routes!(rooms::list, rooms::create))
+        .routes(routes!(rooms::send))
+        .routes(routes!(rooms::membership))
+        .routes(routes!(state::current))
+        .routes(routes!(state::at_event))
+        .split_for_parts();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    guarded
+        .route("/openapi.json", get(async move || Json(description)))
+        .layer(middleware::from_fn_with_state(server.clone(), guard))
+}
+
+/// Probes need no token: a load balancer has none, and they tell nothing about any room.
+async fn guard(
+    State(server): State<Arc<Server>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, MatrixError> {
+    match &server.settings().api_token {
+        _ if matches!(request.uri().path(), "/health" | "/ready") => {}
+        Some(token) => require_token(request.headers(), token)?,
+        None => refuse_other_sites(request.headers())?,
+    }
+    Ok(next.run(request).await)
+}
+
+fn require_token(headers: &HeaderMap, token: &str) -> Result<(), MatrixError> {
+    let refuse =
+        |errcode, message| Err(MatrixError::new(StatusCode::UNAUTHORIZED, errcode, message));
+    match headers.get(header::AUTHORIZATION).and_then(|it| it.as_bytes().strip_prefix(b"Bearer ")) {
+        // Comparing hashes keeps the time taken from telling how much of a guess was right.
+        Some(given) if Sha256::digest(given) == Sha256::digest(token) => Ok(()),
+        Some(_) => refuse("M_UNKNOWN_TOKEN", "that is not this server's token"),
+        None => refuse("M_MISSING_TOKEN", "send the header `Authorization: Bearer TOKEN`"),
+    }
+}
+
+/// Any web page that the operator visits can make the browser post to a loopback address.
+fn refuse_other_sites(headers: &HeaderMap) -> Result<(), MatrixError> {
+    let Some(origin) = headers.get(header::ORIGIN) else { return Ok(()) };
+    let site = origin.to_str().ok().and_then(|it| ServerName::parse(it.split_once("://")?.1));
+    if site.is_some_and(|it| it.host == "localhost" || it.ip().is_some_and(|ip| ip.is_loopback())) {
+        return Ok(());
+    }
+    Err(MatrixError::forbidden("web pages from elsewhere may not use the local API"))
+}
+
+/// A JSON body, whatever its content type says, so that a plain `curl -d` works.
+pub(crate) async fn json_body<T: DeserializeOwned>(body: Body) -> Result<T, MatrixError> {
+    serde_json::from_slice(&read_body(body, MAX_JSON_BYTES).await?).map_err(MatrixError::bad_json)
+}

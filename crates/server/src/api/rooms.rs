@@ -1,0 +1,192 @@
+//! Rooms, and what this server's users do in them.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, State};
+use roomstate_event::{EventId, RoomVersion};
+use roomstate_federation::MatrixError;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_json::{Map, Value};
+use utoipa::ToSchema;
+
+use super::{Error, json_body};
+use crate::{Draft, NewRoom, RoomHandle, Server, Standing};
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct RoomList {
+    rooms: Vec<RoomSummary>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct RoomSummary {
+    room_id: String,
+    #[schema(value_type = String)]
+    room_version: RoomVersion,
+    #[schema(value_type = String)]
+    create_event_id: EventId,
+    /// Until it has been read from disk, the counts are 0.
+    loaded: bool,
+    standing: Standing,
+    /// Events that have a state.
+    resolved: usize,
+    /// Events that wait for ancestors.
+    waiting: usize,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct CreateRoom {
+    /// One of this server's users.
+    #[schema(example = "@alice:example.org")]
+    creator: String,
+    /// "10", "11" or "12", which is the default.
+    #[schema(value_type = Option<String>)]
+    room_version: Option<RoomVersion>,
+    /// The default is "public".
+    join_rule: Option<String>,
+    name: Option<String>,
+    /// More content for the create event.
+    #[serde(default)]
+    #[schema(value_type = Object)]
+    creation_content: Map<String, Value>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Created {
+    room_id: String,
+    /// The room's first events, in order.
+    #[schema(value_type = Vec<String>)]
+    events: Vec<EventId>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SendEvent {
+    /// One of this server's users.
+    sender: String,
+    #[serde(rename = "type")]
+    #[schema(example = "m.room.topic")]
+    event_type: String,
+    /// Often "". Without one, the event is not a state event.
+    state_key: Option<String>,
+    #[schema(value_type = Object)]
+    content: Box<RawValue>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ChangeMembership {
+    /// Whose membership changes.
+    user_id: String,
+    /// "join", "leave", "invite", "ban" or "knock".
+    membership: String,
+    /// The user of this server who changes it, by default `user_id`.
+    sender: Option<String>,
+    reason: Option<String>,
+    displayname: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Sent {
+    #[schema(value_type = String)]
+    event_id: EventId,
+    /// The signed PDU.
+    #[schema(value_type = Object)]
+    event: Box<RawValue>,
+}
+
+/// The rooms that this server holds
+#[utoipa::path(get, path = "/_roomstate/v1/rooms", responses((status = 200, body = RoomList)))]
+pub(super) async fn list(State(server): State<Arc<Server>>) -> Json<RoomList> {
+    let describe = |room: &RoomHandle| {
+        let crate::Summary { loaded, standing, resolved, waiting } = room.summary();
+        let (room_id, room_version) = (room.room_id().into(), room.version());
+        let create_event_id = room.create().id();
+        RoomSummary { room_id, room_version, create_event_id, loaded, standing, resolved, waiting }
+    };
+    Json(RoomList { rooms: server.rooms().iter().map(describe).collect() })
+}
+
+/// Create a room
+#[utoipa::path(
+    post,
+    path = "/_roomstate/v1/rooms",
+    request_body = CreateRoom,
+    responses((status = 200, body = Created), (status = 403, body = Error))
+)]
+pub(super) async fn create(
+    State(server): State<Arc<Server>>,
+    body: Body,
+) -> Result<Json<Created>, MatrixError> {
+    let CreateRoom { creator, room_version, join_rule, name, creation_content } =
+        json_body(body).await?;
+    let version = room_version.unwrap_or(RoomVersion::V12);
+    let join_rule = join_rule.unwrap_or_else(|| "public".into());
+    let new = NewRoom { creator, version, join_rule, name, creation_content };
+    let (room, events) = server.create_room(new).await?;
+    Ok(Json(Created { room_id: room.room_id().into(), events }))
+}
+
+/// Send an event as one of this server's users
+///
+/// The server chooses its parents, and answers once it is durable here and on a peer. If the state
+/// already has this content from this sender, that event is returned, so it is safe to retry.
+#[utoipa::path(
+    post,
+    path = "/_roomstate/v1/rooms/{room_id}/send",
+    params(("room_id" = String, Path)),
+    request_body = SendEvent,
+    responses((status = 200, body = Sent), (status = 403, description = "The rules forbid it", body = Error))
+)]
+pub(super) async fn send(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    body: Body,
+) -> Result<Json<Sent>, MatrixError> {
+    let SendEvent { sender, event_type, state_key, content } = json_body(body).await?;
+    let draft = Draft { sender, event_type, state_key, content: content.get().into() };
+    send_draft(&server, &room_id, draft).await
+}
+
+/// Join, leave, invite, kick or ban
+///
+/// In a room that this server already holds. It is short for sending an `m.room.member` event.
+#[utoipa::path(
+    post,
+    path = "/_roomstate/v1/rooms/{room_id}/membership",
+    params(("room_id" = String, Path)),
+    request_body = ChangeMembership,
+    responses((status = 200, body = Sent), (status = 403, description = "The rules forbid it", body = Error))
+)]
+pub(super) async fn membership(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    body: Body,
+) -> Result<Json<Sent>, MatrixError> {
+    let ChangeMembership { user_id, membership, sender, reason, displayname } =
+        json_body(body).await?;
+    let fields =
+        [("membership", Some(membership)), ("reason", reason), ("displayname", displayname)];
+    let content: Value =
+        fields.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
+    let draft = Draft {
+        sender: sender.unwrap_or_else(|| user_id.clone()),
+        event_type: "m.room.member".into(),
+        state_key: Some(user_id),
+        content: content.to_string(),
+    };
+    send_draft(&server, &room_id, draft).await
+}
+
+async fn send_draft(
+    server: &Arc<Server>,
+    room_id: &str,
+    draft: Draft,
+) -> Result<Json<Sent>, MatrixError> {
+    let event = server.send(&server.room(room_id)?, draft).await?;
+    let json = RawValue::from_string(event.to_json()).map_err(MatrixError::internal)?;
+    Ok(Json(Sent { event_id: event.id(), event: json }))
+}

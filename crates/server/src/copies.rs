@@ -1,0 +1,164 @@
+//! An event is acknowledged only once other servers have saved it too.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::extract::{Query, State};
+use axum::routing::post;
+use axum::{Json, Router};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use roomstate_event::base64;
+use roomstate_federation::{ClientError, Lane, MatrixError, Signed, escape};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tokio::time::timeout;
+
+use crate::{AppState, Peer, Priority, Server, Source, errors};
+
+const PATH: &str = "/_roomstate/v1/copies";
+/// A peer is given twice its usual time and this much more, and then the next is asked as well.
+const HEDGE_MARGIN: Duration = Duration::from_millis(50);
+/// The most events that one request for copies may hold.
+pub(crate) const MAX_EVENTS: usize = 2048;
+const EVENTS_PER_PAGE: usize = 128;
+const MAX_PAGE_BYTES: usize = 64 << 20;
+
+impl Server {
+    /// Has events saved by as many other servers as the settings ask for, or refuses with a retry
+    /// hint. Each event is one line of JSON, and together they are under 4 MiB.
+    pub async fn save_copies(&self, events: &[Bytes]) -> Result<(), MatrixError> {
+        if events.is_empty() || self.settings().copies == 0 || self.peers().is_empty() {
+            return Ok(());
+        }
+        let (start, limit) = (Instant::now(), self.settings().limits.copy_timeout_ms);
+        let placing = self.place_copies(events.join(&b'\n').into());
+        if timeout(Duration::from_millis(limit), placing).await == Ok(true) {
+            self.metrics().copy_seconds.observe(start.elapsed().as_secs_f64());
+            return Ok(());
+        }
+        self.metrics().copy_failures.inc();
+        Err(errors::overloaded("too few other servers have saved a copy; it is safe to retry"))
+    }
+
+    async fn place_copies(&self, body: Bytes) -> bool {
+        let peers = self.peers().ranked();
+        let mut copies_needed = self.settings().copies;
+        // Where there is another machine, a copy on this one is no answer to losing this one.
+        let mut elsewhere_needed = peers.iter().any(|peer| peer.elsewhere);
+        let (mut untried, mut asked) = (peers.iter(), FuturesUnordered::new());
+        let mut to_ask = copies_needed;
+        loop {
+            let mut patience = Duration::MAX;
+            let useful = |peer: &&Peer| peer.elsewhere || !elsewhere_needed || copies_needed > 1;
+            for peer in untried.by_ref().filter(useful).take(to_ask) {
+                patience = patience.min(2 * peer.round_trip + HEDGE_MARGIN);
+                asked.push(self.ask_to_save(peer, body.clone()));
+            }
+            to_ask = match timeout(patience, asked.next()).await {
+                Ok(None) => return false,
+                Ok(Some(Some(peer))) => {
+                    copies_needed = copies_needed.saturating_sub(1);
+                    elsewhere_needed &= !peer.elsewhere;
+                    if copies_needed == 0 && !elsewhere_needed {
+                        return true;
+                    }
+                    1
+                }
+                Ok(Some(None)) | Err(_) => 1,
+            };
+        }
+    }
+
+    async fn ask_to_save<'peer>(&self, peer: &'peer Peer, body: Bytes) -> Option<&'peer Peer> {
+        let mut attempt = Attempt { server: self, peer, start: Instant::now(), saved: false };
+        match self.client().post(&peer.name, PATH).bytes(body).send().await {
+            Ok(_) => attempt.saved = true,
+            Err(error) => tracing::debug!(peer = peer.name, %error, "no copy"),
+        }
+        attempt.saved.then_some(peer)
+    }
+
+    /// Takes back the copies that a peer could only park, because it lacked their room or their
+    /// keys. Comparing heads does not find those. It is part of catching up after a restart.
+    pub async fn reclaim_copies(self: &Arc<Self>, peer: &str) -> Result<(), ClientError> {
+        let mut after = Some(String::new());
+        while let Some(cursor) = after {
+            let request = self.client().get(peer, format!("{PATH}?after={}", escape(&cursor)));
+            let request = request.lane(Lane::Bulk).max_response_bytes(MAX_PAGE_BYTES);
+            let page: Page = request.send().await?.json().await?;
+            let events: Vec<_> =
+                page.events.iter().map(|it| Bytes::from(it.get().to_owned())).collect();
+            // A server that the operator did not list must not get to choose our rooms.
+            let outcomes = self.submit(Source::Pushed(peer.into()), Priority::Bulk, events).await;
+            let any_saved = outcomes.map_err(ClientError::Refused)?.iter().any(Result::is_ok);
+            after = page.next.filter(|next| any_saved && *next != cursor);
+        }
+        Ok(())
+    }
+}
+
+/// Tells the list of peers how a request went, also when it is overtaken and dropped.
+struct Attempt<'a> {
+    server: &'a Server,
+    peer: &'a Peer,
+    start: Instant,
+    saved: bool,
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        match self.saved {
+            true => self.server.peers().answered(&self.peer.name, self.start.elapsed()),
+            false => self.server.peers().failed(&self.peer.name),
+        }
+    }
+}
+
+pub(crate) fn routes() -> Router<AppState> {
+    Router::new().route(PATH, post(save).get(hand_back))
+}
+
+/// Succeeds only if every event is durable here.
+async fn save(
+    State(server): State<Arc<Server>>,
+    request: Signed,
+) -> Result<&'static str, MatrixError> {
+    let lines = request.body.split(|byte| *byte == b'\n');
+    let events: Vec<_> =
+        lines.take(MAX_EVENTS + 1).map(|line| request.body.slice_ref(line)).collect();
+    if events.len() > MAX_EVENTS {
+        return Err(MatrixError::invalid_param("too many events"));
+    }
+    let outcomes = server.submit(Source::Pushed(request.origin), Priority::Live, events).await?;
+    outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?;
+    Ok("{}")
+}
+
+#[derive(Deserialize)]
+struct Cursor {
+    after: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Page {
+    events: Vec<Box<RawValue>>,
+    next: Option<String>,
+}
+
+async fn hand_back(
+    State(server): State<Arc<Server>>,
+    Query(Cursor { after }): Query<Cursor>,
+    request: Signed,
+) -> Result<Json<Page>, MatrixError> {
+    errors::blocking(move || {
+        let source = Source::Pushed(request.origin);
+        let names = server.parked.left_by(&source, base64::decode_array(&after), EVENTS_PER_PAGE);
+        let events = server.parked.read(&names)?;
+        let events = events.iter().filter_map(|json| serde_json::from_slice(json).ok()).collect();
+        let next = names.last().filter(|_| names.len() == EVENTS_PER_PAGE).map(base64::encode);
+        Ok(Json(Page { events, next }))
+    })
+    .await
+}

@@ -1,0 +1,329 @@
+//! How events get in, from the operator and from other servers alike.
+//!
+//! An event is *screened* (parsed, its signatures checked), and then either inserted into its room
+//! or, if its key or its room is still unknown, *parked*. Either way it is durable before the
+//! caller hears back.
+
+mod allowance;
+mod parked;
+mod release;
+mod screen;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::MatrixError;
+use roomstate_room::{Inserted, RoomError};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast};
+
+pub(crate) use self::allowance::Allowance;
+pub(crate) use self::parked::{Parked, Wanting};
+use self::screen::Screened;
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, Settings, errors};
+
+/// Events in one job. Joins get their turn between jobs.
+const EVENTS_PER_JOB: usize = 256;
+const BULK_BATCHES_AT_ONCE: usize = 4;
+const ARRIVALS_KEPT: usize = 1024;
+
+/// Where events come from, which decides how much they are trusted to take up.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Source {
+    /// The local API.
+    Operator,
+    /// A server that sent them unasked. Only a configured peer can start a room this way.
+    Pushed(String),
+    /// A server that we asked for them. A create event starts its room.
+    Fetched(String),
+}
+
+/// An event on its way in. Its signatures have yet to be checked.
+#[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "it lives for the length of one request")]
+pub enum Incoming {
+    /// As JSON, of any room version.
+    Json(Bytes),
+    /// Already parsed or unpacked, under its room's version.
+    Parsed(Pdu),
+}
+
+impl From<Bytes> for Incoming {
+    fn from(json: Bytes) -> Self {
+        Self::Json(json)
+    }
+}
+
+impl From<Pdu> for Incoming {
+    fn from(event: Pdu) -> Self {
+        Self::Parsed(event)
+    }
+}
+
+impl Incoming {
+    fn json(&self) -> Bytes {
+        match self {
+            Self::Json(json) => json.clone(),
+            Self::Parsed(event) => event.to_json().into(),
+        }
+    }
+}
+
+/// An event that is durable here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Saved {
+    /// Its ID.
+    pub id: EventId,
+    /// What its room made of it, or `None` if it is parked.
+    pub inserted: Option<Inserted>,
+}
+
+/// What became of each event of a submission, in order. An error with a retry hint is not final.
+pub type Outcomes = Vec<Result<Saved, MatrixError>>;
+
+/// Events that were new to a room, and are now durable.
+#[derive(Clone)]
+pub struct Arrival {
+    /// The room.
+    pub room: RoomHandle,
+    /// Where they came from.
+    pub source: Source,
+    /// The events, whether they resolved or wait.
+    pub events: Arc<[Pdu]>,
+    /// The positions of all that resolved, events that had been waiting included.
+    pub resolved: Range<usize>,
+}
+
+pub(crate) struct Intake {
+    /// One permit for each live event on its way in. Taken before any work is spent on it, so that
+    /// under overload a refusal costs next to nothing.
+    live: Arc<Semaphore>,
+    bulk: Arc<Semaphore>,
+    screening: Semaphore,
+    /// Held while parked events are released, so that no two tasks release the same ones.
+    releasing: tokio::sync::Mutex<()>,
+    pub arrivals: broadcast::Sender<Arrival>,
+}
+
+impl Intake {
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            live: Arc::new(Semaphore::new(settings.limits.intake_events as usize)),
+            bulk: Arc::new(Semaphore::new(BULK_BATCHES_AT_ONCE)),
+            screening: Semaphore::new(settings.thread_count()),
+            releasing: tokio::sync::Mutex::new(()),
+            arrivals: broadcast::Sender::new(ARRIVALS_KEPT),
+        }
+    }
+}
+
+/// An event whose signatures are good and whose room is held.
+struct Ready {
+    index: usize,
+    event: Pdu,
+}
+
+/// Who answers for the room that waiting events take up.
+#[derive(Clone)]
+struct Payer {
+    stranger: Option<Arc<str>>,
+    /// The events were parked, and so acknowledged. It is too late to refuse them.
+    already_saved: bool,
+}
+
+impl Server {
+    /// Takes in events of any rooms, in any order. They are durable *here* when this
+    /// returns; an acknowledgement also needs [`save_copies`](Self::save_copies).
+    ///
+    /// When the server is busy, `Live` events get 429 and `Bulk` ones wait for their turn.
+    pub async fn submit(
+        self: &Arc<Self>,
+        source: Source,
+        priority: Priority,
+        events: Vec<impl Into<Incoming>>,
+    ) -> Result<Outcomes, MatrixError> {
+        let events: Vec<Incoming> = events.into_iter().map(Into::into).collect();
+        let permit = self.admit(priority, events.len()).await?;
+        let server = self.clone();
+        errors::detached(async move {
+            let outcomes = server.take_in(source, priority, events).await?;
+            drop(permit);
+            outcomes.iter().for_each(|outcome| server.count(outcome));
+            Ok(outcomes)
+        })
+        .await
+    }
+
+    /// Every [`Arrival`] from now on. A receiver that falls too far behind misses some.
+    pub fn arrivals(&self) -> broadcast::Receiver<Arrival> {
+        self.intake.arrivals.subscribe()
+    }
+
+    async fn admit(
+        &self,
+        priority: Priority,
+        events: usize,
+    ) -> Result<Option<OwnedSemaphorePermit>, MatrixError> {
+        Ok(match priority {
+            Priority::Join => None,
+            Priority::Bulk => self.intake.bulk.clone().acquire_owned().await.ok(),
+            Priority::Live => {
+                let permits = events.min(self.settings().limits.intake_events as usize) as u32;
+                let permit = self.intake.live.clone().try_acquire_many_owned(permits);
+                Some(
+                    permit
+                        .map_err(|_| errors::overloaded("too many events are on their way in"))?,
+                )
+            }
+        })
+    }
+
+    async fn take_in(
+        self: &Arc<Self>,
+        source: Source,
+        priority: Priority,
+        events: Vec<Incoming>,
+    ) -> Result<Outcomes, MatrixError> {
+        let (screened, opened) = self.screen(&source, priority, events.clone()).await?;
+        let payer = Payer { stranger: self.stranger(&source), already_saved: false };
+        let (mut outcomes, wanting) = self.insert(&source, priority, payer, screened).await?;
+        if !wanting.is_empty() {
+            let (server, indices) =
+                (self.clone(), wanting.iter().map(|it| it.0).collect::<Vec<_>>());
+            let wanting =
+                wanting.into_iter().map(|(index, it)| (it, events[index].json())).collect();
+            let stranger = self.stranger(&source);
+            let parked = errors::blocking(move || server.parked.park(&source, stranger, wanting));
+            indices.into_iter().zip(parked.await?).for_each(|(index, it)| outcomes[index] = it);
+        }
+        if opened {
+            self.release_parked().await?;
+        }
+        Ok(outcomes)
+    }
+
+    /// Inserts the events that are ready, and returns those that are not, with their indices.
+    async fn insert(
+        &self,
+        source: &Source,
+        priority: Priority,
+        payer: Payer,
+        screened: Vec<Screened>,
+    ) -> Result<(Outcomes, Vec<(usize, Wanting)>), MatrixError> {
+        let (mut outcomes, mut wanting) = (Outcomes::new(), Vec::new());
+        let mut by_room = BTreeMap::<String, (RoomHandle, Vec<Ready>)>::new();
+        for (index, screened) in screened.into_iter().enumerate() {
+            outcomes.push(match screened {
+                Screened::Refused(error) => Err(error),
+                Screened::Wanting(it) => {
+                    let id = it.event.id();
+                    wanting.push((index, it));
+                    Ok(Saved { id, inserted: None })
+                }
+                Screened::Ready(room, event) => {
+                    let id = event.id();
+                    let (_, ready) = by_room.entry(room.room_id().into()).or_insert((room, vec![]));
+                    ready.push(Ready { index, event });
+                    Ok(Saved { id, inserted: None })
+                }
+            });
+        }
+        let mut jobs = Vec::new();
+        for (room, mut ready) in by_room.into_values() {
+            if priority != Priority::Bulk {
+                room.check_queue(priority)?;
+            }
+            while !ready.is_empty() {
+                let slice = ready.drain(..ready.len().min(EVENTS_PER_JOB)).collect();
+                jobs.push(self.insert_slice(room.clone(), source, priority, payer.clone(), slice));
+            }
+        }
+        for (index, outcome) in futures::future::try_join_all(jobs).await?.into_iter().flatten() {
+            outcomes[index] = outcome;
+        }
+        Ok((outcomes, wanting))
+    }
+
+    async fn insert_slice(
+        &self,
+        room: RoomHandle,
+        source: &Source,
+        priority: Priority,
+        payer: Payer,
+        slice: Vec<Ready>,
+    ) -> Result<Vec<(usize, Result<Saved, MatrixError>)>, MatrixError> {
+        let job = room.run_admitted(priority, slice.len(), move |room| {
+            let (first, mut outcomes, mut new) = (room.len(), Vec::new(), Vec::new());
+            for ready in slice {
+                let outcome = insert_one(room, &ready.event, &payer)?;
+                if outcome.as_ref().is_ok_and(|it| it.inserted != Some(Inserted::Duplicate)) {
+                    new.push(ready.event);
+                }
+                outcomes.push((ready.index, outcome));
+            }
+            Ok((outcomes, new, first..room.len()))
+        });
+        let (outcomes, new, resolved) = job.await?;
+        self.announce(room, source.clone(), new, resolved);
+        Ok(outcomes)
+    }
+
+    pub(crate) fn announce(
+        &self,
+        room: RoomHandle,
+        source: Source,
+        events: Vec<Pdu>,
+        resolved: Range<usize>,
+    ) {
+        if !events.is_empty() {
+            // That nobody listens is no error.
+            let _ = self.intake.arrivals.send(Arrival {
+                room,
+                source,
+                events: events.into(),
+                resolved,
+            });
+        }
+    }
+
+    fn stranger(&self, source: &Source) -> Option<Arc<str>> {
+        match source {
+            Source::Operator => None,
+            Source::Pushed(name) | Source::Fetched(name) => {
+                (!self.peers().is_configured(name)).then(|| name.as_str().into())
+            }
+        }
+    }
+
+    fn count(&self, outcome: &Result<Saved, MatrixError>) {
+        let outcome = match outcome.as_ref().map(|saved| saved.inserted) {
+            Ok(Some(Inserted::Resolved)) => "resolved",
+            Ok(Some(Inserted::Waiting)) => "waiting",
+            Ok(Some(Inserted::Duplicate)) => "duplicate",
+            Ok(None) => "parked",
+            Err(_) => "refused",
+        };
+        self.metrics().events.get_or_create(&[("outcome", outcome)]).inc();
+    }
+}
+
+/// The outer error ends the job. The inner one refuses this event alone.
+fn insert_one(
+    room: &mut LiveRoom,
+    event: &Pdu,
+    payer: &Payer,
+) -> Result<Result<Saved, MatrixError>, JobError> {
+    let inserted = match &payer.stranger {
+        None => room.insert(event).map(Some),
+        Some(name) => room.insert_from_stranger(event, name, payer.already_saved),
+    };
+    Ok(match inserted {
+        Ok(None) => Err(errors::overloaded("too many events are waiting for their ancestors")),
+        Ok(inserted) => Ok(Saved { id: event.id(), inserted }),
+        Err(error @ RoomError::Log(_)) => return Err(error.into()),
+        Err(error) => Err(MatrixError::invalid_param(error)),
+    })
+}

@@ -1,0 +1,36 @@
+//! The roomstate server: one process, one server name, many rooms.
+//!
+//! [`run`] is `roomstate serve`. Everything hangs off a shared [`Server`]:
+//!
+//! - events come in through [`Server::submit`], whoever sends them, and are acknowledged after
+//!   [`Server::save_copies`];
+//! - a room is reached through its [`RoomHandle`], by queueing a job. A job's result is held back
+//!   until all that it saw is durable, so nothing is reported that a crash could take back.
+
+mod api;
+mod author;
+mod copies;
+mod errors;
+mod folder;
+mod http;
+mod identity;
+mod intake;
+mod metrics;
+mod peers;
+mod process;
+mod records;
+mod rooms;
+mod server;
+mod settings;
+mod stop;
+
+pub use author::NewRoom;
+pub use errors::JobError;
+pub use intake::{Arrival, Incoming, Outcomes, Saved, Source};
+pub use peers::{Peer, Peers};
+pub use process::{run, run_with};
+pub use records::Records;
+pub use rooms::{Draft, LiveRoom, Priority, RoomHandle, Standing, Summary};
+pub use server::{AppState, Server};
+pub use settings::{FederationSettings, Limits, LogSettings, Settings};
+pub use stop::Stop;

@@ -1,0 +1,87 @@
+//! Prometheus metrics. No label holds a room or a peer: there are too many of both.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+
+type Label = [(&'static str, &'static str); 1];
+
+pub(crate) struct Metrics {
+    registry: Registry,
+    pub events: Family<Label, Counter>,
+    pub requests: Family<[(&'static str, String); 2], Counter>,
+    pub request_seconds: Family<[(&'static str, String); 1], Histogram>,
+    pub queue_seconds: Histogram,
+    pub job_seconds: Histogram,
+    pub commit_seconds: Histogram,
+    pub copy_seconds: Histogram,
+    pub copy_failures: Counter,
+    pub damaged_files: Counter,
+    pub rooms: Gauge,
+    pub resolved_events: Gauge,
+    pub waiting_events: Gauge,
+    pub parked_events: Gauge,
+    pub peers: Gauge,
+    pub ready: Gauge,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let mut registry = Registry::with_prefix("roomstate");
+        let it = &mut registry;
+        let by_route = Family::new_with_constructor(seconds as fn() -> Histogram);
+        Self {
+            events: add(it, "events", "Events received, by outcome", Family::default()),
+            requests: add(it, "requests", "Requests, by route and status", Family::default()),
+            request_seconds: add(it, "request_seconds", "Time to answer, by route", by_route),
+            queue_seconds: add(it, "queue_seconds", "Time that jobs wait for a room", seconds()),
+            job_seconds: add(it, "job_seconds", "Time that jobs hold a room", seconds()),
+            commit_seconds: add(it, "commit_seconds", "Time of each grouped fsync", seconds()),
+            copy_seconds: add(it, "copy_seconds", "Time to get copies saved by peers", seconds()),
+            copy_failures: add(
+                it,
+                "copy_failures",
+                "Refusals for want of a copy",
+                Counter::default(),
+            ),
+            damaged_files: add(it, "damaged_files", "Damaged files set aside", Counter::default()),
+            rooms: add(it, "rooms", "Rooms held", Gauge::default()),
+            resolved_events: add(it, "resolved_events", "Events with a state", Gauge::default()),
+            waiting_events: add(
+                it,
+                "waiting_events",
+                "Events that lack ancestors",
+                Gauge::default(),
+            ),
+            parked_events: add(
+                it,
+                "parked_events",
+                "Events that lack a key or a room",
+                Gauge::default(),
+            ),
+            peers: add(it, "peers", "Peers configured or met", Gauge::default()),
+            ready: add(it, "ready", "1 if every room is loaded and caught up", Gauge::default()),
+            registry,
+        }
+    }
+
+    /// The OpenMetrics text.
+    pub fn encode(&self) -> String {
+        let mut text = String::new();
+        // Writing to a string cannot fail.
+        let _ = prometheus_client::encoding::text::encode(&mut text, &self.registry);
+        text
+    }
+}
+
+fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+/// From 0.1 ms to half a minute.
+fn seconds() -> Histogram {
+    Histogram::new(exponential_buckets(0.0001, 2.0, 19))
+}

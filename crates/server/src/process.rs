@@ -1,0 +1,88 @@
+//! The server as a process: threads, logs, signals and the service manager.
+
+use std::io::{self, IsTerminal};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use axum::Router;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::{AppState, LogSettings, Server, Settings};
+
+/// One for each busy room. They are started on demand and end when they have been idle a while.
+const MAX_BLOCKING_THREADS: usize = 256;
+/// How long a stopping server waits for a room's job. Leaving one unfinished loses nothing that
+/// was acknowledged.
+const GRACE: Duration = Duration::from_secs(5);
+
+/// Runs a server until it gets SIGINT or SIGTERM, or its disk fails.
+pub fn run(settings: Settings) -> Result<()> {
+    run_with(settings, |_, routes| routes)
+}
+
+/// Like [`run`], but the caller can start tasks of its own and wrap the federation routes.
+pub fn run_with(
+    settings: Settings,
+    extend: impl FnOnce(&Arc<Server>, Router<AppState>) -> Router<AppState>,
+) -> Result<()> {
+    start_logging(&settings.log)?;
+    // Every connection and room takes descriptors, and the usual soft limit is 1,024.
+    #[cfg(unix)]
+    let _ = rlimit::increase_nofile_limit(1 << 16);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(settings.thread_count())
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(async {
+        let signal = termination()?;
+        let server = Server::open(settings)?;
+        let stop = server.stop().clone();
+        server.spawn(async move {
+            signal.await;
+            tracing::info!("stopping");
+            stop.request();
+        });
+        server.serve(extend(&server, server.federation_routes()), tell_service_manager).await
+    });
+    runtime.shutdown_timeout(GRACE);
+    result
+}
+
+fn start_logging(settings: &LogSettings) -> Result<()> {
+    let levels: Targets = settings.level.parse().context("cannot use log.level")?;
+    let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false);
+    let lines = match settings.json {
+        true => lines.json().flatten_event(true).boxed(),
+        false => lines.with_ansi(io::stderr().is_terminal()).boxed(),
+    };
+    // A program that embeds the server may have set up its own logging.
+    let _ = tracing_subscriber::registry().with(lines.with_filter(levels)).try_init();
+    Ok(())
+}
+
+#[cfg(unix)]
+fn termination() -> io::Result<impl Future<Output = ()>> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+#[cfg(not(unix))]
+fn termination() -> io::Result<impl Future<Output = ()>> {
+    Ok(async { drop(tokio::signal::ctrl_c().await) })
+}
+
+/// systemd hears that the server listens. Catching up may need peers that start after it.
+fn tell_service_manager() {
+    #[cfg(unix)]
+    let _ = sd_notify::notify(&[sd_notify::NotifyState::Ready]);
+}

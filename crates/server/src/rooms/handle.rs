@@ -1,0 +1,154 @@
+//! The way to a room from any task.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use roomstate_event::{Pdu, RoomVersion};
+use roomstate_federation::MatrixError;
+use tokio::sync::{oneshot, watch};
+
+use super::queue::Queue;
+use super::{Context, LiveRoom, Priority, worker};
+use crate::{JobError, Peers, errors};
+
+/// A room that the server holds. Cheap to clone.
+#[derive(Clone)]
+pub struct RoomHandle(Arc<Shared>);
+
+/// Whether a room may be missing events that this server once had, or has never had them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// New to this server, which is still fetching its history.
+    Joining,
+    /// Read from a disk that may be old or damaged, and not yet compared with a peer.
+    Behind,
+    /// Caught up: the server offers joins and the current state, and makes events.
+    Current,
+}
+
+impl Standing {
+    /// A disk cannot tell how old it is. Only a peer can, if there is one.
+    pub(super) fn after_restart(peers: &Peers) -> Self {
+        if peers.is_empty() { Self::Current } else { Self::Behind }
+    }
+}
+
+/// A room as of its last commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// Whether it has been read from disk. Until then the counts are 0.
+    pub loaded: bool,
+    /// Whether it is caught up.
+    pub standing: Standing,
+    /// Events that have a state. They are at the positions `0..resolved`.
+    pub resolved: usize,
+    /// Events that wait for ancestors.
+    pub waiting: usize,
+}
+
+pub(super) struct Shared {
+    pub context: Arc<Context>,
+    pub create: Pdu,
+    pub inbox: Mutex<Inbox>,
+    /// Locked by the worker for as long as it runs. Empty until loaded, and after a failure.
+    pub room: Mutex<Option<LiveRoom>>,
+    pub summary: watch::Sender<Summary>,
+}
+
+pub(super) struct Inbox {
+    pub queue: Queue<Job>,
+    pub has_worker: bool,
+}
+
+pub(super) struct Job {
+    pub queued_at: Instant,
+    pub work: Box<dyn FnOnce(&mut LiveRoom) -> Reply + Send>,
+}
+
+/// Hands a job's result to its caller. Dropping it instead tells the caller to try again.
+pub(super) type Reply = Box<dyn FnOnce() + Send>;
+
+impl RoomHandle {
+    pub(super) fn new(context: Arc<Context>, create: Pdu, standing: Standing) -> Self {
+        let inbox = Mutex::new(Inbox { queue: Queue::new(), has_worker: false });
+        let summary = Summary { loaded: false, standing, resolved: 0, waiting: 0 };
+        let summary = watch::Sender::new(summary);
+        Self(Arc::new(Shared { context, create, inbox, room: Mutex::new(None), summary }))
+    }
+
+    /// The create event, which is what a room is.
+    pub fn create(&self) -> &Pdu {
+        &self.0.create
+    }
+
+    /// The room ID.
+    pub fn room_id(&self) -> &str {
+        self.0.create.room_id()
+    }
+
+    /// The room version.
+    pub fn version(&self) -> RoomVersion {
+        self.0.create.version()
+    }
+
+    /// The room as of its last commit. It never waits for the room.
+    pub fn summary(&self) -> Summary {
+        *self.0.summary.borrow()
+    }
+
+    /// Wakes whenever the [`summary`](Self::summary) changes.
+    pub fn watch(&self) -> watch::Receiver<Summary> {
+        self.0.summary.subscribe()
+    }
+
+    /// Runs a job with the room to itself, or refuses with 429 if too many wait at that priority.
+    ///
+    /// The result comes back only once everything that the job wrote or could have seen is
+    /// durable. A job whose caller has gone by the time that its turn comes is skipped.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
+    ) -> Result<T, MatrixError> {
+        self.check_queue(priority)?;
+        self.run_admitted(priority, 1, job).await
+    }
+
+    /// Refuses with 429 if the queue is full.
+    pub(crate) fn check_queue(&self, priority: Priority) -> Result<(), MatrixError> {
+        if self.0.inbox.lock().queue.weight(priority) >= self.0.context.settings.limits.room_queue {
+            return Err(errors::overloaded("too much is waiting for this room"));
+        }
+        Ok(())
+    }
+
+    /// Like [`run`](Self::run), for work that some other limit has let in. It is never refused,
+    /// but its weight counts against later jobs.
+    pub(crate) async fn run_admitted<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        weight: usize,
+        job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
+    ) -> Result<T, MatrixError> {
+        let (sender, receiver) = oneshot::channel();
+        let work = Box::new(move |room: &mut LiveRoom| -> Reply {
+            if sender.is_closed() {
+                return Box::new(|| ());
+            }
+            let result = job(room).map_err(|JobError(error)| error);
+            Box::new(move || drop(sender.send(result)))
+        });
+        let had_worker = {
+            let mut inbox = self.0.inbox.lock();
+            inbox.queue.push(priority, weight, Job { queued_at: Instant::now(), work });
+            std::mem::replace(&mut inbox.has_worker, true)
+        };
+        if !had_worker {
+            let shared = self.0.clone();
+            tokio::task::spawn_blocking(move || worker::work(&shared));
+        }
+        receiver.await.map_err(|_| errors::unavailable("the room is being recovered or closed"))?
+    }
+}

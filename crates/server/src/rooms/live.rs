@@ -1,0 +1,125 @@
+//! A room as a job sees it.
+
+use std::collections::HashMap;
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::MatrixError;
+use roomstate_room::{Inserted, Room, RoomError};
+use roomstate_store::Database;
+
+use super::draft::Parents;
+use super::{Context, Standing, Summary};
+use crate::errors;
+
+/// The [`Room`], to which it dereferences, and what the server keeps beside it.
+///
+/// `log_mut()` is the room's database. Blobs put there are committed together with the events.
+pub struct LiveRoom {
+    room: Room<Database>,
+    standing: Standing,
+    pub(super) parents: Parents,
+    /// The waiting events that each stranger has left here, with their sizes.
+    strangers: HashMap<Arc<str>, Vec<(EventId, usize)>>,
+    settled_at: usize,
+    context: Arc<Context>,
+}
+
+impl LiveRoom {
+    pub(super) fn new(room: Room<Database>, standing: Standing, context: Arc<Context>) -> Self {
+        Self {
+            room,
+            standing,
+            parents: Parents::default(),
+            strangers: HashMap::new(),
+            settled_at: 0,
+            context,
+        }
+    }
+
+    /// Declares that the room holds all that a peer had after this server started.
+    pub fn mark_caught_up(&mut self) {
+        if self.standing != Standing::Current {
+            tracing::info!(room = self.room_id(), events = self.len(), "caught up");
+            self.standing = Standing::Current;
+        }
+    }
+
+    /// Refuses with a retry hint unless the room is caught up. It guards joins, the current state
+    /// and new events. The state at a given event needs no guard, since that never changes.
+    pub fn require_caught_up(&self) -> Result<(), MatrixError> {
+        match self.standing {
+            Standing::Current => Ok(()),
+            _ => Err(errors::unavailable("this server is catching up with the room")),
+        }
+    }
+
+    /// 404, or a retry hint if the event may be one that this server had and has yet to get back.
+    pub fn unknown_event(&self) -> MatrixError {
+        self.require_caught_up()
+            .err()
+            .unwrap_or_else(|| MatrixError::not_found("no such event here"))
+    }
+
+    pub(super) fn summary(&self) -> Summary {
+        let (resolved, waiting) = (self.len(), self.waiting_len());
+        Summary { loaded: true, standing: self.standing, resolved, waiting }
+    }
+
+    /// Inserts an event from a server that we have no reason to trust. `None` if it would have to
+    /// wait and the allowance for that is used up: nothing that was saved is ever evicted.
+    pub(crate) fn insert_from_stranger(
+        &mut self,
+        event: &Pdu,
+        stranger: &Arc<str>,
+        anyway: bool,
+    ) -> Result<Option<Inserted>, RoomError> {
+        let mut cited = event.prev_events().iter().chain(event.auth_events());
+        if cited.all(|id| self.room.position(id).is_some()) {
+            return self.room.insert(event).map(Some);
+        }
+        let bytes = event.to_json().len();
+        let charge = |room: &Self| room.context.allowance.charge(stranger, bytes, anyway);
+        if !charge(self) {
+            self.settle_with_strangers();
+            if !charge(self) {
+                return Ok(None);
+            }
+        }
+        let inserted = self.room.insert(event);
+        match inserted {
+            Ok(Inserted::Waiting) => {
+                self.strangers.entry(stranger.clone()).or_default().push((event.id(), bytes));
+            }
+            _ => self.context.allowance.refund(stranger, bytes),
+        }
+        inserted.map(Some)
+    }
+
+    /// Gives strangers back the allowance of their events that have resolved since.
+    pub(super) fn settle_with_strangers(&mut self) {
+        if std::mem::replace(&mut self.settled_at, self.room.len()) == self.room.len() {
+            return;
+        }
+        self.strangers.retain(|stranger, events| {
+            let resolved = events.extract_if(.., |(id, _)| self.room.position(id).is_some());
+            self.context.allowance.refund(stranger, resolved.map(|(_, bytes)| bytes).sum());
+            !events.is_empty()
+        });
+    }
+}
+
+impl Deref for LiveRoom {
+    type Target = Room<Database>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.room
+    }
+}
+
+impl DerefMut for LiveRoom {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.room
+    }
+}

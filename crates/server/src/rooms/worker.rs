@@ -1,0 +1,144 @@
+//! Runs a room's jobs, and lets their results go only once they are durable.
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use roomstate_event::Pdu;
+use roomstate_room::{Room, RoomError};
+use roomstate_store::{Database, is_damage};
+
+use super::handle::{Job, Reply, Shared};
+use super::{LiveRoom, Priority, Standing, Summary, store_create};
+
+/// How long a finished job may be kept waiting so that later ones can share its fsync.
+const GROUPING: Duration = Duration::from_millis(2);
+
+/// Runs jobs until the queue is empty.
+pub(super) fn work(shared: &Shared) {
+    let mut slot = shared.room.lock();
+    while let Some(first) = next_or_retire(shared) {
+        if shared.context.stop.failure().is_some() {
+            continue;
+        }
+        let outcome = catch_unwind(AssertUnwindSafe(|| {
+            let room = match &mut *slot {
+                Some(room) => room,
+                empty => empty.insert(load(shared)?),
+            };
+            run_group(shared, room, first)
+        }));
+        if !matches!(outcome, Ok(Ok(()))) {
+            // Memory may now be ahead of the disk, or half updated. The disk is the truth.
+            *slot = None;
+            recover(shared, outcome.ok().and_then(Result::err));
+        }
+    }
+}
+
+fn next_or_retire(shared: &Shared) -> Option<Job> {
+    let mut inbox = shared.inbox.lock();
+    let next = inbox.queue.pop();
+    inbox.has_worker = next.is_some();
+    next
+}
+
+/// Runs one job, and if it wrote, the short jobs behind it too. Then one commit covers them all.
+fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()> {
+    let metrics = &shared.context.metrics;
+    let began = Instant::now();
+    let mut replies: Vec<Reply> = Vec::new();
+    let mut next = Some(first);
+    while let Some(job) = next.take() {
+        let start = Instant::now();
+        replies.push((job.work)(room));
+        metrics.queue_seconds.observe((start - job.queued_at).as_secs_f64());
+        metrics.job_seconds.observe(start.elapsed().as_secs_f64());
+        if room.log_mut().needs_commit() && began.elapsed() < GROUPING {
+            next = shared.inbox.lock().queue.pop_above(Priority::Bulk);
+        }
+    }
+    if room.log_mut().needs_commit() {
+        let start = Instant::now();
+        room.log_mut().commit()?;
+        metrics.commit_seconds.observe(start.elapsed().as_secs_f64());
+    }
+    let summary = room.summary();
+    if summary.waiting < shared.summary.borrow().waiting {
+        room.settle_with_strangers();
+    }
+    shared.summary.send_if_modified(|old| std::mem::replace(old, summary) != summary);
+    replies.into_iter().for_each(|reply| reply());
+    Ok(())
+}
+
+fn load(shared: &Shared) -> io::Result<LiveRoom> {
+    let (start, room_id) = (Instant::now(), shared.create.room_id());
+    let file = shared.context.folder.room_file(room_id);
+    let room = match open_room(&file, &shared.create) {
+        Err(error) if is_damage(&error) => {
+            set_aside(shared, &error)?;
+            // Twice in a row is not chance, and trying again would never end.
+            open_room(&file, &shared.create).map_err(io::Error::other)?
+        }
+        other => other?,
+    };
+    let took_ms = start.elapsed().as_millis() as u64;
+    tracing::info!(room = room_id, events = room.len(), took_ms, "loaded");
+    Ok(LiveRoom::new(room, shared.summary.borrow().standing, shared.context.clone()))
+}
+
+/// Restores the room in a file, or starts it there.
+pub(crate) fn open_room(file: &Path, create: &Pdu) -> io::Result<Room<Database>> {
+    let mut database = Database::open(file)?;
+    database.check_blobs()?;
+    let room = if database.records() == 0 {
+        store_create(&mut database, create)?;
+        Room::create(create.clone(), database)
+    } else {
+        Room::restore(database)
+    };
+    match room {
+        Ok(room) if room.create_id() == create.id() => Ok(room),
+        Ok(_) => Err(io::Error::other("the file holds a room with another create event")),
+        Err(RoomError::Log(error)) => Err(error),
+        Err(error) => Err(io::Error::other(error)),
+    }
+}
+
+/// After a storage error, or with `None` after a panic.
+fn recover(shared: &Shared, error: Option<io::Error>) {
+    let room = shared.create.room_id();
+    let result = match error {
+        Some(error) if is_damage(&error) => set_aside(shared, &error),
+        Some(error) => Err(error),
+        None => {
+            tracing::error!(room, "a job panicked; the room will be read from disk again");
+            Ok(())
+        }
+    };
+    if let Err(error) = result {
+        shared.context.stop.fail(format!("room {room}: {error}"));
+    }
+}
+
+fn set_aside(shared: &Shared, damage: &io::Error) -> io::Result<()> {
+    let (context, room) = (&shared.context, shared.create.room_id());
+    let file = context.folder.room_file(room);
+    tracing::error!(
+        room,
+        file = %file.display(),
+        %damage,
+        "setting a damaged file aside; events after the damage have to come from peers again"
+    );
+    context.metrics.damaged_files.inc();
+    shared.summary.send_modify(|summary| {
+        let standing = match summary.standing {
+            Standing::Joining => Standing::Joining,
+            _ => Standing::after_restart(&context.peers),
+        };
+        *summary = Summary { standing, resolved: 0, waiting: 0, ..*summary };
+    });
+    context.folder.repair(&file)
+}

@@ -1,0 +1,277 @@
+//! One server: what its parts share, and how it starts and stops.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context as _, Result, bail};
+use axum::Router;
+use axum::extract::FromRef;
+use roomstate_event::{Keys, Pdu, SigningKey};
+use roomstate_federation::{Client, ClientSettings, Identity, Keyring, Listener, MatrixError};
+
+use crate::folder::Folder;
+use crate::intake::{Allowance, Intake, Parked};
+use crate::metrics::Metrics;
+use crate::rooms::{Context, Rooms};
+use crate::{Peers, Priority, Records, RoomHandle, Settings, Standing, Stop};
+use crate::{api, copies, errors, http, identity};
+
+const KEY_SHELF: &str = "keys";
+
+/// A running server. Every task and handler shares it.
+pub struct Server {
+    context: Arc<Context>,
+    client: Client,
+    keyring: Keyring,
+    pub(crate) rooms: Rooms,
+    pub(crate) parked: Parked,
+    pub(crate) intake: Intake,
+    /// Whether peers have told us, since the start, which rooms we should be holding.
+    surveyed: AtomicBool,
+}
+
+/// The state of every router. Handlers take `State<Arc<Server>>` from it.
+#[derive(Clone)]
+pub struct AppState(pub Arc<Server>);
+
+impl FromRef<AppState> for Arc<Server> {
+    fn from_ref(state: &AppState) -> Self {
+        state.0.clone()
+    }
+}
+
+impl FromRef<AppState> for Keyring {
+    fn from_ref(state: &AppState) -> Self {
+        state.0.keyring.clone()
+    }
+}
+
+impl Server {
+    /// Opens the data folder, and makes whatever is missing from it. It needs a Tokio runtime.
+    pub fn open(settings: Settings) -> Result<Arc<Self>> {
+        settings.check()?;
+        let data = settings.data.clone();
+        let context =
+            open_context(settings).with_context(|| format!("cannot use {}", data.display()))?;
+        let (settings, folder) = (&context.settings, &context.folder);
+        let key_file = settings.signing_key.clone().unwrap_or_else(|| folder.signing_key());
+        let key = identity::load_or_create(&settings.name, &key_file)?;
+        let client = Client::new(key, &client_settings(settings))?;
+        Ok(Arc::new(Self {
+            keyring: open_keyring(&context, client.clone())?,
+            client,
+            rooms: Rooms::find(context.clone())?,
+            parked: Parked::load(context.clone())?,
+            intake: Intake::new(settings),
+            surveyed: AtomicBool::new(context.peers.is_empty()),
+            context,
+        }))
+    }
+
+    /// The routes that other servers reach, over TLS.
+    pub fn federation_routes(&self) -> Router<AppState> {
+        self.keyring.routes().merge(copies::routes())
+    }
+
+    /// Serves until [`stop`](Self::stop) is requested, with `federation` as the routes for other
+    /// servers. `listening` is called once both addresses are bound. An error means a failed disk.
+    pub async fn serve(
+        self: &Arc<Self>,
+        federation: Router<AppState>,
+        listening: impl FnOnce(),
+    ) -> Result<()> {
+        let settings = self.settings();
+        let limits = roomstate_federation::Limits {
+            connections: settings.limits.connections,
+            ..Default::default()
+        };
+        let bind = |address, tls| {
+            Listener::bind(address, tls, limits)
+                .with_context(|| format!("cannot listen on {address}"))
+        };
+        let outside = bind(settings.listen, Some(tls_identity(settings)?))?;
+        let local = bind(settings.api_listen, None)?;
+        let (listen, api_listen) = (outside.local_addr()?, local.local_addr()?);
+        tracing::info!(name = settings.name, %listen, %api_listen, "listening");
+        listening();
+
+        self.start_tasks();
+        tokio::join!(
+            outside.serve(http::finish(federation, self), self.stop().requested()),
+            local.serve(http::finish(api::routes(self), self), self.stop().requested()),
+        );
+        self.records().flush().await;
+        match self.stop().failure() {
+            Some(failure) => bail!("{failure}"),
+            None => tracing::info!("stopped"),
+        }
+        Ok(())
+    }
+
+    fn start_tasks(self: &Arc<Self>) {
+        let server = self.clone();
+        self.spawn(async move {
+            // Any job loads a room. Few at a time, so that a thousand rooms are not a thousand threads.
+            let loads = futures::stream::iter(server.rooms());
+            futures::StreamExt::for_each_concurrent(loads, 4, |room| async move {
+                let _ = room.run_admitted(Priority::Bulk, 1, |_| Ok(())).await;
+            })
+            .await;
+        });
+        self.spawn(self.clone().keep_releasing());
+        self.spawn(self.clone().keep_seeking_keys());
+        self.spawn(self.keyring.clone().keep_stapled());
+    }
+
+    /// Runs a task until it ends or the server stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let stopping = self.stop().requested();
+        tokio::spawn(async move {
+            tokio::select! {
+                () = task => {}
+                () = stopping => {}
+            }
+        });
+    }
+
+    /// A room, or 404. A server that may be back from a lost disk says 503 instead.
+    pub fn room(&self, room_id: &str) -> Result<RoomHandle, MatrixError> {
+        self.rooms.get(room_id).ok_or_else(|| match self.has_surveyed() {
+            true => MatrixError::not_found("this server does not hold that room"),
+            false => errors::unavailable("this server is catching up with its peers"),
+        })
+    }
+
+    /// Every room, in the order of their IDs.
+    pub fn rooms(&self) -> Vec<RoomHandle> {
+        self.rooms.all()
+    }
+
+    /// Starts to hold the room of a create event whose signature the caller has checked. If a room
+    /// with that ID is held already it stays as it is, and must have the same create event.
+    pub async fn hold_room(
+        self: &Arc<Self>,
+        create: Pdu,
+        standing: Standing,
+    ) -> Result<RoomHandle, MatrixError> {
+        let (server, id) = (self.clone(), create.id());
+        let room = errors::blocking(move || server.rooms.add(create, standing)).await?;
+        if room.create().id() != id {
+            return Err(MatrixError::forbidden("the room held here has another create event"));
+        }
+        self.parked.bell.notify_one();
+        room.run_admitted(Priority::Live, 1, |_| Ok(())).await?;
+        Ok(room)
+    }
+
+    /// Declares that peers have been asked which rooms this server should hold, and that it now
+    /// holds them, caught up or not.
+    pub fn mark_surveyed(&self) {
+        self.surveyed.store(true, Ordering::Release);
+    }
+
+    /// Whether the list of rooms is known to be complete.
+    pub fn has_surveyed(&self) -> bool {
+        self.surveyed.load(Ordering::Acquire)
+    }
+
+    /// Whether every room is loaded and caught up, but for those that are still being joined.
+    pub fn is_ready(&self) -> bool {
+        let is_ready = |room: &RoomHandle| match room.summary() {
+            summary if summary.standing == Standing::Current => summary.loaded,
+            summary => summary.standing == Standing::Joining,
+        };
+        self.has_surveyed() && !self.stop().is_requested() && self.rooms().iter().all(is_ready)
+    }
+
+    /// The server's name.
+    pub fn name(&self) -> &str {
+        &self.settings().name
+    }
+
+    /// The settings.
+    pub fn settings(&self) -> &Settings {
+        &self.context.settings
+    }
+
+    /// The server's own key.
+    pub fn signing_key(&self) -> &SigningKey {
+        self.client.signing_key()
+    }
+
+    /// Other servers' keys.
+    pub fn keyring(&self) -> &Keyring {
+        &self.keyring
+    }
+
+    /// For requests to other servers.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// The roomstate servers that this one knows.
+    pub fn peers(&self) -> &Peers {
+        &self.context.peers
+    }
+
+    /// Durable blobs that belong to no one room.
+    pub fn records(&self) -> &Records {
+        &self.context.records
+    }
+
+    /// To stop the server, or to wait for that.
+    pub fn stop(&self) -> &Stop {
+        &self.context.stop
+    }
+
+    pub(crate) fn metrics(&self) -> &Metrics {
+        &self.context.metrics
+    }
+}
+
+fn open_context(settings: Settings) -> Result<Arc<Context>> {
+    let (folder, metrics, stop) =
+        (Folder::create(&settings.data)?, Metrics::new(), Stop::default());
+    let records = Records::open(&folder, &metrics, stop.clone())?;
+    let peers = Peers::load(&settings, records.clone())?;
+    let allowance = Allowance::new(&settings.limits);
+    Ok(Arc::new(Context { settings, folder, records, peers, allowance, metrics, stop }))
+}
+
+fn open_keyring(context: &Context, client: Client) -> Result<Keyring> {
+    let settings = &context.settings;
+    let pinned = match &settings.keys {
+        None => Keys::default(),
+        Some(file) => std::fs::read(file)
+            .map_err(anyhow::Error::from)
+            .and_then(|json| Ok(Keys::from_json(&json)?))
+            .with_context(|| format!("cannot use {}", file.display()))?,
+    };
+    let records = context.records.clone();
+    let save =
+        move |name: &str, json: &str| records.put_soon(KEY_SHELF, name.as_bytes(), json.as_bytes());
+    let keyring =
+        Keyring::new(client, pinned, settings.federation.notaries.clone(), Box::new(save));
+    context.records.transact(|records| {
+        records.each(KEY_SHELF, |name, json| {
+            keyring.restore(&String::from_utf8_lossy(name), &String::from_utf8_lossy(json));
+        })
+    })?;
+    Ok(keyring)
+}
+
+fn client_settings(Settings { federation, .. }: &Settings) -> ClientSettings {
+    ClientSettings {
+        accept_self_signed: federation.accept_self_signed,
+        ca_file: federation.ca_file.clone(),
+        allow_private_addresses: federation.allow_private_addresses,
+        proxy: federation.proxy.clone(),
+    }
+}
+
+fn tls_identity(settings: &Settings) -> Result<Identity> {
+    Ok(match (&settings.federation.tls_certificate, &settings.federation.tls_key) {
+        (Some(chain), Some(key)) => Identity::from_pem_files(chain, key)?,
+        _ => Identity::self_signed(&settings.name)?,
+    })
+}

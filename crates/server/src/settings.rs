@@ -1,0 +1,261 @@
+//! What an operator can set. `dist/roomstate.toml` explains every entry.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use roomstate_federation::ServerName;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+const ENVIRONMENT_PREFIX: &str = "ROOMSTATE_";
+
+/// A server's settings.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// The Matrix server name, `HOST` or `HOST:PORT`.
+    pub name: String,
+    /// The address for federation, over TLS.
+    pub listen: SocketAddr,
+    /// The address of the local API, in plain HTTP.
+    pub api_listen: SocketAddr,
+    /// The bearer token of the local API. Required unless it listens on loopback.
+    pub api_token: Option<String>,
+    /// The folder for everything that is stored.
+    pub data: PathBuf,
+    /// The signing key's file, by default in `data`. It is made if it is not there.
+    pub signing_key: Option<PathBuf>,
+    /// A `KEYS` file of pinned server keys.
+    pub keys: Option<PathBuf>,
+    /// Servers that this one catches up with and leaves copies on, and that may do so here.
+    pub peers: Vec<String>,
+    /// How many other servers must have saved an event before it is acknowledged.
+    pub copies: usize,
+    /// Threads for the network and for checking signatures. 0 means one a core, and 4 at most.
+    pub threads: usize,
+    /// How other servers are reached and trusted.
+    pub federation: FederationSettings,
+    /// Bounds on queues, memory and disk.
+    pub limits: Limits,
+    /// What is logged, and how.
+    pub log: LogSettings,
+}
+
+/// The `[federation]` table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FederationSettings {
+    /// A PEM certificate chain. Without one, the server signs its own.
+    pub tls_certificate: Option<PathBuf>,
+    /// The PEM private key of `tls_certificate`.
+    pub tls_key: Option<PathBuf>,
+    /// More certificate authorities to trust, in PEM.
+    pub ca_file: Option<PathBuf>,
+    /// Whether peers may present certificates that no authority signed. For trials.
+    pub accept_self_signed: bool,
+    /// Whether to connect to loopback and private addresses.
+    pub allow_private_addresses: bool,
+    /// An HTTP proxy for every outbound connection.
+    pub proxy: Option<String>,
+    /// Servers that are trusted to vouch for other servers' keys.
+    pub notaries: Vec<String>,
+}
+
+/// The `[limits]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Open connections, on each of the two addresses.
+    pub connections: usize,
+    /// Rooms that the server holds.
+    pub rooms: usize,
+    /// Requests or events that may queue for one room, at each priority.
+    pub room_queue: usize,
+    /// Events that may be on their way in at once, in all rooms together.
+    pub intake_events: u32,
+    /// Waiting events from any one server that is not in `peers`.
+    pub stranger_waiting_mib: usize,
+    /// Waiting events from all such servers together.
+    pub all_strangers_waiting_mib: usize,
+    /// Events from the operator and `peers` that wait for a key or for their create event.
+    pub parked_mib: usize,
+    /// How long an acknowledgement may wait for its copies.
+    pub copy_timeout_ms: u64,
+}
+
+/// The `[log]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LogSettings {
+    /// A level, or a list such as `warn,roomstate_server=debug`.
+    pub level: String,
+    /// One JSON object a line, in place of text.
+    pub json: bool,
+}
+
+impl Settings {
+    /// Reads the settings. `overrides` (such as `limits.rooms` and `10`) win over the environment
+    /// (`ROOMSTATE_LIMITS__ROOMS=10`), which wins over the file.
+    pub fn load(
+        file: Option<&Path>,
+        environment: impl IntoIterator<Item = (String, String)>,
+        overrides: impl IntoIterator<Item = (String, String)>,
+    ) -> Result<Self> {
+        let from_file = match file {
+            None => Self::default(),
+            Some(path) => fs::read_to_string(path)
+                .map_err(anyhow::Error::from)
+                .and_then(|text| Ok(toml::from_str(&text)?))
+                .with_context(|| format!("cannot use {}", path.display()))?,
+        };
+        let mut tree = serde_json::to_value(from_file)?;
+        for (variable, text) in environment {
+            let Some(key) = variable.strip_prefix(ENVIRONMENT_PREFIX) else { continue };
+            // Other tools may share the prefix, so a name that is not a setting is passed over.
+            if let Some(entry) = entry(&mut tree, &key.to_lowercase().replace("__", ".")) {
+                set(entry, &text).with_context(|| format!("cannot use {variable}"))?;
+            }
+        }
+        for (key, text) in overrides {
+            let entry = entry(&mut tree, &key).with_context(|| format!("no setting is {key}"))?;
+            set(entry, &text).with_context(|| format!("cannot use {key}={text}"))?;
+        }
+        serde_json::from_value(tree).context("cannot use the settings")
+    }
+
+    /// Refuses settings that a server must not start with.
+    pub fn check(&self) -> Result<()> {
+        ensure!(!self.name.is_empty(), "the server needs a name, such as --name example.org:8448");
+        for name in [&self.name].into_iter().chain(&self.peers).chain(&self.federation.notaries) {
+            ensure!(ServerName::parse(name).is_some(), "{name:?} is not a server name (HOST:PORT)");
+        }
+        ensure!(self.api_token.as_deref() != Some(""), "api_token is empty");
+        ensure!(
+            self.api_listen.ip().is_loopback() || self.api_token.is_some(),
+            "the local API would listen on {}, which is not loopback: set api_token \
+             ({ENVIRONMENT_PREFIX}API_TOKEN)",
+            self.api_listen
+        );
+        ensure!(
+            self.federation.tls_certificate.is_some() == self.federation.tls_key.is_some(),
+            "tls_certificate and tls_key go together"
+        );
+        ensure!(self.limits.intake_events > 0, "limits.intake_events must be at least 1");
+        Ok(())
+    }
+
+    /// `threads`, with 0 worked out.
+    pub fn thread_count(&self) -> usize {
+        match self.threads {
+            0 => std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4)),
+            threads => threads,
+        }
+    }
+}
+
+fn entry<'tree>(tree: &'tree mut Value, dotted_key: &str) -> Option<&'tree mut Value> {
+    let found = dotted_key.split('.').try_fold(tree, |table, key| table.get_mut(key))?;
+    (!found.is_object()).then_some(found)
+}
+
+/// The entry's present type says how to read the text, so that a token of digits stays a string.
+fn set(entry: &mut Value, text: &str) -> Result<()> {
+    *entry = match entry {
+        Value::Bool(_) => text.parse::<bool>()?.into(),
+        Value::Number(_) => text.parse::<u64>()?.into(),
+        Value::Array(_) if text.starts_with('[') => serde_json::from_str(text)?,
+        Value::Array(_) => text.split(',').map(str::trim).filter(|it| !it.is_empty()).collect(),
+        Value::Null | Value::String(_) => text.into(),
+        Value::Object(_) => bail!("that is a table"),
+    };
+    Ok(())
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            name: String::new(),
+            listen: ([0, 0, 0, 0], 8448).into(),
+            api_listen: ([127, 0, 0, 1], 8008).into(),
+            api_token: None,
+            data: "data".into(),
+            signing_key: None,
+            keys: None,
+            peers: Vec::new(),
+            copies: 1,
+            threads: 0,
+            federation: FederationSettings::default(),
+            limits: Limits::default(),
+            log: LogSettings::default(),
+        }
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 2048,
+            rooms: 10_000,
+            room_queue: 4096,
+            intake_events: 8192,
+            stranger_waiting_mib: 4,
+            all_strangers_waiting_mib: 64,
+            parked_mib: 256,
+            copy_timeout_ms: 5000,
+        }
+    }
+}
+
+impl Default for LogSettings {
+    fn default() -> Self {
+        Self { level: "info".into(), json: false }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EXAMPLE: &str = include_str!("../../../dist/roomstate.toml");
+
+    fn pairs(pairs: &[(&str, &str)]) -> Vec<(String, String)> {
+        pairs.iter().map(|&(key, value)| (key.into(), value.into())).collect()
+    }
+
+    #[test]
+    fn the_example_shows_the_defaults_and_mentions_every_setting() {
+        let example: Settings = toml::from_str(EXAMPLE).unwrap();
+        assert_eq!(example, Settings { name: "example.org".into(), ..Settings::default() });
+        let mut tables = vec![serde_json::to_value(example).unwrap()];
+        while let Some(Value::Object(table)) = tables.pop() {
+            for (key, value) in table {
+                match value {
+                    Value::Object(_) => tables.push(value),
+                    _ => assert!(EXAMPLE.contains(&format!("{key} = ")), "{key} is not explained"),
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn overrides_beat_the_environment_which_beats_the_file() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "name = 'file'\ncopies = 2\nthreads = 2").unwrap();
+        let environment = pairs(&[
+            ("ROOMSTATE_COPIES", "3"),
+            ("ROOMSTATE_THREADS", "3"),
+            ("ROOMSTATE_API_TOKEN", "123"),
+            ("ROOMSTATE_PEERS", "a:1, b:2"),
+            ("ROOMSTATE_LOG__JSON", "true"),
+            ("ROOMSTATE_UNRELATED", "x"),
+        ]);
+        let it =
+            Settings::load(Some(file.path()), environment, pairs(&[("threads", "4")])).unwrap();
+        assert_eq!((&*it.name, it.copies, it.threads, it.log.json), ("file", 3, 4, true));
+        assert_eq!(it.api_token.as_deref(), Some("123"));
+        assert_eq!(it.peers, ["a:1", "b:2"]);
+        assert!(Settings::load(None, [], pairs(&[("limits.typo", "1")])).is_err());
+    }
+}

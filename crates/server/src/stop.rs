@@ -1,0 +1,41 @@
+//! Stopping the server: on request, or because the disk can no longer be trusted.
+
+use std::sync::{Arc, OnceLock};
+
+use tokio_util::sync::CancellationToken;
+
+/// Asks the server to stop, and lets tasks wait for that.
+#[derive(Clone, Debug, Default)]
+pub struct Stop {
+    token: CancellationToken,
+    failure: Arc<OnceLock<String>>,
+}
+
+impl Stop {
+    /// Begins a clean shutdown.
+    pub fn request(&self) {
+        self.token.cancel();
+    }
+
+    /// Resolves once the server is stopping.
+    pub fn requested(&self) -> impl Future<Output = ()> + Send + use<> {
+        self.token.clone().cancelled_owned()
+    }
+
+    /// Whether the server is stopping.
+    pub fn is_requested(&self) -> bool {
+        self.token.is_cancelled()
+    }
+
+    /// Stops the server with an error. After a failed write or fsync, the kernel may have dropped
+    /// the pages and would call a second fsync a success. Only a restart finds out what is on disk.
+    pub(crate) fn fail(&self, reason: String) {
+        tracing::error!(%reason, "stopping");
+        self.failure.get_or_init(|| reason);
+        self.request();
+    }
+
+    pub(crate) fn failure(&self) -> Option<&str> {
+        self.failure.get().map(String::as_str)
+    }
+}
