@@ -30,7 +30,7 @@ pub use intake::{Arrival, Incoming, Outcomes, Saved, Source};
 pub use peers::{Peer, Peers};
 pub use process::{run, run_with};
 pub use records::Records;
-pub use rooms::{Draft, LiveRoom, Priority, RoomHandle, Standing, Summary};
+pub use rooms::{Draft, LiveRoom, Priority, RoomHandle, Standing, Summary, preload};
 pub use server::{AppState, Server};
 pub use settings::{FederationSettings, Limits, LogSettings, Settings};
 pub use stop::Stop;

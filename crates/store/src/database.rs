@@ -83,6 +83,15 @@ impl Database {
         Ok(database)
     }
 
+    /// Opens a file that is worthless unless it is [closed](Self::close) and then synced. With no
+    /// journal, a transaction of any size is written once and takes no extra space.
+    pub fn open_unsynced(path: &Path) -> io::Result<Self> {
+        let database = Self::open(path)?;
+        let pragmas = "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;";
+        database.connection.execute_batch(pragmas).map_err(to_io)?;
+        Ok(database)
+    }
+
     /// Makes every write so far durable, with one fsync. Free if there were none.
     pub fn commit(&mut self) -> io::Result<()> {
         if let Some(failure) = &self.failure {

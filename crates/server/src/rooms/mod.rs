@@ -7,6 +7,7 @@
 mod draft;
 mod handle;
 mod live;
+mod preload;
 mod queue;
 mod worker;
 
@@ -24,6 +25,7 @@ use roomstate_store::Database;
 pub use self::draft::Draft;
 pub use self::handle::{RoomHandle, Standing, Summary};
 pub use self::live::LiveRoom;
+pub use self::preload::preload;
 pub use self::queue::Priority;
 use crate::folder::Folder;
 use crate::intake::Allowance;

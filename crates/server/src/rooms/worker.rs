@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use roomstate_event::Pdu;
-use roomstate_room::{Room, RoomError};
+use roomstate_room::{Log, Room, RoomError};
 use roomstate_store::{Database, is_damage};
 
 use super::handle::{Job, Reply, Shared};
@@ -90,9 +90,18 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
 }
 
 /// Restores the room in a file, or starts it there.
-pub(crate) fn open_room(file: &Path, create: &Pdu) -> io::Result<Room<Database>> {
+fn open_room(file: &Path, create: &Pdu) -> io::Result<Room<Database>> {
     let mut database = Database::open(file)?;
     database.check_blobs()?;
+    // Salvage can leave a room's header without the create event that should follow it.
+    if database.records() == 1 {
+        let mut header = 0;
+        database.scan(&mut |at, _| {
+            header = at;
+            Ok(())
+        })?;
+        database.remove(header)?;
+    }
     let room = if database.records() == 0 {
         store_create(&mut database, create)?;
         Room::create(create.clone(), database)
