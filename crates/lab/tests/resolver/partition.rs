@@ -21,7 +21,7 @@ const MODERATORS: usize = 6;
 /// The unsigned events of a room with about `users` users, ancestors first.
 pub fn room(seed: u64, users: usize, merges: usize) -> Vec<Pdu> {
     let mut author = Author::new(seed, users);
-    let trunk = author.open();
+    let mut trunk = author.open();
 
     let sides = *[2, 2, 3].choose(&mut author.rng).unwrap();
     let mut sides = vec![vec![trunk]; sides];
@@ -33,6 +33,9 @@ pub fn room(seed: u64, users: usize, merges: usize) -> Vec<Pdu> {
     for _ in 0..merges {
         for _ in 0..author.rng.random_range(0..4) {
             author.advance(&mut sides);
+        }
+        if author.rng.random_ratio(1, 10) {
+            trunk = author.tell_all_sides(trunk, &mut sides);
         }
         let parents = author.parents_of_merge(&sides, &merged);
         let merge = author.act_after(&parents);
@@ -118,6 +121,24 @@ impl Author {
             parents.push(self.act_after(&[base]));
         }
         side.push(self.act_after(&parents));
+    }
+
+    /// Every side learns of one more event on the trunk, so that an entry changes which is not in
+    /// conflict. Often the event removes a moderator whose acts are.
+    fn tell_all_sides(&mut self, trunk: EventId, sides: &mut [Vec<EventId>]) -> EventId {
+        let state = self.reference.state_after(&[trunk]);
+        let moderator = self.rng.random_range(1..=MODERATORS);
+        let act = match self.rng.random_range(0..4) {
+            0 => Act::member(moderator, moderator, "leave"),
+            1 => Act::member(moderator, moderator, "join"),
+            _ => self.moderation(&state),
+        };
+        let news = self.write(act, &[trunk], &state);
+        for side in sides {
+            let head = self.recent(side, 1);
+            side.push(self.act_after(&[head, news]));
+        }
+        news
     }
 
     /// Mostly the sides' heads. But news travels slowly, and merges meet other merges.
