@@ -11,10 +11,11 @@ from pathlib import Path
 
 from signedjson.key import decode_verify_key_base64
 from synapse.api.constants import RejectedReason
+from synapse.api.errors import EventSizeError
 from synapse.api.room_versions import KNOWN_ROOM_VERSIONS
 from synapse.app.homeserver import create_homeserver
 from synapse.config.homeserver import HomeServerConfig
-from synapse.event_auth import check_state_dependent_auth_rules, validate_event_for_room_version
+from synapse.event_auth import check_state_dependent_auth_rules
 from synapse.federation.federation_base import InvalidEventSignatureError, event_from_pdu_json
 from synapse.storage.keys import FetchKeyResult
 from synapse.util.json import json_decoder
@@ -39,7 +40,9 @@ class Homeserver:
         """Stores server keys as if they had been fetched, valid for all time."""
         for server, by_id in keys.items():
             fetched = {
-                key_id: FetchKeyResult(decode_verify_key_base64(*key_id.split(":"), key), FOREVER_MS)
+                key_id: FetchKeyResult(
+                    decode_verify_key_base64(*key_id.split(":"), key), FOREVER_MS
+                )
                 for key_id, key in by_id.items()
             }
             response = {"verify_keys": {key_id: {"key": key} for key_id, key in by_id.items()}}
@@ -61,11 +64,9 @@ class Homeserver:
         except Exception as error:
             return failure("malformed", error)
         try:
-            validate_event_for_room_version(event)
-        except Exception as error:
-            if getattr(error, "unpersistable", False):
-                return failure("malformed", error)
-        answer = await self.process(event)
+            answer = await self.process(event)
+        except EventSizeError as error:
+            return failure("malformed", error)
         return {"id": event.event_id, "whole": event is received, **answer}
 
     async def process(self, event) -> dict:
@@ -86,6 +87,8 @@ class Homeserver:
             # arrival and decide nothing at any event, are left out.
             await self.handler._process_received_pdu(ORIGIN, event, context, backfilled=True)
             answer = {"outcome": "rejected" if context.rejected else "accepted"}
+        except EventSizeError:
+            raise
         except Exception as error:
             answer = await self.after_error(event, context, error)
         return {**answer, "state": state}

@@ -25,7 +25,7 @@ ODD_VALUES = [ABSENT, None, True, 1, "x", [], {}]
 
 
 class Room:
-    """A create event and its creator's join, to which one PDU is added."""
+    """A create event and its creator's join, to which the odd PDU is added."""
 
     def __init__(self, version: str, name: str):
         self.version, self.name = version, name
@@ -42,12 +42,19 @@ class Room:
         auth = [] if version == "12" else [create.event_id]
         self.join = event("m.room.member", ALICE, {"membership": "join"}, [create.event_id], auth)
         self.join["room_id"] = self.room_id
-        self.join_id = self.parse(self.signed(self.join)).event_id
+        self.join_id = self.id_of(self.signed(self.join))
         self.pdu = event("m.room.topic", "", {"topic": "t"}, [self.join_id], [*auth, self.join_id])
         self.pdu.update(room_id=self.room_id, origin_server_ts=self.serial)
 
     def parse(self, pdu: dict):
         return make_event_from_dict(pdu, self.room_version)
+
+    def id_of(self, pdu: dict) -> str:
+        return self.parse(pdu).event_id
+
+    def padded(self, pdu: dict, size: int) -> str:
+        with_padding = lambda length: dumps(self.signed(changed(pdu, padding="x" * length)))
+        return with_padding(size - len(with_padding(0)))
 
     def signed(self, pdu: dict, servers=("a.test",), rehash=True) -> dict:
         pdu = {"signatures": {}, **pdu}
@@ -60,10 +67,12 @@ class Room:
             pass
         return pdu
 
-    def ending_in(self, text: str, alone=False) -> dict:
+    def ending_in(self, *texts: str, alone=False) -> dict:
         before = [] if alone else [dumps(self.signed(pdu)) for pdu in (self.create, self.join)]
-        keys = {server: {"ed25519:1": encode_verify_key_base64(KEY.verify_key)} for server in SERVERS}
-        return {"name": self.name, "version": self.version, "keys": keys, "pdus": [*before, text]}
+        keys = {
+            server: {"ed25519:1": encode_verify_key_base64(KEY.verify_key)} for server in SERVERS
+        }
+        return {"name": self.name, "version": self.version, "keys": keys, "pdus": [*before, *texts]}
 
 
 def event(event_type, state_key, content, prev_events, auth_events) -> dict:
@@ -115,7 +124,10 @@ def signed_fields():
     for value in ODD_VALUES:
         yield {**member, "content": changed({}, membership=value)}
         for invite in (value, changed({"a": 1}, signed=value)):
-            yield {**member, "content": changed({"membership": "invite"}, third_party_invite=invite)}
+            yield {
+                **member,
+                "content": changed({"membership": "invite"}, third_party_invite=invite),
+            }
     yield from ({"type": kind, "content": KEPT_KEYS} for kind in KEPT_TYPES)
 
 
@@ -136,11 +148,21 @@ def relayed_fields():
     for name in ("unsigned", "signatures", "hashes", "event_id", "age_ts", "other"):
         yield from ({name: value} for value in ODD_VALUES)
     yield from ({"content": {}}, {"content": {"topic": "forged"}}, {"depth": 2})
-    yield from ({"unsigned": {"n": 1.5}}, {"unsigned": {"age": 1.5}}, {"unsigned": {"n": "x" * 70000}})
+    yield from (
+        {"unsigned": {"n": 1.5}},
+        {"unsigned": {"age": 1.5}},
+        {"unsigned": {"n": "x" * 70000}},
+    )
 
 
 def signatures(good: str):
-    for text in (good + "==", good + "=", good[:-1], " " + good, good[:-1] + chr(ord(good[-1]) + 1)):
+    for text in (
+        good + "==",
+        good + "=",
+        good[:-1],
+        " " + good,
+        good[:-1] + chr(ord(good[-1]) + 1),
+    ):
         yield {"a.test": {"ed25519:1": text}}
     yield {"a.test": {"ed25519:1": good.replace("+", "-").replace("/", "_")}}
     yield from ({"a.test": {"ed25519:2": good}}, {"b.test": {"ed25519:1": good}}, {"a.test": {}})
@@ -151,7 +173,14 @@ def signatures(good: str):
 
 
 def hashes(good: str):
-    for text in (good + "=", good[:-1], good[:-2], good.replace("+", "-").replace("/", "_"), "", "!"):
+    for text in (
+        good + "=",
+        good[:-1],
+        good[:-2],
+        good.replace("+", "-").replace("/", "_"),
+        "",
+        "!",
+    ):
         yield {"sha256": text}
     yield from ({}, {"sha512": good}, {"sha256": 1})
     yield from ({"sha256": good, "sha512": value} for value in ODD_VALUES[1:])
@@ -169,15 +198,32 @@ def create_fields(version: str):
     content = {"room_version": version, "creator": ALICE}
     for name in ("room_version", "creator", "m.federate", "additional_creators"):
         yield from ({"content": changed(content, **{name: value})} for value in ODD_VALUES)
-    yield from ({"content": {**content, "room_version": other}} for other in ("1", "10", "12", "99"))
-    for user in ("@b:b.test", "b", "@:b", "@b:", "@b:not a host", "@b:b:x", "@b:[::1]:1", "@É:é", 1):
+    yield from (
+        {"content": {**content, "room_version": other}} for other in ("1", "10", "12", "99")
+    )
+    for user in (
+        "@b:b.test",
+        "b",
+        "@:b",
+        "@b:",
+        "@b:not a host",
+        "@b:b:x",
+        "@b:[::1]:1",
+        "@É:é",
+        1,
+    ):
         yield {"content": {**content, "additional_creators": [user]}}
-    yield from ({"content": {**content, "additional_creators": [f"@{'b' * n}:b"]}} for n in (252, 253))
-    yield from ({"room_id": room_id} for room_id in (f"!{version}:b.test", f"!{version}", f"{version}:a.test"))
+    yield from (
+        {"content": {**content, "additional_creators": [f"@{'b' * n}:b"]}} for n in (252, 253)
+    )
+    yield from (
+        {"room_id": room_id}
+        for room_id in (f"!{version}:b.test", f"!{version}", f"{version}:a.test")
+    )
     yield from ({"state_key": "x"}, {"state_key": ABSENT}, {"sender": "@bob:b.test"})
 
 
-def rooms(version: str):
+def with_one_event(version: str):
     for fields in signed_fields():
         room = Room(version, label(fields))
         sender = str(fields.get("sender", ALICE))
@@ -202,11 +248,14 @@ def rooms(version: str):
     for before, after in ((" ", "\n"), ("\ufeff", ""), ("", "x"), ("[", "]")):
         room = Room(version, label({"between": [before, after]}))
         yield room.ending_in(before + dumps(room.signed(room.pdu)) + after)
-    for size in (65_521, 65_522, 65_523, 65_535, 65_536, 65_537):
+    for size in (65_522, 65_523, 65_536, 65_537):
         room = Room(version, f"{size} bytes")
-        padding = size - len(dumps(room.signed(changed(room.pdu, content={"n": ""}))))
-        yield room.ending_in(dumps(room.signed(changed(room.pdu, content={"n": "x" * padding}))))
-    for name, cited in (("prev_events", "join"), ("auth_events", "join"), ("auth_events", "create")):
+        yield room.ending_in(room.padded(room.pdu, size))
+    for name, cited in (
+        ("prev_events", "join"),
+        ("auth_events", "join"),
+        ("auth_events", "create"),
+    ):
         room = Room(version, f"{name} repeats the {cited} event")
         ids = [*room.pdu[name], getattr(room, f"{cited}_id")]
         yield room.ending_in(dumps(room.signed(changed(room.pdu, **{name: ids}))))
@@ -220,6 +269,51 @@ def rooms(version: str):
             room = Room(version, label({"signers": servers, "content": content}))
             pdu = changed(room.pdu, type="m.room.member", state_key=ALICE, content=content)
             yield room.ending_in(dumps(room.signed(pdu, servers)))
+
+
+def with_several_events(version: str):
+    """Where roomstate sets out to differ, and where the past decides what Synapse can take."""
+    for state_key in ("", "x", ABSENT):
+        room = Room(version, "a second create event, " + label({"state_key": state_key}))
+        second = changed(room.create, origin_server_ts=room.serial, state_key=state_key)
+        yield room.ending_in(dumps(room.signed(second)))
+
+    room = Room(version, "an auth event from another room")
+    foreign = changed(room.create, origin_server_ts=room.serial)
+    foreign = room.signed(
+        changed(foreign, room_id=ABSENT if version == "12" else f"!{version}f:a.test")
+    )
+    pdu = changed(room.pdu, auth_events=[*room.pdu["auth_events"], room.id_of(foreign)])
+    yield room.ending_in(dumps(foreign), dumps(room.signed(pdu)))
+
+    # The invite cites no power levels, so only the check against the state can reject it.
+    room = Room(version, "an invite after redacted power levels")
+    content = {"users": {} if version == "12" else {ALICE: 50}, "invite": 100}
+    levels = room.signed(changed(room.pdu, type="m.room.power_levels", content=content))
+    redacts = {"redacts": room.id_of(levels)}
+    redaction = changed(
+        room.pdu, type="m.room.redaction", state_key=ABSENT, content=redacts, **redacts
+    )
+    redaction = room.signed(changed(redaction, prev_events=[room.id_of(levels)]))
+    invite = changed(
+        room.pdu, type="m.room.member", state_key="@bob:b.test", content={"membership": "invite"}
+    )
+    invite = room.signed(changed(invite, prev_events=[room.id_of(redaction)]))
+    yield room.ending_in(dumps(levels), dumps(redaction), dumps(invite))
+
+    room = Room(version, "a redacted copy of power levels")
+    levels = room.signed(changed(room.pdu, type="m.room.power_levels", content={"other": 1}))
+    yield room.ending_in(dumps(changed(levels, content={})))
+
+    for size in (65_459, 65_460):
+        room = Room(version, f"{size} bytes that replace an entry")
+        pdu = changed(
+            room.pdu, type="m.room.member", state_key=ALICE, content={"membership": "join"}
+        )
+        yield room.ending_in(room.padded(pdu, size))
+
+
+def alone(version: str):
     for fields in create_fields(version):
         room = Room(version, "create " + label(fields))
         pdu = changed(room.create, origin_server_ts=room.serial)
@@ -231,5 +325,5 @@ def rooms(version: str):
 
 if __name__ == "__main__":
     for version in ("10", "11", "12"):
-        for room in rooms(version):
+        for room in (*with_one_event(version), *with_several_events(version), *alone(version)):
             print(json.dumps(room))

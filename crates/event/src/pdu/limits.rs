@@ -50,6 +50,7 @@ impl Pdu {
         if self.has_derived_room_id() {
             require(self.is_create(), "state_key", "be empty in a version 12 create event")?;
         } else if self.version.room_id_is_create_id() {
+            require(self.room_id().starts_with('!'), "room_id", "start with `!` in version 12")?;
             let create = EventId::from_room_id(self.room_id());
             let cites_create = create.is_some_and(|create| self.auth_events().contains(&create));
             require(!cites_create, "auth_events", "leave out the create event in version 12")?;

@@ -4,13 +4,17 @@ use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use anyhow::Context;
+use clap::ValueEnum;
+use clap::builder::PossibleValue;
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use roomstate_event::{Pdu, RoomVersion};
 
 use super::{Manifest, Recipe, Shape, stream};
+use crate::hostile;
 
 /// Arguments of `roomstate-lab generate`.
 #[derive(Debug, clap::Args)]
@@ -19,8 +23,8 @@ pub struct Args {
     #[arg(long, default_value = "room")]
     pub out: PathBuf,
     /// The kind of room.
-    #[arg(long, value_enum, default_value_t = Shape::Harbor)]
-    pub shape: Shape,
+    #[arg(long, value_enum, default_value = "harbor")]
+    shape: AnyShape,
     /// The share of the full size. #open-harbor at 1 takes 1.6 GB.
     #[arg(long, default_value_t = 0.01, value_parser = parse_scale)]
     pub scale: f64,
@@ -35,9 +39,34 @@ pub struct Args {
     pub json: bool,
 }
 
+#[derive(Clone, Copy, Debug)]
+enum AnyShape {
+    Large(Shape),
+    Hostile,
+}
+
+impl ValueEnum for AnyShape {
+    fn value_variants<'a>() -> &'a [Self] {
+        static ALL: LazyLock<Vec<AnyShape>> = LazyLock::new(|| {
+            let large = Shape::value_variants().iter().copied().map(AnyShape::Large);
+            large.chain([AnyShape::Hostile]).collect()
+        });
+        &ALL
+    }
+
+    fn to_possible_value(&self) -> Option<PossibleValue> {
+        let help = "About 80 events that try every rule and tie-break, at any scale; no manifest";
+        match self {
+            Self::Large(shape) => shape.to_possible_value(),
+            Self::Hostile => Some(PossibleValue::new("hostile").help(help)),
+        }
+    }
+}
+
 /// Runs the subcommand.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let recipe = Recipe::new(args.shape, args.room_version, args.scale, args.seed);
+    let AnyShape::Large(shape) = args.shape else { return write_hostile_room(&args) };
+    let recipe = Recipe::new(shape, args.room_version, args.scale, args.seed);
     let manifest = write_room(&recipe, &args.out)
         .with_context(|| format!("writing a room to {}", args.out.display()))?;
     if args.json {
@@ -47,6 +76,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         println!("Wrote {room_id} to {}:", args.out.display());
         println!("{events} events ({state_events} state events, {merges} merges)");
         println!("{users} users on {servers} servers");
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn write_hostile_room(args: &Args) -> anyhow::Result<ExitCode> {
+    let room = hostile::room(args.seed, args.room_version);
+    let lines: String = room.pdus.iter().map(|pdu| pdu.to_json() + "\n").collect();
+    fs::create_dir_all(&args.out)
+        .and_then(|()| fs::write(args.out.join("events.jsonl"), lines))
+        .and_then(|()| fs::write(args.out.join("keys.json"), room.keys.to_json()))
+        .with_context(|| format!("writing a room to {}", args.out.display()))?;
+    let (room_id, events) = (room.pdus[0].room_id(), room.pdus.len());
+    if args.json {
+        println!("{}", serde_json::json!({"room_id": room_id, "events": events}));
+    } else {
+        println!("Wrote {room_id} to {}: {events} events", args.out.display());
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -45,14 +45,24 @@ pub struct HostileRoom {
 
 /// The room for this seed. Successive seeds take turns at the room versions.
 pub fn room_of(seed: u64) -> HostileRoom {
-    room(seed, RoomVersion::ALL[(seed % 3) as usize])
+    room(seed, version_of(seed))
+}
+
+/// The version of [`room_of`] this seed.
+pub fn version_of(seed: u64) -> RoomVersion {
+    RoomVersion::ALL[(seed % 3) as usize]
 }
 
 /// The room for this seed and version.
 pub fn room(seed: u64, version: RoomVersion) -> HostileRoom {
+    long_room(seed, version, 1)
+}
+
+/// A room `stretch` times as long as usual.
+pub fn long_room(seed: u64, version: RoomVersion, stretch: usize) -> HostileRoom {
     let mut author = Author::new(seed, version);
     author.open();
-    for _ in 0..40 + author.dice.below(60) {
+    for _ in 0..stretch * (40 + author.dice.below(60)) {
         let parents = author.graph.parents(&mut author.dice);
         author.write(parents, |scene| scene.act());
     }

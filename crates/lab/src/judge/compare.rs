@@ -38,12 +38,13 @@ pub fn compare(trials: &[Trial], resolver: Resolver) -> Result<Tally> {
 impl Tally {
     fn of(trial: &Trial, our_rulings: &[Ruling]) -> Self {
         let mut tally = Self { rooms: 1, events: our_rulings.len(), ..Self::default() };
-        let mut gave_up = false;
         for (line, (theirs, ours)) in trial.rulings.iter().zip(our_rulings).enumerate() {
             tally.rules.extend(ours.rule);
             if agree(theirs, ours) {
                 tally.same += 1;
-            } else if let Some(stated) = Stated::of(&trial.case.pdus[line], theirs, ours, gave_up) {
+            } else if let Some(stated) =
+                Stated::of(&trial.case, &trial.rulings[..=line], &our_rulings[..=line])
+            {
                 *tally.stated.entry(stated).or_default() += 1;
             } else if tally.differences.is_empty() {
                 let (name, version) = (&trial.case.name, trial.case.version);
@@ -51,7 +52,6 @@ impl Tally {
                 let place = format!("{name} (version {version}), line {}", line + 1);
                 tally.differences.push(format!("{place}: Synapse {theirs}; we {ours}"));
             }
-            gave_up |= theirs.outcome == Outcome::RaisedInMerge;
         }
         tally
     }

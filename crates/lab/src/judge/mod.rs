@@ -42,6 +42,9 @@ pub struct Args {
     /// The seed of the first hostile room. The others follow it.
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Make the hostile rooms this many times as long.
+    #[arg(long, default_value_t = 1)]
+    stretch: usize,
     #[command(flatten)]
     synapse: synapse::Synapse,
     /// Write the most telling rooms, with Synapse's answers, to this folder.
@@ -54,7 +57,9 @@ pub struct Args {
 
 /// Runs the subcommand.
 pub fn run(args: Args) -> Result<ExitCode> {
-    let hostile = (0..args.rooms).into_par_iter().map(|n| Case::hostile(args.seed.wrapping_add(n)));
+    let hostile = (0..args.rooms)
+        .into_par_iter()
+        .map(|n| Case::hostile(args.seed.wrapping_add(n), args.stretch));
     let mut cases = hostile.collect::<Result<Vec<_>>>()?;
     cases.extend(args.synapse.odd_rooms()?);
     let trials = args.synapse.hear(cases)?;

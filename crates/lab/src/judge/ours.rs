@@ -54,10 +54,9 @@ fn by_room(room: &mut Option<Room<MemoryLog>>, pdu: &Pdu) -> Result<Ruling, Room
 
 fn refused(error: RoomError) -> Result<Ruling> {
     let outcome = match error {
-        RoomError::Refused(HistoryError::NeedsWhole { .. }) => Outcome::NeedsWhole,
-        RoomError::Refused(HistoryError::OtherRoom { .. }) | RoomError::NotCreate(_) => {
-            Outcome::OtherRoom
-        }
+        RoomError::Refused(HistoryError::NeedsWhole) => Outcome::NeedsWhole,
+        RoomError::Refused(HistoryError::OtherRoom(_) | HistoryError::OtherCreate(_))
+        | RoomError::NotCreate(_) => Outcome::OtherRoom,
         _ => return Err(error.into()),
     };
     Ok(dropped(outcome, &error))

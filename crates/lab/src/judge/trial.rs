@@ -23,8 +23,8 @@ pub struct Case {
 
 impl Case {
     /// The hostile room for this seed.
-    pub fn hostile(seed: u64) -> anyhow::Result<Self> {
-        let room = hostile::room_of(seed);
+    pub fn hostile(seed: u64, stretch: usize) -> anyhow::Result<Self> {
+        let room = hostile::long_room(seed, hostile::version_of(seed), stretch);
         Ok(Self {
             name: format!("hostile room {seed}"),
             version: room.pdus[0].version(),
