@@ -21,8 +21,11 @@ pub enum EventError {
         must: &'static str,
     },
     /// Over [`MAX_EVENT_BYTES`](crate::MAX_EVENT_BYTES).
-    #[error("the event takes {0} bytes with its signatures, and the limit is 65536")]
+    #[error("too large: the event takes {0} bytes with its signatures, and the limit is 65536")]
     TooLarge(usize),
+    /// Over [`MAX_INPUT_BYTES`](crate::MAX_INPUT_BYTES), so it was not read.
+    #[error("too large: over 1 MiB of text, and an event may take 65536 bytes")]
+    TooLong,
     /// A room version that is not implemented here.
     #[error("room version {0:?} is not supported (10, 11 and 12 are)")]
     UnsupportedVersion(String),
@@ -39,7 +42,7 @@ impl From<EventError> for DecodeError {
 }
 
 /// Why something does not count as signed by a server.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
 #[allow(missing_docs, reason = "the fields speak for themselves")]
 pub enum SignatureError {
     /// The server signed, but with no key that we know. Learning the key may cure this.

@@ -37,7 +37,9 @@ pub use batch::SignatureBatch;
 pub use error::{EventError, KeyError, SignatureError};
 pub use id::EventId;
 pub use keys::{Keys, SigningKey, VerifyingKey};
-pub use pdu::{MAX_AUTH_EVENTS, MAX_EVENT_BYTES, MAX_PREV_EVENTS, Pdu, Signature, Template};
+pub use pdu::{
+    MAX_AUTH_EVENTS, MAX_EVENT_BYTES, MAX_INPUT_BYTES, MAX_PREV_EVENTS, Pdu, Signature, Template,
+};
 pub use signed_json::{sign_json, signable_json, verify_json};
 pub use version::RoomVersion;
 

@@ -68,6 +68,11 @@ impl<L: Log> Room<L> {
         self.dag.waiting.len()
     }
 
+    /// The events that wait for an ancestor, in no particular order.
+    pub fn waiting(&self) -> impl Iterator<Item = EventId> {
+        self.dag.waiting.ids()
+    }
+
     /// Whether this event is here, and waits for an ancestor.
     pub fn is_waiting(&self, id: &EventId) -> bool {
         self.dag.waiting.place(id).is_some()

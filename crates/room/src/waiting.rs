@@ -50,6 +50,11 @@ impl Waiting {
         self.find(id).map(|slot| self.slots[slot as usize].place).filter(|&place| place != ABSENT)
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = EventId> {
+        let slots = self.by_id.iter().map(|&slot| &self.slots[slot as usize]);
+        slots.filter(|slot| slot.place != ABSENT).map(|slot| slot.id)
+    }
+
     pub fn absent(&self) -> impl Iterator<Item = EventId> {
         self.absent.iter().map(|&slot| self.slots[slot as usize].id)
     }

@@ -2,11 +2,12 @@
 //!
 //! A [`Database`] is one file that holds a room's [`Log`](roomstate_room::Log) and named blobs,
 //! every one checksummed. A [`FileLog`] is a log that lasts only as long as the process, for the
-//! command line.
+//! command line. [`import`] reads a file of events into a room.
 
 mod checksum;
 mod database;
 mod file_log;
+pub mod import;
 
 pub use checksum::is_damage;
 pub use database::{Database, sync_folder_of};

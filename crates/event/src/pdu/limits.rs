@@ -16,7 +16,7 @@ pub const MAX_AUTH_EVENTS: usize = 10;
 
 /// The most that is looked at for one event. White space, escapes and `unsigned` do not count
 /// towards an event's size, so its text may be much longer than [`MAX_EVENT_BYTES`].
-pub(super) const MAX_INPUT_BYTES: usize = 16 * MAX_EVENT_BYTES;
+pub const MAX_INPUT_BYTES: usize = 16 * MAX_EVENT_BYTES;
 
 const MAX_IDENTIFIER_LEN: usize = 255;
 

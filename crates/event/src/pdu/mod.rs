@@ -15,7 +15,7 @@ use std::fmt;
 
 use smallvec::SmallVec;
 
-pub use limits::{MAX_AUTH_EVENTS, MAX_EVENT_BYTES, MAX_PREV_EVENTS};
+pub use limits::{MAX_AUTH_EVENTS, MAX_EVENT_BYTES, MAX_INPUT_BYTES, MAX_PREV_EVENTS};
 pub use signatures::Signature;
 pub use template::Template;
 

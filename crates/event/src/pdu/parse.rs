@@ -71,7 +71,7 @@ pub(super) fn is_extra(key: &str) -> bool {
 
 fn canonical_event(json: &[u8]) -> Result<String, EventError> {
     if json.len() > MAX_INPUT_BYTES {
-        return Err(EventError::TooLarge(json.len()));
+        return Err(EventError::TooLong);
     }
     Ok(json::canonical_object(json, DROPPED)?)
 }

@@ -31,9 +31,9 @@ impl Template {
     /// The whole event, still to be [signed](Pdu::sign). Its ID is final.
     pub fn build(&self, version: RoomVersion) -> Result<Pdu, EventError> {
         let texts = [&self.room_id, &self.sender, &self.event_type, &self.content];
-        let size = texts.into_iter().chain(&self.state_key).map(String::len).sum();
+        let size: usize = texts.into_iter().chain(&self.state_key).map(String::len).sum();
         if size > MAX_INPUT_BYTES {
-            return Err(EventError::TooLarge(size));
+            return Err(EventError::TooLong);
         }
         let content = json::canonical_within(self.content.as_bytes(), json::MAX_NESTING - 1)?;
         require(content.starts_with('{'), "content", "be an object")?;

@@ -1,0 +1,175 @@
+//! Answers, for people and as JSON.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+use std::io::{self, BufWriter, StdoutLock, Write};
+
+use roomstate_event::{EventId, SignatureError};
+use roomstate_room::Resolved;
+use roomstate_store::import::Lack;
+use serde::Serialize;
+
+/// Writes a line to standard error. Names come from strangers, so control characters are escaped.
+pub fn tell(message: impl Display) {
+    // If nobody is listening, the work should still go on.
+    let _ = io::stderr().write_all(format!("{}\n", Printable(&message.to_string())).as_bytes());
+}
+
+/// Standard output, in the form that was asked for.
+pub struct Printer {
+    out: BufWriter<StdoutLock<'static>>,
+    json: bool,
+}
+
+impl Printer {
+    /// For people, or one JSON object a line.
+    pub fn new(json: bool) -> Self {
+        Self { out: BufWriter::with_capacity(1 << 16, io::stdout().lock()), json }
+    }
+
+    /// Prints one answer.
+    pub fn print(&mut self, answer: &(impl Serialize + Display)) -> io::Result<()> {
+        if self.json {
+            serde_json::to_writer(&mut self.out, answer)?;
+            writeln!(self.out)
+        } else {
+            writeln!(self.out, "{answer}")
+        }
+    }
+
+    /// Writes out what is buffered.
+    pub fn finish(mut self) -> io::Result<()> {
+        self.out.flush()
+    }
+}
+
+/// The answer at an event.
+#[derive(Serialize)]
+pub struct EventAnswer {
+    /// The event that was asked about.
+    pub event_id: EventId,
+    /// What there is to say.
+    #[serde(flatten)]
+    pub status: Status,
+}
+
+/// An event's verdict with the state before it, or what stands in the way.
+#[derive(Serialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum Status {
+    Accepted {
+        #[serde(flatten)]
+        before: State,
+        seal: String,
+    },
+    Rejected {
+        #[serde(flatten)]
+        before: State,
+        seal: String,
+        /// The rule's number in the specification.
+        rule: &'static str,
+        reason: &'static str,
+    },
+    NotYetResolvable(Missing),
+}
+
+impl Status {
+    /// The status of a resolved event, perhaps with the whole state before it.
+    pub fn resolved(resolved: &Resolved, state: Option<Vec<Entry>>) -> Self {
+        let Resolved { verdict, state_hash, entries, seal } = *resolved;
+        let before = State { state_hash: state_hash.to_string(), entries, state };
+        let seal = seal.to_string();
+        match verdict {
+            Ok(()) => Self::Accepted { before, seal },
+            Err(rule) => {
+                Self::Rejected { before, seal, rule: rule.number(), reason: rule.reason() }
+            }
+        }
+    }
+}
+
+/// A type, a state key and the event that holds them.
+pub type Entry = (String, String, EventId);
+
+/// A state: its hash and size, and on request all of it.
+#[derive(Serialize)]
+pub struct State {
+    pub state_hash: String,
+    pub entries: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub state: Option<Vec<Entry>>,
+}
+
+/// What must still come.
+#[derive(Serialize)]
+pub struct Missing {
+    /// Events of which there is no admissible copy.
+    missing: Vec<EventId>,
+    /// The servers and key IDs that the copies at hand of those events are signed with.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    missing_keys: Vec<(String, String)>,
+    /// What is wrong with the copies at hand, for those that have one.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    reasons: BTreeMap<EventId, String>,
+}
+
+impl Missing {
+    /// Names the events, each with what `lack` knows of it.
+    pub fn new<'a>(missing: Vec<EventId>, lack: impl Fn(&EventId) -> Option<&'a Lack>) -> Self {
+        let (mut missing_keys, mut reasons) = (Vec::new(), BTreeMap::new());
+        for (id, lack) in missing.iter().filter_map(|id| Some((*id, lack(id)?))) {
+            reasons.insert(id, lack.to_string());
+            if let Lack::Signature(SignatureError::UnknownKey { server, key_id }) = lack {
+                missing_keys.push((server.clone(), key_id.clone()));
+            }
+        }
+        missing_keys.sort_unstable();
+        missing_keys.dedup();
+        Self { missing, missing_keys, reasons }
+    }
+}
+
+impl Display for EventAnswer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ", self.event_id)?;
+        match &self.status {
+            Status::Accepted { before, .. } => write!(f, "accepted\n  state before it: {before}"),
+            Status::Rejected { before, rule, reason, .. } => {
+                write!(f, "rejected by rule {rule}: {reason}\n  state before it: {before}")
+            }
+            Status::NotYetResolvable(missing) => write!(f, "not yet resolvable{missing}"),
+        }
+    }
+}
+
+impl Display for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let noun = if self.entries == 1 { "entry" } else { "entries" };
+        write!(f, "{} ({} {noun})", self.state_hash, self.entries)?;
+        self.state.iter().flatten().try_for_each(|(event_type, state_key, id)| {
+            write!(f, "\n    {id} {} {state_key:?}", Printable(event_type))
+        })
+    }
+}
+
+/// One indented line for each event, each after a line break.
+impl Display for Missing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.missing.iter().try_for_each(|id| match self.reasons.get(id) {
+            Some(reason) => write!(f, "\n  missing {id}: {}", Printable(reason)),
+            None => write!(f, "\n  missing {id}"),
+        })
+    }
+}
+
+/// Text that cannot steer a terminal or fake a line.
+pub struct Printable<'a>(pub &'a str);
+
+impl Display for Printable<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.chars().try_for_each(|character| match character.is_control() {
+            true => character.escape_debug().fmt(f),
+            false => character.fmt(f),
+        })
+    }
+}

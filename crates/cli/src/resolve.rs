@@ -1,0 +1,165 @@
+//! `roomstate resolve`: the answer at some events, at all of them, or the current state.
+
+use std::fmt::{self, Display};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use roomstate_event::{EventId, RoomVersion};
+use roomstate_room::{Answer, Room};
+use roomstate_store::FileLog;
+use roomstate_store::import::Imported;
+use serde::Serialize;
+
+use crate::NOT_YET_RESOLVABLE;
+use crate::input::RoomFiles;
+use crate::output::{EventAnswer, Missing, Printable, Printer, State, Status};
+
+/// The current state names at most this many of the events that others wait for.
+const MOST_NAMED: usize = 64;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "With neither --at nor --all: the current state and the heads that it resolves."
+)]
+pub struct Args {
+    #[command(flatten)]
+    files: RoomFiles,
+    /// An event to answer for: its verdict and the state before it. May be repeated.
+    #[arg(long, value_name = "EVENT_ID")]
+    at: Vec<EventId>,
+    /// Answer for every event, ancestors first.
+    #[arg(long)]
+    all: bool,
+    /// List each state's entries too.
+    #[arg(long)]
+    with_state: bool,
+    /// Print one JSON object a line.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let mut imported = args.files.import()?;
+    let mut printer = Printer::new(args.json);
+    let mut all_resolved = true;
+    if args.at.is_empty() && !args.all {
+        let current = current(&mut imported, args.with_state)?;
+        all_resolved = matches!(current, Current::Resolved { .. });
+        printer.print(&current)?;
+    }
+    for event_id in if args.all { all_events(&imported, args.at) } else { args.at } {
+        let status = status(&mut imported, &event_id, args.with_state)?;
+        all_resolved &= !matches!(status, Status::NotYetResolvable(_));
+        printer.print(&EventAnswer { event_id, status })?;
+    }
+    printer.finish()?;
+    Ok(if all_resolved { ExitCode::SUCCESS } else { NOT_YET_RESOLVABLE.into() })
+}
+
+/// The status of any event, whether the file has it or not.
+pub fn status(imported: &mut Imported<FileLog>, id: &EventId, with_state: bool) -> Result<Status> {
+    let missing = match imported.answer(id)? {
+        Answer::Resolved(resolved) => {
+            let state = match &mut imported.room {
+                Some(room) if with_state => Some(room.state(room.state_before(id)?)),
+                _ => None,
+            };
+            return Ok(Status::resolved(&resolved, state));
+        }
+        Answer::Waiting { missing } => missing,
+        Answer::Unknown => vec![*id],
+    };
+    Ok(Status::NotYetResolvable(Missing::new(missing, |id| imported.lack(id))))
+}
+
+/// Every event in the file and in `asked`, once, in an order that the file's order has no part in.
+fn all_events(imported: &Imported<FileLog>, mut asked: Vec<EventId>) -> Vec<EventId> {
+    let mut events = imported.room.as_ref().map(ancestors_first).unwrap_or_default();
+    asked.retain(|id| imported.room.as_ref().is_none_or(|room| room.position(id).is_none()));
+    asked.extend(imported.unresolved());
+    asked.sort_unstable();
+    asked.dedup();
+    events.append(&mut asked);
+    events
+}
+
+/// The resolved events by their height in the graph, then by ID.
+fn ancestors_first(room: &Room<FileLog>) -> Vec<EventId> {
+    let mut heights: Vec<(u32, u32)> = Vec::with_capacity(room.len());
+    for position in 0..room.len() {
+        let height = room.parents_at(position).map(|parent| heights[parent].0 + 1).max();
+        heights.push((height.unwrap_or(0), position as u32));
+    }
+    let id = |position: u32| room.id_at(position as usize);
+    heights.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| id(a.1).cmp(&id(b.1))));
+    heights.into_iter().map(|(_, position)| id(position)).collect()
+}
+
+/// The resolution of the states after the heads.
+#[derive(Serialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+enum Current {
+    #[serde(rename = "current")]
+    Resolved {
+        room_id: String,
+        room_version: RoomVersion,
+        heads: Vec<EventId>,
+        #[serde(flatten)]
+        state: State,
+        /// How many events of the file are not yet resolvable, and so have no part in this state.
+        unresolved: usize,
+        #[serde(flatten)]
+        missing: Missing,
+    },
+    NotYetResolvable(Missing),
+}
+
+fn current(imported: &mut Imported<FileLog>, with_state: bool) -> Result<Current> {
+    let unresolved = imported.unresolved();
+    let mut missing = imported.missing_create.clone();
+    if let Some(room) = &imported.room {
+        missing.extend(room.missing(usize::MAX));
+        missing.extend(unresolved.iter().filter(|id| !room.is_waiting(id)));
+    }
+    missing.sort_unstable();
+    missing.dedup();
+    missing.truncate(MOST_NAMED);
+    let missing = Missing::new(missing, |id| imported.lack(id));
+
+    let Some(room) = &mut imported.room else { return Ok(Current::NotYetResolvable(missing)) };
+    let heads = room.heads();
+    let after = room.state_after(&heads)?;
+    let state = State {
+        state_hash: room.state_hash(after).to_string(),
+        entries: room.entries(after),
+        state: with_state.then(|| room.state(after)),
+    };
+    let (room_id, room_version) = (room.room_id().into(), room.version());
+    Ok(Current::Resolved {
+        room_id,
+        room_version,
+        heads,
+        state,
+        unresolved: unresolved.len(),
+        missing,
+    })
+}
+
+impl Display for Current {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Resolved { room_id, room_version, heads, state, unresolved, missing } => {
+                write!(f, "{} (room version {room_version})", Printable(room_id))?;
+                heads.iter().try_for_each(|head| write!(f, "\n  head {head}"))?;
+                write!(f, "\n  current state: {state}")?;
+                if *unresolved > 0 {
+                    write!(f, "\nevents left out as not yet resolvable: {unresolved}{missing}")?;
+                }
+                Ok(())
+            }
+            Self::NotYetResolvable(missing) => {
+                write!(f, "not yet resolvable without the room's create event{missing}")
+            }
+        }
+    }
+}

@@ -1,0 +1,296 @@
+//! Reading a file of events, one on each line and in any order, into a [`Room`].
+//!
+//! Lines are parsed and their signatures checked on every core, while the calling thread resolves.
+//! A bad line is reported and skipped. The outcome depends only on which lines there are.
+//!
+//! ```no_run
+//! use roomstate_store::FileLog;
+//! use roomstate_store::import::{EventsFile, Import};
+//!
+//! let keys = roomstate_event::Keys::from_json(&std::fs::read("keys.json")?)?;
+//! let mut file = EventsFile::open("events.jsonl".as_ref())?;
+//! let mut bad_lines = Vec::new();
+//! let imported = Import::new(&keys).run(&mut file, FileLog::scratch()?, &mut bad_lines)?;
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod lines;
+mod survey;
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use roomstate_event::{EventError, EventId, Keys, Pdu, RoomVersion, SignatureError};
+use roomstate_room::{Answer, HistoryError, Log, Room, RoomError, begins_room};
+
+pub use lines::EventsFile;
+use survey::{Create, Subject, unsupported_version};
+
+/// How to import.
+#[derive(Clone, Copy, Debug)]
+pub struct Import<'a> {
+    /// The servers' keys.
+    pub keys: &'a Keys,
+    /// The room's create event. By default, that of the room to which most events belong.
+    pub create: Option<EventId>,
+    /// How many threads check signatures. With one, all is done on the calling thread.
+    pub threads: NonZeroUsize,
+}
+
+/// Hears how an import goes.
+pub trait Observer {
+    /// A line does not count. Lines are numbered from 1, and reported in order.
+    fn bad_line(&mut self, line: u64, error: LineError);
+
+    /// A pass over the file has come this far. It is called for every line.
+    fn progress(&mut self, _stage: Stage, _bytes_read: u64) {}
+}
+
+/// Collects the bad lines.
+impl Observer for Vec<(u64, LineError)> {
+    fn bad_line(&mut self, line: u64, error: LineError) {
+        self.push((line, error));
+    }
+}
+
+/// What a pass over the file is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Skimming for the create event.
+    FindingRoom,
+    /// Checking signatures and resolving.
+    Resolving,
+}
+
+/// What a file came to.
+#[derive(Debug)]
+pub struct Imported<L> {
+    /// The room, unless the file has no admissible copy of its create event.
+    pub room: Option<Room<L>>,
+    /// If there is no room, the event that it lacks. Rarely, several of which it is one.
+    pub missing_create: Vec<EventId>,
+    /// The events that are in the file but not in the room.
+    left_out: HashMap<EventId, Arc<Lack>>,
+}
+
+/// What keeps an event that is in the file out of the room.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
+pub enum Lack {
+    /// The copy is fine, but there is no room to put it in.
+    #[error("the room's create event is missing")]
+    Create,
+    /// Redaction strips a field that decides the verdict.
+    #[error("the content hash does not match, and this event counts only as a whole copy")]
+    WholeCopy,
+    /// A key, or a valid signature.
+    #[error(transparent)]
+    Signature(SignatureError),
+}
+
+/// Why a line does not count.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LineError {
+    /// It is not a PDU.
+    #[error(transparent)]
+    Invalid(#[from] EventError),
+    /// It is not of this room.
+    #[error(transparent)]
+    Refused(#[from] HistoryError),
+    /// It is not a good enough copy of this event. Another line may be.
+    #[error("{0}: {1}")]
+    Lacking(EventId, Lack),
+}
+
+/// Why a whole file is of no use.
+#[derive(Debug, thiserror::Error)]
+pub enum ImportError {
+    /// It cannot be read.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// No line looks like an event.
+    #[error("there are no events in it (expected one PDU as JSON on each line)")]
+    NoEvents,
+    /// The room's version is not supported.
+    #[error("line {line}: {error}")]
+    Unsupported {
+        /// The line of the create event.
+        line: u64,
+        /// Which version it has.
+        error: EventError,
+    },
+    /// The room's log failed.
+    #[error(transparent)]
+    Room(#[from] RoomError),
+}
+
+impl<'a> Import<'a> {
+    /// An import on all cores.
+    pub fn new(keys: &'a Keys) -> Self {
+        let threads = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        Self { keys, create: None, threads }
+    }
+
+    /// Reads the file into a new room, which is kept in the empty `log`.
+    pub fn run<L: Log>(
+        &self,
+        file: &mut EventsFile,
+        log: L,
+        observer: &mut dyn Observer,
+    ) -> Result<Imported<L>, ImportError> {
+        let subject = self.survey(file, observer).inspect_err(|error| {
+            if let ImportError::NoEvents = error {
+                self.report_all_lines(file, observer);
+            }
+        })?;
+        let (mut room, mut missing_create) = match &subject.create {
+            Create::Found(create) if Lack::of(create, self.keys).is_none() => {
+                (Some(Room::create(Pdu::clone(create), log)?), Vec::new())
+            }
+            Create::Found(create) => (None, vec![create.id()]),
+            Create::Among(ids) => (None, ids.clone()),
+        };
+
+        let mut left_out = LeftOut::default();
+        let check = |line: &[u8]| subject.check_line(line, self.keys);
+        file.for_each_line(self.threads, check, |place, checked| {
+            observer.progress(Stage::Resolving, place.bytes_read);
+            match (checked, &mut room) {
+                (Ok(pdu), Some(room)) => match room.insert(&pdu) {
+                    Err(RoomError::Refused(error)) => observer.bad_line(place.number, error.into()),
+                    inserted => drop(inserted?),
+                },
+                (Ok(pdu), None) => left_out.note(pdu.id(), &Lack::Create),
+                (Err(error), _) => {
+                    if let LineError::Lacking(id, lack) = &error {
+                        left_out.note(*id, lack);
+                    }
+                    observer.bad_line(place.number, error);
+                }
+            }
+            Ok::<_, ImportError>(())
+        })?;
+
+        let mut left_out = left_out.events;
+        match &room {
+            Some(room) => {
+                left_out.retain(|id, _| room.position(id).is_none() && !room.is_waiting(id))
+            }
+            None => missing_create
+                .retain(|id| left_out.get(id).is_none_or(|lack| **lack != Lack::Create)),
+        }
+        missing_create.sort_unstable();
+        Ok(Imported { room, missing_create, left_out })
+    }
+
+    /// Says what is wrong with each line of a file in which none looks like an event.
+    fn report_all_lines(&self, file: &mut EventsFile, observer: &mut dyn Observer) {
+        let fault = |line: &[u8]| Pdu::parse(line, RoomVersion::V11).err();
+        // The file is unusable already, so a failure to read it again adds nothing.
+        let _: io::Result<()> = file.for_each_line(self.threads, fault, |place, fault| {
+            fault.into_iter().for_each(|error| observer.bad_line(place.number, error.into()));
+            Ok(())
+        });
+    }
+}
+
+impl<L: Log> Imported<L> {
+    /// The answer at an event. One that is not in the room is missing itself, unless it is only
+    /// the create event that it lacks; so this is never [`Answer::Unknown`].
+    pub fn answer(&mut self, id: &EventId) -> Result<Answer, RoomError> {
+        Ok(match self.room.as_mut().map(|room| room.answer(id)).transpose()? {
+            None if self.lack(id) == Some(&Lack::Create) => {
+                Answer::Waiting { missing: self.missing_create.clone() }
+            }
+            None | Some(Answer::Unknown) => Answer::Waiting { missing: vec![*id] },
+            Some(answer) => answer,
+        })
+    }
+
+    /// Why an event that is in the file is not in the room.
+    pub fn lack(&self, id: &EventId) -> Option<&Lack> {
+        self.left_out.get(id).map(Arc::as_ref)
+    }
+
+    /// The events that are in the file but not resolved, in the order of their IDs.
+    pub fn unresolved(&self) -> Vec<EventId> {
+        let waiting = self.room.iter().flat_map(Room::waiting);
+        let mut ids: Vec<_> = waiting.chain(self.left_out.keys().copied()).collect();
+        ids.sort_unstable();
+        ids
+    }
+}
+
+impl Lack {
+    /// What keeps this copy from being admitted.
+    fn of(pdu: &Pdu, keys: &Keys) -> Option<Self> {
+        let signature = pdu.verify(keys).err().map(Self::Signature);
+        signature.or_else(|| (pdu.needs_whole() && !pdu.is_whole()).then_some(Self::WholeCopy))
+    }
+}
+
+/// With the wrong keys a whole room ends up here, so equal reasons are shared.
+#[derive(Default)]
+struct LeftOut {
+    events: HashMap<EventId, Arc<Lack>>,
+    reasons: HashSet<Arc<Lack>>,
+}
+
+impl LeftOut {
+    /// Of several copies, the one that comes closest gives the reason.
+    fn note(&mut self, id: EventId, lack: &Lack) {
+        if self.events.get(&id).is_none_or(|known| lack < known) {
+            let shared = self.reasons.get(lack).cloned().unwrap_or_else(|| lack.clone().into());
+            self.reasons.insert(Arc::clone(&shared));
+            self.events.insert(id, shared);
+        }
+    }
+}
+
+impl Subject {
+    /// A line as an admissible copy of an event of this room.
+    fn check_line(&self, line: &[u8], keys: &Keys) -> Result<Pdu, LineError> {
+        let check = |version| self.check_line_as(line, version, keys);
+        let checked = match &self.create {
+            Create::Found(create) => check(create.version()),
+            Create::Among(_) if EventId::from_room_id(&self.room_id).is_some() => {
+                check(RoomVersion::V12)
+            }
+            // These two give most events the same ID. Where they differ, the signature fits one.
+            Create::Among(_) => {
+                check(RoomVersion::V11).or_else(|error| match check(RoomVersion::V10) {
+                    closer @ (Ok(_) | Err(LineError::Lacking(_, Lack::WholeCopy))) => closer,
+                    Err(_) => Err(error),
+                })
+            }
+        };
+        checked.map_err(|error| match error {
+            LineError::Lacking(..) => error,
+            _ => unsupported_version(line).map_or(error, LineError::Invalid),
+        })
+    }
+
+    fn check_line_as(
+        &self,
+        line: &[u8],
+        version: RoomVersion,
+        keys: &Keys,
+    ) -> Result<Pdu, LineError> {
+        let pdu = Pdu::parse(line, version)?;
+        if pdu.room_id() != self.room_id {
+            return Err(HistoryError::OtherRoom(pdu.room_id().into()).into());
+        }
+        let create = match &self.create {
+            Create::Found(create) => Some(create.id()),
+            Create::Among(ids) => ids.first().copied(),
+        };
+        if let Some(create) = create.filter(|&create| begins_room(&pdu) && create != pdu.id()) {
+            return Err(HistoryError::OtherCreate(create).into());
+        }
+        match Lack::of(&pdu, keys) {
+            Some(lack) => Err(LineError::Lacking(pdu.id(), lack)),
+            None => Ok(pdu),
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! Finding out which room a file is about, whatever the order of its lines.
+//!
+//! An event's ID depends on the room version, which only the create event tells, and that may be
+//! on the last line. So the file is skimmed once before any event is taken in.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
+
+use roomstate_event::{EventError, EventId, Keys, Pdu, RoomVersion, json};
+use roomstate_room::begins_room;
+
+use super::{EventsFile, Import, ImportError, Lack, Observer, Stage};
+
+/// The room that a file is about.
+pub struct Subject {
+    pub room_id: String,
+    pub create: Create,
+}
+
+pub enum Create {
+    /// The best copy in the file. It may still not be good enough.
+    Found(Box<Pdu>),
+    /// It is not in the file. It is one of these, which the room's events cite most.
+    Among(Vec<EventId>),
+}
+
+/// What the first pass learns of one room ID.
+#[derive(Default)]
+struct Claim {
+    events: u64,
+    creates: BTreeMap<EventId, Candidate>,
+    unsupported: Option<(u64, EventError)>,
+}
+
+struct Candidate {
+    pdu: Pdu,
+    admissible: bool,
+}
+
+/// What the first pass takes from one line.
+struct Glance {
+    room_id: String,
+    /// The same for all copies of an event.
+    fingerprint: u64,
+    creates: Vec<Candidate>,
+    unsupported: Option<EventError>,
+}
+
+impl Import<'_> {
+    /// Chooses the room ID that most events have, and of its create events the one most cited.
+    pub(super) fn survey(
+        &self,
+        file: &mut EventsFile,
+        observer: &mut dyn Observer,
+    ) -> Result<Subject, ImportError> {
+        let claims = self.claims(file, observer)?;
+        let rank = |(room_id, claim): &(String, Claim)| {
+            let asked_for = self.create.is_some_and(|create| {
+                claim.creates.contains_key(&create) || *room_id == create.to_room_id()
+            });
+            let can_begin = claim.creates.values().any(|candidate| candidate.admissible);
+            (asked_for, claim.events, can_begin, Reverse(room_id.clone()))
+        };
+        let (room_id, mut claim) =
+            claims.into_iter().max_by_key(rank).ok_or(ImportError::NoEvents)?;
+
+        let named = self.create.or(EventId::from_room_id(&room_id));
+        let create = match (named, claim.unsupported) {
+            (_, Some((line, error))) if claim.creates.is_empty() => {
+                return Err(ImportError::Unsupported { line, error });
+            }
+            (Some(id), _) => match claim.creates.remove(&id) {
+                Some(candidate) => Create::Found(candidate.pdu.into()),
+                None => Create::Among(vec![id]),
+            },
+            (None, _) => {
+                let citations = match claim.creates.len() {
+                    1 => HashMap::new(),
+                    _ => self.citations(file, &room_id, observer)?,
+                };
+                most_cited(claim.creates, citations)
+            }
+        };
+        Ok(Subject { room_id, create })
+    }
+
+    fn claims(
+        &self,
+        file: &mut EventsFile,
+        observer: &mut dyn Observer,
+    ) -> Result<HashMap<String, Claim>, ImportError> {
+        let (mut claims, mut seen) = (HashMap::<String, Claim>::new(), HashSet::new());
+        let hasher = RandomState::new();
+        let glance = |line: &[u8]| Glance::at(line, self.keys, &hasher);
+        file.for_each_line(self.threads, glance, |place, glance| {
+            observer.progress(Stage::FindingRoom, place.bytes_read);
+            let Some(glance) = glance else { return Ok(()) };
+            let claim = claims.entry(glance.room_id).or_default();
+            claim.events += u64::from(seen.insert(glance.fingerprint));
+            if let Some(error) = glance.unsupported {
+                claim.unsupported.get_or_insert((place.number, error));
+            }
+            for candidate in glance.creates {
+                if !claim.creates.get(&candidate.pdu.id()).is_some_and(|best| best.admissible) {
+                    claim.creates.insert(candidate.pdu.id(), candidate);
+                }
+            }
+            Ok::<_, ImportError>(())
+        })?;
+        Ok(claims)
+    }
+
+    /// How many of the room's events have each event among their `auth_events`.
+    fn citations(
+        &self,
+        file: &mut EventsFile,
+        room_id: &str,
+        observer: &mut dyn Observer,
+    ) -> Result<HashMap<EventId, u32>, ImportError> {
+        let (mut citations, mut seen) = (HashMap::<EventId, u32>::new(), HashSet::new());
+        let hasher = RandomState::new();
+        // Version 10 has the loosest limits, and the IDs do not matter here beyond telling repeats.
+        let parse = |line: &[u8]| Pdu::parse(line, RoomVersion::V10).ok();
+        file.for_each_line(self.threads, parse, |place, pdu| {
+            observer.progress(Stage::FindingRoom, place.bytes_read);
+            if let Some(pdu) = pdu.filter(|pdu| pdu.room_id() == room_id)
+                && seen.insert(hasher.hash_one(pdu.id()))
+            {
+                pdu.auth_events().iter().for_each(|&id| *citations.entry(id).or_default() += 1);
+            }
+            Ok::<_, ImportError>(())
+        })?;
+        Ok(citations)
+    }
+}
+
+fn most_cited(creates: BTreeMap<EventId, Candidate>, citations: HashMap<EventId, u32>) -> Create {
+    let rank = |(id, candidate): &(EventId, Candidate)| {
+        (citations.get(id).copied(), candidate.admissible, Reverse(*id))
+    };
+    if let Some((_, best)) = creates.into_iter().max_by_key(rank) {
+        return Create::Found(best.pdu.into());
+    }
+    let most = citations.values().max();
+    let tied = citations.iter().filter(|&(_, count)| Some(count) == most);
+    Create::Among(tied.map(|(&id, _)| id).collect())
+}
+
+impl Glance {
+    fn at(line: &[u8], keys: &Keys, hasher: &RandomState) -> Option<Self> {
+        let event = json::canonical_with_any_numbers(line).ok()?;
+        let (mut room_id, mut hashes, mut is_create) = (None, None, false);
+        for (key, value) in json::members(&event) {
+            match &*key {
+                "room_id" => room_id = json::string(value),
+                "hashes" => hashes = Some(value),
+                "type" => is_create = value == r#""m.room.create""#,
+                _ => {}
+            }
+        }
+        let creates = if is_create { candidates(line, keys) } else { Vec::new() };
+        let unsupported = is_create.then(|| unsupported_version(line)).flatten();
+        let derived = creates.first().map(|candidate| candidate.pdu.room_id().into());
+        // The create event of an unknown version may have no room ID that we can work out.
+        let room_id = room_id.or(derived).or(unsupported.as_ref().map(|_| "".into()))?.into_owned();
+        Some(Self {
+            fingerprint: hasher.hash_one((&room_id, hashes)),
+            room_id,
+            creates,
+            unsupported,
+        })
+    }
+}
+
+/// The readings of a line as the event that begins a room.
+fn candidates(line: &[u8], keys: &Keys) -> Vec<Candidate> {
+    let declared = RoomVersion::of_create_event(line).ok();
+    let readings =
+        RoomVersion::ALL.into_iter().filter_map(|version| Pdu::parse(line, version).ok());
+    // A redacted copy of a version 10 create event no longer declares its version.
+    let fits =
+        |pdu: &Pdu| declared == Some(pdu.version()) || (pdu.needs_whole() && !pdu.is_whole());
+    let candidates = readings.filter(|pdu| begins_room(pdu) && fits(pdu));
+    candidates.map(|pdu| Candidate { admissible: Lack::of(&pdu, keys).is_none(), pdu }).collect()
+}
+
+/// The complaint about a line that is the create event of a room that we do not support.
+pub fn unsupported_version(line: &[u8]) -> Option<EventError> {
+    let event = json::canonical_with_any_numbers(line).ok()?;
+    let begins_room = json::get(&event, "type")? == r#""m.room.create""#
+        && json::get(&event, "prev_events").is_none_or(|prev_events| prev_events == "[]");
+    let error = RoomVersion::of_create_event(line).err()?;
+    (begins_room && matches!(error, EventError::UnsupportedVersion(_))).then_some(error)
+}
