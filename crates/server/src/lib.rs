@@ -33,4 +33,4 @@ pub use records::Records;
 pub use rooms::{Draft, LiveRoom, Priority, RoomHandle, Standing, Summary, preload};
 pub use server::{AppState, Server};
 pub use settings::{FederationSettings, Limits, LogSettings, Settings};
-pub use stop::Stop;
+pub use stop::{DiskFailure, Stop};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result};
 use axum::Router;
 use axum::extract::FromRef;
 use roomstate_event::{Keys, Pdu, SigningKey};
@@ -102,7 +102,7 @@ impl Server {
         );
         self.records().flush().await;
         match self.stop().failure() {
-            Some(failure) => bail!("{failure}"),
+            Some(failure) => return Err(failure.clone().into()),
             None => tracing::info!("stopped"),
         }
         Ok(())

@@ -8,8 +8,13 @@ use tokio_util::sync::CancellationToken;
 #[derive(Clone, Debug, Default)]
 pub struct Stop {
     token: CancellationToken,
-    failure: Arc<OnceLock<String>>,
+    failure: Arc<OnceLock<DiskFailure>>,
 }
+
+/// The error with which a server ends when it can no longer write or sync.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("stopped after a storage failure: {0}")]
+pub struct DiskFailure(String);
 
 impl Stop {
     /// Begins a clean shutdown.
@@ -31,11 +36,11 @@ impl Stop {
     /// the pages and would call a second fsync a success. Only a restart finds out what is on disk.
     pub(crate) fn fail(&self, reason: String) {
         tracing::error!(%reason, "stopping");
-        self.failure.get_or_init(|| reason);
+        self.failure.get_or_init(|| DiskFailure(reason));
         self.request();
     }
 
-    pub(crate) fn failure(&self) -> Option<&str> {
-        self.failure.get().map(String::as_str)
+    pub(crate) fn failure(&self) -> Option<&DiskFailure> {
+        self.failure.get()
     }
 }
