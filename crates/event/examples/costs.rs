@@ -123,6 +123,11 @@ fn candidates(joins: &[Pdu], keys: &Keys) {
     let holds = |i: usize, r: EdwardsPoint| {
         assert!(r.compress().0 == items[i].2[..32] && !r.is_small_order());
     };
+    let dalek: Vec<ed25519_dalek::VerifyingKey> =
+        points.iter().map(|&point| point.into()).collect();
+    time_each("verify_strict", |i| {
+        dalek[i].verify_strict(&items[i].1, &items[i].2.into()).unwrap()
+    });
     time_each("key.verify", |i| assert!(items[i].0.verify(&items[i].1, &items[i].2)));
     time_each("without decompressing R", |i| {
         let (k, s) = scalars(i);

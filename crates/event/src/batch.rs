@@ -101,11 +101,11 @@ impl SignatureBatch {
             return Some(index);
         }
         // The cofactor would wipe such a key out of the equation, and anyone could sign for it.
-        if key.0.is_weak() {
+        if key.has_small_order {
             return None;
         }
         self.key_indices.insert(*key.as_bytes(), self.keys.len());
-        self.keys.push(key.0.to_edwards());
+        self.keys.push(key.point.to_edwards());
         Some(self.keys.len() - 1)
     }
 

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::LazyLock;
 
-use ed25519_dalek::Signer;
+use curve25519_dalek::constants::EIGHT_TORSION;
+use ed25519_dalek::{Signer, Verifier};
 
 use crate::{KeyError, SignatureError, base64};
 
@@ -92,12 +94,16 @@ impl Keys {
 
 /// A public key, decompressed once so that it can be used many times.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct VerifyingKey(pub(crate) ed25519_dalek::VerifyingKey);
+pub struct VerifyingKey {
+    pub(crate) point: ed25519_dalek::VerifyingKey,
+    /// Anyone can sign for a key of small order, so nothing counts as signed by one.
+    pub(crate) has_small_order: bool,
+}
 
 impl VerifyingKey {
     /// The key with this encoding, if it is a point of the curve.
     pub fn from_bytes(bytes: &[u8; 32]) -> Option<Self> {
-        ed25519_dalek::VerifyingKey::from_bytes(bytes).ok().map(Self)
+        ed25519_dalek::VerifyingKey::from_bytes(bytes).ok().map(Self::new)
     }
 
     /// Reads what [`Display`](fmt::Display) writes: unpadded base64.
@@ -107,13 +113,23 @@ impl VerifyingKey {
 
     /// The key's encoding.
     pub fn as_bytes(&self) -> &[u8; 32] {
-        self.0.as_bytes()
+        self.point.as_bytes()
     }
 
     /// Checks a signature as libsodium does: without the cofactor, and refusing small-order points.
     #[must_use]
     pub fn verify(&self, message: &[u8], signature: &[u8; 64]) -> bool {
-        self.0.verify_strict(message, &signature.into()).is_ok()
+        static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> =
+            LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
+        // This is dalek's `verify_strict`, less the decompression of R, which is a tenth of its
+        // cost. `verify` passes only a canonical R, so R's order can be told from its bytes.
+        !self.has_small_order
+            && !SMALL_ORDER.iter().any(|point| signature.starts_with(point))
+            && self.point.verify(message, &signature.into()).is_ok()
+    }
+
+    fn new(point: ed25519_dalek::VerifyingKey) -> Self {
+        Self { point, has_small_order: point.is_weak() }
     }
 }
 
@@ -183,7 +199,7 @@ impl SigningKey {
 
     /// The public half.
     pub fn verifying_key(&self) -> VerifyingKey {
-        VerifyingKey(self.secret.verifying_key())
+        VerifyingKey::new(self.secret.verifying_key())
     }
 
     /// Signs some bytes.

@@ -75,9 +75,11 @@ impl Import<'_> {
                 None => Create::Among(vec![id]),
             },
             (None, _) => {
-                let citations = match claim.creates.len() {
-                    1 => HashMap::new(),
-                    _ => self.citations(file, &room_id, observer)?,
+                // The usual file has one good create event, and needs no further pass.
+                let admissible = claim.creates.values().map(|candidate| candidate.admissible);
+                let citations = match admissible.eq([true]) {
+                    true => HashMap::new(),
+                    false => self.citations(file, &room_id, observer)?,
                 };
                 most_cited(claim.creates, citations)
             }
@@ -139,7 +141,10 @@ fn most_cited(creates: BTreeMap<EventId, Candidate>, citations: HashMap<EventId,
     let rank = |(id, candidate): &(EventId, Candidate)| {
         (citations.get(id).copied(), candidate.admissible, Reverse(*id))
     };
-    if let Some((_, best)) = creates.into_iter().max_by_key(rank) {
+    let is_credible = |(id, candidate): &(EventId, Candidate)| {
+        candidate.admissible || citations.contains_key(id) || citations.is_empty()
+    };
+    if let Some((_, best)) = creates.into_iter().filter(is_credible).max_by_key(rank) {
         return Create::Found(best.pdu.into());
     }
     let most = citations.values().max();
