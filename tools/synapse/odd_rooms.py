@@ -64,7 +64,7 @@ class Room:
             for server in servers:
                 pdu["signatures"] = compute_event_signature(self.parse(pdu), server, KEY)
         except Exception:
-            pass
+            pass  # Synapse cannot parse it, and so cannot sign it.
         return pdu
 
     def ending_in(self, *texts: str, alone=False) -> dict:

@@ -298,6 +298,20 @@ mod tests {
     }
 
     #[test]
+    fn the_rarer_ways_in_are_sometimes_accepted() {
+        let mut ways = vec!["third_party_invite\":{\"display", acts::AUTHORISER, "\"knock\"}"];
+        for seed in 0..30 {
+            let pdus = room_of(seed).pdus;
+            let reference = Reference::of(&pdus, Variant::Right);
+            let members = pdus.iter().filter(|pdu| pdu.event_type() == MEMBER);
+            for pdu in members.filter(|pdu| reference.verdict(&pdu.id()).is_ok()) {
+                ways.retain(|way| !pdu.content().contains(way));
+            }
+        }
+        assert!(ways.is_empty(), "never accepted: {ways:?}");
+    }
+
+    #[test]
     fn a_seed_gives_the_same_validly_signed_room() {
         for seed in 0..6 {
             let HostileRoom { pdus, keys } = room_of(seed);

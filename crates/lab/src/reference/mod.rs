@@ -30,6 +30,8 @@ pub enum Variant {
     NoSubgraph,
     /// Breaks ties by the larger event ID.
     SwappedTieBreak,
+    /// Breaks ties by the event ID alone, without the timestamp.
+    NoTimestamp,
     /// Leaves a state's own events out of its auth chain, as the specification does.
     ExclusiveAuthChain,
     /// Pulls every conflicted ancestor into the power ordering, as the specification does.

@@ -113,7 +113,10 @@ impl Reference {
         if self.variant == Variant::SwappedTieBreak {
             text.iter_mut().for_each(|byte| *byte = !*byte);
         }
-        (self.events[id].origin_server_ts, text)
+        match self.variant {
+            Variant::NoTimestamp => (0, text),
+            _ => (self.events[id].origin_server_ts, text),
+        }
     }
 
     /// Only accepted events get here: states hold no others, and accepted events cite no others.
