@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use roomstate_event::{EventId, Keys};
+use roomstate_room::Log;
 use roomstate_store::FileLog;
 use roomstate_store::import::{EventsFile, Import, Imported, LineError, Observer, Stage};
 
@@ -31,10 +32,14 @@ pub struct RoomFiles {
 impl RoomFiles {
     /// Reads and resolves the room. Bad lines and progress go to standard error.
     pub fn import(&self) -> Result<Imported<FileLog>> {
+        self.import_into(FileLog::scratch().context("cannot make a scratch file in TMPDIR")?)
+    }
+
+    /// Like [`import`](Self::import), with the room kept in this empty log.
+    pub fn import_into<L: Log>(&self, log: L) -> Result<Imported<L>> {
         let keys = read_keys(&self.keys)?;
         let failure = || format!("cannot use {}", self.events.display());
         let mut file = EventsFile::open(&self.events).with_context(failure)?;
-        let log = FileLog::scratch().context("cannot make a scratch file in TMPDIR")?;
 
         let defaults = Import::new(&keys);
         let threads = self.threads.map_or(defaults.threads, |asked| asked.min(MAX_THREADS));

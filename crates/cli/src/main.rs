@@ -1,9 +1,11 @@
 //! The `roomstate` command: one module for each subcommand, and [`input`] and [`output`] for what
 //! they share.
 
+mod import;
 mod input;
 mod output;
 mod resolve;
+mod serve;
 
 use std::io;
 use std::process::ExitCode;
@@ -16,6 +18,10 @@ use clap::Parser;
 enum Command {
     /// Give the verdict and state at events of a room, or its current state.
     Resolve(resolve::Args),
+    /// Run a server.
+    Serve(serve::Args),
+    /// Put a room into a server's data folder, offline.
+    Import(import::Args),
 }
 
 const EXIT_CODES: &str = "Exit codes: 0 done; 1 refused; 2 unusable input or arguments; \
@@ -29,6 +35,8 @@ const NOT_YET_RESOLVABLE: u8 = 3;
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Resolve(args) => resolve::run(args),
+        Command::Serve(args) => serve::run(args),
+        Command::Import(args) => import::run(args),
     };
     outcome.unwrap_or_else(|error| {
         // Whoever reads our output has seen enough, as `head` does.

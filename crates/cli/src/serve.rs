@@ -1,0 +1,76 @@
+//! `roomstate serve`: run a server.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use roomstate_server::{DiskFailure, Settings};
+
+use crate::output::tell;
+
+#[derive(clap::Args)]
+#[command(after_help = "Flags win over the environment (ROOMSTATE_COPIES, ROOMSTATE_LOG__LEVEL), \
+                        which wins over --config. dist/roomstate.toml explains every setting.")]
+pub struct Args {
+    /// A TOML file of settings.
+    #[arg(long, value_name = "FILE", env = "ROOMSTATE_CONFIG")]
+    config: Option<PathBuf>,
+    /// The Matrix server name, by which other servers reach this one.
+    #[arg(long, value_name = "HOST:PORT")]
+    name: Option<String>,
+    /// The address for federation, over TLS [default: 0.0.0.0:8448].
+    #[arg(long, value_name = "ADDR")]
+    listen: Option<String>,
+    /// The address of the local API; off loopback it needs a token [default: 127.0.0.1:8008].
+    #[arg(long, value_name = "ADDR")]
+    api_listen: Option<String>,
+    /// The folder for everything that is stored. It is made if need be [default: data].
+    #[arg(long, value_name = "DIR")]
+    data: Option<String>,
+    /// Pinned server keys, as {"server": {"ed25519:id": "unpadded base64"}}.
+    #[arg(long)]
+    keys: Option<String>,
+    /// This server's signing key. It is made if need be [default: DIR/signing.key].
+    #[arg(long, value_name = "FILE")]
+    signing_key: Option<String>,
+    /// A server to catch up with and to leave copies on. May be repeated.
+    #[arg(long = "peer", value_name = "HOST:PORT")]
+    peers: Vec<String>,
+    /// For trying out several servers at home: accept self-signed certificates and private addresses.
+    #[arg(long)]
+    trial: bool,
+    /// Any other setting, such as limits.rooms=10. May be repeated.
+    #[arg(long, value_name = "KEY=VALUE", value_parser = key_and_value)]
+    set: Vec<(String, String)>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let trial = args.trial.then(|| "true".to_owned());
+    let flags = [
+        ("name", args.name),
+        ("listen", args.listen),
+        ("api_listen", args.api_listen),
+        ("data", args.data),
+        ("keys", args.keys),
+        ("signing_key", args.signing_key),
+        ("peers", Some(args.peers.join(",")).filter(|peers| !peers.is_empty())),
+        ("federation.accept_self_signed", trial.clone()),
+        ("federation.allow_private_addresses", trial),
+    ];
+    let flags = flags.into_iter().filter_map(|(key, value)| Some((key.to_owned(), value?)));
+    let environment = std::env::vars_os()
+        .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)));
+    let settings = Settings::load(args.config.as_deref(), environment, flags.chain(args.set))?;
+    match roomstate_server::run(settings) {
+        Err(error) if error.is::<DiskFailure>() => {
+            tell(format_args!("error: {error}"));
+            Ok(ExitCode::FAILURE)
+        }
+        other => other.map(|()| ExitCode::SUCCESS),
+    }
+}
+
+fn key_and_value(text: &str) -> Result<(String, String), &'static str> {
+    let (key, value) = text.split_once('=').ok_or("expected KEY=VALUE")?;
+    Ok((key.into(), value.into()))
+}

@@ -1,0 +1,243 @@
+//! Real `roomstate serve` processes, and rooms to feed them.
+
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus};
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::time::{Duration, Instant};
+
+use roomstate_event::{EventId, Keys, Pdu};
+use roomstate_room::{Answer, MemoryLog, Room};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_roomstate");
+/// Only so that a broken server fails its test and does not hang it.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub struct Node {
+    pub name: String,
+    pub api: String,
+    pub folder: TempDir,
+    pub arguments: Vec<String>,
+    /// Shell commands that run before the server, in its process.
+    pub prelude: &'static str,
+    child: Option<Child>,
+}
+
+pub struct Reply {
+    pub status: u16,
+    pub retry_after: bool,
+    pub bytes: Vec<u8>,
+    pub json: Value,
+}
+
+/// Below the range that the system hands out, so that no connection takes it between restarts.
+fn free_address() -> String {
+    static NEXT: AtomicU16 = AtomicU16::new(0);
+    let first = (std::process::id() % 100) as u16 * 200;
+    let addresses = std::iter::repeat_with(|| {
+        format!("127.0.0.1:{}", 10_000 + (first + NEXT.fetch_add(1, Ordering::Relaxed)) % 20_000)
+    });
+    addresses.into_iter().find(|address| TcpListener::bind(address).is_ok()).unwrap()
+}
+
+impl Node {
+    pub fn new() -> Self {
+        let (name, api, folder) = (free_address(), free_address(), tempfile::tempdir().unwrap());
+        Self { name, api, folder, arguments: vec!["--trial".into()], prelude: "", child: None }
+    }
+
+    pub fn with(mut self, flag: &str, value: &str) -> Self {
+        self.arguments.extend([flag.into(), value.into()]);
+        self
+    }
+
+    pub fn with_keys(self, keys: &Keys) -> Self {
+        let file = self.path("keys.json");
+        fs::write(&file, keys.to_json()).unwrap();
+        self.with("--keys", file.to_str().unwrap())
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn room_file(&self) -> PathBuf {
+        let mut files = fs::read_dir(self.path("data/rooms")).unwrap().map(|it| it.unwrap().path());
+        files.find(|file| file.extension().unwrap() == "db").unwrap()
+    }
+
+    pub fn user(&self, localpart: &str) -> String {
+        format!("@{localpart}:{}", self.name)
+    }
+
+    pub fn command(&self) -> Command {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("{}\nexec \"$@\"", self.prelude), "sh", BINARY, "serve"]);
+        command.args(["--name", &self.name, "--listen", &self.name, "--api-listen", &self.api]);
+        command.arg("--data").arg(self.path("data")).args(&self.arguments);
+        command
+    }
+
+    pub fn start(&mut self) {
+        let log = File::options().create(true).append(true).open(self.path("log")).unwrap();
+        self.child = Some(self.command().stderr(log).spawn().unwrap());
+        eventually(|| {
+            assert_eq!(self.child.as_mut().unwrap().try_wait().unwrap(), None, "it has exited");
+            self.try_request("GET", "/health", &[], "").is_some()
+        });
+    }
+
+    pub fn started(mut self) -> Self {
+        self.start();
+        self
+    }
+
+    pub fn kill(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            let _ = child.kill();
+            child.wait().unwrap();
+        }
+    }
+
+    pub fn signal(&self, signal: &str) {
+        let id = self.child.as_ref().unwrap().id();
+        assert!(
+            Command::new("sh")
+                .args(["-c", &format!("kill -{signal} {id}")])
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+
+    pub fn exit_status(&mut self) -> ExitStatus {
+        eventually(|| self.child.as_mut().unwrap().try_wait().unwrap().is_some());
+        self.child.take().unwrap().wait().unwrap()
+    }
+
+    pub fn try_request(
+        &self,
+        method: &str,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: &str,
+    ) -> Option<Reply> {
+        let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+        let agent = config.timeout_global(Some(PATIENCE)).build().new_agent();
+        let mut request =
+            ureq::http::Request::builder().method(method).uri(format!("http://{}{path}", self.api));
+        for (name, value) in headers {
+            request = request.header(*name, *value);
+        }
+        let mut response = agent.run(request.body(body).unwrap()).ok()?;
+        let bytes = response.body_mut().with_config().read_to_vec().ok()?;
+        let json = serde_json::from_slice(&bytes).unwrap_or_default();
+        let retry_after = response.headers().contains_key("retry-after");
+        Some(Reply { status: response.status().as_u16(), retry_after, bytes, json })
+    }
+
+    pub fn get(&self, path: &str) -> Reply {
+        self.try_request("GET", path, &[], "").unwrap()
+    }
+
+    pub fn post(&self, path: &str, body: &str) -> Reply {
+        self.try_request("POST", path, &[], body).unwrap()
+    }
+
+    pub fn try_save<'a>(&self, events: impl IntoIterator<Item = &'a Pdu>) -> Option<Reply> {
+        self.try_request("POST", "/_roomstate/v1/events", &[], &lines(events))
+    }
+
+    /// Posts events, and checks that each is acknowledged under its own ID.
+    pub fn save(&self, events: &[Pdu]) {
+        let ids: Vec<_> = events.iter().map(Pdu::id).collect();
+        assert_eq!(self.try_save(events).unwrap().json, json!({"saved": ids, "refused": []}));
+    }
+
+    pub fn state_at(&self, event: &Pdu) -> Reply {
+        self.get(&room_path(event.room_id(), &format!("state/{}", event.id())))
+    }
+
+    pub fn create_room(&self, request: Value) -> String {
+        let reply = self.post("/_roomstate/v1/rooms", &request.to_string());
+        reply.json["room_id"].as_str().unwrap_or_else(|| panic!("{}", reply.json)).into()
+    }
+
+    pub fn in_room(&self, room_id: &str, action: &str, request: Value) -> Reply {
+        self.post(&room_path(room_id, action), &request.to_string())
+    }
+
+    /// Checks the answer at every one of the events against an offline resolution of them.
+    pub fn assert_resolves(&self, events: &[Pdu]) {
+        let mut room = resolve(events);
+        for event in events {
+            let Answer::Resolved(expected) = room.answer(&event.id()).unwrap() else { panic!() };
+            let status = if expected.verdict.is_ok() { "accepted" } else { "rejected" };
+            let found = self.state_at(event).json;
+            assert_eq!(
+                json!([found["event_id"], found["status"], found["state_hash"], found["entries"]]),
+                json!([event.id(), status, expected.state_hash.to_string(), expected.entries]),
+                "{found}"
+            );
+        }
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.kill();
+        if std::thread::panicking() {
+            eprintln!(
+                "{}:\n{}",
+                self.name,
+                fs::read_to_string(self.path("log")).unwrap_or_default()
+            );
+        }
+    }
+}
+
+impl Reply {
+    #[track_caller]
+    pub fn assert_error(&self, status: u16, errcode: &str) {
+        assert_eq!(
+            (self.status, self.json["errcode"].as_str()),
+            (status, Some(errcode)),
+            "{}",
+            self.json
+        );
+        assert!(self.json["error"].is_string());
+        assert_eq!(self.retry_after, matches!(status, 429 | 503));
+    }
+
+    pub fn ids(&self, field: &str) -> Vec<EventId> {
+        serde_json::from_value(self.json[field].clone()).unwrap_or_else(|_| panic!("{}", self.json))
+    }
+}
+
+pub fn room_path(room_id: &str, rest: &str) -> String {
+    format!("/_roomstate/v1/rooms/{room_id}/{rest}")
+}
+
+pub fn lines<'a>(events: impl IntoIterator<Item = &'a Pdu>) -> String {
+    events.into_iter().map(|event| event.to_json() + "\n").collect()
+}
+
+pub fn resolve(events: &[Pdu]) -> Room<MemoryLog> {
+    let mut room = Room::create(events[0].clone(), MemoryLog::default()).unwrap();
+    for event in events {
+        room.insert(event).unwrap();
+    }
+    room
+}
+
+#[track_caller]
+pub fn eventually(mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < PATIENCE, "it never happened");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}

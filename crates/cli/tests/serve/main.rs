@@ -1,0 +1,7 @@
+//! The server, from outside: real processes, spoken to over HTTP.
+#![cfg(unix)]
+
+mod authoring;
+mod harness;
+mod operating;
+mod saving;

@@ -1,0 +1,95 @@
+//! Starting, stopping, and who may use the local API.
+
+use std::fs;
+use std::sync::Barrier;
+
+use roomstate_event::RoomVersion;
+use roomstate_lab::hostile;
+use serde_json::json;
+
+use crate::harness::{Node, room_path};
+
+#[test]
+fn the_api_needs_a_token_off_loopback_and_checks_it_anywhere() {
+    let mut open = Node::new();
+    open.api = open.api.replace("127.0.0.1", "0.0.0.0");
+    let output = open.command().output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("api_token"));
+
+    let mut node = Node::new();
+    node.prelude = "export ROOMSTATE_API_TOKEN=12345";
+    node.start();
+    let ask = |token| node.try_request("GET", "/metrics", &[("authorization", token)], "").unwrap();
+    assert_eq!(ask("Bearer 12345").status, 200);
+    ask("Bearer 1234").assert_error(401, "M_UNKNOWN_TOKEN");
+    node.post("/_roomstate/v1/events", "").assert_error(401, "M_MISSING_TOKEN");
+    node.get("/").assert_error(401, "M_MISSING_TOKEN");
+    assert_eq!(node.get("/ready").status, 200);
+}
+
+#[test]
+fn bad_requests_get_matrix_errors() {
+    let node = Node::new().started();
+    node.get("/nothing").assert_error(404, "M_UNRECOGNIZED");
+    node.get("/_roomstate/v1/events").assert_error(405, "M_UNRECOGNIZED");
+    node.get(&room_path("%ff", "state")).assert_error(400, "M_INVALID_PARAM");
+    node.get(&room_path("!no", "state/nonsense")).assert_error(404, "M_NOT_FOUND");
+    node.post("/_roomstate/v1/rooms", "{").assert_error(400, "M_BAD_JSON");
+    let from_a_page = [("origin", "https://elsewhere.example")];
+    let reply = node.try_request("POST", "/_roomstate/v1/rooms", &from_a_page, "{}").unwrap();
+    reply.assert_error(403, "M_FORBIDDEN");
+    assert!(node.get("/openapi.json").json["paths"]["/_roomstate/v1/events"]["post"].is_object());
+    assert!(String::from_utf8_lossy(&node.get("/").bytes).contains(&node.name));
+}
+
+#[test]
+fn a_folder_has_one_server_and_a_new_key_has_a_new_id() {
+    let mut node = Node::new().started();
+    let intruder = Node::new();
+    std::os::unix::fs::symlink(node.path("data"), intruder.path("data")).unwrap();
+    let output = intruder.command().output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("another process"));
+
+    let key_id = |node: &Node| {
+        let text = fs::read_to_string(node.path("data/signing.key")).unwrap();
+        text.split(' ').nth(1).unwrap().to_owned()
+    };
+    let first = key_id(&node);
+    node.signal("TERM");
+    assert!(node.exit_status().success());
+    node.start();
+    assert_eq!(key_id(&node), first);
+    node.kill();
+    fs::remove_dir_all(node.path("data")).unwrap();
+    node.start();
+    assert_ne!(key_id(&node), first);
+}
+
+#[test]
+fn overload_refuses_with_a_hint_and_loses_nothing() {
+    let rooms: Vec<_> = (0..16).map(|seed| hostile::room(seed, RoomVersion::V12)).collect();
+    let node =
+        Node::new().with_keys(&rooms[0].keys).with("--set", "limits.intake_events=1").started();
+    let start = Barrier::new(rooms.len());
+    let send = |room: &hostile::HostileRoom| {
+        start.wait();
+        let mut refusals = 0;
+        for batch in room.pdus.chunks(20) {
+            while let Some(reply) =
+                Some(node.try_save(batch).unwrap()).filter(|it| it.status != 200)
+            {
+                reply.assert_error(429, "M_LIMIT_EXCEEDED");
+                refusals += 1;
+            }
+        }
+        refusals
+    };
+    let refusals: u32 = std::thread::scope(|scope| {
+        let senders: Vec<_> = rooms.iter().map(|room| scope.spawn(|| send(room))).collect();
+        senders.into_iter().map(|sender| sender.join().unwrap()).sum()
+    });
+    assert!(refusals > 0);
+    rooms.iter().for_each(|room| node.assert_resolves(&room.pdus));
+    assert_eq!(node.get("/_roomstate/v1/rooms").json["rooms"][15]["waiting"], json!(0));
+}

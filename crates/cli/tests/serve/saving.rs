@@ -1,0 +1,180 @@
+//! What is acknowledged is kept, and gives the one right answer.
+
+use std::fs;
+use std::process::Command;
+
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use roomstate_event::{Keys, Pdu, RoomVersion};
+use roomstate_lab::hostile;
+use serde_json::json;
+
+use crate::harness::{BINARY, Node, eventually, lines, room_path};
+
+#[test]
+fn rooms_in_any_order_and_across_kills_give_the_offline_answers() {
+    let rooms: Vec<_> = (0..3).map(hostile::room_of).collect();
+    let mut node = Node::new().with_keys(&rooms[0].keys).started();
+    let mut events: Vec<Pdu> = rooms.iter().flat_map(|room| room.pdus[1..].to_vec()).collect();
+    events.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
+    // Half of the events come before anything says which version their room has.
+    let middle = events.len() / 2;
+    events.splice(middle..middle, rooms.iter().map(|room| room.pdus[0].clone()));
+    for (index, batch) in events.chunks(7).enumerate() {
+        node.save(batch);
+        if index % 5 == 0 {
+            node.kill();
+            node.start();
+        }
+    }
+    eventually(|| String::from_utf8_lossy(&node.get("/metrics").bytes).contains("parked_events 0"));
+    rooms.iter().for_each(|room| node.assert_resolves(&room.pdus));
+}
+
+#[test]
+fn a_gap_is_named_and_never_guessed() {
+    let room = hostile::room(7, RoomVersion::V12);
+    let node = Node::new().with_keys(&room.keys).started();
+    let (create, join, later) = (&room.pdus[0], &room.pdus[1], &room.pdus[2]);
+    node.state_at(later).assert_error(404, "M_NOT_FOUND");
+    node.save(&room.pdus[2..]);
+    let reply = node.state_at(later);
+    assert_eq!((reply.status, &reply.json["status"]), (409, &json!("not_yet_resolvable")));
+    assert!(reply.ids("missing").contains(&create.id()));
+
+    node.save(&room.pdus[..1]);
+    let reply = node.state_at(later);
+    assert_eq!((reply.status, reply.ids("missing")), (409, vec![join.id()]));
+    node.state_at(join).assert_error(404, "M_NOT_FOUND");
+    node.save(&room.pdus[1..2]);
+    node.assert_resolves(&room.pdus);
+}
+
+#[test]
+fn an_unknown_key_makes_an_event_wait_and_a_forged_copy_does_not_displace_it() {
+    let room = hostile::room(4, RoomVersion::V12);
+    let mut node = Node::new().with_keys(&Keys::default()).started();
+    let server = room.pdus[0].origin();
+    let key_id = hostile::signing_key(server).key_id().to_owned();
+    let forger = roomstate_event::SigningKey::from_seed(server, &key_id, [9; 32]);
+    let forged = [room.pdus[1].unsigned_copy().sign(&forger)];
+    node.save(&forged);
+    node.save(&room.pdus);
+    node.save(&forged);
+    let reply = node.state_at(&room.pdus[1]);
+    assert_eq!((reply.status, &reply.json["missing_keys"]), (409, &json!([[server, key_id]])));
+
+    node.kill();
+    fs::write(node.path("keys.json"), room.keys.to_json()).unwrap();
+    node.start();
+    eventually(|| String::from_utf8_lossy(&node.get("/metrics").bytes).contains("parked_events 0"));
+    node.assert_resolves(&room.pdus);
+    assert_eq!(node.try_save(&forged).unwrap().json["refused"][0]["line"], 1);
+}
+
+#[test]
+fn bad_lines_are_refused_by_number_and_the_rest_is_saved() {
+    let room = hostile::room(2, RoomVersion::V11);
+    let node = Node::new().with_keys(&room.keys).started();
+    let [create, join] = [0, 1].map(|index| room.pdus[index].to_json());
+    let (unsigned, huge) = (room.pdus[2].unsigned_copy().to_json(), "x".repeat(3 << 20));
+    let body = format!("{{\n{join}\r\n\n{huge}\n{unsigned}\n[]\n{create}");
+    let reply = node.post("/_roomstate/v1/events", &body);
+    assert_eq!(reply.ids("saved"), [room.pdus[1].id(), room.pdus[0].id()]);
+    let refused = reply.json["refused"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(refused.iter().map(|it| &it["line"])), [1, 4, 5, 6]);
+    node.assert_resolves(&room.pdus[..2]);
+    node.state_at(&room.pdus[2]).assert_error(404, "M_NOT_FOUND");
+}
+
+#[test]
+fn a_write_that_fails_is_not_acknowledged_and_stops_the_server() {
+    let room = hostile::room(5, RoomVersion::V10);
+    let mut node = Node::new().with_keys(&room.keys);
+    node.prelude = "trap '' XFSZ; ulimit -f 600";
+    node.start();
+    let acknowledged = |event: &&Pdu| node.try_save([*event]).is_some_and(|it| it.status == 200);
+    let count = room.pdus.iter().take_while(acknowledged).count();
+    assert!((2..room.pdus.len()).contains(&count), "{count} were saved before the disk was full");
+    assert_eq!(node.exit_status().code(), Some(1));
+
+    node.prelude = "";
+    node.start();
+    node.assert_resolves(&room.pdus[..count]);
+}
+
+#[test]
+fn damage_is_set_aside_and_never_served() {
+    let room = hostile::room(6, RoomVersion::V12);
+    let mut node = Node::new().with_keys(&room.keys).started();
+    node.save(&room.pdus);
+    node.signal("TERM");
+    assert!(node.exit_status().success());
+    let mut bytes = fs::read(node.room_file()).unwrap();
+    let id = room.pdus[30].id();
+    let places =
+        Vec::from_iter((0..bytes.len()).filter(|&at| bytes[at..].starts_with(id.as_bytes())));
+    assert!(!places.is_empty());
+    places.into_iter().for_each(|at| bytes[at] ^= 1);
+    fs::write(node.room_file(), bytes).unwrap();
+
+    node.start();
+    node.assert_resolves(&room.pdus[..30]);
+    node.state_at(&room.pdus[30]).assert_error(404, "M_NOT_FOUND");
+    assert_eq!(fs::read_dir(node.path("data/damaged")).unwrap().count(), 1);
+    node.save(&room.pdus);
+    node.assert_resolves(&room.pdus);
+}
+
+#[test]
+fn an_export_can_be_imported_offline_or_online() {
+    let room = hostile::room(8, RoomVersion::V11);
+    let first = Node::new().with_keys(&room.keys).started();
+    let reply = first.post("/_roomstate/v1/import", &lines(room.pdus.iter().rev()));
+    assert_eq!(reply.json, json!({"saved": room.pdus.len(), "refused": []}));
+
+    let mut second = Node::new();
+    let export = first.get(&room_path(room.pdus[0].room_id(), "export"));
+    fs::write(second.path("events"), export.bytes).unwrap();
+    let mut import = Command::new(BINARY);
+    import.arg("import").arg(second.path("events")).arg("--data").arg(second.path("data"));
+    import.arg("--keys").arg(first.path("keys.json"));
+    assert!(import.output().unwrap().status.success());
+    assert_eq!(import.output().unwrap().status.code(), Some(2), "the room is there already");
+    // It has no keys: what is on its own disk is not checked again.
+    second.start();
+    second.assert_resolves(&room.pdus);
+}
+
+#[test]
+fn with_a_peer_an_acknowledgement_needs_its_copy() {
+    let room = hostile::room(9, RoomVersion::V12);
+    let (first, second) = (Node::new().with_keys(&room.keys), Node::new().with_keys(&room.keys));
+    let mut first = first.with("--peer", &second.name).started();
+    let mut second = second.with("--peer", &first.name);
+    first.try_save(&room.pdus).unwrap().assert_error(429, "M_LIMIT_EXCEEDED");
+
+    second.start();
+    eventually(|| first.try_save(&room.pdus).unwrap().status == 200);
+    first.kill();
+    second.kill();
+    second.start();
+    second.assert_resolves(&room.pdus);
+    // Its disk could be an old one, and nobody is there to tell it otherwise.
+    second.get("/ready").assert_error(503, "M_UNKNOWN");
+    second.get(&room_path(room.pdus[0].room_id(), "state")).assert_error(503, "M_UNKNOWN");
+}
+
+#[test]
+fn a_stranger_gets_a_bounded_allowance_and_cannot_start_a_room() {
+    let keys = hostile::room_of(0).keys;
+    let host =
+        Node::new().with_keys(&keys).with("--set", "limits.stranger_waiting_mib=1").started();
+    let stranger = Node::new().with_keys(&keys).with("--peer", &host.name).started();
+    let status =
+        |seed| stranger.try_save(&hostile::room(seed, RoomVersion::V12).pdus).unwrap().status;
+    let taken = (0..60).take_while(|seed| status(*seed) == 200).count();
+    assert!((5..60).contains(&taken), "{taken} rooms were taken");
+    assert_eq!(host.get("/_roomstate/v1/rooms").json, json!({"rooms": []}));
+    host.save(&hostile::room(100, RoomVersion::V12).pdus[1..]);
+}
