@@ -69,6 +69,15 @@ impl Pdu {
         copy
     }
 
+    /// This copy with only the signatures whose server and key ID `keep` accepts.
+    #[must_use]
+    pub fn retain_signatures(mut self, mut keep: impl FnMut(&str, &str) -> bool) -> Pdu {
+        let mut signatures = std::mem::take(&mut self.signatures);
+        signatures.retain(|stored| keep(self.str(stored.server), self.str(stored.key_id)));
+        self.signatures = signatures;
+        self
+    }
+
     /// [`verify`](Self::verify), with `check` judging each key, message and signature.
     pub(crate) fn check_signatures(
         &self,

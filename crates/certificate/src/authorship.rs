@@ -1,0 +1,76 @@
+//! The copies of events that certificates carry. Every byte of them is checked, so they have no
+//! signature that is not needed.
+
+use roomstate_event::{Keys, Pdu, SignatureError, VerifyingKey};
+
+use crate::Invalid;
+use crate::invalid::require;
+
+/// The least of an event that decides its verdict, without signatures.
+pub fn bare(pdu: &Pdu) -> Pdu {
+    trimmed(pdu, |_, _| false)
+}
+
+/// The same, with one signature under a known key from each required signer but `noted`.
+pub fn attested(pdu: &Pdu, keys: &Keys, noted: Option<&str>) -> Pdu {
+    let mut wanted: Vec<_> =
+        pdu.required_signers().filter(|server| Some(&**server) != noted).collect();
+    trimmed(pdu, |server, key_id| {
+        let place = wanted.iter().position(|signer| signer == server);
+        place
+            .filter(|_| keys.get(server, key_id).is_some())
+            .map(|place| wanted.swap_remove(place))
+            .is_some()
+    })
+}
+
+/// Gives `check` the key and signature of each required signer. The origin's may be absent, which
+/// is returned as `false`: then only an origin note can show who made the event.
+pub fn signatures<'a>(
+    pdu: &'a Pdu,
+    keys: &'a Keys,
+    mut check: impl FnMut(&'a VerifyingKey, &'a [u8; 64]) -> bool,
+) -> Result<bool, Invalid> {
+    let (mut used, mut complete) = (0, true);
+    for server in pdu.required_signers() {
+        let refuse = |error| Err(Invalid::Authorship(pdu.id(), error));
+        let Some(signature) = pdu.signatures().find(|signature| signature.server == server) else {
+            if server != pdu.origin() {
+                return refuse(SignatureError::Missing { server: server.into() });
+            }
+            complete = false;
+            continue;
+        };
+        match keys.get(&server, signature.key_id) {
+            None => {
+                return refuse(SignatureError::UnknownKey {
+                    server: server.into(),
+                    key_id: signature.key_id.into(),
+                });
+            }
+            Some(key) if check(key, signature.bytes) => used += 1,
+            Some(_) => {
+                return refuse(SignatureError::Bad {
+                    server: server.into(),
+                    key_id: signature.key_id.into(),
+                });
+            }
+        }
+    }
+    require(used == pdu.signatures().len(), "an event has a signature that is not needed")?;
+    Ok(complete)
+}
+
+/// Checks every required signature by itself, as a resident does.
+pub fn check_singly(pdu: &Pdu, keys: &Keys) -> Result<(), Invalid> {
+    let message = pdu.signed_bytes();
+    if signatures(pdu, keys, |key, signature| key.verify(&message, signature))? {
+        return Ok(());
+    }
+    Err(Invalid::Authorship(pdu.id(), SignatureError::Missing { server: pdu.origin().into() }))
+}
+
+fn trimmed(pdu: &Pdu, keep: impl FnMut(&str, &str) -> bool) -> Pdu {
+    let copy = if pdu.needs_whole() { pdu.clone() } else { pdu.redacted() };
+    copy.retain_signatures(keep)
+}

@@ -1,0 +1,159 @@
+//! Entries of a state with their events, proven under its hash.
+//!
+//! A chunk holds exactly the entries of one [`Range`] of paths, and can be checked alone. The proof
+//! that one entry is present or absent is the chunk of the range that only its path is in.
+
+use roomstate_event::codec::DecodeError;
+use roomstate_event::{EventId, Pdu};
+use roomstate_resolve::{state_leaf, state_path};
+use roomstate_trie::{Hash, Path, Proof};
+
+use crate::invalid::require;
+use crate::wire::{Decoder, Encoder};
+use crate::{Invalid, Kind, RoomRef};
+
+/// A range with more entries than this must be asked for in [halves](Range::halves).
+pub const MAX_ENTRIES: usize = 8192;
+/// So must one whose chunk would be larger than this.
+pub const MAX_BYTES: usize = 4 << 20;
+/// How many entries the ranges of [`Range::cover`] have at most, on average.
+const USUAL_ENTRIES: u64 = 4096;
+
+/// The paths that begin with the same bits. As text, those bits: `1011`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Range {
+    /// Zero from `depth` on.
+    path: Path,
+    depth: usize,
+}
+
+/// What a prover finds at the end of its way into a range.
+#[derive(Clone, Debug)]
+pub enum Contents {
+    /// The range's events, in the order of their paths.
+    Events(Vec<Pdu>),
+    /// The way ends early, at the one leaf of a larger range, which is outside this one.
+    Outsider(Path, EventId),
+}
+
+impl Range {
+    /// The range of one entry.
+    pub fn entry(event_type: &str, state_key: &str) -> Self {
+        Self { path: state_path(event_type, state_key), depth: Path::BITS }
+    }
+
+    /// Ranges of a handy size that together are a whole state of so many entries. Whoever has a
+    /// chunk for each has every entry.
+    pub fn cover(entries: u64) -> Vec<Self> {
+        let [others, members] = Self { path: Path::default(), depth: 0 }.split();
+        let mut members = vec![members];
+        while members.len() < 1 << 16 && entries > members.len() as u64 * USUAL_ENTRIES {
+            members = members.into_iter().flat_map(Self::split).collect();
+        }
+        [others].into_iter().chain(members).collect()
+    }
+
+    /// The two halves, unless this is one path.
+    pub fn halves(self) -> Option<[Self; 2]> {
+        (self.depth < Path::BITS).then(|| self.split())
+    }
+
+    /// The first path in the range.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// How many bits its paths share.
+    pub fn depth(&self) -> usize {
+        self.depth
+    }
+
+    /// Whether `path` is in the range.
+    pub fn contains(&self, path: &Path) -> bool {
+        path.agrees_with(&self.path, self.depth)
+    }
+
+    fn split(self) -> [Self; 2] {
+        let mut right = self.path;
+        right.0[self.depth / 8] |= 0x80 >> (self.depth % 8);
+        [self.path, right].map(|path| Self { path, depth: self.depth + 1 })
+    }
+}
+
+impl std::fmt::Display for Range {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        (0..self.depth).try_for_each(|depth| write!(f, "{}", self.path.side(depth)))
+    }
+}
+
+impl std::str::FromStr for Range {
+    type Err = &'static str;
+
+    fn from_str(bits: &str) -> Result<Self, Self::Err> {
+        let all = Self { path: Path::default(), depth: 0 };
+        let half = |range: Self, bit: char| Some(range.halves()?[bit.to_digit(2)? as usize]);
+        bits.chars().try_fold(all, half).ok_or("a range is up to 256 binary digits")
+    }
+}
+
+/// Encodes a chunk. Signatures are left out, since the state hash does not cover them.
+pub fn write(proof: &Proof, contents: Contents) -> Vec<u8> {
+    let mut out = Encoder::after(Kind::Chunk.prefix());
+    out.list(&proof.0, |out, sibling| out.hash(&sibling.0));
+    out.out.push(matches!(contents, Contents::Outsider(..)).into());
+    match contents {
+        Contents::Events(events) => {
+            out.list(events, |out, pdu| out.event(&pdu.retain_signatures(|_, _| false)))
+        }
+        Contents::Outsider(path, id) => {
+            out.hash(&path.0);
+            out.hash(id.as_bytes());
+        }
+    }
+    out.out
+}
+
+/// The events of exactly the entries in `range`, of the state with this hash. Some may be
+/// redacted copies, which [`Pdu::is_whole`] tells.
+pub fn check(
+    chunk: &[u8],
+    room: &RoomRef,
+    state_hash: Hash,
+    range: Range,
+) -> Result<Vec<Pdu>, Invalid> {
+    require(chunk.len() <= MAX_BYTES, "the chunk is too large")?;
+    let input = &mut Decoder::of_kind(chunk, Kind::Chunk)?;
+    let proof = Proof(input.list(range.depth, Decoder::hash)?);
+    let (mut events, mut leaves) = (Vec::new(), Vec::new());
+    if input.flag()? {
+        let (path, id) = (Path(input.hash()?.0), input.id()?);
+        require(!range.contains(&path), "an entry comes without its event")?;
+        leaves.push((path, state_leaf(&path, &id)));
+    } else {
+        events = input.list(MAX_ENTRIES, |input| input.event(room))?;
+    }
+    input.input.finish()?;
+    for pdu in &events {
+        let path = state_path(
+            pdu.event_type(),
+            pdu.state_key().ok_or(DecodeError("an entry is no state event"))?,
+        );
+        require(range.contains(&path), "an entry is outside the range")?;
+        require(pdu.signatures().len() == 0, "an entry has a signature")?;
+        leaves.push((path, state_leaf(&path, &pdu.id())));
+    }
+    require(proof.0.len() == range.depth || leaves.len() <= 1, "the proof stops above the range")?;
+    proof.check(state_hash, &range.path, &leaves)?;
+    Ok(events)
+}
+
+/// The event of one entry of the state with this hash, or `None` if the state has no such entry.
+pub fn check_entry(
+    proof: &[u8],
+    room: &RoomRef,
+    state_hash: Hash,
+    event_type: &str,
+    state_key: &str,
+) -> Result<Option<Pdu>, Invalid> {
+    Ok(check(proof, room, state_hash, Range::entry(event_type, state_key))?.pop())
+}

@@ -1,0 +1,202 @@
+//! What a certificate says, and what that rests on.
+
+use std::fmt;
+
+use roomstate_event::codec::{DecodeError, Write};
+use roomstate_event::{EventId, Pdu, RoomVersion, json};
+use roomstate_resolve::{Link, begins_room};
+use roomstate_trie::Hash;
+
+use crate::invalid::require;
+use crate::wire::{Decoder, Encoder};
+
+/// How many heads one certificate or statement can resolve.
+pub const MAX_HEADS: usize = 16_384;
+
+/// A room: its create event, and what is needed to unpack its events.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RoomRef {
+    /// The create event, which *is* the room.
+    pub create: EventId,
+    /// The room's version.
+    pub version: RoomVersion,
+    /// The room's ID.
+    pub room_id: String,
+}
+
+/// A place in a room's history.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum At {
+    /// Just before an event.
+    Event(EventId),
+    /// After all of these events, which are in order. For a room's heads, its current state.
+    Heads(Vec<EventId>),
+}
+
+/// An answer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Finding {
+    /// The room.
+    pub room: RoomRef,
+    /// Where in it.
+    pub at: At,
+    /// The event's verdict. Always true after heads.
+    pub accepted: bool,
+    /// The hash of the state there.
+    pub state_hash: Hash,
+    /// How many entries that state has.
+    pub entries: u64,
+}
+
+/// An answer that has been checked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified {
+    /// The answer.
+    pub finding: Finding,
+    /// What it rests on.
+    pub basis: Basis,
+    /// Who signed the certificate.
+    pub sender: Option<String>,
+    /// The seals of the event or the heads, for a later checkpoint. `history` computes none.
+    pub seals: Vec<Link>,
+}
+
+/// What an answer rests on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Basis {
+    /// Every ancestor was opened and resolved.
+    History,
+    /// Steps from seals that the verifier held.
+    Checkpoint,
+    /// Steps from statements by the verifier's own witnesses.
+    Witnesses {
+        /// Those that vouched.
+        witnesses: Vec<String>,
+        /// How many had to, for each statement.
+        threshold: usize,
+    },
+}
+
+impl Basis {
+    /// `history`, `checkpoint` or `witnesses`.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::History => "history",
+            Self::Checkpoint => "checkpoint",
+            Self::Witnesses { .. } => "witnesses",
+        }
+    }
+
+    /// What must be true for the answer to be right, beyond SHA-256 and Ed25519.
+    pub fn assumes(&self) -> String {
+        match self {
+            Self::History => "the servers' keys are theirs".into(),
+            Self::Checkpoint => {
+                "the servers' keys are theirs, and the checkpoint's seals are right".into()
+            }
+            Self::Witnesses { threshold, .. } => format!(
+                "the servers' keys are theirs, and fewer than {threshold} of the witnesses lie"
+            ),
+        }
+    }
+}
+
+impl fmt::Display for Basis {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Witnesses { witnesses, .. } => write!(f, "witnesses ({})", witnesses.join(", ")),
+            _ => f.write_str(self.name()),
+        }
+    }
+}
+
+impl At {
+    /// After `heads`, in whatever order they are given.
+    pub fn heads(heads: impl IntoIterator<Item = EventId>) -> Self {
+        let mut heads: Vec<_> = heads.into_iter().collect();
+        heads.sort_unstable();
+        heads.dedup();
+        Self::Heads(heads)
+    }
+
+    /// The event, or the heads.
+    pub fn events(&self) -> &[EventId] {
+        match self {
+            Self::Event(id) => std::slice::from_ref(id),
+            Self::Heads(heads) => heads,
+        }
+    }
+}
+
+impl RoomRef {
+    /// The room that `create` begins.
+    pub fn of(create: &Pdu) -> Self {
+        Self { create: create.id(), version: create.version(), room_id: create.room_id().into() }
+    }
+
+    /// Checks the version and the room ID, under which `create` was unpacked, against the event.
+    pub(crate) fn check(&self, create: &Pdu) -> Result<(), DecodeError> {
+        require(
+            create.id() == self.create && begins_room(create),
+            "the room does not begin with its create event",
+        )?;
+        let version = json::get(create.content(), "room_version").and_then(json::string);
+        require(
+            version.as_deref() == Some(self.version.as_str()),
+            "the create event names another room version",
+        )
+    }
+
+    pub(crate) fn write(&self, out: &mut Encoder) {
+        out.hash(self.create.as_bytes());
+        out.out.push(self.version.number());
+        out.out.put_str(&self.room_id);
+    }
+
+    pub(crate) fn read(input: &mut Decoder) -> Result<Self, DecodeError> {
+        Ok(Self {
+            create: input.id()?,
+            version: RoomVersion::from_number(input.input.byte()?)
+                .ok_or(DecodeError("unsupported room version"))?,
+            room_id: input.input.str()?.into(),
+        })
+    }
+}
+
+impl Finding {
+    pub(crate) fn write(&self, out: &mut Encoder) {
+        self.room.write(out);
+        match &self.at {
+            At::Event(id) => {
+                out.out.push(self.accepted.into());
+                out.hash(id.as_bytes());
+            }
+            At::Heads(heads) => {
+                out.out.push(2);
+                out.ids(heads);
+            }
+        }
+        out.hash(&self.state_hash.0);
+        out.out.put_varint(self.entries);
+    }
+
+    pub(crate) fn read(input: &mut Decoder) -> Result<Self, DecodeError> {
+        let (room, status) = (RoomRef::read(input)?, input.input.byte()?);
+        let at = match status {
+            0 | 1 => At::Event(input.id()?),
+            2 => At::Heads(input.list(MAX_HEADS, Decoder::id)?),
+            _ => return Err(DecodeError("unknown status")),
+        };
+        require(
+            !at.events().is_empty() && at.events().is_sorted_by(|a, b| a < b),
+            "the heads are not in order",
+        )?;
+        Ok(Self {
+            room,
+            at,
+            accepted: status > 0,
+            state_hash: input.hash()?,
+            entries: input.input.varint()?,
+        })
+    }
+}

@@ -1,0 +1,29 @@
+//! Certificates: check a room's state without trusting the sender or redoing the work.
+//!
+//! A certificate binds a [`Finding`], and rests on one [`Basis`]. [`verify`] checks one that is in
+//! memory, and a [`Verifier`] one that streams. Under a verified state hash, a [`chunk`] proves
+//! one entry or many. A [fraud proof](check_fraud) convicts a server that signed a wrong
+//! [`Statement`]. This crate is all that a verifier needs. `docs/certificates.md` has the format.
+
+mod authorship;
+pub mod chunk;
+mod finding;
+pub mod history;
+mod invalid;
+mod note;
+mod statement;
+pub mod steps;
+mod trust;
+mod verify;
+mod wire;
+
+pub use finding::{At, Basis, Finding, RoomRef, Verified};
+pub use invalid::Invalid;
+pub use note::OriginNote;
+pub use roomstate_resolve::{Link, Record, Roots};
+pub use roomstate_trie::Hash;
+pub use statement::{Claim, Signature, Signed, Statement, Testimony};
+pub use steps::{Conditional, Conviction, check_fraud};
+pub use trust::{Checkpoint, Policy, Trust};
+pub use verify::{Verifier, verify};
+pub use wire::Kind;

@@ -1,0 +1,245 @@
+//! What servers sign.
+
+use roomstate_event::codec::{DecodeError, Reader, Write};
+use roomstate_event::{EventId, Keys, SignatureError, SigningKey};
+use roomstate_resolve::{Link, RULE_SET, Record, Roots};
+use roomstate_trie::Hash;
+
+use crate::finding::MAX_HEADS;
+use crate::invalid::require;
+use crate::wire::{Decoder, Encoder};
+use crate::{Invalid, Kind};
+
+/// Something that a server has computed about a room. It is true or false for ever.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Statement {
+    /// The room's create event.
+    pub create: EventId,
+    /// What is said.
+    pub claim: Claim,
+}
+
+/// The two things that can be said.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Claim {
+    /// This event has this seal.
+    Seal(Link),
+    /// These events have these seals, and the states after them resolve to these roots.
+    Resolution {
+        /// In the order of their IDs.
+        parents: Vec<Link>,
+        /// The resolved state.
+        roots: Roots,
+    },
+}
+
+/// A statement with one server's signature.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Signed {
+    /// The statement.
+    pub statement: Statement,
+    /// The signature.
+    pub signature: Signature,
+}
+
+/// A server's answer in a dispute: its signed seal for an event, and what that is the hash of.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Testimony {
+    /// The room's create event.
+    pub create: EventId,
+    /// The record.
+    pub record: Record,
+    /// The signature on the statement of its seal.
+    pub signature: Signature,
+}
+
+/// A server's signature on a statement, a certificate or an origin note.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Signature {
+    /// The signer.
+    pub server: String,
+    /// Which of its keys.
+    pub key_id: String,
+    /// Ed25519.
+    pub bytes: [u8; 64],
+}
+
+/// What a signature is for, so that it can serve for nothing else.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    Statement,
+    Certificate,
+    OriginNote,
+}
+
+impl Statement {
+    /// Signs it. A server must sign only what it computed itself, from the create event on.
+    pub fn sign(self, key: &SigningKey) -> Signed {
+        Signed {
+            signature: Signature::new(key, Purpose::Statement, self.digest()),
+            statement: self,
+        }
+    }
+
+    /// Checks one signature on it.
+    pub fn check(&self, signature: &Signature, keys: &Keys) -> Result<(), SignatureError> {
+        signature.check(keys, Purpose::Statement, self.digest())
+    }
+
+    fn digest(&self) -> Hash {
+        let mut out = Encoder::after(Vec::new());
+        self.write(&mut out);
+        Hash::of(&[&out.out])
+    }
+
+    fn write(&self, out: &mut Encoder) {
+        out.hash(self.create.as_bytes());
+        self.claim.write(out);
+    }
+}
+
+impl Claim {
+    /// The seals that it asserts.
+    pub fn links(&self) -> &[Link] {
+        match self {
+            Self::Seal(link) => std::slice::from_ref(link),
+            Self::Resolution { parents, .. } => parents,
+        }
+    }
+
+    pub(crate) fn write(&self, out: &mut Encoder) {
+        out.out.push(matches!(self, Self::Resolution { .. }).into());
+        match self {
+            Self::Seal(link) => out.link(link),
+            Self::Resolution { parents, roots } => {
+                out.list(parents, Encoder::link);
+                out.roots(roots);
+            }
+        }
+    }
+
+    pub(crate) fn read(input: &mut Decoder) -> Result<Self, DecodeError> {
+        if !input.flag()? {
+            return Ok(Self::Seal(input.link()?));
+        }
+        let parents: Vec<Link> = input.list(MAX_HEADS, Decoder::link)?;
+        require(
+            !parents.is_empty() && parents.is_sorted_by(|a, b| a.id < b.id),
+            "the parents are not in order",
+        )?;
+        Ok(Self::Resolution { parents, roots: input.roots()? })
+    }
+}
+
+impl Signed {
+    /// Checks the signature.
+    pub fn check(&self, keys: &Keys) -> Result<(), SignatureError> {
+        self.statement.check(&self.signature, keys)
+    }
+
+    /// Its encoding.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = Encoder::after(Kind::Statement.prefix());
+        self.statement.write(&mut out);
+        self.signature.write(&mut out.out);
+        out.out
+    }
+
+    /// Decodes one, without checking its signature.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Invalid> {
+        let input = &mut Decoder::of_kind(bytes, Kind::Statement)?;
+        let statement = Statement { create: input.id()?, claim: Claim::read(input)? };
+        Ok(Self { statement, signature: Signature::read_last(&mut input.input)? })
+    }
+}
+
+impl Testimony {
+    /// Signs the seal of `record`.
+    pub fn new(create: EventId, record: Record, key: &SigningKey) -> Self {
+        let signature = Statement { create, claim: Claim::Seal(record.link()) }.sign(key).signature;
+        Self { create, record, signature }
+    }
+
+    /// The signed seal alone.
+    pub fn signed(&self) -> Signed {
+        let statement = Statement { create: self.create, claim: Claim::Seal(self.record.link()) };
+        Signed { statement, signature: self.signature.clone() }
+    }
+
+    /// Its encoding.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = Encoder::after(Kind::Testimony.prefix());
+        out.hash(self.create.as_bytes());
+        out.record(&self.record);
+        self.signature.write(&mut out.out);
+        out.out
+    }
+
+    /// Decodes one, without checking its signature.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Invalid> {
+        let input = &mut Decoder::of_kind(bytes, Kind::Testimony)?;
+        Ok(Self {
+            create: input.id()?,
+            record: input.record()?,
+            signature: Signature::read_last(&mut input.input)?,
+        })
+    }
+}
+
+impl Signature {
+    pub(crate) fn new(key: &SigningKey, purpose: Purpose, digest: Hash) -> Self {
+        let (server, key_id) = (key.server(), key.key_id());
+        Self {
+            server: server.into(),
+            key_id: key_id.into(),
+            bytes: key.sign(&message(purpose, server, key_id, digest)),
+        }
+    }
+
+    pub(crate) fn check(
+        &self,
+        keys: &Keys,
+        purpose: Purpose,
+        digest: Hash,
+    ) -> Result<(), SignatureError> {
+        let names = || (self.server.clone(), self.key_id.clone());
+        let Some(key) = keys.get(&self.server, &self.key_id) else {
+            let (server, key_id) = names();
+            return Err(SignatureError::UnknownKey { server, key_id });
+        };
+        if key.verify(&message(purpose, &self.server, &self.key_id, digest), &self.bytes) {
+            return Ok(());
+        }
+        let (server, key_id) = names();
+        Err(SignatureError::Bad { server, key_id })
+    }
+
+    pub(crate) fn write(&self, out: &mut Vec<u8>) {
+        out.put_str(&self.server);
+        out.put_str(&self.key_id);
+        out.extend_from_slice(&self.bytes);
+    }
+
+    pub(crate) fn read(input: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self { server: input.str()?.into(), key_id: input.str()?.into(), bytes: input.array()? })
+    }
+
+    /// Reads a signature after which nothing may follow.
+    pub(crate) fn read_last(input: &mut Reader) -> Result<Self, DecodeError> {
+        let signature = Self::read(input)?;
+        input.finish().map(|()| signature)
+    }
+}
+
+/// It cannot be taken for the JSON that Matrix signs with the same key. It names the signer, so
+/// that a server which publishes another's key as its own cannot pass off that one's signatures.
+fn message(purpose: Purpose, server: &str, key_id: &str, digest: Hash) -> Vec<u8> {
+    let mut message = b"roomstate\0".to_vec();
+    // An origin note says who sent what, which holds under any rules.
+    message
+        .extend([purpose as u8, if matches!(purpose, Purpose::OriginNote) { 0 } else { RULE_SET }]);
+    message.put_str(server);
+    message.put_str(key_id);
+    message.extend_from_slice(&digest.0);
+    message
+}

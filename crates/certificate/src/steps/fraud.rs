@@ -1,0 +1,153 @@
+//! Fraud proofs: one server's own statements, and the computation that they contradict.
+//!
+//! An honest server's statements are all true, and nothing that follows from true statements by
+//! hashes and steps can contradict them. So no honest server can be convicted.
+
+use roomstate_event::codec::DecodeError;
+use roomstate_event::{EventId, Keys, Pdu};
+
+use super::partial::Partial;
+use super::transcript::{Recorder, Source, Transcript};
+use super::{Anchor, MAX_BYTES, Plan};
+use crate::invalid::require;
+use crate::wire::{Decoder, Encoder};
+use crate::{Claim, Invalid, Kind, RoomRef, Signed, Statement, authorship};
+
+/// The case against one server.
+#[derive(Clone, Debug)]
+pub struct Accusation {
+    /// One or two statements that it signed.
+    pub statements: Vec<Signed>,
+    /// The events whose records are opened, in this order.
+    pub trail: Vec<EventId>,
+    /// The event whose step it got wrong, if that is the fault.
+    pub step: Option<Pdu>,
+}
+
+/// What a fraud proof shows. Only [`check_fraud`] makes one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Conviction {
+    server: String,
+    event: EventId,
+    statements: Vec<Statement>,
+}
+
+/// Makes a fraud proof. `source` must give the accused's own record for the seal that is wrong.
+pub fn prove_fraud(
+    room: &RoomRef,
+    accusation: Accusation,
+    source: &mut dyn Source,
+) -> Result<Vec<u8>, Invalid> {
+    let anchor = |signed: Signed| Anchor {
+        claim: signed.statement.claim,
+        signatures: vec![signed.signature],
+    };
+    let plan = Plan {
+        anchors: accusation.statements.into_iter().map(anchor).collect(),
+        trail: accusation.trail,
+        steps: accusation.step.iter().map(authorship::bare).collect(),
+    };
+    let mut recorder = Recorder { source, transcript: Transcript::default() };
+    let (_, needed) = refute(room, &plan, &mut recorder)?;
+    let mut out = Encoder::after(Kind::Fraud.prefix());
+    room.write(&mut out);
+    recorder.transcript.write(&mut out);
+    needed.write(&mut out);
+    require(out.out.len() <= MAX_BYTES, "the fraud proof is too large")?;
+    Ok(out.out)
+}
+
+/// Checks a fraud proof. It needs the accused's key, and nothing else.
+pub fn check_fraud(proof: &[u8], keys: &Keys) -> Result<Conviction, Invalid> {
+    require(proof.len() <= MAX_BYTES, "the fraud proof is too large")?;
+    let input = &mut Decoder::of_kind(proof, Kind::Fraud)?;
+    let room = RoomRef::read(input)?;
+    let mut transcript = Transcript::read(input, &room)?;
+    let plan = Plan::read(input, &room)?;
+    input.input.finish()?;
+    require(
+        plan.anchors.len() <= 2 && plan.steps.len() <= 1,
+        "a fraud proof has too many statements or steps",
+    )?;
+    require(
+        plan.steps.iter().all(|pdu| pdu.signatures().len() == 0),
+        "an event has a signature that is not needed",
+    )?;
+
+    let (mut accused, mut statements) = (None, Vec::new());
+    for anchor in &plan.anchors {
+        let [signature] = &anchor.signatures[..] else {
+            return Err(DecodeError("a statement needs one signature").into());
+        };
+        require(
+            *accused.get_or_insert(&signature.server) == &signature.server,
+            "the statements are by different servers",
+        )?;
+        let statement = Statement { create: room.create, claim: anchor.claim.clone() };
+        statement.check(signature, keys)?;
+        statements.push(statement);
+    }
+    let server = accused.ok_or(Invalid::NoFraud)?.clone();
+    let (event, needed) = refute(&room, &plan, &mut transcript)?;
+    transcript.check_all_read()?;
+    if (needed.trail.len(), needed.steps.len()) != (plan.trail.len(), plan.steps.len()) {
+        return Err(Invalid::Surplus);
+    }
+    Ok(Conviction { server, event, statements })
+}
+
+impl Conviction {
+    /// The server that lied.
+    pub fn server(&self) -> &str {
+        &self.server
+    }
+
+    /// The event at which the lie shows.
+    pub fn event(&self) -> EventId {
+        self.event
+    }
+
+    /// What it signed. These are not all true, whoever else signs them.
+    pub fn statements(&self) -> &[Statement] {
+        &self.statements
+    }
+}
+
+/// The event at which the plan meets a contradiction, and as much of the plan as that takes.
+fn refute(
+    room: &RoomRef,
+    plan: &Plan,
+    source: &mut dyn Source,
+) -> Result<(EventId, Plan), Invalid> {
+    let mut needed = Plan { anchors: plan.anchors.clone(), ..Plan::default() };
+    match run(&mut Partial::new(room, source)?, plan, &mut needed) {
+        Err(Invalid::Contradiction(event)) => Ok((event, needed)),
+        Err(other) => Err(other),
+        Ok(()) => Err(Invalid::NoFraud),
+    }
+}
+
+fn run(world: &mut Partial, plan: &Plan, needed: &mut Plan) -> Result<(), Invalid> {
+    for &link in plan.anchors.iter().flat_map(|anchor| anchor.claim.links()) {
+        world.learn(link)?;
+    }
+    for id in &plan.trail {
+        needed.trail.push(*id);
+        world.follow(id)?;
+    }
+    for pdu in &plan.steps {
+        needed.steps.push(pdu.clone());
+        world.step(pdu)?;
+    }
+    for anchor in &plan.anchors {
+        if let Claim::Resolution { parents, roots } = &anchor.claim {
+            let events: Vec<_> = parents.iter().map(|parent| world.number(&parent.id)).collect();
+            if let Some(first) = parents.first()
+                && world.resolution(&events)? != *roots
+            {
+                return Err(Invalid::Contradiction(first.id));
+            }
+        }
+    }
+    Ok(())
+}

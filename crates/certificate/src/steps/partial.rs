@@ -1,0 +1,244 @@
+//! The partial world: what is known of a room from some anchors, and the steps taken from there.
+//!
+//! A seal becomes known in four ways only: from an anchor, from the record of a known seal, from a
+//! leaf under a known closure root, or from a step.
+
+use hashbrown::HashMap;
+use roomstate_event::{EventId, Pdu};
+use roomstate_resolve::{
+    Edges, Event, Facts, HistoryError, Link, Record, Roots, apply, begins_room, closure_path,
+    resolve, step,
+};
+use roomstate_rules::{Gist, Key, Names};
+use roomstate_trie::{Hash, get};
+
+use super::reading::Tries;
+use super::transcript::{Source, TrieLeaf};
+use crate::{Invalid, RoomRef};
+
+pub(super) struct Partial<'a> {
+    pub room: &'a RoomRef,
+    pub names: Names,
+    pub tries: Tries<'a>,
+    pub events: Vec<Known>,
+    numbers: HashMap<EventId, Event>,
+    /// By their parents in the order of IDs, the resolutions that are known.
+    resolutions: HashMap<Vec<EventId>, Roots>,
+}
+
+/// What is known of one event.
+pub(super) struct Known {
+    pub id: EventId,
+    seal: Option<Hash>,
+    /// The root of a closure in which to look for the seal, should it be needed.
+    pub closure: Option<Hash>,
+    body: Option<(Gist, i64)>,
+    sealed: Option<Sealed>,
+    after: Option<Roots>,
+}
+
+/// An event's record, in this world's numbers.
+pub(super) struct Sealed {
+    pub accepted: bool,
+    pub before: Roots,
+    pub key: Option<Key>,
+    pub facts: Facts,
+    pub edges: Edges,
+}
+
+impl<'a> Partial<'a> {
+    /// A world that knows the room's create event, and no seals.
+    pub fn new(room: &'a RoomRef, source: &'a mut dyn Source) -> Result<Self, Invalid> {
+        let create =
+            source.event(&room.create).ok_or(Invalid::Incomplete("the create event".into()))?;
+        room.check(&create)?;
+        let mut world = Self {
+            room,
+            names: Names::default(),
+            tries: Tries::new(source),
+            events: Vec::new(),
+            numbers: HashMap::new(),
+            resolutions: HashMap::new(),
+        };
+        world.take_body(&create)?;
+        Ok(world)
+    }
+
+    pub fn number(&mut self, id: &EventId) -> Event {
+        *self.numbers.entry(*id).or_insert_with(|| {
+            self.events.push(Known {
+                id: *id,
+                seal: None,
+                closure: None,
+                body: None,
+                sealed: None,
+                after: None,
+            });
+            Event::from_index(self.events.len() - 1)
+        })
+    }
+
+    /// Takes a seal as true.
+    pub fn learn(&mut self, link: Link) -> Result<Event, Invalid> {
+        let event = self.number(&link.id);
+        let known = *self.events[event.index()].seal.get_or_insert(link.seal);
+        if known == link.seal { Ok(event) } else { Err(Invalid::Contradiction(link.id)) }
+    }
+
+    /// Takes a resolution as true.
+    pub fn assume(&mut self, parents: &[Link], roots: Roots) {
+        self.resolutions.insert(parents.iter().map(|parent| parent.id).collect(), roots);
+    }
+
+    /// Opens the record of an event whose seal is known, which makes its parents' seals known.
+    pub fn follow(&mut self, id: &EventId) -> Result<(), Invalid> {
+        let event = self.number(id);
+        self.sealed(event).map(drop)
+    }
+
+    /// Takes the step to an event, which makes its seal known.
+    pub fn step(&mut self, pdu: &Pdu) -> Result<(), Invalid> {
+        let (event, gist) = self.take_body(pdu)?;
+        let create = self.room.create;
+        let edges = Edges::of(pdu, create, |id| Ok::<_, Invalid>(self.number(id)))?;
+        if let Some(claimed) = &self.events[event.index()].sealed
+            && (&claimed.edges.prev, &claimed.edges.auth) != (&edges.prev, &edges.auth)
+        {
+            return Err(Invalid::Contradiction(pdu.id()));
+        }
+        let outcome = step(self, &gist, &edges)?;
+        let key = pdu.state_key().map(|state_key| (pdu.event_type(), state_key));
+        let record = Record::of(pdu.id(), key, &edges, &outcome, |event| self.link(event))?;
+        self.take_record(event, &record)
+    }
+
+    /// An event with its seal.
+    pub fn link(&mut self, event: Event) -> Result<Link, Invalid> {
+        if self.events[event.index()].seal.is_none() {
+            self.sealed(event)?;
+        }
+        let Known { id, seal, .. } = self.events[event.index()];
+        Ok(Link { id, seal: seal.ok_or(Invalid::Unanchored(id))? })
+    }
+
+    /// The resolution of the states after `events`.
+    pub fn resolution(&mut self, events: &[Event]) -> Result<Roots, Invalid> {
+        let mut ids: Vec<_> = events.iter().map(|event| self.events[event.index()].id).collect();
+        ids.sort_unstable();
+        if let Some(&roots) = self.resolutions.get(&ids) {
+            return Ok(roots);
+        }
+        let states =
+            events.iter().map(|&event| self.after(event)).collect::<Result<Vec<_>, _>>()?;
+        let Some((&first, others)) = states.split_first() else { return Ok(Roots::default()) };
+        let roots = resolve(self, first, others)?;
+        self.resolutions.insert(ids, roots);
+        Ok(roots)
+    }
+
+    /// An event's gist and timestamp. Its ID vouches for them.
+    pub fn body(&mut self, event: Event) -> Result<(Gist, i64), Invalid> {
+        let Known { id, body, .. } = &self.events[event.index()];
+        if let Some(body) = body {
+            return Ok(body.clone());
+        }
+        let pdu = self
+            .tries
+            .source
+            .event(id)
+            .ok_or_else(|| Invalid::Incomplete(format!("the event {id}")))?;
+        Ok((self.take_body(&pdu)?.1, pdu.origin_server_ts()))
+    }
+
+    /// An event's record. Its seal vouches for it.
+    pub fn sealed(&mut self, event: Event) -> Result<&Sealed, Invalid> {
+        let Known { id, closure, .. } = self.events[event.index()];
+        if self.events[event.index()].sealed.is_none() {
+            let record = self
+                .tries
+                .source
+                .record(&id)
+                .ok_or_else(|| Invalid::Incomplete(format!("the record of {id}")))?;
+            // The record says where in the closure to look. If it lies, nothing is found there.
+            if let (None, Some(closure)) = (self.events[event.index()].seal, closure) {
+                let key = self.key_of(&record);
+                self.count_under(closure, key, &id)?;
+            }
+            if self.events[event.index()].seal != Some(record.seal()) {
+                return Err(Invalid::Unanchored(id));
+            }
+            self.take_record(event, &record)?;
+        }
+        self.events[event.index()].sealed.as_ref().ok_or(Invalid::Unanchored(id))
+    }
+
+    /// An event's count in the closure with this root. If it is there, its seal becomes known.
+    pub fn count_under(
+        &mut self,
+        closure: Hash,
+        key: Option<Key>,
+        id: &EventId,
+    ) -> Result<u32, Invalid> {
+        let leaf = get(self.tries.begin(), closure, &closure_path(key, id))?;
+        Ok(self.closure_leaf(leaf)?.map_or(0, |(_, count)| count))
+    }
+
+    /// Takes in a leaf that was found under a known closure root.
+    pub fn closure_leaf(
+        &mut self,
+        leaf: Option<TrieLeaf>,
+    ) -> Result<Option<(Event, u32)>, Invalid> {
+        let Some(TrieLeaf::Closure(_, leaf)) = leaf else { return Ok(None) };
+        Ok(Some((self.learn(Link { id: leaf.id, seal: leaf.seal })?, leaf.count)))
+    }
+
+    fn after(&mut self, event: Event) -> Result<Roots, Invalid> {
+        if let Some(after) = self.events[event.index()].after {
+            return Ok(after);
+        }
+        let &Sealed { accepted, before, key, .. } = self.sealed(event)?;
+        let after = apply(self, before, key.filter(|_| accepted).map(|key| (key, Some(event))))?;
+        Ok(*self.events[event.index()].after.insert(after))
+    }
+
+    fn take_body(&mut self, pdu: &Pdu) -> Result<(Event, Gist), Invalid> {
+        if pdu.needs_whole() && !pdu.is_whole() {
+            return Err(Invalid::Event(pdu.id(), HistoryError::NeedsWhole));
+        }
+        if begins_room(pdu) && pdu.id() != self.room.create {
+            return Err(Invalid::Event(pdu.id(), HistoryError::OtherCreate(self.room.create)));
+        }
+        let (event, gist) =
+            (self.number(&pdu.id()), Gist::of(pdu, self.room.create, &mut self.names));
+        self.events[event.index()].body = Some((gist.clone(), pdu.origin_server_ts()));
+        Ok((event, gist))
+    }
+
+    fn take_record(&mut self, event: Event, record: &Record) -> Result<(), Invalid> {
+        self.learn(record.link())?;
+        let mut learn = |link: &Link| self.learn(*link);
+        let edges = Edges {
+            prev: record.prev.iter().map(&mut learn).collect::<Result<_, _>>()?,
+            auth: record.auth.iter().map(&mut learn).collect::<Result<_, _>>()?,
+        };
+        let facts = Facts {
+            height: record.height,
+            power_levels: record.power_levels.as_ref().map(&mut learn).transpose()?,
+            depth: record.depth,
+            skip: record.skip.as_ref().map(&mut learn).transpose()?,
+        };
+        let sealed = Sealed {
+            accepted: record.accepted,
+            before: record.before,
+            key: self.key_of(record),
+            facts,
+            edges,
+        };
+        self.events[event.index()].sealed = Some(sealed);
+        Ok(())
+    }
+
+    fn key_of(&mut self, record: &Record) -> Option<Key> {
+        record.key.as_ref().map(|(event_type, state_key)| self.names.key(event_type, state_key))
+    }
+}

@@ -1,0 +1,140 @@
+//! What a verifier brings of its own. None of it may come from the sender.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roomstate_event::{EventId, Keys};
+use roomstate_resolve::{Link, RULE_SET};
+use roomstate_trie::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::{At, Conviction, Finding, Invalid, Signed};
+
+/// The question that a verifier asked, and whom it believes.
+#[derive(Clone, Copy, Debug)]
+pub struct Trust<'a> {
+    /// What was asked about.
+    pub at: &'a At,
+    /// The servers' keys.
+    pub keys: &'a Keys,
+    /// The room's create event, if it is known. The events in `at` pin it anyway.
+    pub create: Option<EventId>,
+    /// Without one, the `witnesses` basis is refused.
+    pub policy: Option<&'a Policy>,
+    /// Without one, the `checkpoint` basis is refused.
+    pub checkpoint: Option<&'a Checkpoint>,
+    /// Statements fetched from witnesses. They count beside those in the certificate.
+    pub statements: &'a [Signed],
+    /// Fraud proofs that have been checked. They overrule any number of signatures.
+    pub convictions: &'a [Conviction],
+}
+
+/// A verifier's witnesses, and how many must agree. As a file: `{"witnesses": […], "threshold": 3}`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "PolicyFile")]
+pub struct Policy {
+    witnesses: BTreeSet<String>,
+    threshold: usize,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PolicyFile {
+    witnesses: Vec<String>,
+    threshold: usize,
+}
+
+/// Seals that a verifier holds. As a file: `{"rule_set": 1, "create": "$…", "seals": {"$…": "hex"}}`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "CheckpointFile", into = "CheckpointFile")]
+pub struct Checkpoint {
+    /// The room's create event.
+    pub create: EventId,
+    /// The seals.
+    pub seals: Vec<Link>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CheckpointFile {
+    rule_set: u8,
+    create: EventId,
+    seals: BTreeMap<EventId, String>,
+}
+
+impl<'a> Trust<'a> {
+    /// Trusts nobody, and so accepts the `history` basis only.
+    pub fn new(at: &'a At, keys: &'a Keys) -> Self {
+        Self {
+            at,
+            keys,
+            create: None,
+            policy: None,
+            checkpoint: None,
+            statements: &[],
+            convictions: &[],
+        }
+    }
+
+    /// Checks that an answer is to this question.
+    pub(crate) fn check_subject(&self, finding: &Finding) -> Result<(), Invalid> {
+        if self.create.is_some_and(|create| create != finding.room.create) {
+            return Err(Invalid::OtherRoom(finding.room.create));
+        }
+        if finding.at == *self.at { Ok(()) } else { Err(Invalid::OtherEvent) }
+    }
+}
+
+impl Policy {
+    /// Believes what `threshold` of `witnesses` say.
+    pub fn new(
+        witnesses: impl IntoIterator<Item = String>,
+        threshold: usize,
+    ) -> Result<Self, String> {
+        let witnesses: BTreeSet<_> = witnesses.into_iter().collect();
+        if !(1..=witnesses.len()).contains(&threshold) {
+            return Err(format!(
+                "the threshold is {threshold}, and must be from 1 to the number of distinct witnesses, {}",
+                witnesses.len()
+            ));
+        }
+        Ok(Self { witnesses, threshold })
+    }
+
+    /// The witnesses' server names.
+    pub fn witnesses(&self) -> &BTreeSet<String> {
+        &self.witnesses
+    }
+
+    /// How many must agree.
+    pub fn threshold(&self) -> usize {
+        self.threshold
+    }
+}
+
+impl TryFrom<PolicyFile> for Policy {
+    type Error = String;
+
+    fn try_from(file: PolicyFile) -> Result<Self, String> {
+        Self::new(file.witnesses, file.threshold)
+    }
+}
+
+impl TryFrom<CheckpointFile> for Checkpoint {
+    type Error = String;
+
+    fn try_from(file: CheckpointFile) -> Result<Self, String> {
+        if file.rule_set != RULE_SET {
+            return Err(Invalid::OtherRuleSet(file.rule_set).to_string());
+        }
+        let seals =
+            file.seals.into_iter().map(|(id, seal)| Ok(Link { id, seal: seal.parse::<Hash>()? }));
+        Ok(Self { create: file.create, seals: seals.collect::<Result<_, &str>>()? })
+    }
+}
+
+impl From<Checkpoint> for CheckpointFile {
+    fn from(checkpoint: Checkpoint) -> Self {
+        let seals = checkpoint.seals.iter().map(|link| (link.id, link.seal.to_string())).collect();
+        Self { rule_set: RULE_SET, create: checkpoint.create, seals }
+    }
+}

@@ -1,0 +1,63 @@
+//! Checking a certificate on any basis.
+
+use crate::history::HistoryCheck;
+use crate::invalid::require;
+use crate::steps::MAX_BYTES;
+use crate::{Conditional, Invalid, Kind, Trust, Verified};
+
+/// Checks a certificate that is in memory.
+pub fn verify(certificate: &[u8], trust: Trust) -> Result<Verified, Invalid> {
+    let mut verifier = Verifier::new(trust);
+    verifier.feed(certificate)?;
+    verifier.finish()
+}
+
+/// Checks a certificate as it arrives. One on the `history` basis is never held whole.
+pub struct Verifier<'a> {
+    trust: Trust<'a>,
+    /// All of a certificate of steps, or what has come before the kind is known.
+    held: Vec<u8>,
+    history: Option<Box<HistoryCheck<'a>>>,
+    refused: Option<Invalid>,
+}
+
+impl<'a> Verifier<'a> {
+    /// Starts on a certificate.
+    pub fn new(trust: Trust<'a>) -> Self {
+        Self { trust, held: Vec::new(), history: None, refused: None }
+    }
+
+    /// Takes the next bytes. Once it has refused, it goes on refusing.
+    pub fn feed(&mut self, bytes: &[u8]) -> Result<(), Invalid> {
+        if self.refused.is_none() {
+            self.refused = self.take(bytes).err();
+        }
+        self.refused.clone().map_or(Ok(()), Err)
+    }
+
+    /// The answer, now that all bytes have come.
+    pub fn finish(self) -> Result<Verified, Invalid> {
+        match (self.refused, self.history) {
+            (Some(refused), _) => Err(refused),
+            (None, Some(history)) => history.finish(),
+            (None, None) => Conditional::check(&self.held, self.trust)?.accept(self.trust),
+        }
+    }
+
+    fn take(&mut self, mut bytes: &[u8]) -> Result<(), Invalid> {
+        if self.held.len() < Kind::PREFIX {
+            let (prefix, rest) = bytes.split_at(bytes.len().min(Kind::PREFIX - self.held.len()));
+            self.held.extend_from_slice(prefix);
+            bytes = rest;
+            if self.held.len() == Kind::PREFIX && Kind::of(&self.held)? == Kind::History {
+                self.history = Some(Box::new(HistoryCheck::new(self.trust)));
+            }
+        }
+        if let Some(history) = &mut self.history {
+            return history.feed(bytes);
+        }
+        require(self.held.len() + bytes.len() <= MAX_BYTES, "the certificate is too large")?;
+        self.held.extend_from_slice(bytes);
+        Ok(())
+    }
+}

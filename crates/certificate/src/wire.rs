@@ -1,0 +1,244 @@
+//! What all the formats share: their first bytes, and a table that lets each hash appear once.
+
+use hashbrown::HashMap;
+use roomstate_event::codec::{DecodeError, Reader, Write};
+use roomstate_event::{EventId, MAX_AUTH_EVENTS, MAX_PREV_EVENTS, Pdu};
+use roomstate_resolve::{Link, RULE_SET, Record, Roots};
+use roomstate_trie::Hash;
+
+use crate::invalid::require;
+use crate::{Invalid, RoomRef};
+
+/// `RSC`, and the version of the format.
+const MAGIC: [u8; 4] = *b"RSC\x01";
+
+/// What some bytes are. It is their sixth, after the magic and the rule set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// A certificate on the `history` basis.
+    History,
+    /// A certificate on the `checkpoint` basis.
+    Checkpoint,
+    /// A certificate on the `witnesses` basis.
+    Witnesses,
+    /// A fraud proof.
+    Fraud,
+    /// Entries of a state.
+    Chunk,
+    /// A signed statement.
+    Statement,
+    /// A signed seal with its record.
+    Testimony,
+}
+
+impl Kind {
+    /// How many bytes tell the kind.
+    pub const PREFIX: usize = 6;
+
+    const ALL: [Self; 7] = [
+        Self::History,
+        Self::Checkpoint,
+        Self::Witnesses,
+        Self::Fraud,
+        Self::Chunk,
+        Self::Statement,
+        Self::Testimony,
+    ];
+
+    /// The kind of what starts with `bytes`.
+    pub fn of(bytes: &[u8]) -> Result<Self, Invalid> {
+        let mut input = Reader::new(bytes);
+        require(input.array()? == MAGIC, "not in version 1 of roomstate's format")?;
+        match input.byte()? {
+            RULE_SET => {
+                Ok(*Self::ALL.get(usize::from(input.byte()?)).ok_or(DecodeError("unknown kind"))?)
+            }
+            other => Err(Invalid::OtherRuleSet(other)),
+        }
+    }
+
+    pub(crate) fn prefix(self) -> Vec<u8> {
+        [&MAGIC[..], &[RULE_SET, self as u8]].concat()
+    }
+}
+
+/// Writes a hash as 0 and its 32 bytes the first time, and later as how far back in the table it
+/// is. The table starts with the hash of the empty trie.
+pub(crate) struct Encoder {
+    pub out: Vec<u8>,
+    table: Table,
+}
+
+/// Reads what an [`Encoder`] wrote, and refuses a hash that is written out twice.
+pub(crate) struct Decoder<'a> {
+    pub input: Reader<'a>,
+    table: Table,
+    hashes: Vec<[u8; 32]>,
+}
+
+struct Table(HashMap<[u8; 32], usize>);
+
+impl Table {
+    fn new() -> Self {
+        Self([(Hash::EMPTY.0, 0)].into())
+    }
+
+    /// Returns how far back the hash was, if it was there already.
+    fn enter(&mut self, hash: &[u8; 32]) -> Option<usize> {
+        let len = self.0.len();
+        let place = *self.0.entry(*hash).or_insert(len);
+        (place < len).then(|| len - place)
+    }
+
+    fn put(&mut self, out: &mut Vec<u8>, hash: &[u8; 32]) {
+        let back = self.enter(hash);
+        out.put_varint(back.unwrap_or(0) as u64);
+        if back.is_none() {
+            out.extend_from_slice(hash);
+        }
+    }
+}
+
+impl Encoder {
+    /// Continues after `out`.
+    pub fn after(out: Vec<u8>) -> Self {
+        Self { out, table: Table::new() }
+    }
+
+    pub fn hash(&mut self, hash: &[u8; 32]) {
+        self.table.put(&mut self.out, hash);
+    }
+
+    /// Enters a hash that the reader works out by itself.
+    pub fn implied(&mut self, hash: &[u8; 32]) {
+        self.table.enter(hash);
+    }
+
+    pub fn list<T>(
+        &mut self,
+        items: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>,
+        mut put: impl FnMut(&mut Self, T),
+    ) {
+        let items = items.into_iter();
+        self.out.put_varint(items.len() as u64);
+        items.for_each(|item| put(self, item));
+    }
+
+    pub fn ids(&mut self, ids: &[EventId]) {
+        self.list(ids, |out, id| out.hash(id.as_bytes()));
+    }
+
+    pub fn link(&mut self, link: &Link) {
+        self.hash(link.id.as_bytes());
+        self.hash(&link.seal.0);
+    }
+
+    pub fn roots(&mut self, roots: &Roots) {
+        self.hash(&roots.state.0);
+        self.hash(&roots.closure.0);
+        self.out.put_varint(roots.entries);
+    }
+
+    pub fn event(&mut self, pdu: &Pdu) {
+        self.ids(pdu.prev_events());
+        self.ids(pdu.auth_events());
+        pdu.pack_body(&mut self.out);
+        self.implied(pdu.id().as_bytes());
+    }
+
+    pub fn record(&mut self, record: &Record) {
+        record.write(&mut self.out, |out, hash| self.table.put(out, hash));
+        self.implied(&record.seal().0);
+    }
+}
+
+impl<'a> Decoder<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { input: Reader::new(bytes), table: Table::new(), hashes: vec![Hash::EMPTY.0] }
+    }
+
+    /// Starts after the prefix, which must be that of `kind`.
+    pub fn of_kind(bytes: &'a [u8], kind: Kind) -> Result<Self, Invalid> {
+        require(Kind::of(bytes)? == kind, "of another kind than expected")?;
+        Ok(Self::new(&bytes[Kind::PREFIX..]))
+    }
+
+    pub fn hash(&mut self) -> Result<Hash, DecodeError> {
+        let back = usize::try_from(self.input.varint()?).unwrap_or(usize::MAX);
+        if back > 0 {
+            let place = self.hashes.len().checked_sub(back);
+            return place
+                .map(|place| Hash(self.hashes[place]))
+                .ok_or(DecodeError("a reference leads before the table"));
+        }
+        let hash = self.input.array()?;
+        require(self.implied(&hash), "a hash is written out twice")?;
+        Ok(Hash(hash))
+    }
+
+    /// Enters a hash into the table. Returns whether it is new.
+    pub fn implied(&mut self, hash: &[u8; 32]) -> bool {
+        let is_new = self.table.enter(hash).is_none();
+        self.hashes.extend(is_new.then_some(hash));
+        is_new
+    }
+
+    /// At most `max` items. Room is made only for those that have been read.
+    pub fn list<T, C: FromIterator<T>>(
+        &mut self,
+        max: usize,
+        mut read: impl FnMut(&mut Self) -> Result<T, DecodeError>,
+    ) -> Result<C, DecodeError> {
+        (0..self.input.count(max)?).map(|_| read(self)).collect()
+    }
+
+    pub fn flag(&mut self) -> Result<bool, DecodeError> {
+        let byte = self.input.byte()?;
+        require(byte <= 1, "a flag is neither 0 nor 1").map(|()| byte == 1)
+    }
+
+    pub fn number(&mut self) -> Result<u32, DecodeError> {
+        self.input.varint()?.try_into().map_err(|_| DecodeError("a number is too large"))
+    }
+
+    pub fn id(&mut self) -> Result<EventId, DecodeError> {
+        Ok(EventId::from_bytes(self.hash()?.0))
+    }
+
+    pub fn link(&mut self) -> Result<Link, DecodeError> {
+        Ok(Link { id: self.id()?, seal: self.hash()? })
+    }
+
+    pub fn roots(&mut self) -> Result<Roots, DecodeError> {
+        Ok(Roots { state: self.hash()?, closure: self.hash()?, entries: self.input.varint()? })
+    }
+
+    pub fn event(&mut self, room: &RoomRef) -> Result<Pdu, DecodeError> {
+        let prev: smallvec::SmallVec<[_; 2]> = self.list(MAX_PREV_EVENTS, Self::id)?;
+        let auth: smallvec::SmallVec<[_; 4]> = self.list(MAX_AUTH_EVENTS, Self::id)?;
+        let pdu = Pdu::unpack_body(&mut self.input, room.version, &room.room_id, &prev, &auth)?;
+        self.implied(pdu.id().as_bytes());
+        Ok(pdu)
+    }
+
+    /// The inverse of [`Record::write`].
+    pub fn record(&mut self) -> Result<Record, DecodeError> {
+        let record = Record {
+            id: self.id()?,
+            accepted: self.flag()?,
+            before: self.roots()?,
+            key: match self.flag()? {
+                true => Some((self.input.str()?.into(), self.input.str()?.into())),
+                false => None,
+            },
+            height: self.number()?,
+            depth: self.number()?,
+            power_levels: self.flag()?.then(|| self.link()).transpose()?,
+            skip: self.flag()?.then(|| self.link()).transpose()?,
+            prev: self.list(MAX_PREV_EVENTS, Self::link)?,
+            auth: self.list(MAX_AUTH_EVENTS + 1, Self::link)?,
+        };
+        self.implied(&record.seal().0);
+        Ok(record)
+    }
+}
