@@ -74,9 +74,8 @@ impl Range {
     }
 
     fn split(self) -> [Self; 2] {
-        let mut right = self.path;
-        right.0[self.depth / 8] |= 0x80 >> (self.depth % 8);
-        [self.path, right].map(|path| Self { path, depth: self.depth + 1 })
+        [self.path, self.path.turned_right(self.depth)]
+            .map(|path| Self { path, depth: self.depth + 1 })
     }
 }
 

@@ -137,7 +137,7 @@ impl RoomRef {
     /// Checks the version and the room ID, under which `create` was unpacked, against the event.
     pub(crate) fn check(&self, create: &Pdu) -> Result<(), DecodeError> {
         require(
-            create.id() == self.create && begins_room(create),
+            Self::of(create) == *self && begins_room(create),
             "the room does not begin with its create event",
         )?;
         let version = json::get(create.content(), "room_version").and_then(json::string);

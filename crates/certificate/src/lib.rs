@@ -17,7 +17,7 @@ mod trust;
 mod verify;
 mod wire;
 
-pub use finding::{At, Basis, Finding, RoomRef, Verified};
+pub use finding::{At, Basis, Finding, MAX_HEADS, RoomRef, Verified};
 pub use invalid::Invalid;
 pub use note::OriginNote;
 pub use roomstate_resolve::{Link, Record, Roots};

@@ -6,6 +6,7 @@
 mod commitments;
 mod entry;
 mod log;
+mod proving;
 mod queries;
 mod restore;
 mod room;
@@ -13,6 +14,7 @@ mod servers;
 mod waiting;
 
 pub use log::{Log, MemoryLog};
+pub use proving::{Dispute, HistoryProver, Move};
 pub use queries::{Answer, Resolved};
 pub use room::{Inserted, Room, RoomError};
 pub use roomstate_resolve::{HistoryError, StateId, Verdict, begins_room};

@@ -3,6 +3,7 @@
 use std::io;
 
 use hashbrown::HashSet;
+use roomstate_certificate::Invalid;
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventError, EventId, Pdu};
 use roomstate_resolve::{
@@ -63,6 +64,12 @@ pub enum RoomError {
     /// The event is not here, or waits for its ancestors.
     #[error("{0} is not resolved here")]
     Unresolved(EventId),
+    /// No certificate can be made from these anchors, or for this place.
+    #[error("no certificate can be made: {0}")]
+    Unprovable(#[from] Invalid),
+    /// A certificate of steps would be too large.
+    #[error("the event is too far from the anchors; use the `history` basis")]
+    TooFar,
     /// The log failed, or is damaged. The room must not be used again.
     #[error("the room's log failed: {0}")]
     Log(#[from] io::Error),

@@ -99,6 +99,13 @@ impl Root {
     }
 }
 
+impl<L> View<'_, L> {
+    /// What the leaves mean.
+    pub fn leaves(&self) -> &L {
+        &self.leaves
+    }
+}
+
 impl<L: Leaves> Nodes for View<'_, L> {
     type Ref = Root;
     type Leaf = u32;

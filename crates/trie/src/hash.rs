@@ -75,6 +75,13 @@ impl Path {
         self.0.get(depth / 8).map_or(0, |byte| usize::from(byte >> (7 - depth % 8) & 1))
     }
 
+    /// This path, but turning right at `depth`, which is below [`Self::BITS`].
+    #[must_use]
+    pub fn turned_right(mut self, depth: usize) -> Self {
+        self.0[depth / 8] |= 0x80 >> (depth % 8);
+        self
+    }
+
     /// Whether both paths take the same first `depth` turns.
     pub fn agrees_with(&self, other: &Self, depth: usize) -> bool {
         (0..depth).all(|at| self.side(at) == other.side(at))

@@ -15,5 +15,5 @@ mod proof;
 
 pub use forest::{Forest, Leaves, Root, View};
 pub use hash::{Hash, Path};
-pub use nodes::{Node, Nodes, diff, get, leaves, update};
+pub use nodes::{Node, Nodes, descend, diff, get, leaves, update};
 pub use proof::{Proof, ProofError, subtree, subtree_hash};

@@ -25,7 +25,7 @@ pub trait Nodes {
     /// The subtree without leaves.
     const EMPTY: Self::Ref;
 
-    /// Reads the node at `depth`. Nodes from outside must refuse a branch at [`Path::BITS`].
+    /// Reads the node at `depth`. Nodes from outside must refuse any beyond [`Path::BITS`].
     fn open(&mut self, node: Self::Ref, depth: usize) -> Opened<Self>;
 
     /// Adds a node.
@@ -47,26 +47,34 @@ pub fn get<N: Nodes>(
     root: N::Ref,
     path: &Path,
 ) -> Result<Option<N::Leaf>, N::Error> {
-    let (mut at, mut depth) = (root, 0);
-    loop {
-        match nodes.open(at, depth)? {
-            Node::Empty => return Ok(None),
-            Node::Leaf(leaf) => return Ok((nodes.path(leaf) == *path).then_some(leaf)),
-            Node::Branch(children) => at = children[path.side(depth)],
-        }
-        depth += 1;
-    }
+    Ok(match descend(nodes, root, path, Path::BITS)? {
+        Node::Leaf(leaf) if nodes.path(leaf) == *path => Some(leaf),
+        _ => None,
+    })
 }
 
-/// The leaves of the subtree at `depth`, in the order of their paths.
+/// The node that `path` reaches after `depth` turns, or sooner if the trie ends.
+pub fn descend<N: Nodes>(nodes: &mut N, root: N::Ref, path: &Path, depth: usize) -> Opened<N> {
+    let mut node = nodes.open(root, 0)?;
+    for turn in 0..depth {
+        let Node::Branch(children) = node else { break };
+        node = nodes.open(children[path.side(turn)], turn + 1)?;
+    }
+    Ok(node)
+}
+
+/// The first `limit` leaves of the subtree at `depth`, in the order of their paths.
 pub fn leaves<N: Nodes>(
     nodes: &mut N,
     root: N::Ref,
     depth: usize,
+    limit: usize,
 ) -> Result<Vec<N::Leaf>, N::Error> {
     let mut found = Vec::new();
     let mut stack = vec![(root, depth)];
-    while let Some((at, depth)) = stack.pop() {
+    while found.len() < limit
+        && let Some((at, depth)) = stack.pop()
+    {
         match nodes.open(at, depth)? {
             Node::Empty => {}
             Node::Leaf(leaf) => found.push(leaf),

@@ -88,7 +88,7 @@ proptest! {
         let (view, path) = (&mut forest.view(Slots), path(slot));
         let root_hash = subtree_hash(&hashed(model.into_values()), 0);
         let Ok((node, proof)) = subtree(view, root, &path, depth);
-        let Ok(found) = leaves(view, node, proof.0.len());
+        let Ok(found) = leaves(view, node, proof.0.len(), usize::MAX);
         prop_assert_eq!(proof.check(root_hash, &path, &hashed(found.clone())), Ok(()));
 
         for at in 0..proof.0.len() {

@@ -69,7 +69,7 @@ impl<'a> HistoryCheck<'a> {
             let mut buffer = std::mem::take(&mut self.partial);
             buffer.extend_from_slice(piece);
             let mut rest = &buffer[..];
-            while let Some((frame, after)) = next_frame(rest)? {
+            while let Some([frame, after]) = next_frame(rest)? {
                 self.frame(frame)?;
                 self.digest.update(&rest[..rest.len() - after.len()]);
                 rest = after;
@@ -209,7 +209,7 @@ impl Progress {
         let signed_by_origin = authorship::signatures(pdu, keys, |key, signature| {
             let message = pdu.signed_bytes();
             self.unchecked_bytes += message.len();
-            self.unchecked.push((key.clone(), message, *signature));
+            self.unchecked.push((*key, message, *signature));
             true
         })?;
         let next = self.origins.len() as u32 + 1;
@@ -279,7 +279,7 @@ impl Progress {
 }
 
 /// The next frame and what follows it, if all of it has come.
-fn next_frame(bytes: &[u8]) -> Result<Option<(&[u8], &[u8])>, DecodeError> {
+fn next_frame(bytes: &[u8]) -> Result<Option<[&[u8]; 2]>, DecodeError> {
     // Three bytes of a varint hold any length that is allowed.
     if bytes.len() < 3 && bytes.iter().all(|byte| byte & 0x80 != 0) {
         return Ok(None);
@@ -287,7 +287,7 @@ fn next_frame(bytes: &[u8]) -> Result<Option<(&[u8], &[u8])>, DecodeError> {
     let mut input = Reader::new(bytes);
     let length = input.varint()?;
     require(length <= MAX_FRAME_BYTES as u64, "a frame is too large")?;
-    Ok(input.rest().split_at_checked(length as usize))
+    Ok(input.rest().split_at_checked(length as usize).map(Into::into))
 }
 
 fn check_finding(

@@ -1,0 +1,131 @@
+//! Streaming a certificate on the `history` basis, a piece at a time.
+
+use roomstate_certificate::history::{HistoryWriter, Noted};
+use roomstate_certificate::{At, OriginNote, Signature};
+use roomstate_event::{Keys, SigningKey, server_of};
+use roomstate_resolve::{Event, History};
+
+use crate::{Log, Room, RoomError};
+
+/// About how many bytes each piece has.
+const PIECE_BYTES: usize = 256 << 10;
+const NO_ANCESTOR: u32 = u32::MAX;
+
+/// A certificate that is being written. Its room is free for other work between pieces.
+#[derive(Debug)]
+pub struct HistoryProver {
+    writer: HistoryWriter,
+    /// By event, where it is in the certificate.
+    positions: Vec<u32>,
+    /// By event, whether a note covers it.
+    noted: Vec<bool>,
+    next: usize,
+    /// The last first.
+    notes: Vec<(Signature, Vec<Noted>)>,
+    sender: Option<SigningKey>,
+}
+
+impl<L: Log> Room<L> {
+    /// Begins a certificate for `at`. Of `notes`, it uses those that hold and that make it smaller.
+    pub fn prove_history(
+        &mut self,
+        at: &At,
+        notes: impl IntoIterator<Item = OriginNote>,
+        keys: &Keys,
+        sender: Option<SigningKey>,
+    ) -> Result<HistoryProver, RoomError> {
+        let (finding, targets) = (self.finding(at)?, self.events_at(at)?);
+        let history = &self.dag.history;
+        let (mut positions, mut events) = (Vec::new(), 0);
+        for is_ancestor in ancestors(history, targets.into_iter().chain([Event::from_index(0)])) {
+            positions.push(if is_ancestor { events } else { NO_ANCESTOR });
+            events += u32::from(is_ancestor);
+        }
+        let mut noted = vec![false; positions.len()];
+        let notes = notes.into_iter().filter(|note| note.check(history.create_id(), keys).is_ok());
+        let mut notes: Vec<_> =
+            notes.filter_map(|note| place_note(history, note, &positions, &mut noted)).collect();
+        notes.reverse();
+        let writer = HistoryWriter::new(&finding, events as usize, notes.len(), sender.is_some());
+        Ok(HistoryProver { writer, positions, noted, next: 0, notes, sender })
+    }
+}
+
+impl HistoryProver {
+    /// The next piece, or `None` after the last. `room` must be the one that began it.
+    pub fn next<L: Log>(
+        &mut self,
+        room: &mut Room<L>,
+        keys: &Keys,
+    ) -> Result<Option<Vec<u8>>, RoomError> {
+        while self.writer.ready() < PIECE_BYTES {
+            if let Some(&position) = self.positions.get(self.next) {
+                if position != NO_ANCESTOR {
+                    let pdu = room.event_at(self.next)?;
+                    let distances = room
+                        .parents_at(self.next)
+                        .map(|parent| (position - self.positions[parent]) as usize);
+                    self.writer.event(&pdu, distances, keys, self.noted[self.next]);
+                }
+                self.next += 1;
+            } else if let Some((signature, events)) = self.notes.pop() {
+                self.writer.note(&signature, &events);
+            } else {
+                self.sender.take().inspect(|key| self.writer.sign(key));
+                break;
+            }
+        }
+        Ok(Some(self.writer.take()).filter(|piece| !piece.is_empty()))
+    }
+}
+
+/// By event up to the newest of `events`, whether it is one of them or an ancestor of one.
+pub fn ancestors(history: &History, events: impl IntoIterator<Item = Event>) -> Vec<bool> {
+    let mut marked = Vec::new();
+    for event in events {
+        marked.resize(marked.len().max(event.index() + 1), false);
+        marked[event.index()] = true;
+    }
+    for index in (0..marked.len()).rev() {
+        if marked[index] {
+            history
+                .parents(Event::from_index(index))
+                .for_each(|parent| marked[parent.index()] = true);
+        }
+    }
+    marked
+}
+
+/// Finds a note's events in the certificate, and marks those that it covers.
+fn place_note(
+    history: &History,
+    note: OriginNote,
+    positions: &[u32],
+    noted: &mut [bool],
+) -> Option<(Signature, Vec<Noted>)> {
+    let (mut events, mut covered, mut others) =
+        (Vec::with_capacity(note.events.len()), Vec::new(), 0);
+    for id in note.events {
+        let position = |event: &Event| {
+            positions.get(event.index()).filter(|&&position| position != NO_ANCESTOR)
+        };
+        let Some((event, &position)) =
+            history.find(&id).and_then(|event| Some((event, position(&event)?)))
+        else {
+            events.push(Noted::Other(id));
+            others += 1;
+            continue;
+        };
+        events.push(Noted::At(position as usize));
+        let (_, sender) = history.names().name(history.gist_at(event).sender());
+        if !noted[event.index()] && server_of(sender) == Some(&note.signature.server) {
+            covered.push(event);
+        }
+    }
+    // An ID that is spelt out takes half the room of the signature that a covered event saves.
+    if 2 * covered.len() <= others {
+        return None;
+    }
+    covered.into_iter().for_each(|event| noted[event.index()] = true);
+    Some((note.signature, events))
+}

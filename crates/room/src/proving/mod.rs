@@ -1,0 +1,151 @@
+//! Statements, certificates and chunks.
+
+mod dispute;
+mod history;
+mod oracle;
+mod plan;
+
+pub use dispute::{Dispute, Move};
+pub use history::HistoryProver;
+use roomstate_certificate::chunk::{self, Contents, Range};
+use roomstate_certificate::steps::{self, Anchor};
+use roomstate_certificate::{At, Claim, Finding, Invalid, Kind, MAX_HEADS, RoomRef, Statement};
+use roomstate_event::codec::DecodeError;
+use roomstate_event::{EventId, Keys, SigningKey};
+use roomstate_resolve::{Event, Record, Roots, StateId};
+use roomstate_trie::{Nodes, leaves, subtree};
+
+use self::oracle::Oracle;
+use crate::commitments::Trie;
+use crate::{Log, Room, RoomError};
+
+impl<L: Log> Room<L> {
+    /// The room, as certificates name it.
+    pub fn room_ref(&self) -> RoomRef {
+        RoomRef {
+            create: self.create_id(),
+            version: self.version(),
+            room_id: self.room_id().into(),
+        }
+    }
+
+    /// The state at a place in the history.
+    pub fn state_at(&mut self, at: &At) -> Result<StateId, RoomError> {
+        match at {
+            At::Event(id) => self.state_before(id),
+            At::Heads(heads) => self.state_after(heads),
+        }
+    }
+
+    /// The answer that a certificate for `at` binds.
+    pub fn finding(&mut self, at: &At) -> Result<Finding, RoomError> {
+        let events = self.events_at(at)?;
+        let (accepted, roots) = match at {
+            At::Event(_) => self
+                .read_entry(events[0])
+                .map(|entry| (entry.saved.verdict.is_ok(), entry.roots))?,
+            At::Heads(heads) => (true, self.roots_after(heads)?),
+        };
+        Ok(Finding {
+            room: self.room_ref(),
+            at: at.clone(),
+            accepted,
+            state_hash: roots.state,
+            entries: roots.entries,
+        })
+    }
+
+    /// What a witness signs for `at`: the seal of an event, or the resolution of heads.
+    pub fn statement(&mut self, at: &At) -> Result<Statement, RoomError> {
+        let parents: Vec<_> =
+            self.events_at(at)?.into_iter().map(|event| self.dag.link(event)).collect();
+        let claim = match at {
+            At::Event(_) => Claim::Seal(parents[0]),
+            At::Heads(heads) => Claim::Resolution { parents, roots: self.roots_after(heads)? },
+        };
+        Ok(Statement { create: self.create_id(), claim })
+    }
+
+    /// What an event's seal is the hash of.
+    pub fn record(&mut self, id: &EventId) -> Result<Record, RoomError> {
+        let event = self.resolved(id)?;
+        let before = self.read_entry(event)?.roots;
+        Ok(self.dag.record(event, before))
+    }
+
+    /// A certificate for `at` on the `checkpoint` or `witnesses` basis, from those of `anchors`
+    /// that it needs. `keys` are the ones whose signatures on events the verifier can check.
+    pub fn prove_steps(
+        &mut self,
+        kind: Kind,
+        at: &At,
+        anchors: Vec<Anchor>,
+        keys: &Keys,
+        sender: &SigningKey,
+    ) -> Result<Vec<u8>, RoomError> {
+        let room = self.room_ref();
+        let plan = self.plan(at, anchors)?;
+        let mut oracle = Oracle::new(self);
+        plan.anchors.iter().try_for_each(|anchor| oracle.expect(&anchor.claim))?;
+        let certificate = steps::prove(kind, &room, at, plan, &mut oracle, keys, sender);
+        oracle.finish(certificate)
+    }
+
+    /// The entries of `state` in `range`, proven. `None` if they must be asked for in halves.
+    pub fn chunk(&mut self, state: StateId, range: Range) -> Result<Option<Vec<u8>>, RoomError> {
+        let dag = &mut self.dag;
+        dag.history.tidy();
+        let (mut trie, root) =
+            dag.commitments.open(&mut dag.history, &dag.seals, state, Trie::State);
+        let Ok((node, proof)) = subtree(&mut trie, root, range.path(), range.depth());
+        let Ok(found) = leaves(&mut trie, node, proof.0.len(), chunk::MAX_ENTRIES + 1);
+        let outsider =
+            found.first().map(|&leaf| trie.path(leaf)).filter(|path| !range.contains(path));
+        if let Some(path) = outsider {
+            return Ok(Some(chunk::write(
+                &proof,
+                Contents::Outsider(path, self.id_at(found[0] as usize)),
+            )));
+        }
+        if found.len() > chunk::MAX_ENTRIES {
+            return Ok(None);
+        }
+        let (mut events, mut content_bytes) = (Vec::with_capacity(found.len()), 0);
+        for leaf in found {
+            let pdu = self.event_at(leaf as usize)?;
+            content_bytes += pdu.content().len();
+            events.push(pdu);
+            if content_bytes > chunk::MAX_BYTES {
+                return Ok(None);
+            }
+        }
+        Ok(Some(chunk::write(&proof, Contents::Events(events)))
+            .filter(|bytes| bytes.len() <= chunk::MAX_BYTES))
+    }
+
+    /// The proof that `state` has this entry, with its event, or that it has none.
+    pub fn prove_entry(
+        &mut self,
+        state: StateId,
+        event_type: &str,
+        state_key: &str,
+    ) -> Result<Vec<u8>, RoomError> {
+        let proof = self.chunk(state, Range::entry(event_type, state_key))?;
+        Ok(proof.ok_or(DecodeError("one event does not fit in a chunk"))?)
+    }
+
+    fn events_at(&self, at: &At) -> Result<Vec<Event>, RoomError> {
+        let ids = at.events();
+        if !(1..=MAX_HEADS).contains(&ids.len()) || !ids.is_sorted_by(|a, b| a < b) {
+            return Err(
+                Invalid::from(DecodeError("there must be 1 to 16,384 heads, in order")).into()
+            );
+        }
+        ids.iter().map(|id| self.resolved(id)).collect()
+    }
+
+    fn roots_after(&mut self, heads: &[EventId]) -> Result<Roots, RoomError> {
+        let state = self.state_after(heads)?;
+        Ok(self.dag.commitments.roots(&mut self.dag.history, &self.dag.seals, state))
+    }
+}

@@ -1,0 +1,119 @@
+//! The way from some anchors to an event: which steps to take, and which records to follow.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hashbrown::{HashMap, HashSet};
+use roomstate_certificate::steps::{Anchor, Plan};
+use roomstate_certificate::{At, Invalid};
+use roomstate_resolve::{Event, History, World};
+
+use crate::{Log, Room, RoomError};
+
+/// Beyond this many events, a certificate would be too large, and `history` is cheaper anyway.
+const MAX_EVENTS: usize = 50_000;
+
+/// A walk down the history from the anchors and the targets at once, the newest event first.
+#[derive(Default)]
+pub struct Route {
+    /// The targets and their ancestors that are not anchors or ancestors of anchors.
+    pub steps: Vec<Event>,
+    /// The records that lead from anchors to what those steps read.
+    pub trail: BTreeSet<Event>,
+    /// The anchors in which trails start.
+    pub anchors: HashSet<Event>,
+    /// For each ancestor of an anchor that was met, the newest child through which it was.
+    covered: HashMap<Event, Option<Event>>,
+    /// The events yet to be looked at, and whether each needs a step unless it gets covered.
+    frontier: BTreeMap<Event, bool>,
+    needed: usize,
+}
+
+impl Route {
+    pub fn find(
+        history: &mut History,
+        anchors: impl IntoIterator<Item = Event>,
+        targets: &[Event],
+    ) -> Result<Self, RoomError> {
+        let mut route = Self::default();
+        anchors.into_iter().for_each(|anchor| route.cover(anchor, None));
+        targets.iter().for_each(|&target| route.need(target));
+        while route.needed > 0
+            && let Some((event, needed)) = route.frontier.pop_last()
+        {
+            route.needed -= usize::from(needed);
+            if route.covered.contains_key(&event) {
+                history.parents(event).for_each(|parent| route.cover(parent, Some(event)));
+            } else {
+                route.step(history, event);
+            }
+            if route.steps.len() + route.trail.len() > MAX_EVENTS {
+                return Err(RoomError::TooFar);
+            }
+        }
+        Ok(route)
+    }
+
+    fn step(&mut self, history: &mut History, event: Event) {
+        self.steps.push(event);
+        history.tidy();
+        let (edges, before) = (history.edges(event), history.snapshot(history.before(event)));
+        // The closure has the seals of all usual auth events, so no way to those is needed.
+        let unusual = edges.auth.into_iter().filter(|&auth| history.count_in(before, auth) == 0);
+        edges.prev.into_iter().chain(unusual).for_each(|parent| self.need(parent));
+    }
+
+    fn need(&mut self, event: Event) {
+        if self.covered.contains_key(&event) {
+            self.follow_to(event);
+        } else if self.frontier.insert(event, true).is_none() {
+            self.needed += 1;
+        }
+    }
+
+    fn cover(&mut self, event: Event, child: Option<Event>) {
+        if self.covered.try_insert(event, child).is_ok()
+            && self.frontier.insert(event, false) == Some(true)
+        {
+            self.needed -= 1;
+            self.follow_to(event);
+        }
+    }
+
+    fn follow_to(&mut self, mut event: Event) {
+        while let Some(child) = self.covered[&event] {
+            if !self.trail.insert(child) {
+                return;
+            }
+            event = child;
+        }
+        self.anchors.insert(event);
+    }
+}
+
+impl<L: Log> Room<L> {
+    pub(super) fn plan(&mut self, at: &At, mut anchors: Vec<Anchor>) -> Result<Plan, RoomError> {
+        let mut anchored = Vec::new();
+        for link in anchors.iter().flat_map(|anchor| anchor.claim.links()) {
+            let event = self.resolved(&link.id)?;
+            if self.dag.link(event) != *link {
+                return Err(Invalid::Contradiction(link.id).into());
+            }
+            anchored.push(event);
+        }
+        let targets = self.events_at(at)?;
+        let route = Route::find(&mut self.dag.history, anchored, &targets)?;
+        let history = &self.dag.history;
+        anchors.retain(|anchor| {
+            anchor
+                .claim
+                .links()
+                .iter()
+                .filter_map(|link| history.find(&link.id))
+                .any(|event| route.anchors.contains(&event))
+        });
+        let trail = route.trail.iter().rev().map(|&event| history.id(event)).collect();
+        let steps =
+            route.steps.into_iter().map(|event| self.read_pdu(event)).collect::<Result<_, _>>()?;
+        Ok(Plan { anchors, trail, steps })
+    }
+}
