@@ -195,6 +195,32 @@ impl<L: Log> Room<L> {
         entries
     }
 
+    /// The events of a state, in no particular order.
+    pub fn state_ids(&mut self, state: StateId) -> Vec<EventId> {
+        let (state, history) = (self.snapshot(state), &mut self.dag.history);
+        history.entries(state).map(|(_, event)| history.id(event)).collect()
+    }
+
+    /// The events of a state that are not memberships. It does not look at those that are.
+    pub fn state_ids_without_members(&mut self, state: StateId) -> Vec<EventId> {
+        let (state, dag) = (self.snapshot(state), &mut self.dag);
+        let keys = dag.servers.others(dag.history.names()).iter();
+        keys.filter_map(|&key| dag.history.get(state, key)).map(|it| dag.history.id(it)).collect()
+    }
+
+    /// Walks the auth chain of some resolved events, around those that the caller has with their
+    /// own chains. Ancestors come first.
+    pub fn auth_chain_of(&self, ids: &[EventId], has: impl Fn(&EventId) -> bool) -> Vec<EventId> {
+        let history = &self.dag.history;
+        let mut unvisited: Vec<_> = ids.iter().filter_map(|id| history.find(id)).collect();
+        let mut chain = std::collections::BTreeSet::new();
+        while let Some(event) = unvisited.pop() {
+            let cited = history.edges(event).auth.into_iter();
+            unvisited.extend(cited.filter(|&it| !has(&history.id(it)) && chain.insert(it)));
+        }
+        chain.into_iter().map(|event| history.id(event)).collect()
+    }
+
     /// The auth chain of a state's events, ancestors first.
     pub fn auth_chain(&mut self, state: StateId) -> Vec<EventId> {
         let (state, history) = (self.snapshot(state), &mut self.dag.history);

@@ -15,6 +15,7 @@ mod folder;
 mod http;
 mod identity;
 mod intake;
+mod matrix;
 mod metrics;
 mod peers;
 mod process;
@@ -23,6 +24,7 @@ mod rooms;
 mod server;
 mod settings;
 mod stop;
+pub mod sync;
 
 pub use author::NewRoom;
 pub use errors::JobError;

@@ -14,7 +14,7 @@ use crate::intake::{Allowance, Intake, Parked};
 use crate::metrics::Metrics;
 use crate::rooms::{Context, Rooms};
 use crate::{Peers, Priority, Records, RoomHandle, Settings, Standing, Stop};
-use crate::{api, copies, errors, http, identity};
+use crate::{api, copies, errors, http, identity, matrix, sync};
 
 const KEY_SHELF: &str = "keys";
 
@@ -26,6 +26,8 @@ pub struct Server {
     pub(crate) rooms: Rooms,
     pub(crate) parked: Parked,
     pub(crate) intake: Intake,
+    pub(crate) sync: sync::Syncing,
+    pub(crate) matrix: matrix::Matrix,
     /// Whether peers have told us, since the start, which rooms we should be holding.
     surveyed: AtomicBool,
 }
@@ -63,6 +65,8 @@ impl Server {
             rooms: Rooms::find(context.clone())?,
             parked: Parked::load(context.clone())?,
             intake: Intake::new(settings),
+            sync: sync::Syncing::new(settings),
+            matrix: matrix::Matrix::default(),
             surveyed: AtomicBool::new(context.peers.is_empty()),
             context,
         }))
@@ -70,7 +74,7 @@ impl Server {
 
     /// The routes that other servers reach, over TLS.
     pub fn federation_routes(&self) -> Router<AppState> {
-        self.keyring.routes().merge(copies::routes())
+        self.keyring.routes().merge(copies::routes()).merge(matrix::routes()).merge(sync::routes())
     }
 
     /// Serves until [`stop`](Self::stop) is requested, with `federation` as the routes for other
@@ -121,6 +125,8 @@ impl Server {
         self.spawn(self.clone().keep_releasing());
         self.spawn(self.clone().keep_seeking_keys());
         self.spawn(self.keyring.clone().keep_stapled());
+        sync::start(self);
+        matrix::start(self);
     }
 
     /// Runs a task until it ends or the server stops.

@@ -11,7 +11,7 @@ use roomstate_store::Database;
 
 use super::draft::Parents;
 use super::{Context, Standing, Summary};
-use crate::errors;
+use crate::{errors, matrix, sync};
 
 /// The [`Room`], to which it dereferences, and what the server keeps beside it.
 ///
@@ -23,7 +23,9 @@ pub struct LiveRoom {
     /// The waiting events that each stranger has left here, with their sizes.
     strangers: HashMap<Arc<str>, Vec<(EventId, usize)>>,
     settled_at: usize,
-    context: Arc<Context>,
+    pub(crate) tally: sync::Tally,
+    pub(crate) matrix: matrix::Cache,
+    pub(crate) context: Arc<Context>,
 }
 
 impl LiveRoom {
@@ -34,6 +36,8 @@ impl LiveRoom {
             parents: Parents::default(),
             strangers: HashMap::new(),
             settled_at: 0,
+            tally: sync::Tally::default(),
+            matrix: matrix::Cache::default(),
             context,
         }
     }

@@ -80,6 +80,10 @@ impl Rooms {
         self.handles.read().get(room_id).cloned()
     }
 
+    pub fn len(&self) -> usize {
+        self.handles.read().len()
+    }
+
     pub fn all(&self) -> Vec<RoomHandle> {
         self.handles.read().values().cloned().collect()
     }

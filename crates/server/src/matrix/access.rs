@@ -1,0 +1,112 @@
+//! Who may read a room, and how much of it.
+
+use std::collections::HashSet;
+use std::time::{Duration, Instant};
+
+use roomstate_event::{EventId, Pdu, json};
+use roomstate_federation::MatrixError;
+use roomstate_room::StateId;
+
+use super::acl;
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
+
+/// How long a server may go on reading after it has left, because each look at the current state
+/// may cost a resolution.
+const ADMISSION: Duration = Duration::from_secs(2);
+
+/// The servers that were found to be in the room, and since when the list has been kept.
+#[derive(Default)]
+pub(super) struct Admitted(HashSet<String>, Option<Instant>);
+
+impl RoomHandle {
+    /// Like [`run`](Self::run), on behalf of another server, which must be [admitted](LiveRoom::admit).
+    pub async fn run_for<T: Send + 'static>(
+        &self,
+        server: &str,
+        priority: Priority,
+        job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
+    ) -> Result<T, MatrixError> {
+        let server = server.to_owned();
+        self.run(priority, move |room| room.admit(&server).and_then(|()| job(room))).await
+    }
+}
+
+impl LiveRoom {
+    /// Refuses a server unless the operator listed it as a peer, or the room's ACL allows it and
+    /// either it has a joined user or the room is world-readable.
+    pub fn admit(&mut self, server: &str) -> Result<(), JobError> {
+        let Admitted(admitted, since) = &mut self.matrix.admitted;
+        if since.is_none_or(|since| since.elapsed() > ADMISSION) {
+            (*admitted, *since) = (HashSet::new(), Some(Instant::now()));
+        }
+        if admitted.contains(server) || self.context.peers.is_configured(server) {
+            return Ok(());
+        }
+        let state = self.present_state()?;
+        self.check_acl_in(state, server)?;
+        if !self.has_joined_member(state, server) && self.visibility(state)? != "world_readable" {
+            // Its join may be among the events that we still lack.
+            self.require_caught_up()?;
+            return Err(MatrixError::forbidden("your server is not in this room").into());
+        }
+        self.matrix.admitted.0.insert(server.to_owned());
+        Ok(())
+    }
+
+    /// Refuses a server that the room's ACL bans.
+    pub fn check_acl(&mut self, server: &str) -> Result<(), JobError> {
+        let state = self.present_state()?;
+        self.check_acl_in(state, server)
+    }
+
+    /// The copy of an event that an admitted server gets. A message from while it was not in the
+    /// room is redacted, if the room's history visibility says so. State is needed to resolve.
+    pub fn event_for(&mut self, server: &str, id: &EventId) -> Result<Option<Pdu>, JobError> {
+        let Some(event) = self.event(id)? else { return Ok(None) };
+        if event.state_key().is_some() || self.context.peers.is_configured(server) {
+            return Ok(Some(event));
+        }
+        let state = match self.position(id) {
+            Some(_) => self.state_before(id)?,
+            None => return Ok(Some(event.redacted())),
+        };
+        let visible = self.has_joined_member(state, server)
+            || !matches!(self.visibility(state)?.as_str(), "invited" | "joined");
+        Ok(Some(if visible { event } else { event.redacted() }))
+    }
+
+    /// The state that a new event would be made on or, while we catch up, the newest that we have.
+    pub(super) fn present_state(&mut self) -> Result<StateId, JobError> {
+        let parents = match self.require_caught_up() {
+            Ok(()) => self.choose_parents()?,
+            Err(_) => {
+                self.heads().into_iter().max_by_key(|it| self.position(it)).into_iter().collect()
+            }
+        };
+        Ok(self.state_after(&parents)?)
+    }
+
+    /// The state event of this type with an empty state key.
+    pub(super) fn setting(
+        &mut self,
+        state: StateId,
+        event_type: &str,
+    ) -> Result<Option<Pdu>, JobError> {
+        self.get(state, event_type, "").map(|id| self.held(&id)).transpose()
+    }
+
+    fn check_acl_in(&mut self, state: StateId, server: &str) -> Result<(), JobError> {
+        match self.setting(state, "m.room.server_acl")? {
+            Some(event) if !acl::allows(event.content(), server) => {
+                Err(MatrixError::forbidden("your server is banned from this room").into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn visibility(&mut self, state: StateId) -> Result<String, JobError> {
+        let event = self.setting(state, "m.room.history_visibility")?;
+        let value = event.as_ref().and_then(|it| json::get(it.content(), "history_visibility"));
+        Ok(value.and_then(json::string).map_or("shared".into(), Into::into))
+    }
+}

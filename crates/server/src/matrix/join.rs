@@ -1,0 +1,202 @@
+//! The resident's side of a join: a template, and then taking in the signed event.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::response::Response;
+use bytes::Bytes;
+use roomstate_event::{EventId, Pdu, SignatureError, json, server_of};
+use roomstate_federation::{MatrixError, Signed};
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::reply::{self, Piece, events_json, large_turn};
+use super::state::{self, PartialState};
+use super::{outbox, repeated};
+use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
+
+const MEMBER: &str = "m.room.member";
+
+impl LiveRoom {
+    /// The unsigned join of one of `origin`'s users, or Matrix's error if it would not be let in.
+    pub fn join_template(&mut self, origin: &str, user: &str) -> Result<Pdu, JobError> {
+        if !user.starts_with('@') || server_of(user) != Some(origin) {
+            return Err(MatrixError::forbidden("that is not a user of your server").into());
+        }
+        self.require_caught_up()?;
+        self.check_acl(origin)?;
+        self.draft(Draft {
+            sender: user.into(),
+            event_type: MEMBER.into(),
+            state_key: Some(user.into()),
+            content: r#"{"membership":"join"}"#.into(),
+        })
+    }
+
+    /// Refuses a join that would wait, that would be rejected, or whose user has been banned
+    /// since the template was made.
+    fn vet_join(&mut self, join: &Pdu) -> Result<(), JobError> {
+        self.require_caught_up()?;
+        self.check_acl(join.origin())?;
+        let mut cited = join.prev_events().iter().chain(join.auth_events());
+        if let Some(unknown) = cited.find(|id| self.position(id).is_none()) {
+            return Err(errors::unavailable(format!("{unknown} is not resolved here")).into());
+        }
+        for state in [self.present_state()?, self.state_after(join.prev_events())?] {
+            self.check_against(state, join).map_err(MatrixError::forbidden)?;
+        }
+        Ok(())
+    }
+}
+
+impl Server {
+    /// Checks the signed join of one of `origin`'s users, saves it here and starts to spread it.
+    /// It is accepted and durable when this returns. Before it is acknowledged, it also needs
+    /// [`save_copies`](Self::save_copies).
+    pub async fn accept_join(
+        self: &Arc<Self>,
+        room: &RoomHandle,
+        origin: &str,
+        join: &Pdu,
+    ) -> Result<(), MatrixError> {
+        let membership = json::get(join.content(), "membership");
+        let is_join = join.event_type() == MEMBER && membership == Some(r#""join""#);
+        if !is_join || join.state_key() != Some(join.sender()) || join.room_id() != room.room_id() {
+            return Err(MatrixError::bad_json("that is not a join of this room"));
+        }
+        if join.origin() != origin {
+            return Err(MatrixError::forbidden("that is not a user of your server"));
+        }
+        let mut verified = join.verify(&self.keyring().keys());
+        if let Err(SignatureError::UnknownKey { server, key_id }) = &verified {
+            self.keyring().obtain_one(server, key_id).await;
+            verified = join.verify(&self.keyring().keys());
+        }
+        verified.map_err(MatrixError::forbidden)?;
+
+        let (server, handle, join) = (self.clone(), room.clone(), join.clone());
+        errors::detached(async move {
+            let insert = move |room: &mut LiveRoom| {
+                room.vet_join(&join)?;
+                let first = room.len();
+                room.insert(&join)?;
+                let verdict = room.position(&join.id()).map(|position| room.verdict_at(position));
+                Ok((join, verdict, first..room.len()))
+            };
+            let (join, verdict, resolved) = handle.run(Priority::Join, insert).await?;
+            if !resolved.is_empty() {
+                server.circle(&handle).spread([join.id()]);
+                server.announce(handle, Source::Pushed(join.origin().into()), vec![join], resolved);
+            }
+            let verdict = verdict.ok_or_else(|| errors::unavailable("the join has to wait"))?;
+            verdict.map_err(MatrixError::forbidden)
+        })
+        .await
+    }
+}
+
+pub(super) async fn make_join(
+    State(server): State<Arc<Server>>,
+    Path((room_id, user)): Path<(String, String)>,
+    Query(query): Query<Vec<(String, String)>>,
+    Signed { origin, .. }: Signed,
+) -> Result<Json<Value>, MatrixError> {
+    let room = server.room(&room_id)?;
+    let version = room.version().as_str();
+    if !repeated(&query, "ver").any(|supported| supported == version) {
+        let (errcode, message) =
+            ("M_INCOMPATIBLE_ROOM_VERSION", "your server lacks this room's version");
+        return Err(MatrixError::new(StatusCode::BAD_REQUEST, errcode, message)
+            .with("room_version", version));
+    }
+    let template = room.run(Priority::Join, move |room| room.join_template(&origin, &user)).await?;
+    let mut event: serde_json::Map<_, _> =
+        serde_json::from_str(&template.to_json()).map_err(MatrixError::internal)?;
+    event.retain(|field, _| field != "hashes" && field != "signatures");
+    Ok(Json(serde_json::json!({"room_version": version, "event": event})))
+}
+
+#[derive(Deserialize)]
+pub(super) struct Options {
+    #[serde(default)]
+    omit_members: bool,
+}
+
+pub(super) async fn send_join(
+    State(server): State<Arc<Server>>,
+    Path((room_id, id)): Path<(String, EventId)>,
+    Query(Options { omit_members }): Query<Options>,
+    request: Signed,
+) -> Result<Response, MatrixError> {
+    let room = server.room(&room_id)?;
+    let join = Pdu::parse(&request.body, room.version()).map_err(MatrixError::bad_json)?;
+    if join.id() != id {
+        return Err(MatrixError::invalid_param("the event has another ID than the path says"));
+    }
+    let turn = (!omit_members).then(|| large_turn(&server)).transpose()?;
+    server.accept_join(&room, &request.origin, &join).await?;
+    if !request.is_roomstate {
+        outbox::follow(&server, &room, &request.origin, outbox::Share::Everything, id).await?;
+    }
+    let json = Bytes::from(join.to_json());
+    server.save_copies(std::slice::from_ref(&json)).await?;
+
+    let origin = format!(r#"{{"origin":{},"event":"#, Value::from(server.name()));
+    let mut pieces = vec![Piece::text(origin), Piece::Text(json)];
+    pieces.extend(match omit_members {
+        true => {
+            room.run_admitted(Priority::Join, 1, move |room| without_members(room, &join)).await?
+        }
+        false => {
+            room.run_admitted(Priority::Bulk, 1, move |room| with_members(room, &join)).await?
+        }
+    });
+    Ok(reply::stream(room, pieces, turn))
+}
+
+/// The shared partial state, and the little that is this user's own.
+fn without_members(room: &mut LiveRoom, join: &Pdu) -> Result<Vec<Piece>, JobError> {
+    let state = room.state_before(&join.id())?;
+    let partial = PartialState::of(room, state)?;
+    let own_entry = Vec::from_iter(room.get(state, MEMBER, join.sender()));
+    let cited_by = [&own_entry[..], &[join.id()]].concat();
+    let own_chain = room.auth_chain_of(&cited_by, |id| partial.included.contains(id));
+    // Neither shared list is empty: a room that others can join has a create event and join rules.
+    let mut after_shared = |ids: &[EventId]| {
+        let comma = if ids.is_empty() { "" } else { "," };
+        events_json(room, ids).map(|events| Piece::text(format!("{comma}{events}")))
+    };
+    let (own_entry, own_chain) = (after_shared(&own_entry)?, after_shared(&own_chain)?);
+    let servers = Value::from(room.joined_servers(state));
+    Ok(vec![
+        Piece::text(format!(r#","members_omitted":true,"servers_in_room":{servers},"state":["#)),
+        partial.state.clone(),
+        own_entry,
+        Piece::text(r#"],"auth_chain":["#),
+        partial.auth_chain.clone(),
+        own_chain,
+        Piece::text("]}"),
+    ])
+}
+
+fn with_members(room: &mut LiveRoom, join: &Pdu) -> Result<Vec<Piece>, JobError> {
+    let (state, chain) = state::whole(room, &join.id())?;
+    let before = room.state_before(&join.id())?;
+    let partial = PartialState::of(room, before)?;
+    let mut own_chain = room.auth_chain_of(&[join.id()], |id| partial.included.contains(id));
+    own_chain.extend(join.auth_events());
+    let mut unlisted: HashSet<_> = own_chain.into_iter().collect();
+    for id in chain.iter() {
+        unlisted.remove(id);
+    }
+    Ok(vec![
+        Piece::text(r#","members_omitted":false,"state":["#),
+        Piece::Events(state),
+        Piece::text(r#"],"auth_chain":["#),
+        Piece::Events(chain.iter().copied().chain(unlisted).collect()),
+        Piece::text("]}"),
+    ])
+}

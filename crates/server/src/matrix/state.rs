@@ -1,0 +1,131 @@
+//! States and auth chains in Matrix's form.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use axum::extract::{Path, Query, State};
+use axum::response::Response;
+use roomstate_event::EventId;
+use roomstate_federation::{MatrixError, Signed};
+use roomstate_room::StateId;
+use serde::Deserialize;
+
+use super::reply::{self, Piece, events_json, large_turn};
+use crate::{JobError, LiveRoom, Priority, Server};
+
+/// A partial state with more text than this is written out anew for each join.
+const MAX_KEPT_BYTES: usize = 4 << 20;
+
+#[derive(Deserialize)]
+pub(super) struct At {
+    event_id: EventId,
+}
+
+pub(super) async fn state_ids(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    Query(At { event_id }): Query<At>,
+    Signed { origin, .. }: Signed,
+) -> Result<Response, MatrixError> {
+    let (room, turn) = (server.room(&room_id)?, large_turn(&server)?);
+    let (state, chain) =
+        room.run_for(&origin, Priority::Bulk, move |it| whole(it, &event_id)).await?;
+    let pieces = vec![
+        Piece::text(r#"{"pdu_ids":["#),
+        Piece::Ids(state),
+        Piece::text(r#"],"auth_chain_ids":["#),
+        Piece::Ids(chain),
+        Piece::text("]}"),
+    ];
+    Ok(reply::stream(room, pieces, Some(turn)))
+}
+
+pub(super) async fn state(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    Query(At { event_id }): Query<At>,
+    Signed { origin, .. }: Signed,
+) -> Result<Response, MatrixError> {
+    let (room, turn) = (server.room(&room_id)?, large_turn(&server)?);
+    let (state, chain) =
+        room.run_for(&origin, Priority::Bulk, move |it| whole(it, &event_id)).await?;
+    let pieces = vec![
+        Piece::text(r#"{"pdus":["#),
+        Piece::Events(state),
+        Piece::text(r#"],"auth_chain":["#),
+        Piece::Events(chain),
+        Piece::text("]}"),
+    ];
+    Ok(reply::stream(room, pieces, Some(turn)))
+}
+
+pub(super) async fn event_auth(
+    State(server): State<Arc<Server>>,
+    Path((room_id, event_id)): Path<(String, EventId)>,
+    Signed { origin, .. }: Signed,
+) -> Result<Response, MatrixError> {
+    let (room, turn) = (server.room(&room_id)?, large_turn(&server)?);
+    let walk = move |room: &mut LiveRoom| {
+        state_before(room, &event_id)?;
+        Ok(room.auth_chain_of(&[event_id], |_| false))
+    };
+    let chain = room.run_for(&origin, Priority::Bulk, walk).await?;
+    let pieces =
+        vec![Piece::text(r#"{"auth_chain":["#), Piece::Events(chain.into()), Piece::text("]}")];
+    Ok(reply::stream(room, pieces, Some(turn)))
+}
+
+type Ids = Arc<[EventId]>;
+
+/// The state before an event and that state's auth chain, which is read off its closure.
+pub(super) fn whole(room: &mut LiveRoom, event: &EventId) -> Result<(Ids, Ids), JobError> {
+    let state = state_before(room, event)?;
+    Ok((room.state_ids(state).into(), room.auth_chain(state).into()))
+}
+
+fn state_before(room: &mut LiveRoom, event: &EventId) -> Result<StateId, JobError> {
+    let unknown = || MatrixError::not_found("that event is unknown, or not yet resolvable");
+    room.position(event).ok_or_else(unknown)?;
+    Ok(room.state_before(event)?)
+}
+
+/// A state without its members, and its auth chain. One serves every join until the room's
+/// power levels or other settings change.
+pub(super) struct PartialState {
+    ids: Vec<EventId>,
+    /// The state and its chain together.
+    pub included: HashSet<EventId>,
+    pub state: Piece,
+    pub auth_chain: Piece,
+}
+
+impl PartialState {
+    pub fn of(room: &mut LiveRoom, state: StateId) -> Result<Arc<Self>, JobError> {
+        let ids = room.state_ids_without_members(state);
+        if let Some(kept) = room.matrix.partial_state.as_ref().filter(|kept| kept.ids == ids) {
+            return Ok(kept.clone());
+        }
+        let chain = room.auth_chain_of(&ids, |_| false);
+        let partial = Arc::new(Self {
+            included: ids.iter().chain(&chain).copied().collect(),
+            state: written_if_small(room, &ids)?,
+            auth_chain: written_if_small(room, &chain)?,
+            ids,
+        });
+        room.matrix.partial_state = Some(partial.clone());
+        Ok(partial)
+    }
+}
+
+fn written_if_small(room: &mut LiveRoom, ids: &[EventId]) -> Result<Piece, JobError> {
+    let (mut parts, mut bytes) = (Vec::new(), 0);
+    for some in ids.chunks(16) {
+        let part = events_json(room, some)?;
+        bytes += part.len();
+        if bytes > MAX_KEPT_BYTES {
+            return Ok(Piece::Events(ids.into()));
+        }
+        parts.push(part);
+    }
+    Ok(Piece::text(parts.join(",")))
+}

@@ -1,0 +1,130 @@
+//! Events that other servers push in ordinary Matrix transactions.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::{MatrixError, Signed, now_ms};
+use roomstate_room::Inserted;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use super::outbox::{self, Share};
+use crate::{LiveRoom, Priority, RoomHandle, Server, Source};
+
+pub(super) const MAX_PDUS: usize = 50;
+
+/// A transaction, without its ephemeral part: typing, receipts and the like are not room state.
+#[derive(Deserialize, Serialize)]
+pub(super) struct Transaction {
+    #[serde(default)]
+    origin: String,
+    #[serde(default)]
+    origin_server_ts: i64,
+    #[serde(default)]
+    pub pdus: Vec<Box<RawValue>>,
+}
+
+impl Transaction {
+    pub fn new(server: &Server, pdus: Vec<Box<RawValue>>) -> Self {
+        Self { origin: server.name().into(), origin_server_ts: now_ms(), pdus }
+    }
+}
+
+/// What the sender is told about each event: nothing, or why it was dropped.
+type Results = BTreeMap<EventId, Result<(), MatrixError>>;
+
+/// A transaction is safe to repeat, so whatever may pass with time fails the whole of it.
+pub(super) async fn receive(
+    State(server): State<Arc<Server>>,
+    request: Signed,
+) -> Result<Json<Value>, MatrixError> {
+    let Transaction { pdus, .. } = request.json()?;
+    if pdus.len() > MAX_PDUS {
+        return Err(MatrixError::bad_json(format!("a transaction has at most {MAX_PDUS} events")));
+    }
+    let mut results = Results::new();
+    for (room, events) in by_room(&server, &pdus)?.into_values() {
+        results.extend(take_in(&server, &room, &request, events).await?);
+    }
+    let results = results.into_iter().map(|(id, result)| {
+        (
+            id.to_string(),
+            result.map_or_else(|error| json!({"error": error.message}), |()| json!({})),
+        )
+    });
+    Ok(Json(json!({"pdus": serde_json::Map::from_iter(results)})))
+}
+
+type ByRoom = BTreeMap<String, (RoomHandle, Vec<Pdu>)>;
+
+/// An event that is malformed, or of a room that is not held, has no ID to report it under.
+fn by_room(server: &Server, pdus: &[Box<RawValue>]) -> Result<ByRoom, MatrixError> {
+    #[derive(Deserialize)]
+    struct Addressed {
+        room_id: String,
+    }
+
+    let mut rooms = ByRoom::new();
+    for json in pdus.iter().map(|it| it.get()) {
+        let Ok(Addressed { room_id }) = serde_json::from_str(json) else { continue };
+        let room = match server.room(&room_id) {
+            Err(error) if error.retry_after().is_none() => continue,
+            other => other?,
+        };
+        if let Ok(event) = Pdu::parse(json.as_bytes(), room.version()) {
+            rooms.entry(room_id).or_insert((room, Vec::new())).1.push(event);
+        }
+    }
+    Ok(rooms)
+}
+
+async fn take_in(
+    server: &Arc<Server>,
+    room: &RoomHandle,
+    Signed { origin, is_roomstate, .. }: &Signed,
+    events: Vec<Pdu>,
+) -> Result<Results, MatrixError> {
+    // The sender's own join may reach us after its first event, so only the ACL is asked.
+    let sender = origin.clone();
+    let allowed = room.run(Priority::Live, move |it: &mut LiveRoom| it.check_acl(&sender)).await;
+    if let Err(error) = final_outcome(allowed)? {
+        return Ok(events.iter().map(|event| (event.id(), Err(error.clone()))).collect());
+    }
+    let outcomes =
+        server.submit(Source::Pushed(origin.clone()), Priority::Live, events.clone()).await?;
+
+    let (circle, mut results, mut to_copy) = (server.circle(room), Results::new(), Vec::new());
+    let mut resolved = None;
+    for (event, outcome) in events.iter().zip(outcomes) {
+        let outcome = final_outcome(outcome)?;
+        match outcome.as_ref().map(|saved| saved.inserted) {
+            Ok(Some(Inserted::Resolved)) => {
+                circle.spread([event.id()]);
+                resolved = Some(event.id());
+            }
+            Ok(Some(Inserted::Waiting) | None) => circle.ask_for_ancestors(origin),
+            Ok(Some(Inserted::Duplicate)) | Err(_) => {}
+        }
+        to_copy.extend(outcome.is_ok().then(|| event.to_json().into()));
+        results.insert(event.id(), outcome.map(drop));
+    }
+    if let Some(since) = resolved.filter(|_| !is_roomstate) {
+        outbox::follow(server, room, origin, Share::OwnEvents, since).await?;
+    }
+    server.save_copies(&to_copy).await?;
+    Ok(results)
+}
+
+/// Tells a refusal for good, the inner error, from one that is worth another try.
+fn final_outcome<T>(
+    outcome: Result<T, MatrixError>,
+) -> Result<Result<T, MatrixError>, MatrixError> {
+    match outcome {
+        Err(error) if error.retry_after().is_some() => Err(error),
+        other => Ok(other),
+    }
+}

@@ -1,0 +1,279 @@
+//! Whom one room compares heads with, and when. No I/O, and the time is an argument.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use rand::seq::IteratorRandom;
+
+/// The same in a federation of any size, so connections and traffic are too.
+const MAX_CONTACTS: usize = 64;
+const MAX_VISITS: usize = 8;
+/// Contacts that we compare with in turn, and open gossip links to.
+const PARTNERS: usize = 4;
+/// One answering stranger in so many replaces a partner, which keeps the mesh well mixed.
+const ROTATION: u32 = 16;
+/// A partner that has no free gossip link after this many dials makes room for another.
+const MAX_DIALS: u32 = 3;
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+/// However long a partition lasts, its end is noticed within this time.
+const LONGEST_PAUSE_UNREACHABLE: Duration = Duration::from_secs(4);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// How long peers that are catching up themselves wait for a silent one before they go on.
+const GRACE: Duration = Duration::from_secs(10);
+
+/// How a visit ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Outcome {
+    /// We hold all that it had. It says whether it was caught up itself.
+    Level { caught_up: bool },
+    /// It has more, and a transfer is making progress.
+    Ahead,
+    /// It does not hold the room, or will not share it.
+    Absent,
+    /// It answers, but does not deliver what it claims to have.
+    Unhelpful,
+    /// It does not answer.
+    Unreachable,
+}
+
+/// How far we have read a peer's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Cursor {
+    pub epoch: u32,
+    pub position: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Contacts(BTreeMap<String, Contact>);
+
+#[derive(Default)]
+struct Contact {
+    cursor: Option<Cursor>,
+    outcome: Option<Outcome>,
+    pause: Duration,
+    visited_at: Option<Instant>,
+    visiting: bool,
+    /// It seems to have something that we lack.
+    urgent: bool,
+    partner_since: Option<Instant>,
+    dials: u32,
+}
+
+impl Contacts {
+    /// Adds a name. In a full list it replaces a contact at random, a failing one if there is any.
+    pub fn add(&mut self, name: &str) {
+        if self.0.contains_key(name) {
+            return;
+        }
+        if self.0.len() >= MAX_CONTACTS {
+            let spare = |it: &Contact| it.partner_since.is_none() && !it.visiting;
+            let leaving = self.any(|it| spare(it) && it.is_failing()).or_else(|| self.any(spare));
+            leaving.map(|name| self.0.remove(&name));
+        }
+        self.0.insert(name.to_owned(), Contact::default());
+    }
+
+    /// Whether there are too few to keep all visits busy.
+    pub fn are_few(&self) -> bool {
+        self.0.len() < MAX_VISITS
+    }
+
+    /// Has every partner visited soon, which tells it what is new here.
+    pub fn tell_partners(&mut self) {
+        self.0.values_mut().for_each(|contact| contact.urgent |= contact.is_partner());
+    }
+
+    /// Notes that a contact has shown itself alive, and perhaps ahead of us.
+    pub fn heard_from(&mut self, name: &str, has_news: bool) {
+        let Some(contact) = self.0.get_mut(name) else { return };
+        contact.urgent |= has_news;
+        if matches!(contact.outcome, Some(Outcome::Unreachable | Outcome::Absent)) {
+            contact.pause = contact.pause.min(FIRST_PAUSE);
+        }
+    }
+
+    /// Whom to visit now. Urgent contacts always; in a `regular` round also the partner whose
+    /// turn it is and a stranger, who may be on the other side of a healed partition.
+    pub fn due(&mut self, now: Instant, regular: bool, catching_up: bool) -> Vec<Visit> {
+        let mut visits = Vec::new();
+        let mut choose = |contacts: &mut Self, name: Option<String>| {
+            let busy = contacts.0.values().filter(|it| it.visiting).count();
+            let Some(name) = name.filter(|_| busy < MAX_VISITS) else { return false };
+            let contact = contacts.0.entry(name.clone()).or_default();
+            (contact.visiting, contact.urgent) = (true, false);
+            visits.push(Visit { name, cursor: contact.cursor });
+            true
+        };
+        while choose(self, self.any(|it| it.urgent && it.is_due(now))) {}
+        if catching_up {
+            while choose(self, self.any(|it| it.outcome.is_none() && it.is_due(now))) {}
+            while choose(self, self.any(|it| !it.is_level() && it.is_due(now))) {}
+        }
+        if regular {
+            let partners = self.0.iter().filter(|(_, it)| it.is_partner() && it.is_due(now));
+            let next = partners.min_by_key(|(_, it)| it.visited_at).map(|(name, _)| name.clone());
+            choose(self, next);
+            for _ in 0..PARTNERS.saturating_sub(self.partners().len()).max(1) {
+                choose(self, self.any(|it| !it.is_partner() && it.is_due(now)));
+            }
+        }
+        visits
+    }
+
+    /// Records a visit, and reconsiders the partners. A contact that was `far_ahead` of us is in
+    /// a part of the mesh that we are not, and so becomes a partner.
+    pub fn visited(&mut self, visit: Visit, outcome: Outcome, far_ahead: bool, now: Instant) {
+        let partners = self.partners().len();
+        let Some(contact) = self.0.get_mut(&visit.name) else { return };
+        let doubled = (contact.pause * 2).max(FIRST_PAUSE);
+        contact.pause = match outcome {
+            Outcome::Level { .. } | Outcome::Ahead => FIRST_PAUSE,
+            Outcome::Unreachable => doubled.min(LONGEST_PAUSE_UNREACHABLE),
+            Outcome::Absent | Outcome::Unhelpful => doubled.min(LONGEST_PAUSE),
+        };
+        contact.urgent |= outcome == Outcome::Ahead;
+        (contact.cursor, contact.outcome) = (visit.cursor, Some(outcome));
+        (contact.visiting, contact.visited_at) = (false, Some(now));
+
+        let wanted = partners < PARTNERS || far_ahead || rand::random_ratio(1, ROTATION);
+        if matches!(outcome, Outcome::Absent | Outcome::Unreachable) || contact.dials > MAX_DIALS {
+            (contact.partner_since, contact.dials) = (None, 0);
+        } else if !contact.is_partner() && !contact.is_failing() && wanted {
+            contact.partner_since = Some(now);
+            let all = self.0.values_mut().filter(|it| it.is_partner() && partners >= PARTNERS);
+            if let Some(oldest) = all.min_by_key(|it| it.partner_since) {
+                (oldest.partner_since, oldest.dials) = (None, 0);
+            }
+        }
+    }
+
+    /// Whether to dial a contact, given whether we have a gossip link with it.
+    pub fn should_dial(&mut self, name: &str, linked: bool) -> bool {
+        let Some(contact) = self.0.get_mut(name).filter(|it| it.is_partner()) else { return false };
+        contact.dials = if linked { 0 } else { contact.dials + 1 };
+        !linked
+    }
+
+    pub fn any_urgent(&self) -> bool {
+        self.0.values().any(|contact| contact.urgent)
+    }
+
+    pub fn partners(&self) -> Vec<String> {
+        self.0.iter().filter(|(_, it)| it.is_partner()).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Some contacts that answered when they were last asked.
+    pub fn answering(&self, count: usize) -> Vec<String> {
+        let answering = self.0.iter().filter(|(_, it)| it.outcome.is_some() && !it.is_failing());
+        answering.map(|(name, _)| name.clone()).choose_multiple(&mut rand::rng(), count)
+    }
+
+    /// Whether the visits so far show that we have caught up.
+    pub fn caught_up(&self, waited: Duration) -> bool {
+        caught_up(self.0.values().map(|contact| contact.outcome).collect(), waited)
+    }
+
+    /// Forgets what visits have shown, because the room has lost events.
+    pub fn start_over(&mut self) {
+        for contact in self.0.values_mut() {
+            (contact.cursor, contact.outcome, contact.visiting) = (None, None, false);
+        }
+    }
+
+    fn any(&self, wanted: impl Fn(&Contact) -> bool) -> Option<String> {
+        self.0
+            .iter()
+            .filter(|(_, it)| wanted(it))
+            .map(|(name, _)| name)
+            .choose(&mut rand::rng())
+            .cloned()
+    }
+}
+
+/// A visit that is under way.
+pub(super) struct Visit {
+    pub name: String,
+    pub cursor: Option<Cursor>,
+}
+
+impl Contact {
+    fn is_partner(&self) -> bool {
+        self.partner_since.is_some()
+    }
+
+    fn is_level(&self) -> bool {
+        matches!(self.outcome, Some(Outcome::Level { .. }))
+    }
+
+    fn is_failing(&self) -> bool {
+        matches!(self.outcome, Some(Outcome::Absent | Outcome::Unhelpful | Outcome::Unreachable))
+    }
+
+    fn is_due(&self, now: Instant) -> bool {
+        !self.visiting && self.visited_at.is_none_or(|at| now >= at + self.pause)
+    }
+}
+
+/// Whether a server may believe that it lacks nothing, given each peer's last outcome.
+///
+/// Every peer gets its chance, since any one may be stale or lying. Silent ones are excused only
+/// by a peer that is caught up itself or, when all have just restarted, by a patient majority.
+pub(super) fn caught_up(outcomes: Vec<Option<Outcome>>, waited: Duration) -> bool {
+    let count = |wanted: Outcome| outcomes.iter().filter(|it| **it == Some(wanted)).count();
+    if outcomes.contains(&None) || count(Outcome::Ahead) > 0 {
+        return false;
+    }
+    let silent = count(Outcome::Unreachable) + count(Outcome::Unhelpful);
+    let with_us = 1 + count(Outcome::Level { caught_up: false });
+    silent == 0
+        || count(Outcome::Level { caught_up: true }) > 0
+        || (waited >= GRACE && with_us > silent)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Outcome::*;
+    use super::*;
+
+    const READY: Outcome = Level { caught_up: true };
+    const STARTING: Outcome = Level { caught_up: false };
+
+    #[test]
+    fn catching_up_takes_more_than_one_peer_s_word_and_more_than_silence() {
+        let verdict = |outcomes: &[Outcome], waited| {
+            caught_up(outcomes.iter().copied().map(Some).collect(), waited)
+        };
+        assert!(verdict(&[READY, Unreachable, Unhelpful], Duration::ZERO));
+        assert!(verdict(&[STARTING, Absent], Duration::ZERO));
+        assert!(!verdict(&[STARTING, Unreachable], Duration::ZERO));
+        assert!(verdict(&[STARTING, Unreachable], GRACE));
+        assert!(!verdict(&[READY, Ahead], GRACE));
+        assert!(!verdict(&[Unreachable], GRACE));
+        assert!(!verdict(&[Absent, Unhelpful], GRACE));
+        assert!(!caught_up(vec![Some(READY), None], GRACE));
+    }
+
+    #[test]
+    fn work_is_bounded_in_a_large_federation_and_a_long_partition_ends_promptly() {
+        let (mut contacts, start) = (Contacts::default(), Instant::now());
+        (0..4000).for_each(|number| contacts.add(&number.to_string()));
+        assert_eq!(contacts.0.len(), MAX_CONTACTS);
+        let near = |name: &str| name.ends_with(['0', '2', '4', '6', '8']);
+        let mut round = |second: u64, healed: bool| {
+            let now = start + Duration::from_secs(second);
+            let visits = contacts.due(now, true, false);
+            assert!(visits.len() <= 1 + PARTNERS);
+            for visit in visits {
+                let far = !near(&visit.name);
+                let outcome = if far && !healed { Unreachable } else { READY };
+                contacts.visited(visit, outcome, far && healed, now);
+            }
+            contacts.partners()
+        };
+        for second in 0..1800 {
+            let partners = round(second, false);
+            assert!(partners.len() <= PARTNERS && partners.iter().all(|name| near(name)));
+        }
+        assert!((1800..1860).any(|second| round(second, true).iter().any(|name| !near(name))));
+    }
+}

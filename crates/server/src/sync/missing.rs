@@ -1,0 +1,134 @@
+//! Asking by ID for ancestors that events wait for, and for whole copies of redacted events.
+//!
+//! Pulling brings all that a roomstate peer has resolved. This is for the rest: ancestors that
+//! only a Matrix server has, or that are themselves waiting on a peer.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::ClientError;
+use roomstate_room::Inserted;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::circle::Circle;
+use super::protocol::Remote;
+use crate::{LiveRoom, Priority, Server, Source, matrix};
+
+/// Most events stop waiting by themselves within this time.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+const WHOLE_COPY_INTERVAL: Duration = Duration::from_secs(30);
+/// Each request is for a random few of many, so that IDs which nobody has cannot starve the rest.
+const CONSIDERED: usize = 4096;
+const ASKED: usize = 128;
+const TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_SUSPECTS: usize = 8;
+
+/// The Matrix servers that lately sent us an event without its ancestors, the newest first.
+#[derive(Default)]
+pub(super) struct Suspects {
+    names: Mutex<VecDeque<String>>,
+    added: Notify,
+}
+
+impl Circle {
+    /// Names a server that speaks only Matrix as likely to have what events wait for.
+    pub fn ask_for_ancestors(&self, server: &str) {
+        let mut names = self.suspects.names.lock();
+        names.retain(|name| name != server);
+        names.push_front(server.to_owned());
+        names.truncate(MAX_SUSPECTS);
+        self.suspects.added.notify_one();
+    }
+}
+
+#[derive(Clone)]
+enum Holder {
+    Roomstate(String),
+    Matrix(String),
+}
+
+pub(super) async fn keep_fetching(server: Arc<Server>, circle: Arc<Circle>) {
+    let (mut summary, mut pause) = (circle.room.watch(), FIRST_PAUSE);
+    loop {
+        if timeout(WHOLE_COPY_INTERVAL, summary.wait_for(|it| it.waiting > 0)).await.is_err() {
+            pause = FIRST_PAUSE;
+            seek_whole_copies(&server, &circle).await;
+            continue;
+        }
+        let holder = match timeout(pause, circle.suspects.added.notified()).await {
+            Ok(()) => circle.suspects.names.lock().front().cloned().map(Holder::Matrix),
+            Err(_) => any_holder(&circle),
+        };
+        pause = (pause * 2).min(LONGEST_PAUSE);
+        let Some(holder) = holder else { continue };
+        while !circle.is_transferring() && fetch_ancestors(&server, &circle, &holder).await {
+            pause = FIRST_PAUSE;
+        }
+        if circle.room.summary().waiting == 0 {
+            pause = FIRST_PAUSE;
+        }
+        // A server that keeps sending such events does not get to set our pace.
+        sleep(FIRST_PAUSE / 5).await;
+    }
+}
+
+fn any_holder(circle: &Circle) -> Option<Holder> {
+    let roomstate =
+        circle.contacts.lock().answering(MAX_SUSPECTS).into_iter().map(Holder::Roomstate);
+    let mut holders: Vec<_> = roomstate.collect();
+    holders.extend(circle.suspects.names.lock().iter().cloned().map(Holder::Matrix));
+    holders.choose(&mut rand::rng()).cloned()
+}
+
+/// Says whether anything new came.
+async fn fetch_ancestors(server: &Arc<Server>, circle: &Circle, holder: &Holder) -> bool {
+    let choose = |room: &mut LiveRoom| Ok(some_of(room.missing(CONSIDERED).into_iter()));
+    let ids = circle.room.run(Priority::Live, choose).await.unwrap_or_default();
+    let Ok(events) = fetch(server, circle, holder, &ids).await else { return false };
+    let outcomes = save(server, holder, events).await;
+    let is_new = |it: &Option<Inserted>| matches!(it, Some(Inserted::Resolved | Inserted::Waiting));
+    if outcomes.contains(&Some(Inserted::Resolved)) {
+        circle.tell_partners();
+    }
+    outcomes.iter().any(is_new)
+}
+
+async fn seek_whole_copies(server: &Arc<Server>, circle: &Circle) {
+    let Some(holder) = any_holder(circle) else { return };
+    let choose = |room: &mut LiveRoom| Ok(some_of(room.redacted()));
+    let ids = circle.room.run(Priority::Bulk, choose).await.unwrap_or_default();
+    if let Ok(mut events) = fetch(server, circle, &holder, &ids).await {
+        events.retain(Pdu::is_whole);
+        save(server, &holder, events).await;
+    }
+}
+
+fn some_of(ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
+    ids.choose_multiple(&mut rand::rng(), ASKED)
+}
+
+async fn fetch(
+    server: &Server,
+    circle: &Circle,
+    holder: &Holder,
+    ids: &[EventId],
+) -> Result<Vec<Pdu>, ClientError> {
+    let room = &circle.room;
+    match holder {
+        _ if ids.is_empty() => Ok(Vec::new()),
+        Holder::Roomstate(name) => Remote { server, room, name }.packed(ids, TIMEOUT).await,
+        Holder::Matrix(name) => matrix::fetch_history(server, room, name, ids).await,
+    }
+}
+
+async fn save(server: &Arc<Server>, holder: &Holder, events: Vec<Pdu>) -> Vec<Option<Inserted>> {
+    let (Holder::Roomstate(name) | Holder::Matrix(name)) = holder;
+    let outcomes = server.submit(Source::Fetched(name.clone()), Priority::Live, events).await;
+    outcomes.into_iter().flatten().map(|outcome| outcome.ok()?.inserted).collect()
+}

@@ -1,0 +1,268 @@
+//! Comparing with one peer, and pulling what it has and we lack.
+//!
+//! The peer's log says what to fetch and in which order. The events come in chunks from several
+//! peers at once, and each is checked alone. Nothing that would have to wait is inserted, so a
+//! lying peer costs some time and leaves nothing behind.
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, stream};
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::{ClientError, MatrixError};
+use roomstate_room::RoomError;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::chunk::MAX_EVENTS;
+use super::circle::{Circle, Lease};
+use super::contacts::{Cursor, Outcome, Visit};
+use super::protocol::{Heads, MAX_LISTED_IDS, Remote, SHARED_CONTACTS, Tally, class};
+use super::sources::{Chunk, Sources};
+use crate::{JobError, LiveRoom, Priority, Server};
+
+/// Up to this many new positions are simply read. More take a search, and the room's one lease.
+const NEARBY: usize = 512;
+/// Where to begin in the log of a peer that we have not read before, from its end.
+const TAIL: usize = 64;
+const SAMPLES: usize = 128;
+/// Enough to keep the line full at a round trip of 230 ms.
+const CHUNKS_IN_FLIGHT: usize = 8;
+const HELPERS: usize = 3;
+/// How long one job may keep the room from joins, unless a single event takes longer.
+const SLICE: Duration = Duration::from_millis(5);
+/// After this long another peer may lead, so one that is slow on purpose does not set the pace.
+const TURN: Duration = Duration::from_secs(10);
+
+/// Compares with a peer, pulls, and moves the visit's cursor. Also says if the peer was far ahead.
+pub(super) async fn visit(
+    server: &Arc<Server>,
+    circle: &Circle,
+    visit: &mut Visit,
+) -> (Outcome, bool) {
+    let leader = Remote { server, room: &circle.room, name: &visit.name };
+    let newest = circle.room.run(Priority::Live, |room| Ok(room.id_at(room.len() - 1))).await;
+    let asked_at = Instant::now();
+    let theirs = match leader.heads(newest.ok()).await {
+        Ok(theirs) => theirs,
+        Err(ClientError::Refused(error)) if matches!(error.status.as_u16(), 403 | 404) => {
+            return (Outcome::Absent, false);
+        }
+        Err(error) => {
+            tracing::debug!(peer = visit.name, %error, "cannot compare heads");
+            return (Outcome::Unreachable, false);
+        }
+    };
+    let _ = server.peers().met(&visit.name).await;
+    server.peers().answered(&visit.name, asked_at.elapsed());
+    theirs.contacts.iter().take(SHARED_CONTACTS).for_each(|name| circle.introduce(name));
+
+    let epoch = theirs.log.epoch;
+    let cursor = visit.cursor.filter(|it| it.epoch == epoch && it.position <= theirs.log.length);
+    let mut helpers = circle.contacts.lock().answering(HELPERS);
+    helpers.retain(|helper| helper != leader.name);
+    let mut pull = Pull {
+        leader,
+        circle,
+        sources: Sources::new(server, &circle.room, leader.name, helpers),
+        lease: None,
+        theirs,
+        position: cursor.map(|cursor| cursor.position),
+        began: Instant::now(),
+        inserted: 0,
+    };
+    let outcome = match pull.run().await {
+        Ok(()) => Outcome::Level { caught_up: pull.theirs.caught_up },
+        Err(Halt::Later) => Outcome::Ahead,
+        Err(Halt::Failed(reason)) => {
+            tracing::info!(room = circle.room.room_id(), peer = visit.name, reason, "cannot pull");
+            Outcome::Unhelpful
+        }
+    };
+    let far_ahead = pull.inserted > NEARBY;
+    if far_ahead {
+        let (events, took_ms) = (pull.inserted, pull.began.elapsed().as_millis() as u64);
+        tracing::info!(room = circle.room.room_id(), peer = visit.name, events, took_ms, "pulled");
+    }
+    visit.cursor = pull.position.map(|position| Cursor { epoch, position });
+    (outcome, far_ahead)
+}
+
+/// Why a pull ends before we hold everything.
+enum Halt {
+    /// It is another peer's turn, or somebody is busy.
+    Later,
+    Failed(String),
+}
+
+impl From<ClientError> for Halt {
+    fn from(error: ClientError) -> Self {
+        Self::Failed(error.to_string())
+    }
+}
+
+/// Our own room could not take the job.
+impl From<MatrixError> for Halt {
+    fn from(_: MatrixError) -> Self {
+        Self::Later
+    }
+}
+
+struct Pull<'a> {
+    leader: Remote<'a>,
+    circle: &'a Circle,
+    sources: Arc<Sources>,
+    lease: Option<Lease<'a>>,
+    theirs: Heads,
+    /// How far the leader's log has been read.
+    position: Option<usize>,
+    began: Instant,
+    inserted: usize,
+}
+
+impl Pull<'_> {
+    async fn run(&mut self) -> Result<(), Halt> {
+        let length = self.theirs.log.length;
+        if self.position.is_none() && !self.lacks_something().await? {
+            return Ok(());
+        }
+        let from = self.position.unwrap_or(length.saturating_sub(TAIL));
+        if length - from <= NEARBY && self.read_from(from).await? {
+            return Ok(());
+        }
+        self.lease = Some(self.circle.take_lease().ok_or(Halt::Later)?);
+        let mut from = self.find_start().await?;
+        // Samples can miss a lone event, so look further back until nothing is lacking.
+        let mut step_back = MAX_EVENTS;
+        while !self.read_from(from).await? {
+            if from == 0 {
+                return Err(Halt::Failed("its log lacks events that it claims to have".into()));
+            }
+            from = from.saturating_sub(step_back);
+            step_back = step_back.saturating_mul(8);
+        }
+        Ok(())
+    }
+
+    /// Whether the peer is sure to have more: a head, or a different log that is not shorter.
+    async fn lacks_something(&self) -> Result<bool, Halt> {
+        let (heads, Tally { length, digest, .. }) = (self.theirs.heads.clone(), self.theirs.log);
+        let compare = move |room: &mut LiveRoom| {
+            let ours = room.tally();
+            let differs = length > ours.length || (length == ours.length && digest != ours.digest);
+            Ok(differs || heads.iter().any(|head| room.position(head).is_none()))
+        };
+        Ok(self.circle.room.run(Priority::Live, compare).await?)
+    }
+
+    /// Narrows down, by evenly spaced samples, where the leader's log turns into news.
+    async fn find_start(&self) -> Result<usize, Halt> {
+        let mut part = 0..self.theirs.log.length;
+        while part.len() > NEARBY {
+            let step = part.len().div_ceil(SAMPLES);
+            let samples = self.leader.log(part.clone(), step).await?;
+            let count_known = move |room: &mut LiveRoom| {
+                Ok(samples.iter().take_while(|id| room.position(id).is_some()).count())
+            };
+            let known = self.circle.room.run(Priority::Live, count_known).await?;
+            let start = part.start + known.saturating_sub(1) * step;
+            part = start..start.saturating_add(step).min(part.end);
+        }
+        Ok(part.start)
+    }
+
+    /// Takes in the leader's log from a position to its end. False if that was not far enough back.
+    async fn read_from(&mut self, from: usize) -> Result<bool, Halt> {
+        let (length, mut known) = (self.theirs.log.length, 0);
+        let mut unusable = HashSet::new();
+        for start in (from..length).step_by(MAX_LISTED_IDS) {
+            let end = start.saturating_add(MAX_LISTED_IDS).min(length);
+            let mut ids = self.leader.log(start..end, 1).await?;
+            let keep_lacking = move |room: &mut LiveRoom| {
+                ids.retain(|id| room.position(id).is_none());
+                Ok((ids, room.len()))
+            };
+            let (lacking, ours) = self.circle.room.run(class(end - start).1, keep_lacking).await?;
+            known += end - start - lacking.len();
+            if known > ours {
+                return Err(Halt::Failed("its log repeats itself".into()));
+            }
+            if !self.take_in(&lacking, &mut unusable).await? {
+                return Ok(false);
+            }
+            if unusable.is_empty() {
+                self.position = Some(end);
+            }
+        }
+        match unusable.iter().next() {
+            Some(id) => Err(Halt::Failed(format!("no usable copy of {id}"))),
+            None => Ok(!self.lacks_something().await?),
+        }
+    }
+
+    /// Fetches and checks several chunks at once, and inserts them in order. False at an event
+    /// that cites one that is neither here nor in the list.
+    async fn take_in(
+        &mut self,
+        ids: &[EventId],
+        unusable: &mut HashSet<EventId>,
+    ) -> Result<bool, Halt> {
+        let sources = self.sources.clone();
+        let lists: Vec<_> = ids.chunks(MAX_EVENTS).map(<[_]>::to_vec).enumerate().collect();
+        let spawn = move |(number, ids)| {
+            AbortOnDropHandle::new(tokio::spawn(sources.clone().fetch(number, ids)))
+        };
+        let mut chunks = stream::iter(lists).map(spawn).buffered(CHUNKS_IN_FLIGHT);
+        while let Some(chunk) = chunks.next().await {
+            let Chunk { mut events, lacking } = chunk.map_err(|_| Halt::Later)??;
+            unusable.extend(lacking);
+            let inserted_before = self.inserted;
+            while !events.is_empty() {
+                let (priority, mut skipped) = (class(events.len()).1, std::mem::take(unusable));
+                let job = move |room: &mut LiveRoom| {
+                    Ok((insert_some(room, &mut events, &mut skipped)?, events, skipped))
+                };
+                let inserted;
+                (inserted, events, *unusable) = self.circle.room.run(priority, job).await?;
+                let Some(inserted) = inserted else { return Ok(false) };
+                self.inserted += inserted;
+                let events = &self.leader.server.metrics().events;
+                events.get_or_create(&[("outcome", "pulled")]).inc_by(inserted as u64);
+            }
+            if unusable.len() > MAX_EVENTS {
+                return Err(Halt::Failed("too many events without a usable copy".into()));
+            }
+            if let Some(lease) = self.lease.as_mut().filter(|_| self.inserted > inserted_before)
+                && (!lease.renew() || self.began.elapsed() > TURN)
+            {
+                return Err(Halt::Later);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Inserts events from the front for a few milliseconds, and says how many it was. `None` at an
+/// event whose ancestors are not all here, unless one of them is known to be `unusable`.
+fn insert_some(
+    room: &mut LiveRoom,
+    events: &mut VecDeque<Pdu>,
+    unusable: &mut HashSet<EventId>,
+) -> Result<Option<usize>, JobError> {
+    let (began, mut inserted) = (Instant::now(), 0);
+    while began.elapsed() < SLICE
+        && let Some(event) = events.pop_front()
+    {
+        let mut cited = event.prev_events().iter().chain(event.auth_events());
+        match cited.find(|id| room.position(id).is_none()) {
+            Some(absent) if unusable.contains(absent) => drop(unusable.insert(event.id())),
+            Some(_) => return Ok(None),
+            None => match room.insert(&event) {
+                Ok(_) => inserted += 1,
+                Err(error @ RoomError::Log(_)) => return Err(error.into()),
+                Err(_) => drop(unusable.insert(event.id())),
+            },
+        }
+    }
+    Ok(Some(inserted))
+}

@@ -1,0 +1,152 @@
+//! Getting one chunk of checked events, from whichever peer has good copies of them.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roomstate_event::{EventId, Keys, Pdu};
+use roomstate_federation::{ClientError, KeyName};
+use tokio::time::{Instant, sleep};
+
+use super::protocol::Remote;
+use crate::{RoomHandle, Server, errors};
+
+/// For all of one chunk, however many requests it takes.
+const LEADER_PATIENCE: Duration = Duration::from_secs(15);
+const HELPER_PATIENCE: Duration = Duration::from_secs(3);
+const PAUSE_WHEN_BUSY: Duration = Duration::from_millis(200);
+
+/// The peer whose log is being read, and others that probably have the same events.
+pub(super) struct Sources {
+    server: Arc<Server>,
+    room: RoomHandle,
+    leader: String,
+    /// Each is used until it first falls short.
+    helpers: Mutex<Vec<String>>,
+}
+
+/// The outcome for a list of IDs.
+pub(super) struct Chunk {
+    /// The best validly signed copy of each, in the list's order.
+    pub events: VecDeque<Pdu>,
+    /// Those that nobody had such a copy of.
+    pub lacking: Vec<EventId>,
+}
+
+impl Sources {
+    pub fn new(
+        server: &Arc<Server>,
+        room: &RoomHandle,
+        leader: &str,
+        helpers: Vec<String>,
+    ) -> Arc<Self> {
+        let (server, room, helpers) = (server.clone(), room.clone(), Mutex::new(helpers));
+        Arc::new(Self { server, room, leader: leader.to_owned(), helpers })
+    }
+
+    /// Fetches the `number`th chunk of a list. The sources take turns. What one leaves out,
+    /// or has only redacted, is asked of a second.
+    pub async fn fetch(
+        self: Arc<Self>,
+        number: usize,
+        ids: Vec<EventId>,
+    ) -> Result<Chunk, ClientError> {
+        let helpers = self.helpers.lock().clone();
+        let turn = number % (helpers.len() + 1);
+        let mut copies = HashMap::new();
+        if let Some(helper) = turn.checked_sub(1).map(|turn| &helpers[turn]) {
+            self.gather_from_helper(helper, &ids, &mut copies).await;
+        }
+        self.gather(&self.leader, LEADER_PATIENCE, &ids, &mut copies).await?;
+        if let Some(helper) = helpers.first().filter(|_| turn == 0) {
+            self.gather_from_helper(helper, &ids, &mut copies).await;
+        }
+        let lacking = ids.iter().copied().filter(|id| !copies.contains_key(id)).collect();
+        Ok(Chunk { events: ids.iter().filter_map(|id| copies.remove(id)).collect(), lacking })
+    }
+
+    async fn gather_from_helper(
+        &self,
+        helper: &str,
+        ids: &[EventId],
+        copies: &mut HashMap<EventId, Pdu>,
+    ) {
+        let gathered = self.gather(helper, HELPER_PATIENCE, ids, copies).await;
+        if gathered.is_err() || copies.len() < ids.len() {
+            self.helpers.lock().retain(|name| name != helper);
+        }
+    }
+
+    /// Asks one peer for the events of which `copies` has no whole one.
+    async fn gather(
+        &self,
+        name: &str,
+        patience: Duration,
+        ids: &[EventId],
+        copies: &mut HashMap<EventId, Pdu>,
+    ) -> Result<(), ClientError> {
+        let remote = Remote { server: &self.server, room: &self.room, name };
+        let wanted = ids.iter().filter(|id| !copies.get(id).is_some_and(Pdu::is_whole));
+        let mut wanted: Vec<_> = wanted.copied().collect();
+        let (mut received, deadline) = (Vec::new(), Instant::now() + patience);
+        while !wanted.is_empty() {
+            let events = match remote.packed(&wanted, deadline - Instant::now()).await {
+                Err(ClientError::Refused(error))
+                    if error.retry_after().is_some() && name == self.leader =>
+                {
+                    sleep(PAUSE_WHEN_BUSY).await;
+                    continue;
+                }
+                other => other?,
+            };
+            // A chunk that got too large ends early, and the rest takes another request.
+            let last = events.last().and_then(|last| wanted.iter().position(|id| *id == last.id()));
+            wanted.drain(..last.map_or(wanted.len(), |last| last + 1));
+            received.extend(events);
+        }
+        let checked = self.server.keep_signed(received, name).await;
+        copies.extend(checked.into_iter().map(|event| (event.id(), event)));
+        Ok(())
+    }
+}
+
+impl Server {
+    /// Keeps the events that count: validly signed, and whole where they have to be. Unknown keys
+    /// are sought first, beginning with the notary-signed ones that the events' `carrier` holds.
+    pub async fn keep_signed(&self, mut events: Vec<Pdu>, carrier: &str) -> Vec<Pdu> {
+        if events.is_empty() {
+            return events;
+        }
+        let (mut keys, unknown) = self.keys_for(&events);
+        if !unknown.is_empty() {
+            self.keyring().obtain(unknown, Some(carrier)).await;
+            keys = self.keys_for(&events).0;
+        }
+        // The turn goes with the work, which runs on even if our caller does not wait for it.
+        let turn = self.sync.checking.clone().acquire_owned().await;
+        let check = move || {
+            events.retain(|it| (it.is_whole() || !it.needs_whole()) && it.verify(&keys).is_ok());
+            drop(turn);
+            Ok(events)
+        };
+        errors::blocking(check).await.unwrap_or_default()
+    }
+
+    /// A copy of the keys that the events need, so that the keyring is not held while they are
+    /// checked, and the names of those that are unknown.
+    fn keys_for(&self, events: &[Pdu]) -> (Keys, Vec<KeyName>) {
+        let (all, mut keys, mut unknown) = (self.keyring().keys(), Keys::default(), Vec::new());
+        for event in events {
+            for signer in event.required_signers() {
+                for signature in event.signatures().filter(|it| it.server == signer).take(4) {
+                    match all.get(signature.server, signature.key_id) {
+                        Some(key) => drop(keys.insert(signature.server, signature.key_id, *key)),
+                        None => unknown.push((signature.server.into(), signature.key_id.into())),
+                    }
+                }
+            }
+        }
+        (keys, unknown)
+    }
+}

@@ -1,0 +1,142 @@
+//! New events go out by gossip, and are relayed only once they have resolved here.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu};
+use roomstate_federation::{Gossip, MAX_MESSAGE_BYTES, MatrixError, Rumour, Validation};
+use roomstate_room::Inserted;
+use tokio::sync::broadcast::error::RecvError;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use super::chunk::{self, Packer};
+use super::circle::Circle;
+use super::protocol::path;
+use crate::{Arrival, LiveRoom, Priority, RoomHandle, Server, Source, errors};
+
+/// More events than this at once are an import, which peers had better pull.
+const MAX_BURST: usize = 200;
+/// At least this long between batches, so that a busy room sends large messages, not many.
+const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// How long an event waits for a parent that is still on its way through the mesh, and then
+/// again for a pull.
+const OVERTAKEN: Duration = Duration::from_millis(400);
+
+/// Spreads what comes in through the local API.
+pub(super) async fn keep_spreading_own(server: Arc<Server>) {
+    let mut arrivals = server.arrivals();
+    loop {
+        match arrivals.recv().await {
+            Ok(Arrival { room, source: Source::Operator, events, resolved }) => {
+                let circle = server.circle(&room);
+                if resolved.len() <= events.len().min(MAX_BURST) {
+                    circle.spread(events.iter().map(Pdu::id));
+                } else {
+                    circle.tell_partners();
+                }
+            }
+            Ok(_) | Err(RecvError::Lagged(_)) => {}
+            Err(RecvError::Closed) => return,
+        }
+    }
+}
+
+pub(super) async fn keep_publishing(circle: Arc<Circle>, mut unspread: mpsc::Receiver<EventId>) {
+    loop {
+        let mut ids = Vec::new();
+        if unspread.recv_many(&mut ids, chunk::MAX_EVENTS).await == 0 {
+            return;
+        }
+        let Some(gossip) = circle.gossip.as_ref().filter(|it| !it.neighbours().is_empty()) else {
+            circle.tell_partners();
+            continue;
+        };
+        let pack = move |room: &mut LiveRoom| {
+            let mut positions: Vec<_> = ids.iter().filter_map(|id| room.position(id)).collect();
+            positions.sort_unstable();
+            let (mut messages, mut packer) = (Vec::new(), Packer::default());
+            for position in positions {
+                if packer.size() > MAX_MESSAGE_BYTES - MAX_EVENT_BYTES {
+                    messages.push(std::mem::take(&mut packer).finish());
+                }
+                packer.push(&room.event_at(position)?);
+            }
+            messages.extend((packer.size() > 0).then(|| packer.finish()));
+            Ok(messages)
+        };
+        let messages = circle.room.run(Priority::Live, pack).await;
+        messages.into_iter().flatten().for_each(|message| gossip.publish(message));
+        sleep(BATCH_INTERVAL).await;
+    }
+}
+
+pub(super) fn start_mesh(server: &Arc<Server>, room: &RoomHandle) -> Gossip {
+    let (weak, handle) = (Arc::downgrade(server), room.clone());
+    Gossip::start(server.client().clone(), path(room, "gossip"), move |rumour| {
+        let (server, room) = (weak.upgrade(), handle.clone());
+        async move {
+            let Some(server) = server else { return Validation::Ignore };
+            validate(server, room, rumour).await.unwrap_or(Validation::Ignore)
+        }
+        .boxed()
+    })
+}
+
+async fn validate(
+    server: Arc<Server>,
+    room: RoomHandle,
+    Rumour { from, data }: Rumour,
+) -> Result<Validation, MatrixError> {
+    let circle = server.circle(&room);
+    if circle.is_transferring() {
+        // These events would only wait. The pull that follows this one brings them.
+        circle.heard_from(&from, true);
+        return Ok(Validation::Ignore);
+    }
+    let handle = room.clone();
+    let unpack =
+        move || Ok(chunk::unpack(&data, handle.version(), handle.room_id()).unwrap_or_default());
+    let events = errors::blocking(unpack).await?;
+    if events.is_empty() {
+        return Ok(Validation::Reject);
+    }
+    let mut unresolved = Vec::new();
+    for outcome in server.submit(Source::Pushed(from.clone()), Priority::Live, events).await? {
+        match outcome {
+            Ok(saved) if saved.inserted == Some(Inserted::Resolved) => {}
+            Ok(saved) => unresolved.push(saved.id),
+            Err(error) if error.retry_after().is_none() => return Ok(Validation::Reject),
+            Err(error) => {
+                circle.heard_from(&from, true);
+                return Err(error);
+            }
+        }
+    }
+    // Relaying what only waits would let one server fill everybody's room for waiting events.
+    for _ in 0..2 {
+        if timeout(OVERTAKEN, resolved(&room, &mut unresolved)).await.is_ok_and(|it| it.is_ok()) {
+            return Ok(Validation::Relay);
+        }
+        circle.heard_from(&from, true);
+    }
+    Ok(Validation::Ignore)
+}
+
+/// Waits until the events have resolved.
+async fn resolved(room: &RoomHandle, events: &mut Vec<EventId>) -> Result<(), MatrixError> {
+    let mut changes = room.watch();
+    while !events.is_empty() {
+        let mut ids = events.clone();
+        let keep_unresolved = move |room: &mut LiveRoom| {
+            ids.retain(|id| room.position(id).is_none());
+            Ok(ids)
+        };
+        *events = room.run(Priority::Live, keep_unresolved).await?;
+        if !events.is_empty() {
+            changes.changed().await.map_err(MatrixError::internal)?;
+        }
+    }
+    Ok(())
+}
