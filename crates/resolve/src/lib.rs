@@ -19,4 +19,4 @@ pub use history::{Change, History, HistoryError, Moment, Saved, Snapshot, StateI
 pub use merge::resolve;
 pub use seal::{Link, RULE_SET, Record};
 pub use step::{Edges, Outcome, Verdict, step};
-pub use world::{Event, Events, Facts, World};
+pub use world::{Event, Events, Facts, Hints, World};

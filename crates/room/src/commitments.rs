@@ -1,12 +1,13 @@
 //! The Merkle tries of recent states. Those of any other are made on demand, from the nearest.
 
 use hashbrown::HashMap;
+use roomstate_event::EventId;
 use roomstate_resolve::{
     ClosureLeaf, Event, History, Roots, Snapshot, StateId, World, closure_path, state_leaf,
     state_path,
 };
 use roomstate_rules::Key;
-use roomstate_trie::{Forest, Hash, Leaves, Nodes, Path, Root, View, update};
+use roomstate_trie::{Forest, Hash, Leaves, Nodes, Path, Root, View};
 
 /// How many states are committed to between two looks at which are still wanted.
 const BATCH: usize = 256;
@@ -48,6 +49,12 @@ pub struct Meaning<'a> {
     paths: &'a [Path],
 }
 
+/// What a leaf of either trie holds.
+pub enum Value {
+    Entry(EventId),
+    Member(ClosureLeaf),
+}
+
 impl Commitments {
     /// The commitment to `state`. `seals` must cover every event in its closure.
     pub fn roots(&mut self, history: &mut History, seals: &[Hash], state: StateId) -> Roots {
@@ -79,38 +86,29 @@ impl Commitments {
             .extend(new_keys.map(|(event_type, state_key)| state_path(event_type, state_key)));
 
         let start = self.nearest(history, state);
-        let mut tries = self.committed.get(&start).map_or([Root::EMPTY; 2], |start| start.tries);
+        let tries = self.committed.get(&start).map_or([Root::EMPTY; 2], |start| start.tries);
         self.make_room(history, start);
         let states = [start, state].map(|state| history.snapshot(state));
-        let Ok(entries) = history.differing_entries(states);
-        let Ok(counts) = history.differing_counts(states);
 
-        let mut apply = |trie: Trie, leaves: &mut dyn Iterator<Item = (Event, bool)>| {
+        let mut update = |trie: Trie, changes: Vec<(u32, bool)>| {
             let meaning = Meaning { trie, state: states[1], history, seals, paths: &self.paths };
-            let leaves = leaves.map(|(event, present)| (event.index() as u32, present));
-            let mut changes: Vec<_> = leaves
-                .map(|(leaf, present)| (meaning.path(leaf), present.then_some(leaf)))
-                .collect();
             let mut view = self.forest.view(meaning);
-            let Ok(root) = update(&mut view, tries[trie as usize], &mut changes);
-            let hash = view.hash(root);
-            self.forest.keep(root);
-            tries[trie as usize] = root;
-            hash
+            let root = view.update(tries[trie as usize], changes);
+            (root, view.hash(root))
         };
-        let roots = Roots {
-            state: apply(
-                Trie::State,
-                &mut entries
-                    .into_iter()
-                    .filter_map(|(_, [old, new])| Some((new.or(old)?, new.is_some()))),
-            ),
-            closure: apply(
-                Trie::Closure,
-                &mut counts.into_iter().map(|(event, [_, new])| (event, new > 0)),
-            ),
-            entries: states[1].entries(),
-        };
+        let leaf = |event: Event, present| (event.index() as u32, present);
+        let mut changes = Vec::new();
+        history.visit_differing_entries(states, |_, [old, new]| {
+            changes.extend(new.or(old).map(|event| leaf(event, new.is_some())));
+        });
+        let (state_trie, state_root) = update(Trie::State, changes);
+        let mut changes = Vec::new();
+        history
+            .visit_differing_counts(states, |event, [_, new]| changes.push(leaf(event, new > 0)));
+        let (closure_trie, closure) = update(Trie::Closure, changes);
+
+        let tries = [state_trie, closure_trie];
+        let roots = Roots { state: state_root, closure, entries: states[1].entries() };
         let committed = Committed { tries, roots, last_used: self.clock };
         self.committed.insert(state, committed);
         committed
@@ -147,11 +145,8 @@ impl Commitments {
     }
 
     fn release(&mut self, unwanted: impl Fn(StateId, &Committed) -> bool) {
-        for (_, committed) in
-            self.committed.extract_if(|state, committed| unwanted(*state, committed))
-        {
-            committed.tries.into_iter().for_each(|root| self.forest.release(root));
-        }
+        let gone = self.committed.extract_if(|state, committed| unwanted(*state, committed));
+        self.forest.release(gone.flat_map(|(_, committed)| committed.tries));
     }
 }
 
@@ -164,6 +159,8 @@ impl Meaning<'_> {
 }
 
 impl Leaves for Meaning<'_> {
+    type Contents = (Path, Value);
+
     fn path(&self, leaf: u32) -> Path {
         let event = Event::from_index(leaf as usize);
         let key = self.history.gist_at(event).key();
@@ -173,11 +170,19 @@ impl Leaves for Meaning<'_> {
         }
     }
 
-    fn hash(&self, leaf: u32) -> Hash {
+    fn contents(&self, leaf: u32) -> Self::Contents {
         let event = Event::from_index(leaf as usize);
-        match self.trie {
-            Trie::State => state_leaf(&self.path(leaf), &self.history.id(event)),
-            Trie::Closure => self.closure_leaf(event).hash(&self.path(leaf)),
+        let value = match self.trie {
+            Trie::State => Value::Entry(self.history.id(event)),
+            Trie::Closure => Value::Member(self.closure_leaf(event)),
+        };
+        (self.path(leaf), value)
+    }
+
+    fn hash(&self, (path, value): &Self::Contents) -> Hash {
+        match value {
+            Value::Entry(id) => state_leaf(path, id),
+            Value::Member(leaf) => leaf.hash(path),
         }
     }
 }

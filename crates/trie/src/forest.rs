@@ -1,26 +1,39 @@
 //! Many versions of a large trie, in little memory.
+//!
+//! A large forest fits in no cache, and waiting for memory costs more than hashing. So work is
+//! done in passes whose reads do not depend on each other, and the processor overlaps them.
 
 use std::convert::Infallible;
+use std::hint::black_box;
 
 use crate::{Hash, Node, Nodes, Path};
+
+/// How many changes are made together. All that they touch should fit in the cache.
+const BATCH: usize = 256;
 
 /// The branches of any number of tries, 44 bytes each, freed when their last user lets go.
 ///
 /// Leaves take no room: each is a number below 2³¹, which [`Leaves`] turns into a path and a hash.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Forest {
+    /// Branch 0 stands in for whatever is not a branch, so that a pass need not tell them apart.
     branches: Vec<Branch>,
-    /// The first free branch. Each points to the next through its left child.
-    free: Root,
-    used: usize,
+    /// By branch. Walking and freeing never read these.
+    hashes: Vec<Hash>,
+    free: Vec<Root>,
 }
 
 /// Gives the leaves of one trie their meaning.
 pub trait Leaves {
+    /// All that a leaf's hash covers. Many are read before any is hashed.
+    type Contents;
+
     /// Where `leaf` belongs.
     fn path(&self, leaf: u32) -> Path;
+    /// What it holds.
+    fn contents(&self, leaf: u32) -> Self::Contents;
     /// Its hash, from [`Hash::leaf`].
-    fn hash(&self, leaf: u32) -> Hash;
+    fn hash(&self, contents: &Self::Contents) -> Hash;
 }
 
 /// A subtree in a [`Forest`]: 0 if empty, a leaf with the top bit set, or else a branch from 1 up.
@@ -32,55 +45,75 @@ pub struct Root(u32);
 pub struct View<'a, L> {
     forest: &'a mut Forest,
     leaves: L,
+    /// While a batch of changes is made: its new branches, children first.
+    unhashed: Option<Vec<Root>>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Branch {
-    hash: Hash,
     children: [Root; 2],
     users: u32,
 }
 
+impl Default for Forest {
+    fn default() -> Self {
+        Self { branches: vec![Branch::default()], hashes: vec![Hash::EMPTY], free: Vec::new() }
+    }
+}
+
 impl Forest {
-    /// The forest as [`Nodes`]. A root made through the view must be [`kept`](Self::keep).
+    /// The forest as [`Nodes`]. A root made through those must be [`kept`](Self::keep).
     pub fn view<L: Leaves>(&mut self, leaves: L) -> View<'_, L> {
-        View { forest: self, leaves }
+        View { forest: self, leaves, unhashed: None }
     }
 
     /// Keeps a trie until it is [`released`](Self::release).
     pub fn keep(&mut self, root: Root) {
-        if let Some(branch) = root.branch() {
-            self.branches[branch].users += 1;
-        }
+        self.branches[root.branch()].users += u32::from(root.branch() != 0);
     }
 
-    /// Lets go of a trie, and frees the branches that no other trie shares.
-    pub fn release(&mut self, root: Root) {
-        let Some(index) = root.branch() else { return };
-        let branch = &mut self.branches[index];
-        branch.users -= 1;
-        if branch.users == 0 {
-            let children = std::mem::replace(&mut branch.children, [self.free, Root::EMPTY]);
-            self.free = root;
-            self.used -= 1;
-            children.into_iter().for_each(|child| self.release(child));
+    /// Lets go of tries, and frees the branches that no other trie shares.
+    pub fn release(&mut self, roots: impl IntoIterator<Item = Root>) {
+        let mut pending = Vec::from_iter(roots);
+        while !pending.is_empty() {
+            let start = pending.len().saturating_sub(BATCH);
+            self.fetch(pending[start..].iter().copied());
+            let first_freed = self.free.len();
+            for root in pending.drain(start..).filter(|root| root.branch() != 0) {
+                let users = &mut self.branches[root.branch()].users;
+                *users -= 1;
+                if *users == 0 {
+                    self.free.push(root);
+                }
+            }
+            pending.extend(self.free[first_freed..].iter().flat_map(|&freed| self.children(freed)));
         }
     }
 
     /// How many branches are in use.
     pub fn branches(&self) -> usize {
-        self.used
+        self.branches.len() - 1 - self.free.len()
     }
 
-    fn add(&mut self, branch: Branch) -> Root {
-        branch.children.into_iter().for_each(|child| self.keep(child));
-        self.used += 1;
-        let Some(index) = self.free.branch() else {
-            self.branches.push(branch);
-            return Root(self.branches.len() as u32);
-        };
-        let next_free = std::mem::replace(&mut self.branches[index], branch).children[0];
-        std::mem::replace(&mut self.free, next_free)
+    fn children(&self, root: Root) -> [Root; 2] {
+        self.branches[root.branch()].children
+    }
+
+    /// Adds a branch, which has no hash yet.
+    fn add(&mut self, children: [Root; 2]) -> Root {
+        children.into_iter().for_each(|child| self.keep(child));
+        let root = self.free.pop().unwrap_or_else(|| {
+            self.branches.push(Branch::default());
+            self.hashes.push(Hash::EMPTY);
+            Root(self.branches.len() as u32 - 1)
+        });
+        self.branches[root.branch()] = Branch { children, users: 0 };
+        root
+    }
+
+    /// Brings these branches into the cache.
+    fn fetch(&self, roots: impl Iterator<Item = Root>) {
+        black_box(roots.fold(0, |any, root| any | self.branches[root.branch()].users));
     }
 }
 
@@ -94,8 +127,82 @@ impl Root {
         self.0.checked_sub(Self::LEAF)
     }
 
-    fn branch(self) -> Option<usize> {
-        (1..Self::LEAF).contains(&self.0).then(|| self.0 as usize - 1)
+    /// The number of the branch, or 0 if this is none.
+    fn branch(self) -> usize {
+        if self.0 < Self::LEAF { self.0 as usize } else { 0 }
+    }
+}
+
+impl<L: Leaves> View<'_, L> {
+    /// What [`update`](crate::update) makes, but faster, and already [kept](Forest::keep).
+    /// Each change is a leaf, and whether it is set or removed.
+    pub fn update(
+        &mut self,
+        mut root: Root,
+        changes: impl IntoIterator<Item = (u32, bool)>,
+    ) -> Root {
+        // Neighbours in the trie should share a batch. A whole path would take too much memory.
+        let place = |Path([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]);
+        let placed = |(leaf, present)| (place(self.leaves.path(leaf)), leaf, present);
+        let mut changes: Vec<_> = changes.into_iter().map(placed).collect();
+        changes.sort_unstable_by_key(|&(place, ..)| place);
+
+        self.forest.keep(root);
+        for batch in changes.chunks(BATCH) {
+            let batch = batch
+                .iter()
+                .map(|&(_, leaf, present)| (self.leaves.path(leaf), present.then_some(leaf)));
+            let mut batch: Vec<_> = batch.collect();
+            self.fetch_ways(root, &batch);
+            self.unhashed = Some(Vec::with_capacity(8 * batch.len() + 32));
+            let Ok(next) = crate::update(self, root, &mut batch);
+            let unhashed = self.unhashed.take().unwrap_or_default();
+            self.hash_branches(&unhashed);
+            self.forest.keep(next);
+            self.forest.release([std::mem::replace(&mut root, next)]);
+        }
+        root
+    }
+
+    /// Walks down all the paths abreast, so that what lies along them is in the cache.
+    fn fetch_ways(&self, root: Root, changes: &[(Path, Option<u32>)]) {
+        let mut walkers: Vec<_> = changes.iter().map(|(path, _)| (path, root)).collect();
+        for depth in 0..Path::BITS {
+            let mut any_branch = 0;
+            for (path, at) in &mut walkers {
+                let children = self.forest.children(*at);
+                any_branch |= at.branch();
+                *at = if at.branch() == 0 { *at } else { children[path.side(depth)] };
+                self.forest.fetch(children.into_iter());
+            }
+            if any_branch == 0 {
+                break;
+            }
+        }
+        let leaves = walkers.iter().filter_map(|(_, end)| end.leaf());
+        black_box(leaves.fold(0, |any, leaf| any | self.leaves.path(leaf).0[0]));
+    }
+
+    /// Hashes branches that are given children first.
+    fn hash_branches(&mut self, branches: &[Root]) {
+        let Self { forest, leaves, .. } = self;
+        let children: Vec<_> = branches.iter().map(|&branch| forest.children(branch)).collect();
+        let touch = |any, child: &Root| {
+            any | forest.hashes[child.branch()].0[0] | forest.hashes[child.branch()].0[31]
+        };
+        black_box(children.as_flattened().iter().fold(0, touch));
+        let below = children.as_flattened().iter().filter_map(|child| child.leaf());
+        let contents: Vec<_> = below.map(|leaf| leaves.contents(leaf)).collect();
+        let mut leaf_hashes = contents.iter().map(|contents| leaves.hash(contents));
+        for (branch, children) in branches.iter().zip(children) {
+            let hashes = children.map(|child| {
+                child
+                    .leaf()
+                    .and_then(|_| leaf_hashes.next())
+                    .unwrap_or(forest.hashes[child.branch()])
+            });
+            forest.hashes[branch.branch()] = Hash::branch(&hashes);
+        }
     }
 }
 
@@ -115,8 +222,8 @@ impl<L: Leaves> Nodes for View<'_, L> {
 
     fn open(&mut self, node: Root, _depth: usize) -> Result<Node<Root, u32>, Infallible> {
         Ok(match node.branch() {
-            Some(branch) => Node::Branch(self.forest.branches[branch].children),
-            None => node.leaf().map_or(Node::Empty, Node::Leaf),
+            0 => node.leaf().map_or(Node::Empty, Node::Leaf),
+            _ => Node::Branch(self.forest.children(node)),
         })
     }
 
@@ -125,8 +232,12 @@ impl<L: Leaves> Nodes for View<'_, L> {
             Node::Empty => Root::EMPTY,
             Node::Leaf(leaf) => Root(leaf | Root::LEAF),
             Node::Branch(children) => {
-                let hash = Hash::branch(&children.map(|child| self.hash(child)));
-                self.forest.add(Branch { hash, children, users: 0 })
+                let branch = self.forest.add(children);
+                match &mut self.unhashed {
+                    Some(unhashed) => unhashed.push(branch),
+                    None => self.hash_branches(&[branch]),
+                }
+                branch
             }
         }
     }
@@ -136,9 +247,9 @@ impl<L: Leaves> Nodes for View<'_, L> {
     }
 
     fn hash(&self, node: Root) -> Hash {
-        match node.branch() {
-            Some(branch) => self.forest.branches[branch].hash,
-            None => node.leaf().map_or(Hash::EMPTY, |leaf| self.leaves.hash(leaf)),
+        match node.leaf() {
+            Some(leaf) => self.leaves.hash(&self.leaves.contents(leaf)),
+            None => self.forest.hashes[node.branch()],
         }
     }
 }

@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
-use roomstate_trie::{
-    Forest, Hash, Leaves, Path, Root, diff, get, leaves, subtree, subtree_hash, update,
-};
+use roomstate_trie::{Forest, Hash, Leaves, Path, Root, diff, get, leaves, subtree, subtree_hash};
 
 /// A leaf is `slot << 8 | value`. Slots differ in their first and their last bits only, which
 /// makes both shallow and very deep subtrees.
 struct Slots;
 
 impl Leaves for Slots {
+    type Contents = u32;
+
     fn path(&self, leaf: u32) -> Path {
         let slot = (leaf >> 8) as u8;
         let mut path = Path::default();
@@ -19,7 +19,11 @@ impl Leaves for Slots {
         path
     }
 
-    fn hash(&self, leaf: u32) -> Hash {
+    fn contents(&self, leaf: u32) -> u32 {
+        leaf
+    }
+
+    fn hash(&self, &leaf: &u32) -> Hash {
         Hash::leaf(&self.path(leaf), &leaf.to_be_bytes())
     }
 }
@@ -32,7 +36,7 @@ fn path(slot: u8) -> Path {
 }
 
 fn hashed(leaves: impl IntoIterator<Item = u32>) -> Vec<(Path, Hash)> {
-    leaves.into_iter().map(|leaf| (Slots.path(leaf), Slots.hash(leaf))).collect()
+    leaves.into_iter().map(|leaf| (Slots.path(leaf), Slots.hash(&leaf))).collect()
 }
 
 /// Applies each batch to some earlier version.
@@ -45,10 +49,9 @@ fn versions(forest: &mut Forest, batches: Vec<(usize, Batch)>) -> Vec<(Root, Mod
             let leaf = value.map(|value| u32::from(slot) << 8 | u32::from(value));
             model.remove(&slot);
             model.extend(leaf.map(|leaf| (slot, leaf)));
-            changes.push((path(slot), leaf));
+            changes.push((leaf.unwrap_or(u32::from(slot) << 8), leaf.is_some()));
         }
-        let Ok(root) = update(&mut forest.view(Slots), root, &mut changes);
-        forest.keep(root);
+        let root = forest.view(Slots).update(root, changes);
         versions.push((root, model));
     }
     versions
@@ -76,7 +79,7 @@ proptest! {
                 let expected = sides.filter(|[a, b]| a != b).collect();
                 prop_assert_eq!(diff(view, [root, *other_root]), Ok(expected));
             }
-            forest.release(root);
+            forest.release([root]);
         }
         prop_assert_eq!(forest.branches(), 0);
     }

@@ -9,7 +9,8 @@ use roomstate_event::EventId;
 use roomstate_rules::{Gist, Key};
 
 use super::StateId;
-use crate::{Edges, Event, Facts, Verdict};
+use crate::merge::SETTINGS;
+use crate::{Edges, Event, Facts, Hints, Verdict};
 
 /// Events in an order that has ancestors first, at about 110 bytes each.
 #[derive(Debug, Default)]
@@ -37,8 +38,12 @@ pub struct Row {
     auth_len: u8,
     height: u32,
     power_levels: Option<Event>,
-    has_accepted_descendant: bool,
+    marks: u8,
 }
+
+const HAS_ACCEPTED_DESCENDANT: u8 = 1;
+const UNDERLIES_SETTINGS: u8 = 2;
+const INVOLVES_OTHERS: u8 = 4;
 
 impl Row {
     pub fn new(
@@ -58,8 +63,15 @@ impl Row {
             auth_len: 0,
             height: 0,
             power_levels: None,
-            has_accepted_descendant: false,
+            marks: 0,
         }
+    }
+
+    /// Returns whether the mark is new.
+    fn mark(&mut self, mark: u8) -> bool {
+        let is_new = self.marks & mark == 0;
+        self.marks |= mark;
+        is_new
     }
 }
 
@@ -103,6 +115,14 @@ impl EventTable {
         Facts { height: row.height, power_levels: row.power_levels, depth, skip }
     }
 
+    pub fn hints(&self, event: Event) -> Hints {
+        let marks = self.row(event).marks;
+        Hints {
+            may_underlie_settings: marks & UNDERLIES_SETTINGS != 0,
+            may_involve_others: marks & INVOLVES_OTHERS != 0,
+        }
+    }
+
     pub fn heads(&self) -> &BTreeSet<Event> {
         &self.heads
     }
@@ -126,6 +146,7 @@ impl EventTable {
         });
         self.edges.extend(edges.iter());
         self.ids.push(id);
+        self.derive_hints(event);
         let hash = |event: &Event| self.hasher.hash_one(self.ids[event.index()]);
         self.by_id.insert_unique(hash(&event), event, hash);
         event
@@ -135,13 +156,34 @@ impl EventTable {
         self.rows[event.index()].after = after;
     }
 
+    fn derive_hints(&mut self, event: Event) {
+        let row = self.row(event);
+        let (Some(key), Ok(())) = (row.gist.key(), row.verdict) else { return };
+        if SETTINGS.contains(&key) {
+            let mut pending = vec![event];
+            while let Some(event) = pending.pop() {
+                if self.rows[event.index()].mark(UNDERLIES_SETTINGS) {
+                    pending.extend_from_slice(self.auth(event));
+                }
+            }
+            return;
+        }
+        let involves_others = |cited: &Row| match cited.gist.key() {
+            Some(other) if other != key => !SETTINGS.contains(&other),
+            _ => cited.marks & INVOLVES_OTHERS != 0,
+        };
+        if self.auth(event).iter().any(|&cited| involves_others(self.row(cited))) {
+            self.rows[event.index()].mark(INVOLVES_OTHERS);
+        }
+    }
+
     /// Notes that `parents` have an accepted descendant, and so does whatever lies behind those
     /// of them that were rejected.
     fn cover(&mut self, parents: &[Event]) {
         let mut pending = crate::Events::from_slice(parents);
         while let Some(event) = pending.pop() {
             let row = &mut self.rows[event.index()];
-            if std::mem::replace(&mut row.has_accepted_descendant, true) {
+            if !row.mark(HAS_ACCEPTED_DESCENDANT) {
                 continue;
             }
             if row.verdict.is_ok() {

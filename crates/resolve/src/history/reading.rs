@@ -8,7 +8,33 @@ use roomstate_rules::{Gist, Key};
 use smallvec::SmallVec;
 
 use super::{Change, History, Snapshot};
-use crate::{Event, Events, Facts, World};
+use crate::{Event, Events, Facts, Hints, World};
+
+impl History {
+    /// Visits, in order, every key at which two states differ, with the entry on each side.
+    pub fn visit_differing_entries(
+        &self,
+        states: [Snapshot; 2],
+        mut visit: impl FnMut(Key, Change),
+    ) {
+        let _ = self.arrays.diff(states.map(|state| state.entries), &mut |key, events| {
+            visit(Key::from_index(key), events.map(Event::decode));
+            ControlFlow::Continue(())
+        });
+    }
+
+    /// Visits, in order, every event whose count differs between two closures, with both counts.
+    pub fn visit_differing_counts(
+        &self,
+        states: [Snapshot; 2],
+        mut visit: impl FnMut(Event, [u32; 2]),
+    ) {
+        let _ = self.arrays.diff(states.map(|state| state.counts), &mut |event, counts| {
+            visit(Event::from_index(event), counts);
+            ControlFlow::Continue(())
+        });
+    }
+}
 
 impl World for History {
     type State = Snapshot;
@@ -57,6 +83,10 @@ impl World for History {
         })
     }
 
+    fn hints(&self, event: Event) -> Hints {
+        self.events.hints(event)
+    }
+
     fn entry(&mut self, state: Snapshot, key: Key) -> Result<Option<Event>, Infallible> {
         Ok(self.get(state, key))
     }
@@ -70,10 +100,7 @@ impl World for History {
         states: [Snapshot; 2],
     ) -> Result<Vec<(Key, Change)>, Infallible> {
         let mut found = Vec::new();
-        let _ = self.arrays.diff(states.map(|state| state.entries), &mut |key, events| {
-            found.push((Key::from_index(key), events.map(Event::decode)));
-            ControlFlow::Continue(())
-        });
+        self.visit_differing_entries(states, |key, change| found.push((key, change)));
         Ok(found)
     }
 
@@ -82,10 +109,7 @@ impl World for History {
         states: [Snapshot; 2],
     ) -> Result<Vec<(Event, [u32; 2])>, Infallible> {
         let mut found = Vec::new();
-        let _ = self.arrays.diff(states.map(|state| state.counts), &mut |event, counts| {
-            found.push((Event::from_index(event), counts));
-            ControlFlow::Continue(())
-        });
+        self.visit_differing_counts(states, |event, counts| found.push((event, counts)));
         Ok(found)
     }
 

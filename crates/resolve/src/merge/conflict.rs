@@ -152,6 +152,7 @@ impl Conflict {
         }
 
         let mut touched = sorted(touched);
+        self.subgraph.forget_hints();
         if has_subgraph && self.update_subgraph_ends(world, first, &touched)? {
             touched = sorted(self.events.keys().copied());
         }

@@ -1,6 +1,8 @@
 //! The one walk that v2.1 needs: whether an event's auth chain holds a conflicted event.
 
 use hashbrown::HashMap;
+use roomstate_rules::Key;
+use smallvec::{SmallVec, smallvec};
 
 use crate::{Event, World};
 
@@ -8,11 +10,20 @@ use crate::{Event, World};
 /// none, and never walk.
 #[derive(Debug, Default)]
 pub struct Subgraph {
-    /// Each with its height.
-    ends: HashMap<Event, u32>,
-    /// The least of those heights, once it was needed. Nothing at or below it leads to an end.
-    floor: Option<u32>,
+    /// Each with its key and height.
+    ends: HashMap<Event, (Key, u32)>,
+    /// Worked out when first needed.
+    floors: Option<Floors>,
     leads: HashMap<Event, bool>,
+}
+
+/// The least heights of the ends. Nothing at or below such a height leads to one of them.
+#[derive(Debug)]
+struct Floors {
+    of_all: u32,
+    by_key: HashMap<Key, u32>,
+    /// Of those that may underlie settings. A new setting can lower it.
+    under_settings: Option<u32>,
 }
 
 impl Subgraph {
@@ -23,16 +34,23 @@ impl Subgraph {
         event: Event,
         is_end: bool,
     ) -> Result<bool, W::Error> {
-        let changed = if is_end {
-            self.ends.insert(event, world.facts(event)?.height).is_none()
+        let changed = if is_end && let Some(key) = world.key(event)? {
+            self.ends.insert(event, (key, world.facts(event)?.height)).is_none()
         } else {
             self.ends.remove(&event).is_some()
         };
         if changed {
-            self.floor = None;
+            self.floors = None;
             self.leads = HashMap::new();
         }
         Ok(changed)
+    }
+
+    /// Says that the world may have more events now, and so other [hints](World::hints).
+    pub fn forget_hints(&mut self) {
+        if let Some(floors) = &mut self.floors {
+            floors.under_settings = None;
+        }
     }
 
     /// Whether there is an end in the auth chain of `start`.
@@ -41,18 +59,17 @@ impl Subgraph {
         world: &mut W,
         start: Event,
     ) -> Result<bool, W::Error> {
-        if self.floor.is_none() {
-            self.floor = self.ends.values().copied().min();
+        if self.ends.is_empty() || !self.may_lead(world, start)? {
+            return Ok(false);
         }
-        let Some(floor) = self.floor else { return Ok(false) };
-        let mut stack = vec![start];
+        let mut stack: SmallVec<[Event; 8]> = smallvec![start];
         while let Some(&event) = stack.last() {
             if self.leads.contains_key(&event) {
                 stack.pop();
                 continue;
             }
             let (mut leads, mut unknown) = (false, None);
-            if world.facts(event)?.height > floor {
+            if self.may_lead(world, event)? {
                 for cited in world.auth_events(event)? {
                     match self.leads.get(&cited) {
                         _ if self.ends.contains_key(&cited) => leads = true,
@@ -67,5 +84,32 @@ impl Subgraph {
             }
         }
         Ok(self.leads[&start])
+    }
+
+    /// Whether `event` is higher than some end that could be in its auth chain.
+    fn may_lead<W: World>(&mut self, world: &mut W, event: Event) -> Result<bool, W::Error> {
+        let floors = self.floors.get_or_insert_with(|| Floors::of(&self.ends));
+        let height = world.facts(event)?.height;
+        if height <= floors.of_all || world.hints(event).may_involve_others {
+            return Ok(height > floors.of_all);
+        }
+        let under_settings = *floors.under_settings.get_or_insert_with(|| {
+            let ends = self.ends.iter().filter(|(end, _)| world.hints(**end).may_underlie_settings);
+            ends.map(|(_, &(_, height))| height).min().unwrap_or(u32::MAX)
+        });
+        let of_own_key = world.key(event)?.and_then(|key| floors.by_key.get(&key));
+        Ok(height > under_settings || of_own_key.is_some_and(|&floor| height > floor))
+    }
+}
+
+impl Floors {
+    fn of(ends: &HashMap<Event, (Key, u32)>) -> Self {
+        let mut floors = Self { of_all: u32::MAX, by_key: HashMap::new(), under_settings: None };
+        for &(key, height) in ends.values() {
+            floors.of_all = floors.of_all.min(height);
+            let floor = floors.by_key.entry(key).or_insert(height);
+            *floor = height.min(*floor);
+        }
+        floors
     }
 }
