@@ -2,16 +2,14 @@
 
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use indicatif::{ProgressBar, ProgressStyle};
 use roomstate_event::{EventId, Keys};
 use roomstate_room::Log;
 use roomstate_store::FileLog;
-use roomstate_store::import::{EventsFile, Import, Imported, LineError, Observer, Stage};
+use roomstate_store::import::{EventsFile, Import, Imported};
 
-use crate::output::tell;
+use crate::progress::Reporter;
 
 /// The arguments that name a room on disk.
 #[derive(clap::Args)]
@@ -58,55 +56,4 @@ const MAX_THREADS: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 pub fn read_keys(path: &Path) -> Result<Keys> {
     let failure = || format!("cannot use the keys in {}", path.display());
     Keys::from_json(&std::fs::read(path).with_context(failure)?).with_context(failure)
-}
-
-/// Shows a bar on a terminal, and elsewhere a line every few seconds.
-struct Reporter {
-    bar: ProgressBar,
-    total_bytes: u64,
-    shown_bytes: u64,
-    last_told: Instant,
-    bad_lines: u64,
-}
-
-impl Reporter {
-    const STEP_BYTES: u64 = 1 << 20;
-    const LINE_INTERVAL: Duration = Duration::from_secs(5);
-
-    fn new(total_bytes: u64) -> Self {
-        let style = ProgressStyle::with_template("{msg:16} {wide_bar} {percent:>3}%");
-        let bar = ProgressBar::new(total_bytes).with_style(style.expect("the template is valid"));
-        Self { bar, total_bytes, shown_bytes: 0, last_told: Instant::now(), bad_lines: 0 }
-    }
-
-    fn finish(self) {
-        self.bar.finish_and_clear();
-        if self.bad_lines > 0 {
-            tell(format_args!("lines that did not count: {}", self.bad_lines));
-        }
-    }
-}
-
-impl Observer for Reporter {
-    fn bad_line(&mut self, line: u64, error: LineError) {
-        self.bad_lines += 1;
-        self.bar.suspend(|| tell(format_args!("line {line}: {error}")));
-    }
-
-    fn progress(&mut self, stage: Stage, bytes_read: u64) {
-        if bytes_read.abs_diff(self.shown_bytes) < Self::STEP_BYTES {
-            return;
-        }
-        self.shown_bytes = bytes_read;
-        let doing = match stage {
-            Stage::FindingRoom => "finding the room",
-            Stage::Resolving => "resolving",
-        };
-        self.bar.set_message(doing);
-        self.bar.set_position(bytes_read);
-        if self.bar.is_hidden() && self.last_told.elapsed() >= Self::LINE_INTERVAL {
-            self.last_told = Instant::now();
-            tell(format_args!("{doing}: {}%", 100 * bytes_read / self.total_bytes.max(1)));
-        }
-    }
 }

@@ -1,9 +1,10 @@
-//! The `roomstate` command: one module for each subcommand, and [`input`] and [`output`] for what
-//! they share.
+//! The `roomstate` command: one module for each subcommand, and [`input`], [`progress`] and
+//! [`output`] for what they share.
 
 mod import;
 mod input;
 mod output;
+mod progress;
 mod resolve;
 mod serve;
 

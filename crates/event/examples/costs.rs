@@ -49,7 +49,6 @@ fn main() {
             assert!(batch.verify());
         });
     }
-    candidates(&joins, &keys);
 }
 
 /// Signed joins, each with one parent and three auth events. Server n gets a share of about 1/n.
@@ -98,57 +97,4 @@ fn time<T>(name: &str, step: usize, mut work: impl FnMut(usize) -> T) {
     });
     passes.sort_by(f64::total_cmp);
     println!("{name:36} {:6.2} to {:6.2} µs an event", passes[0], passes[2]);
-}
-
-/// Other ways to check signatures. Messages and keys are at hand, which saves them about 1 µs.
-fn candidates(joins: &[Pdu], keys: &Keys) {
-    use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsBasepointTable};
-    use curve25519_dalek::traits::BasepointTable;
-    use curve25519_dalek::{EdwardsPoint, Scalar};
-
-    let signed = |join: &Pdu| {
-        let signature = join.signatures().next().unwrap();
-        let key = *keys.get(signature.server, signature.key_id).unwrap();
-        (key, join.signed_bytes(), *signature.bytes)
-    };
-    let items: Vec<_> = joins.iter().map(signed).collect();
-    let point = |i: usize| CompressedEdwardsY(*items[i].0.as_bytes()).decompress().unwrap();
-    let points: Vec<_> = (0..EVENTS).map(point).collect();
-    let scalars = |i: usize| {
-        let (key, message, signature) = &items[i];
-        let k = sha2::Sha512::new_with_prefix(&signature[..32]).chain_update(key.as_bytes());
-        let k = Scalar::from_bytes_mod_order_wide(&k.chain_update(message).finalize().into());
-        (k, Scalar::from_canonical_bytes(*signature.last_chunk().unwrap()).unwrap())
-    };
-    let holds = |i: usize, r: EdwardsPoint| {
-        assert!(r.compress().0 == items[i].2[..32] && !r.is_small_order());
-    };
-    let dalek: Vec<ed25519_dalek::VerifyingKey> =
-        points.iter().map(|&point| point.into()).collect();
-    time_each("verify_strict", |i| {
-        dalek[i].verify_strict(&items[i].1, &items[i].2.into()).unwrap()
-    });
-    time_each("key.verify", |i| assert!(items[i].0.verify(&items[i].1, &items[i].2)));
-    time_each("without decompressing R", |i| {
-        let (k, s) = scalars(i);
-        holds(i, EdwardsPoint::vartime_double_scalar_mul_basepoint(&k, &-points[i], &s));
-    });
-    let mut tables = std::collections::HashMap::new();
-    time_each("a 30 KB table for each key", |i| {
-        let (k, s) = scalars(i);
-        let table = (tables.entry(*items[i].0.as_bytes()))
-            .or_insert_with(|| Box::new(EdwardsBasepointTable::create(&points[i])));
-        holds(i, EdwardsPoint::mul_base(&s) - table.mul_base(&k));
-    });
-    time_each("decompressing alone", point);
-    for size in [64, 1024, 16_384, EVENTS] {
-        time(&format!("zebra, batches of {size}"), size, |start| {
-            let mut batch = ed25519_zebra::batch::Verifier::new();
-            for (key, message, signature) in &items[start..][..size] {
-                let key = ed25519_zebra::VerificationKeyBytes::from(*key.as_bytes());
-                batch.queue((key, ed25519_zebra::Signature::from(*signature), message));
-            }
-            batch.verify(zebra_rand::rng()).unwrap();
-        });
-    }
 }

@@ -1,6 +1,5 @@
 //! A log in a scratch file, so that the command line can resolve rooms larger than its memory.
 
-use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 
@@ -19,14 +18,14 @@ pub struct FileLog {
     flushed_bytes: u64,
     /// Whole records that follow those in the file.
     tail: Vec<u8>,
-    removed: HashSet<u64>,
+    removed: Places,
 }
 
 impl FileLog {
     /// An empty log in the system's folder for temporary files (`TMPDIR`).
     pub fn scratch() -> io::Result<Self> {
         let file = tempfile::tempfile()?;
-        Ok(Self { file, flushed_bytes: 0, tail: Vec::new(), removed: HashSet::new() })
+        Ok(Self { file, flushed_bytes: 0, tail: Vec::new(), removed: Places::default() })
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -51,7 +50,7 @@ impl Log for FileLog {
     }
 
     fn read(&mut self, at: u64, record: &mut Vec<u8>) -> io::Result<()> {
-        if self.removed.contains(&at) {
+        if self.removed.contains(at) {
             return Err(io::ErrorKind::NotFound.into());
         }
         if let Some(offset) = at.checked_sub(self.flushed_bytes) {
@@ -74,12 +73,34 @@ impl Log for FileLog {
         let (mut at, mut record) = (0, Vec::new());
         while at < self.flushed_bytes {
             read_record(&mut input, &mut record)?;
-            if !self.removed.contains(&at) {
+            if !self.removed.contains(at) {
                 visit(at, &record)?;
             }
             at += (size_of::<u32>() + record.len()) as u64;
         }
         Ok(())
+    }
+}
+
+/// A set of places, as one bit for every four bytes of the file: no record is shorter. A room that
+/// arrives backwards removes a record for each event, and a hash set of those is three times larger.
+#[derive(Debug, Default)]
+struct Places(Vec<u64>);
+
+impl Places {
+    fn insert(&mut self, at: u64) {
+        let (word, bit) = Self::locate(at);
+        self.0.resize(self.0.len().max(word + 1), 0);
+        self.0[word] |= bit;
+    }
+
+    fn contains(&self, at: u64) -> bool {
+        let (word, bit) = Self::locate(at);
+        self.0.get(word).is_some_and(|word| word & bit != 0)
+    }
+
+    fn locate(at: u64) -> (usize, u64) {
+        ((at / 4 / 64) as usize, 1 << (at / 4 % 64))
     }
 }
 
