@@ -38,6 +38,17 @@ fn events_are_validly_signed_and_nearly_all_accepted() {
 }
 
 #[test]
+fn origin_notes_cover_every_event() {
+    let room = small_room(Shape::Harbor, RoomVersion::V12, 1);
+    let mut noted = HashSet::new();
+    for note in &room.notes {
+        note.check(room.manifest.create_id, &room.servers.keys()).unwrap();
+        noted.extend(note.events.iter().map(|&id| (note.signature.server.as_str(), id)));
+    }
+    assert_eq!(noted, room.events.iter().map(|event| (event.origin(), event.id())).collect());
+}
+
+#[test]
 fn the_seed_alone_decides_the_room() {
     let lines = |seed, threads| {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();

@@ -15,7 +15,9 @@ mod script;
 mod story;
 mod timeline;
 
-use roomstate_event::Pdu;
+use rayon::prelude::*;
+use roomstate_certificate::OriginNote;
+use roomstate_event::{EventId, Pdu};
 
 pub use command::{Args, parse_scale, run, write_room};
 pub use manifest::{Manifest, Partition, Side};
@@ -26,6 +28,8 @@ pub use recipe::{Recipe, Shape};
 pub struct GeneratedRoom {
     /// The signed events, ancestors first.
     pub events: Vec<Pdu>,
+    /// Each server's latest origin note, which covers all its events.
+    pub notes: Vec<OriginNote>,
     /// Where to find what among them.
     pub manifest: Manifest,
     /// The servers that signed them.
@@ -35,20 +39,30 @@ pub struct GeneratedRoom {
 /// Generates a room in memory.
 pub fn generate(recipe: &Recipe) -> anyhow::Result<GeneratedRoom> {
     let mut events = Vec::new();
-    let manifest = stream(recipe, |batch| {
+    let (manifest, notes) = stream(recipe, |batch| {
         events.extend(batch);
         Ok(())
     })?;
-    Ok(GeneratedRoom { events, servers: manifest.servers(), manifest })
+    Ok(GeneratedRoom { events, notes, servers: manifest.servers(), manifest })
 }
 
 /// Generates a room and passes its events to `sink` in batches, ancestors first.
 pub fn stream(
     recipe: &Recipe,
     sink: impl FnMut(Vec<Pdu>) -> anyhow::Result<()> + Send,
-) -> anyhow::Result<Manifest> {
+) -> anyhow::Result<(Manifest, Vec<OriginNote>)> {
     let servers = Servers::new(recipe.seed, recipe.servers);
     let story = story::tell(recipe, &servers);
     let (room_id, ids) = mint::mint(&story.script, sink)?;
-    Ok(Manifest::new(&story, room_id, &ids))
+    Ok((Manifest::new(&story, room_id, &ids), notes(&story.script, &ids)))
+}
+
+fn notes(script: &script::Script, ids: &[EventId]) -> Vec<OriginNote> {
+    let mut by_origin = vec![Vec::new(); script.recipe.servers];
+    for (draft, &id) in script.drafts.iter().zip(ids) {
+        by_origin[script.homes[draft.sender]].push(id);
+    }
+    let origins = by_origin.into_par_iter().zip(script.servers.signing_keys());
+    let origins = origins.filter(|(events, _)| !events.is_empty());
+    origins.map(|(events, key)| OriginNote::new(ids[0], events, key)).collect()
 }
