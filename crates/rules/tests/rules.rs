@@ -156,9 +156,10 @@ fn codes_names_and_sizes() {
 
 /// Each room of a file, once for each of its versions, with the abbreviations spelled out.
 fn rooms(file: &str) -> Vec<(RoomVersion, Vec<String>)> {
-    let lets = file.lines().filter_map(|line| line.strip_prefix("let ")?.split_once(' '));
+    let lets =
+        Vec::from_iter(file.lines().filter_map(|line| line.strip_prefix("let ")?.split_once(' ')));
     let spell_out = |line: &str| {
-        lets.clone().rev().fold(line.to_owned(), |line, (name, text)| line.replace(name, text))
+        lets.iter().rev().fold(line.to_owned(), |line, (name, text)| line.replace(name, text))
     };
     let mut rooms = Vec::new();
     for block in format!("\n{file}").split("\nroom ").skip(1) {

@@ -7,8 +7,10 @@ mod compare;
 mod partition;
 mod vectors;
 
+use clap::ValueEnum;
 use rayon::prelude::*;
-use roomstate_event::Pdu;
+use roomstate_event::{Pdu, RoomVersion};
+use roomstate_lab::generate::{Recipe, Shape, generate};
 use roomstate_lab::hostile;
 use roomstate_lab::reference::{Reference, Variant};
 
@@ -33,6 +35,18 @@ fn larger_partitions() {
 #[test]
 fn long_heals() {
     seeds(3).for_each(|seed| put_to_the_test(seed, &partition::room(seed, 40, 750)));
+}
+
+/// The rooms of the benchmarks, at a size that the reference can follow.
+#[test]
+fn generated_shapes() {
+    let shapes = Shape::value_variants();
+    seeds(shapes.len() as u64).for_each(|seed| {
+        let shape = shapes[seed as usize % shapes.len()];
+        let scale = if shape == Shape::Harbor { 0.0005 } else { 0.005 };
+        let recipe = Recipe::new(shape, RoomVersion::ALL[(seed as usize + 2) % 3], scale, seed);
+        put_to_the_test(seed, &generate(&recipe).unwrap().events);
+    });
 }
 
 /// Agreeing with the reference would mean little on rooms where a wrong resolver agrees too.
