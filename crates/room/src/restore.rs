@@ -2,7 +2,10 @@
 
 use std::io;
 
+use hashbrown::HashMap;
+use roomstate_event::EventId;
 use roomstate_event::codec::DecodeError;
+use roomstate_resolve::Event;
 
 use crate::entry;
 use crate::room::Dag;
@@ -12,6 +15,7 @@ impl<L: Log> Room<L> {
     /// The room that wrote `log`.
     pub fn restore(mut log: L) -> Result<Self, RoomError> {
         let (mut dag, mut waiting) = (None::<Dag>, Vec::new());
+        let mut redacted = HashMap::new();
         log.scan(&mut |place, record| {
             let restored = match &mut dag {
                 None => entry::read_header(record).map(|create| dag = Some(Dag::new(&create))),
@@ -19,13 +23,14 @@ impl<L: Log> Room<L> {
                     waiting.push(place);
                     Ok(())
                 }
-                Some(dag) => dag.restore_resolved(place, record),
+                Some(dag) => dag.restore_resolved(place, record, &mut redacted),
             };
             restored.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
         })?;
         let dag = dag.filter(|dag| !dag.history.is_empty());
         let mut room =
             Self { log, dag: dag.ok_or(DecodeError("the log holds no room"))?, buffer: Vec::new() };
+        room.dag.history.finish_restoring();
         for place in waiting {
             let pdu = room.read_waiting(place)?;
             let Err(missing) = room.dag.history.find_edges(&pdu) else {
@@ -38,9 +43,15 @@ impl<L: Log> Room<L> {
 }
 
 impl Dag {
-    fn restore_resolved(&mut self, place: u64, record: &[u8]) -> Result<(), RoomError> {
+    /// `redacted` holds the events that a second record, with a whole copy, may follow.
+    fn restore_resolved(
+        &mut self,
+        place: u64,
+        record: &[u8],
+        redacted: &mut HashMap<EventId, Event>,
+    ) -> Result<(), RoomError> {
         let (entry, body) = entry::read_resolved(record, &self.history)?;
-        if let Some(event) = self.history.find(&entry.link.id) {
+        if let Some(event) = redacted.remove(&entry.link.id) {
             self.redacted.remove(&event);
             self.places[event.index()] = place;
             return Ok(());
@@ -48,6 +59,7 @@ impl Dag {
         let pdu = entry.unpack(body, &self.history)?;
         let event = self.history.restore(&pdu, &entry.edges, entry.saved)?;
         self.note(event, entry.link.seal, place, &pdu);
+        redacted.extend((!pdu.is_whole()).then(|| (pdu.id(), event)));
         Ok(())
     }
 }

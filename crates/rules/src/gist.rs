@@ -37,8 +37,14 @@ impl Gist {
     /// Reads `pdu`, an event of the room that `create` began. Whatever is malformed in its content
     /// is noted, and rejects the event when it is checked.
     pub fn of(pdu: &Pdu, create: EventId, names: &mut Names) -> Gist {
-        let event_type = names.symbol(pdu.event_type());
         let sender = names.user(pdu.sender());
+        Gist::with_sender(pdu, sender, create, names)
+    }
+
+    /// The same as [`Gist::of`], for a caller who knows the sender's key. That spares a search
+    /// among all the room's users.
+    pub fn with_sender(pdu: &Pdu, sender: Key, create: EventId, names: &mut Names) -> Gist {
+        let event_type = names.symbol(pdu.event_type());
         let key = pdu.state_key().map(|state_key| {
             let own_membership = event_type == Symbol::MEMBER && state_key == pdu.sender();
             if own_membership { sender } else { names.key_of(event_type, state_key) }

@@ -83,7 +83,7 @@ impl Names {
     /// How many keys there are.
     #[expect(clippy::len_without_is_empty, reason = "the constant keys are always there")]
     pub fn len(&self) -> usize {
-        self.keys.entries.ends.len()
+        self.keys.entries.len()
     }
 
     pub(crate) fn symbol(&mut self, text: &str) -> Symbol {
@@ -122,7 +122,7 @@ struct Interner<Tag> {
 
 impl<Tag: Copy + Eq + std::hash::Hash> Interner<Tag> {
     fn new() -> Self {
-        let entries = Entries { tags: Vec::new(), ends: Vec::new(), text: String::new() };
+        let entries = Entries { ends: Vec::new(), text: String::new() };
         Interner { entries, table: HashTable::new(), hasher: Default::default() }
     }
 
@@ -134,8 +134,16 @@ impl<Tag: Copy + Eq + std::hash::Hash> Interner<Tag> {
     fn intern(&mut self, tag: Tag, text: &str) -> u32 {
         self.find(tag, text).unwrap_or_else(|| {
             let index = self.entries.push(tag, text);
+            let mut unlisted = index..=index;
+            if self.table.len() == self.table.capacity() {
+                // Left to grow by itself, the table would read the strings in random order.
+                self.table = HashTable::with_capacity(2 * self.table.len());
+                unlisted = 0..=index;
+            }
             let hash_of = |&index: &u32| self.hasher.hash_one(self.entries.get(index));
-            self.table.insert_unique(hash_of(&index), index, hash_of);
+            for index in unlisted {
+                self.table.insert_unique(hash_of(&index), index, hash_of);
+            }
             index
         })
     }
@@ -144,23 +152,26 @@ impl<Tag: Copy + Eq + std::hash::Hash> Interner<Tag> {
 /// Tagged strings, back to back in one allocation.
 #[derive(Clone, Debug)]
 struct Entries<Tag> {
-    tags: Vec<Tag>,
-    ends: Vec<usize>,
+    /// Where each string ends, and its tag.
+    ends: Vec<(usize, Tag)>,
     text: String,
 }
 
 impl<Tag: Copy> Entries<Tag> {
+    fn len(&self) -> usize {
+        self.ends.len()
+    }
+
     fn get(&self, index: u32) -> (Tag, &str) {
-        let index = index as usize;
-        let start = index.checked_sub(1).map_or(0, |before| self.ends[before]);
-        (self.tags[index], &self.text[start..self.ends[index]])
+        let (end, tag) = self.ends[index as usize];
+        let start = index.checked_sub(1).map_or(0, |before| self.ends[before as usize].0);
+        (tag, &self.text[start..end])
     }
 
     fn push(&mut self, tag: Tag, text: &str) -> u32 {
         let index = u32::try_from(self.ends.len()).expect("memory ends before 2^32 names");
         self.text.push_str(text);
-        self.ends.push(self.text.len());
-        self.tags.push(tag);
+        self.ends.push((self.text.len(), tag));
         index
     }
 }

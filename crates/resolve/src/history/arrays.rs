@@ -55,6 +55,11 @@ impl Arrays {
         }
     }
 
+    /// The array that starts with `values`. It shares what it can with `like`.
+    pub fn assign(&mut self, like: Array, values: &[u32]) -> Array {
+        Array(self.assign_below(like.0, TOP_SHIFT, values))
+    }
+
     /// Visits, in order, every index at which two arrays differ, with the value on each side.
     pub fn diff(
         &self,
@@ -99,11 +104,25 @@ impl Arrays {
             *child =
                 if shift == 0 { value } else { self.set_below(*child, shift - BITS, run, read) };
         }
+        self.add(copy)
+    }
+
+    fn assign_below(&mut self, node: u32, shift: u32, values: &[u32]) -> u32 {
+        let old = self.nodes[node as usize].0;
+        let mut new = [0; WIDTH];
+        for (slot, part) in values.chunks(1 << shift).enumerate() {
+            new[slot] =
+                if shift == 0 { part[0] } else { self.assign_below(old[slot], shift - BITS, part) };
+        }
+        if new == old { node } else { self.add(Node(new)) }
+    }
+
+    fn add(&mut self, node: Node) -> u32 {
         let Some(place) = self.free.pop() else {
-            self.nodes.push(copy);
+            self.nodes.push(node);
             return self.nodes.len() as u32 - 1;
         };
-        self.nodes[place as usize] = copy;
+        self.nodes[place as usize] = node;
         place
     }
 

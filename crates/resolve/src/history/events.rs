@@ -147,9 +147,19 @@ impl EventTable {
         self.edges.extend(edges.iter());
         self.ids.push(id);
         self.derive_hints(event);
-        let hash = |event: &Event| self.hasher.hash_one(self.ids[event.index()]);
-        self.by_id.insert_unique(hash(&event), event, hash);
         event
+    }
+
+    /// Lets [`Self::find`] see the events pushed since the last call. Many at once go faster.
+    pub fn index(&mut self) {
+        if self.by_id.capacity() < self.len() {
+            // Left to grow by itself, the table would read the IDs in random order.
+            self.by_id = HashTable::with_capacity(self.len());
+        }
+        let hash = |event: &Event| self.hasher.hash_one(self.ids[event.index()]);
+        for event in (self.by_id.len()..self.len()).map(Event::from_index) {
+            self.by_id.insert_unique(hash(&event), event, hash);
+        }
     }
 
     pub fn set_after(&mut self, event: Event, after: StateId) {

@@ -6,11 +6,11 @@
 mod arrays;
 mod events;
 mod reading;
+mod recall;
 mod reuse;
 mod saved;
 mod states;
 
-use hashbrown::HashMap;
 use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_rules::{Gist, Key, Names};
 
@@ -20,7 +20,6 @@ use self::reuse::Reuse;
 pub use self::saved::Saved;
 use self::states::States;
 pub use self::states::{Change, Moment, Snapshot, StateId};
-use crate::closure::recount;
 use crate::{Edges, Event, Outcome, Verdict, World, apply, step};
 
 /// How many of the states that were used last stay ready to read.
@@ -108,12 +107,14 @@ impl History {
 
     /// Takes the [`step`] to a new event, whose parents are `edges`.
     pub fn add(&mut self, pdu: &Pdu, edges: &Edges) -> Result<Event, HistoryError> {
-        let gist = self.admit(pdu)?;
+        self.admit(pdu)?;
+        let gist = self.gist_of(pdu);
         self.tidy();
         let Ok(Outcome { before, verdict, facts }) = step(self, &gist, edges);
         let key = gist.key().filter(|_| verdict.is_ok());
         let row = Row::new(gist, pdu.origin_server_ts(), verdict, [before.id; 2]);
         let event = self.events.push(pdu.id(), row, edges, facts);
+        self.events.index();
         let Ok(after) = apply(self, before, key.map(|key| (key, Some(event))));
         self.events.set_after(event, after.id);
         self.states.claim(before.id, event);
@@ -124,28 +125,6 @@ impl History {
     /// What the rules need of an event that may or may not be added later.
     pub fn gist_of(&mut self, pdu: &Pdu) -> Gist {
         Gist::of(pdu, self.create, &mut self.names)
-    }
-
-    /// Makes a state ready to read. That costs its distance from the nearest one that is.
-    pub fn snapshot(&mut self, state: StateId) -> Snapshot {
-        if let Some(snapshot) = self.states.touch(state) {
-            return snapshot;
-        }
-        let route = self.states.route(state);
-        let undone = route.undo.iter().map(|&state| (state, 0));
-        let redone = route.redo.iter().rev().map(|&state| (state, 1));
-        let mut entries = HashMap::new();
-        for (state, side) in undone.chain(redone) {
-            entries.extend(self.states.changes(state).iter().map(|&c| (self.key_of(c), c[side])));
-        }
-        let mut changes: Vec<_> = entries
-            .into_iter()
-            .filter_map(|(key, new)| Some((key?, [self.get(route.start, key?), new])))
-            .filter(|(_, [old, new])| old != new)
-            .collect();
-        changes.sort_unstable();
-        let Ok(counts) = recount(self, route.start, &changes);
-        self.write(state, route.start, &changes, &counts)
     }
 
     /// Whether a state is ready to read.
@@ -262,18 +241,18 @@ impl History {
         entries.into_iter().filter_map(|(key, [_, event])| Some((key, event?)))
     }
 
-    fn admit(&mut self, pdu: &Pdu) -> Result<Gist, HistoryError> {
+    fn admit(&self, pdu: &Pdu) -> Result<(), HistoryError> {
         self.check_copy(pdu)?;
         // One event names fewer keys than it has bytes.
         let numbers = self.len().max(self.names.len() + 65_536);
         if numbers >= arrays::LENGTH || !self.events.has_room() || !self.states.has_room() {
             return Err(HistoryError::Full);
         }
-        Ok(self.gist_of(pdu))
+        Ok(())
     }
 
     fn key_of(&self, [old, new]: Change) -> Option<Key> {
-        self.gist_at(old.or(new)?).key()
+        self.gist_at(new.or(old)?).key()
     }
 
     /// Makes `state` ready to read, from another state and changes that are in order.

@@ -2,6 +2,7 @@
 
 use hashbrown::HashMap;
 use roomstate_event::Pdu;
+use roomstate_rules::Gist;
 
 use super::events::Row;
 use super::{Change, History, HistoryError, Moment, StateId};
@@ -52,13 +53,21 @@ impl History {
     }
 
     /// Adds an event as [`Self::add`] once did. `saved` may name only events that are here.
+    /// It cannot be [found](Self::find) before [`Self::finish_restoring`].
     pub fn restore(
         &mut self,
         pdu: &Pdu,
         edges: &Edges,
         saved: Saved,
     ) -> Result<Event, HistoryError> {
-        let (gist, event) = (self.admit(pdu)?, Event::from_index(self.len()));
+        self.admit(pdu)?;
+        let is_about_sender =
+            pdu.event_type() == "m.room.member" && pdu.state_key() == Some(pdu.sender());
+        let gist = match self.key_of([saved.replaced, None]).filter(|_| is_about_sender) {
+            Some(sender) => Gist::with_sender(pdu, sender, self.create, &mut self.names),
+            None => self.gist_of(pdu),
+        };
+        let event = Event::from_index(self.len());
         let mut before = match saved.base {
             Some(Moment { event, after: true }) => self.after(event),
             Some(Moment { event, after: false }) => self.before(event),
@@ -78,5 +87,10 @@ impl History {
         self.states.claim(after, event);
         let row = Row::new(gist, pdu.origin_server_ts(), saved.verdict, [before, after]);
         Ok(self.events.push(pdu.id(), row, edges, facts))
+    }
+
+    /// Indexes the restored events.
+    pub fn finish_restoring(&mut self) {
+        self.events.index();
     }
 }

@@ -1,0 +1,81 @@
+//! Making an old state ready to read again.
+
+use hashbrown::HashMap;
+use roomstate_rules::Key;
+
+use super::states::Route;
+use super::{History, Snapshot, StateId};
+use crate::Event;
+use crate::closure::recount;
+
+/// Following one change costs about as much as sweeping over this many events.
+const SWEPT_FOR_EACH_CHANGE: usize = 16;
+
+impl History {
+    /// Makes a state ready to read. That costs its distance from the nearest one that is, and at
+    /// most a few sweeps over the room.
+    pub fn snapshot(&mut self, state: StateId) -> Snapshot {
+        if let Some(snapshot) = self.states.touch(state) {
+            return snapshot;
+        }
+        let route = self.states.route(state);
+        let changes = route.undo.iter().chain(&route.redo).map(|&at| self.states.changes(at).len());
+        if changes.sum::<usize>() * SWEPT_FOR_EACH_CHANGE < self.len() {
+            self.follow(state, &route)
+        } else {
+            self.sweep(state, &route)
+        }
+    }
+
+    /// Works out only the entries and counts that change on the way.
+    fn follow(&mut self, state: StateId, route: &Route) -> Snapshot {
+        let entries: HashMap<_, _> = self.entries_along(route).collect();
+        let mut changes: Vec<_> = entries
+            .into_iter()
+            .map(|(key, new)| (key, [self.get(route.start, key), new]))
+            .filter(|(_, [old, new])| old != new)
+            .collect();
+        changes.sort_unstable();
+        let Ok(counts) = recount(self, route.start, &changes);
+        self.write(state, route.start, &changes, &counts)
+    }
+
+    /// Counts the whole closure afresh. Citers come after what they cite, so one pass will do.
+    fn sweep(&mut self, id: StateId, route: &Route) -> Snapshot {
+        let mut entries = vec![0; self.names.len()];
+        self.visit_differing_entries([Snapshot::default(), route.start], |key, [_, event]| {
+            entries[key.index()] = Event::encode(event);
+        });
+        self.entries_along(route)
+            .for_each(|(key, event)| entries[key.index()] = Event::encode(event));
+
+        let (mut counts, mut len) = (vec![0; self.len()], 0);
+        for event in entries.iter().filter_map(|&entry| Event::decode(entry)) {
+            counts[event.index()] = 1;
+            len += 1;
+        }
+        for citer in (0..counts.len()).rev() {
+            if counts[citer] > 0 {
+                self.events
+                    .auth(Event::from_index(citer))
+                    .iter()
+                    .for_each(|cited| counts[cited.index()] += 1);
+            }
+        }
+        let entries = self.arrays.assign(route.start.entries, &entries);
+        let counts = self.arrays.assign(route.start.counts, &counts);
+        let snapshot = Snapshot { id, entries, counts, len };
+        self.states.remember(snapshot);
+        snapshot
+    }
+
+    /// The entries that are set or removed on the way, in order.
+    fn entries_along(&self, route: &Route) -> impl Iterator<Item = (Key, Option<Event>)> {
+        let undone = route.undo.iter().map(|&state| (state, 0));
+        let redone = route.redo.iter().rev().map(|&state| (state, 1));
+        undone.chain(redone).flat_map(move |(state, side)| {
+            let changes = self.states.changes(state).iter();
+            changes.filter_map(move |&change| Some((self.key_of(change)?, change[side])))
+        })
+    }
+}
