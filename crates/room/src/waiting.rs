@@ -88,11 +88,35 @@ impl Waiting {
             waiter = slot.next_waiter;
         }
         self.absent.remove(&slot);
-        if self.by_id.is_empty() {
-            *self = Self::default();
-        } else {
-            self.free.push(slot);
+        self.free.push(slot);
+        if self.free.len() > self.by_id.len() {
+            self.compact();
         }
+    }
+
+    /// Gives back the free slots. While a room that came backwards resolves, this table has to
+    /// shrink as the history grows, or both would be in memory at full size.
+    fn compact(&mut self) {
+        let mut moved_to = vec![END; self.slots.len()];
+        self.by_id.iter().for_each(|&slot| moved_to[slot as usize] = 0);
+        let mut kept = 0;
+        for (slot, new) in moved_to.iter_mut().enumerate().filter(|(_, new)| **new != END) {
+            self.slots.swap(kept, slot);
+            *new = kept as u32;
+            kept += 1;
+        }
+        self.slots.truncate(kept);
+        self.slots.shrink_to_fit();
+        self.free = Vec::new();
+
+        let moved = |slot: u32| moved_to.get(slot as usize).copied().unwrap_or(END);
+        for slot in &mut self.slots {
+            (slot.first_waiter, slot.next_waiter) =
+                (moved(slot.first_waiter), moved(slot.next_waiter));
+        }
+        self.absent = self.absent.iter().map(|&slot| moved(slot)).collect();
+        self.by_id.iter_mut().for_each(|slot| *slot = moved(*slot));
+        self.by_id.shrink_to_fit(|&slot| self.hasher.hash_one(self.slots[slot as usize].id));
     }
 
     fn find(&self, id: &EventId) -> Option<u32> {
