@@ -1,6 +1,8 @@
 //! What makes an event invalid whichever way it arrives.
 
-use super::{MEMBER, Pdu};
+use std::borrow::Cow;
+
+use super::Pdu;
 use crate::json::MAX_INTEGER;
 use crate::keys::KEY_ID_PREFIX;
 use crate::{EventError, EventId, server_of};
@@ -19,6 +21,10 @@ pub const MAX_AUTH_EVENTS: usize = 10;
 pub const MAX_INPUT_BYTES: usize = 16 * MAX_EVENT_BYTES;
 
 const MAX_IDENTIFIER_LEN: usize = 255;
+
+/// No sender's server has a longer name. Each signature holds its server's name, so without this
+/// bound a long name over many key IDs would cost their product in memory.
+pub(super) const MAX_SIGNER_BYTES: usize = 4 * MAX_IDENTIFIER_LEN;
 
 impl Pdu {
     /// Whether the sender, room ID, type or state key takes over 255 bytes.
@@ -59,7 +65,8 @@ impl Pdu {
         require(auth_count <= MAX_AUTH_EVENTS, "auth_events", "come to at most 10 events")?;
 
         // Nobody could sign for such an authoriser, so no copy of the event would be admitted.
-        let signable = self.event_type() != MEMBER || self.authorising_server() != Some(None);
+        let can_sign = |server: Cow<str>| server.len() <= MAX_SIGNER_BYTES;
+        let signable = self.authorising_server().is_none_or(|server| server.is_some_and(can_sign));
         require(signable, "join_authorised_via_users_server", "be a user ID")
     }
 

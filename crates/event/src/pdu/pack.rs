@@ -21,7 +21,7 @@
 
 use smallvec::SmallVec;
 
-use super::limits::MAX_INPUT_BYTES;
+use super::limits::{MAX_INPUT_BYTES, MAX_SIGNER_BYTES};
 use super::parse::is_extra;
 use super::{
     CREATE, Fields, HISTORY_VISIBILITY, Hashes, JOIN_RULES, MAX_AUTH_EVENTS, MAX_EVENT_BYTES,
@@ -269,7 +269,10 @@ impl Pdu {
             let is_foreign = tag % 2 == 1;
             let server = if is_foreign { input.str()? } else { origin };
             let names = Some((server, key_name));
-            if names <= previous || (is_foreign && server == origin) {
+            if server.len() > MAX_SIGNER_BYTES
+                || names <= previous
+                || (is_foreign && server == origin)
+            {
                 return Err(NOT_CANONICAL);
             }
             previous = names;

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use smallvec::SmallVec;
 
-use super::limits::{MAX_INPUT_BYTES, require};
+use super::limits::{MAX_INPUT_BYTES, MAX_SIGNER_BYTES, require};
 use super::redaction::extra_object;
 use super::{CREATE, Fields, Pdu};
 use crate::keys::KEY_ID_PREFIX;
@@ -55,7 +55,9 @@ impl Pdu {
             for (key_id, signature) in json::members(by_key) {
                 must_start(signature, '"')?;
                 let bytes = json::string(signature).and_then(|text| base64::decode_array(&text));
-                if let Some(bytes) = bytes.filter(|_| key_id.starts_with(KEY_ID_PREFIX)) {
+                let is_usable =
+                    key_id.starts_with(KEY_ID_PREFIX) && server.len() <= MAX_SIGNER_BYTES;
+                if let Some(bytes) = bytes.filter(|_| is_usable) {
                     self.set_signature(&server, &[&key_id], bytes);
                 }
             }

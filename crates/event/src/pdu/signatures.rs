@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use super::{Pdu, Span, append};
+use super::{MEMBER, Pdu, Span, append};
 use crate::{Keys, SignatureError, SigningKey, VerifyingKey, base64, json, server_of};
 
 /// A signature that a copy carries, right or wrong.
@@ -118,7 +118,7 @@ impl Pdu {
 
     /// `Some` for a join that names an authoriser, with that user's server if it has one.
     pub(super) fn authorising_server(&self) -> Option<Option<Cow<'_, str>>> {
-        if self.bare_membership().is_some() {
+        if self.event_type() != MEMBER || self.bare_membership().is_some() {
             return None;
         }
         let user = json::get(self.content(), "join_authorised_via_users_server")?;

@@ -119,6 +119,14 @@ fn what_relays_add_is_dropped() {
 }
 
 #[test]
+fn a_long_name_is_not_kept_for_each_of_many_signatures() {
+    let by_key: Value = (0..500).map(|n| (format!("ed25519:{n}"), "A".repeat(86))).collect();
+    let mut relayed = event(json!({}));
+    relayed["signatures"] = json!({"x".repeat(5000): by_key});
+    assert_eq!(parse(&relayed, V11).signatures().len(), 0);
+}
+
+#[test]
 fn a_tampered_copy_is_redacted() {
     let whole = parse(&event(json!({})), V11);
     let mut tampered = event(json!({}));
