@@ -134,6 +134,12 @@ impl<L: Log> Room<L> {
         self.read_pdu(Event::from_index(position))
     }
 
+    /// The sender of the event at a position below [`Self::len`].
+    pub fn sender_at(&self, position: usize) -> &str {
+        let history = &self.dag.history;
+        history.names().name(history.gist_at(Event::from_index(position)).sender()).1
+    }
+
     /// The verdict of the event at a position below [`Self::len`].
     pub fn verdict_at(&self, position: usize) -> Verdict {
         self.dag.history.verdict(Event::from_index(position))
@@ -162,6 +168,20 @@ impl<L: Log> Room<L> {
         self.dag.history.tidy();
         let Ok(state) = self.dag.history.state_after(&events);
         Ok(state.id())
+    }
+
+    /// A measure of what resolving the states after these events costs: the entries in which each
+    /// differs from the one before it, summed.
+    pub fn conflict_size(&mut self, ids: &[EventId]) -> Result<usize, RoomError> {
+        let mut size = 0;
+        for pair in ids.windows(2) {
+            let states = [self.state_after(&pair[..1])?, self.state_after(&pair[1..])?];
+            self.dag.history.tidy();
+            let states = states.map(|state| self.dag.history.snapshot(state));
+            let Ok(differing) = self.dag.history.differing_entries(states);
+            size += differing.len();
+        }
+        Ok(size)
     }
 
     /// A state's hash.

@@ -6,23 +6,24 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context as _, Result};
 use axum::Router;
 use axum::extract::FromRef;
-use roomstate_event::{Keys, Pdu, SigningKey};
+use roomstate_event::{Pdu, SigningKey};
 use roomstate_federation::{Client, ClientSettings, Identity, Keyring, Listener, MatrixError};
+use tokio::sync::Semaphore;
 
 use crate::folder::Folder;
 use crate::intake::{Allowance, Intake, Parked};
 use crate::metrics::Metrics;
 use crate::rooms::{Context, Rooms};
 use crate::{Peers, Priority, Records, RoomHandle, Settings, Standing, Stop};
-use crate::{api, copies, errors, http, identity, matrix, sync};
-
-const KEY_SHELF: &str = "keys";
+use crate::{api, copies, errors, http, identity, keys, matrix, notes, proving, sync};
 
 /// A running server. Every task and handler shares it.
 pub struct Server {
     context: Arc<Context>,
     client: Client,
     keyring: Keyring,
+    pub(crate) keys_snapshot: keys::Snapshot,
+    pub(crate) history_streams: Arc<Semaphore>,
     pub(crate) rooms: Rooms,
     pub(crate) parked: Parked,
     pub(crate) intake: Intake,
@@ -59,8 +60,11 @@ impl Server {
         let key_file = settings.signing_key.clone().unwrap_or_else(|| folder.signing_key());
         let key = identity::load_or_create(&settings.name, &key_file)?;
         let client = Client::new(key, &client_settings(settings))?;
+        let keyring = keys::open_keyring(&context, client.clone())?;
         Ok(Arc::new(Self {
-            keyring: open_keyring(&context, client.clone())?,
+            keys_snapshot: keys::Snapshot::new(&keyring),
+            history_streams: Arc::new(Semaphore::new(proving::MAX_HISTORY_STREAMS)),
+            keyring,
             client,
             rooms: Rooms::find(context.clone())?,
             parked: Parked::load(context.clone())?,
@@ -74,7 +78,12 @@ impl Server {
 
     /// The routes that other servers reach, over TLS.
     pub fn federation_routes(&self) -> Router<AppState> {
-        self.keyring.routes().merge(copies::routes()).merge(matrix::routes()).merge(sync::routes())
+        self.keyring
+            .routes()
+            .merge(copies::routes())
+            .merge(notes::routes())
+            .merge(matrix::routes())
+            .merge(sync::routes())
     }
 
     /// Serves until [`stop`](Self::stop) is requested, with `federation` as the routes for other
@@ -242,28 +251,6 @@ fn open_context(settings: Settings) -> Result<Arc<Context>> {
     let peers = Peers::load(&settings, records.clone())?;
     let allowance = Allowance::new(&settings.limits);
     Ok(Arc::new(Context { settings, folder, records, peers, allowance, metrics, stop }))
-}
-
-fn open_keyring(context: &Context, client: Client) -> Result<Keyring> {
-    let settings = &context.settings;
-    let pinned = match &settings.keys {
-        None => Keys::default(),
-        Some(file) => std::fs::read(file)
-            .map_err(anyhow::Error::from)
-            .and_then(|json| Ok(Keys::from_json(&json)?))
-            .with_context(|| format!("cannot use {}", file.display()))?,
-    };
-    let records = context.records.clone();
-    let save =
-        move |name: &str, json: &str| records.put_soon(KEY_SHELF, name.as_bytes(), json.as_bytes());
-    let keyring =
-        Keyring::new(client, pinned, settings.federation.notaries.clone(), Box::new(save));
-    context.records.transact(|records| {
-        records.each(KEY_SHELF, |name, json| {
-            keyring.restore(&String::from_utf8_lossy(name), &String::from_utf8_lossy(json));
-        })
-    })?;
-    Ok(keyring)
 }
 
 fn client_settings(Settings { federation, .. }: &Settings) -> ClientSettings {

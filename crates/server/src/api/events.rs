@@ -132,16 +132,14 @@ pub(super) async fn export(
     Path(room_id): Path<String>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let room = server.room(&room_id)?;
-    let last = room.run(Priority::Bulk, |room| Ok((room.len(), room.id_at(room.len() - 1))));
-    let (length, last) = last.await?;
+    let extent = room.run(Priority::Bulk, |room| Ok((room.len(), room.incarnation())));
+    let (length, incarnation) = extent.await?;
     let slices = futures::stream::iter((0..length).step_by(EXPORTED_PER_JOB));
     let chunks = futures::StreamExt::then(slices, move |first| {
         let room = room.clone();
         async move {
             let job = room.run_admitted(Priority::Bulk, 1, move |room| {
-                if room.position(&last) != Some(length - 1) {
-                    return Err(MatrixError::internal("the room was repaired meanwhile").into());
-                }
+                room.require_incarnation(incarnation)?;
                 let positions = first..length.min(first + EXPORTED_PER_JOB);
                 Ok(positions.map(|at| room.event_at(at)).collect::<Result<Vec<_>, _>>()?)
             });
@@ -162,7 +160,7 @@ pub(super) async fn one(
     State(server): State<Arc<Server>>,
     Path((room_id, event_id)): Path<(String, String)>,
 ) -> Result<impl IntoResponse, MatrixError> {
-    let id = super::state::parse_event_id(&event_id)?;
+    let id = super::place::parse_event_id(&event_id)?;
     let job = move |room: &mut crate::LiveRoom| match room.event(&id)? {
         Some(event) => Ok(event.to_json()),
         None => Err(room.unknown_event().into()),

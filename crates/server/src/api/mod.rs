@@ -1,7 +1,10 @@
 //! The local API: plain HTTP, for the operator and for the programs that serve this server's users.
 
+mod answer;
+mod entries;
 mod events;
 mod lines;
+mod place;
 mod rooms;
 mod state;
 mod status;
@@ -15,8 +18,10 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
+use roomstate_event::Pdu;
 use roomstate_federation::{MatrixError, ServerName, read_body};
 use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
@@ -65,6 +70,10 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(rooms::membership))
         .routes(routes!(state::current))
         .routes(routes!(state::at_event))
+        .routes(routes!(state::history))
+        .routes(routes!(state::keys))
+        .routes(routes!(entries::one))
+        .routes(routes!(entries::page))
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
@@ -106,6 +115,10 @@ fn refuse_other_sites(headers: &HeaderMap) -> Result<(), MatrixError> {
         return Ok(());
     }
     Err(MatrixError::forbidden("web pages from elsewhere may not use the local API"))
+}
+
+fn raw_json(event: &Pdu) -> Result<Box<RawValue>, MatrixError> {
+    RawValue::from_string(event.to_json()).map_err(MatrixError::internal)
 }
 
 /// A JSON body, whatever its content type says, so that a plain `curl -d` works.

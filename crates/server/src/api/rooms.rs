@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
-use super::{Error, json_body};
+use super::{Error, json_body, raw_json};
 use crate::{Draft, NewRoom, RoomHandle, Server, Standing};
 
 #[derive(Serialize, ToSchema)]
@@ -187,6 +187,5 @@ async fn send_draft(
     draft: Draft,
 ) -> Result<Json<Sent>, MatrixError> {
     let event = server.send(&server.room(room_id)?, draft).await?;
-    let json = RawValue::from_string(event.to_json()).map_err(MatrixError::internal)?;
-    Ok(Json(Sent { event_id: event.id(), event: json }))
+    Ok(Json(Sent { event_id: event.id(), event: raw_json(&event)? }))
 }

@@ -1,69 +1,30 @@
-//! The state at an event, and the current state.
+//! The state at an event, the current state, and their certificates.
 
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Path, State};
-use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
+use axum::extract::{Path, Query, State};
+use axum::http::header;
+use axum::response::IntoResponse;
+use roomstate_certificate::At;
 use roomstate_event::EventId;
-use roomstate_federation::{KeyName, MatrixError};
+use roomstate_federation::MatrixError;
 use roomstate_room::Answer;
-use serde::Serialize;
-use utoipa::ToSchema;
 
 use super::Error;
+use super::answer::{NotYetResolvable, Resolved, Wishes, not_yet_resolvable};
+use super::place::{Place, parse_event_id};
 use crate::{JobError, LiveRoom, Priority, Server, errors};
 
 const MAX_MISSING: usize = 64;
-
-/// An event's verdict, and the state before it. It never changes.
-#[derive(Serialize, ToSchema)]
-struct Resolved {
-    #[schema(value_type = String)]
-    event_id: EventId,
-    /// "accepted" or "rejected".
-    status: &'static str,
-    state_hash: String,
-    entries: u64,
-    /// The rule that rejects it.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    reason: Option<String>,
-    /// The hash of the whole computation up to this event.
-    seal: String,
-}
-
-/// The event is saved, and has no state yet.
-#[derive(Serialize, ToSchema)]
-struct NotYetResolvable {
-    #[schema(value_type = String)]
-    event_id: EventId,
-    /// "not_yet_resolvable".
-    status: &'static str,
-    /// Ancestors that have not come, or have come only under an unknown key. At most 64.
-    #[schema(value_type = Vec<String>)]
-    missing: Vec<EventId>,
-    /// The signing keys that are unknown, as pairs of server and key ID.
-    #[schema(value_type = Vec<Vec<String>>)]
-    missing_keys: Vec<KeyName>,
-}
-
-#[derive(Serialize, ToSchema)]
-pub(super) struct Current {
-    /// The accepted events that have no accepted descendant. The state is their resolution.
-    #[schema(value_type = Vec<String>)]
-    heads: Vec<EventId>,
-    state_hash: String,
-    entries: u64,
-}
 
 /// The current state, with the heads that it resolves
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/state",
-    params(("room_id" = String, Path)),
+    params(("room_id" = String, Path), Place, Wishes),
     responses(
-        (status = 200, body = Current),
+        (status = 200, body = Resolved),
         (status = 404, body = Error),
         (status = 503, description = "The server is catching up with the room", body = Error)
     )
@@ -71,22 +32,20 @@ pub(super) struct Current {
 pub(super) async fn current(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
-) -> Result<Json<Current>, MatrixError> {
-    let job = |room: &mut LiveRoom| {
-        room.require_caught_up()?;
-        let heads = room.heads();
-        let state = room.state_after(&heads)?;
-        let (state_hash, entries) = (room.state_hash(state).to_string(), room.entries(state));
-        Ok(Current { heads, state_hash, entries })
-    };
-    server.room(&room_id)?.run(Priority::Live, job).await.map(Json)
+    Query(place): Query<Place>,
+    Query(wishes): Query<Wishes>,
+) -> Result<Json<Resolved>, MatrixError> {
+    let room = server.room(&room_id)?;
+    let job = move |room: &mut LiveRoom| place.find(room).and_then(|at| Resolved::new(room, at));
+    let answer = room.run(Priority::Live, job).await?;
+    answer.certified(&server, &room, wishes).await.map(Json)
 }
 
 /// The state before an event
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/state/{event_id}",
-    params(("room_id" = String, Path), ("event_id" = String, Path)),
+    params(("room_id" = String, Path), ("event_id" = String, Path), Wishes),
     responses(
         (status = 200, body = Resolved),
         (status = 404, body = Error),
@@ -96,53 +55,46 @@ pub(super) async fn current(
 pub(super) async fn at_event(
     State(server): State<Arc<Server>>,
     Path((room_id, event_id)): Path<(String, String)>,
-) -> Result<Response, MatrixError> {
+    Query(wishes): Query<Wishes>,
+) -> Result<Json<Resolved>, MatrixError> {
     let id = parse_event_id(&event_id)?;
     // Parked first: an event leaves there only after it has entered its room, so it cannot slip
     // between the two looks.
     let was_parked = server.parked.holds(&room_id, &id);
-    let answer = match server.room(&room_id) {
-        Ok(room) => room.run(Priority::Live, move |room| look_up(room, id, was_parked)).await?,
-        Err(_) if was_parked => Answer::Unknown,
+    let waits_for = match server.room(&room_id) {
+        Ok(room) => match room.run(Priority::Live, move |it| look_up(it, id, was_parked)).await? {
+            Ok(answer) => return answer.certified(&server, &room, wishes).await.map(Json),
+            Err(waits_for) => waits_for,
+        },
+        Err(_) if was_parked => [id].into_iter().chain(EventId::from_room_id(&room_id)).collect(),
         Err(error) => return Err(error),
     };
-    let waits_for = match answer {
-        Answer::Waiting { missing } => missing,
-        Answer::Unknown => vec![id],
-        Answer::Resolved(resolved) => {
-            let answer = Resolved {
-                event_id: id,
-                status: if resolved.verdict.is_ok() { "accepted" } else { "rejected" },
-                state_hash: resolved.state_hash.to_string(),
-                entries: resolved.entries,
-                reason: resolved.verdict.err().map(|rule| rule.to_string()),
-                seal: resolved.seal.to_string(),
-            };
-            return Ok(Json(answer).into_response());
-        }
-    };
-    let answer = explain_wait(&server, room_id, id, waits_for).await?;
-    Ok((StatusCode::CONFLICT, Json(answer)).into_response())
+    Err(explain_wait(&server, room_id, id, waits_for).await?)
 }
 
-fn look_up(room: &mut LiveRoom, id: EventId, was_parked: bool) -> Result<Answer, JobError> {
-    match room.answer(&id)? {
-        Answer::Unknown if !was_parked => Err(room.unknown_event().into()),
-        answer => Ok(answer),
-    }
+/// The answer, or else the events that the room lacks for it.
+fn look_up(
+    room: &mut LiveRoom,
+    id: EventId,
+    was_parked: bool,
+) -> Result<Result<Resolved, Vec<EventId>>, JobError> {
+    Ok(match room.answer(&id)? {
+        Answer::Resolved(_) => Ok(Resolved::new(room, At::Event(id))?),
+        Answer::Waiting { missing } => Err(missing),
+        Answer::Unknown if was_parked => Err(vec![id]),
+        Answer::Unknown => return Err(room.unknown_event().into()),
+    })
 }
 
 /// What the room lacks may be parked here. Then it is what *those* events lack that is missing.
 async fn explain_wait(
     server: &Arc<Server>,
     room_id: String,
-    event_id: EventId,
+    id: EventId,
     waits_for: Vec<EventId>,
-) -> Result<NotYetResolvable, MatrixError> {
+) -> Result<MatrixError, MatrixError> {
     let (room, parked) = (server.rooms.get(&room_id), server.clone());
-    let create = EventId::from_room_id(&room_id).filter(|_| room.is_none());
-    let starts = waits_for.into_iter().chain(create).collect();
-    let lacks = errors::blocking(move || Ok(parked.parked.lacks(&room_id, starts))).await?;
+    let lacks = errors::blocking(move || Ok(parked.parked.lacks(&room_id, waits_for))).await?;
     let mut missing = lacks.events;
     if let Some(room) = room {
         let job = move |room: &mut LiveRoom| {
@@ -153,11 +105,38 @@ async fn explain_wait(
     }
     missing.sort_unstable();
     missing.truncate(MAX_MISSING);
-    let missing_keys = lacks.keys.into_iter().take(MAX_MISSING).collect();
-    Ok(NotYetResolvable { event_id, status: "not_yet_resolvable", missing, missing_keys })
+    let keys: Vec<_> = lacks.keys.into_iter().take(MAX_MISSING).collect();
+    Ok(not_yet_resolvable(&id, &missing, &keys))
 }
 
-/// No event of a supported room version has an ID of any other shape.
-pub(super) fn parse_event_id(text: &str) -> Result<EventId, MatrixError> {
-    text.parse().map_err(|_| MatrixError::not_found("that is not the ID of any event"))
+/// A certificate on the `history` basis
+///
+/// Every ancestor, packed and streamed. `roomstate verify` needs only the keys of the events' senders.
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/history",
+    params(("room_id" = String, Path), Place),
+    responses(
+        (status = 200, body = Vec<u8>, content_type = "application/octet-stream"),
+        (status = 404, body = Error),
+        (status = 409, body = NotYetResolvable)
+    )
+)]
+pub(super) async fn history(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    Query(place): Query<Place>,
+) -> Result<impl IntoResponse, MatrixError> {
+    let room = server.room(&room_id)?;
+    let at = room.run(Priority::Live, move |room| place.find(room)).await?;
+    let body = server.stream_history(&room, at, false).await?;
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body))
+}
+
+/// The server keys that this server believes, its own among them
+///
+/// As a `KEYS` file. A verifier that takes its keys from here trusts this server for them.
+#[utoipa::path(get, path = "/_roomstate/v1/keys", responses((status = 200, body = Object)))]
+pub(super) async fn keys(State(server): State<Arc<Server>>) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/json")], server.keys_snapshot().to_json())
 }

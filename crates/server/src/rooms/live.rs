@@ -11,6 +11,7 @@ use roomstate_store::Database;
 
 use super::draft::Parents;
 use super::{Context, Standing, Summary};
+use crate::notes::Origins;
 use crate::{errors, matrix, sync};
 
 /// The [`Room`], to which it dereferences, and what the server keeps beside it.
@@ -23,6 +24,8 @@ pub struct LiveRoom {
     /// The waiting events that each stranger has left here, with their sizes.
     strangers: HashMap<Arc<str>, Vec<(EventId, usize)>>,
     settled_at: usize,
+    incarnation: u64,
+    pub(crate) origins: Origins,
     pub(crate) tally: sync::Tally,
     pub(crate) matrix: matrix::Cache,
     pub(crate) context: Arc<Context>,
@@ -36,6 +39,8 @@ impl LiveRoom {
             parents: Parents::default(),
             strangers: HashMap::new(),
             settled_at: 0,
+            incarnation: rand::random(),
+            origins: Origins::default(),
             tally: sync::Tally::default(),
             matrix: matrix::Cache::default(),
             context,
@@ -64,6 +69,20 @@ impl LiveRoom {
         self.require_caught_up()
             .err()
             .unwrap_or_else(|| MatrixError::not_found("no such event here"))
+    }
+
+    /// Positions hold from one job to the next only while this stays the same. It changes when the
+    /// room is read from disk again, as after a repair.
+    pub fn incarnation(&self) -> u64 {
+        self.incarnation
+    }
+
+    /// Refuses if the [`incarnation`](Self::incarnation) has changed.
+    pub fn require_incarnation(&self, incarnation: u64) -> Result<(), MatrixError> {
+        match incarnation == self.incarnation {
+            true => Ok(()),
+            false => Err(errors::unavailable("the room was repaired meanwhile")),
+        }
     }
 
     pub(super) fn summary(&self) -> Summary {

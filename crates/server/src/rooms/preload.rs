@@ -4,18 +4,26 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use roomstate_event::Keys;
 use roomstate_room::Room;
 use roomstate_store::{Database, sync_folder_of};
 
 use super::{can_start_room, store_create};
 use crate::folder::{Folder, remove_if_there};
+use crate::keys;
 
-/// Adds the room that `build` makes in the log that it is given. Either all of it is added or none.
+/// Adds the room that `build` makes in the log that it is given, and pins the keys of its events.
+/// Either all of it is added or none.
 ///
 /// Nothing that is written names the server, so the folder can be copied for any number of them.
-pub fn preload(data: &Path, build: impl FnOnce(Database) -> Result<Room<Database>>) -> Result<()> {
+pub fn preload(
+    data: &Path,
+    keys: Keys,
+    build: impl FnOnce(Database) -> Result<Room<Database>>,
+) -> Result<()> {
     let folder = Folder::create(data)?;
-    let _no_server = Database::open(&folder.server_file())?;
+    // While this is open, no server can start on the folder.
+    let mut records = Database::open(&folder.server_file())?;
     let unfinished = data.join("preload.unfinished");
     remove_if_there(&unfinished)?;
     let result = build(Database::open_unsynced(&unfinished)?).and_then(|mut room| {
@@ -27,6 +35,8 @@ pub fn preload(data: &Path, build: impl FnOnce(Database) -> Result<Room<Database
             "{} is there already: post further events to a running server",
             create.room_id()
         );
+        keys::pin(&mut records, keys)?;
+        records.commit()?;
         store_create(room.log_mut(), &create)?;
         room.into_log().close()?;
         File::open(&unfinished)?.sync_all()?;

@@ -76,7 +76,7 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
 fn load(shared: &Shared) -> io::Result<LiveRoom> {
     let (start, room_id) = (Instant::now(), shared.create.room_id());
     let file = shared.context.folder.room_file(room_id);
-    let room = match open_room(&file, &shared.create) {
+    let mut room = match open_room(&file, &shared.create) {
         Err(error) if is_damage(&error) => {
             set_aside(shared, &error)?;
             // Twice in a row is not chance, and trying again would never end.
@@ -84,6 +84,12 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
         }
         other => other?,
     };
+    // The newest state's tries are what nearly every request starts from. Build them before the
+    // room counts as loaded, and not in the first client's time.
+    if let Some(head) = room.heads().into_iter().max_by_key(|head| room.position(head)) {
+        let state = room.state_before(&head).map_err(io::Error::other)?;
+        room.state_hash(state);
+    }
     let took_ms = start.elapsed().as_millis() as u64;
     tracing::info!(room = room_id, events = room.len(), took_ms, "loaded");
     Ok(LiveRoom::new(room, shared.summary.borrow().standing, shared.context.clone()))

@@ -1,0 +1,144 @@
+//! An answer with its certificate, as JSON.
+
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use roomstate_certificate::{At, Checkpoint};
+use roomstate_event::EventId;
+use roomstate_federation::{KeyName, MatrixError};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use utoipa::{IntoParams, ToSchema};
+
+use super::place::{link, parse_event_ids};
+use crate::{JobError, LiveRoom, RoomHandle, Server};
+
+/// A state. Given its event or its heads, it never changes.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Resolved {
+    #[serde(skip)]
+    pub at: At,
+    /// The event before which this is the state.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    event_id: Option<EventId>,
+    /// Or the events whose states this resolves. For the current state, the accepted events that
+    /// have no accepted descendant.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    heads: Option<Vec<EventId>>,
+    /// The event's verdict: "accepted" or "rejected".
+    #[serde(skip_serializing_if = "Option::is_none")]
+    status: Option<&'static str>,
+    /// The rule that rejects it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<String>,
+    state_hash: String,
+    entries: u64,
+    certificate: Certificate,
+}
+
+/// What `roomstate verify` checks.
+#[derive(Serialize, ToSchema)]
+struct Certificate {
+    /// What `data` rests on: "witnesses" or "checkpoint". If there is no `data`, "history".
+    basis: &'static str,
+    /// The certificate, in base64.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    data: Option<String>,
+    /// The seals that a "checkpoint" certificate starts from, as a `--checkpoint` file. They are
+    /// this server's word: the answer is proven only to those who hold the same seals already.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    checkpoint: Option<Checkpoint>,
+    /// The path that streams a certificate on the `history` basis, which trusts no server.
+    history: String,
+}
+
+/// The event is saved, and has no state yet.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it describes what `not_yet_resolvable` sends")]
+pub(super) struct NotYetResolvable {
+    event_id: String,
+    /// "not_yet_resolvable".
+    status: String,
+    /// Ancestors that have not come. At most 64.
+    missing: Vec<String>,
+    /// Unknown signing keys of the event or its ancestors, as pairs of server and key ID.
+    missing_keys: Vec<Vec<String>>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Wishes {
+    /// Events whose seals the client holds, separated by commas. The inline certificate is then on
+    /// the `checkpoint` basis, from those.
+    since: Option<String>,
+    /// `false` leaves out the inline certificate, which is most of the work.
+    inline: Option<bool>,
+}
+
+impl Resolved {
+    /// The answer, with only the link for a certificate.
+    pub fn new(room: &mut LiveRoom, at: At) -> Result<Self, JobError> {
+        let finding = room.finding(&at)?;
+        let (event_id, heads) = match &at {
+            At::Event(id) => (Some(*id), None),
+            At::Heads(heads) => (None, Some(heads.clone())),
+        };
+        let verdict = event_id.and_then(|id| room.position(&id)).map(|it| room.verdict_at(it));
+        let history = link(room.room_id(), "history", &at);
+        Ok(Self {
+            event_id,
+            heads,
+            status: verdict.map(|verdict| if verdict.is_ok() { "accepted" } else { "rejected" }),
+            reason: verdict.and_then(Result::err).map(|rule| rule.to_string()),
+            state_hash: finding.state_hash.to_string(),
+            entries: finding.entries,
+            certificate: Certificate { basis: "history", data: None, checkpoint: None, history },
+            at,
+        })
+    }
+
+    /// Adds the inline certificate.
+    pub async fn certified(
+        mut self,
+        server: &Arc<Server>,
+        room: &RoomHandle,
+        wishes: Wishes,
+    ) -> Result<Self, MatrixError> {
+        let since = wishes.since.as_deref().map_or(Ok(Vec::new()), parse_event_ids)?;
+        if wishes.inline != Some(false)
+            && let Some(inline) = server.certify(room, self.at.clone(), since).await?
+        {
+            self.certificate.basis =
+                if inline.checkpoint.is_some() { "checkpoint" } else { "witnesses" };
+            self.certificate.data = Some(padded_base64(&inline.bytes));
+            self.certificate.checkpoint = inline.checkpoint;
+        }
+        Ok(self)
+    }
+}
+
+/// 409. It is an answer, and has the fields of an error as well, for clients that expect those.
+pub(super) fn not_yet_resolvable(
+    id: &EventId,
+    missing: &[EventId],
+    keys: &[KeyName],
+) -> MatrixError {
+    MatrixError::new(
+        StatusCode::CONFLICT,
+        "M_NOT_YET_RESOLVABLE",
+        "an ancestor or a key is missing",
+    )
+    .with("event_id", id.to_string())
+    .with("status", "not_yet_resolvable")
+    .with("missing", json!(missing))
+    .with("missing_keys", json!(keys))
+}
+
+/// Matrix leaves the padding out, but `base64 -d` wants it.
+pub(super) fn padded_base64(bytes: &[u8]) -> String {
+    BASE64_STANDARD.encode(bytes)
+}

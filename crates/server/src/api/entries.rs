@@ -1,0 +1,168 @@
+//! What is in a state: one entry, or all of them in pages, proven under the state's hash.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use roomstate_certificate::RoomRef;
+use roomstate_certificate::chunk::{self, Range};
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::MatrixError;
+use roomstate_room::StateId;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use utoipa::{IntoParams, ToSchema};
+
+use super::answer::{NotYetResolvable, Resolved, Wishes, padded_base64};
+use super::place::{Place, link};
+use super::{Error, raw_json};
+use crate::{JobError, LiveRoom, Priority, Server, errors};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct EntryName {
+    r#type: String,
+    /// The default is the empty one.
+    state_key: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Entry {
+    #[serde(flatten)]
+    answer: Resolved,
+    /// The ID of the entry's event, or null if the state has no such entry.
+    #[schema(value_type = Option<String>)]
+    entry: Option<EventId>,
+    /// That event.
+    #[schema(value_type = Option<Object>)]
+    event: Option<Box<RawValue>>,
+    /// The proof of either, under `state_hash`: a chunk in base64.
+    proof: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PageWishes {
+    /// Where the page begins. Follow `next`, and there is no need to know.
+    from: Option<String>,
+    /// `true` adds each entry's event, without its signatures.
+    events: Option<bool>,
+    /// `true` adds the proof that the page is right and leaves nothing out.
+    proof: Option<bool>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Page {
+    #[serde(flatten)]
+    answer: Resolved,
+    /// Type, state key and event ID, for up to 8,192 entries, in the order of their hashes.
+    #[schema(value_type = Vec<Vec<String>>)]
+    state: Vec<(String, String, EventId)>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<Object>>)]
+    events: Option<Vec<Box<RawValue>>>,
+    /// The bits with which the paths of this page's entries begin.
+    range: String,
+    /// The chunk of that range, in base64.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    proof: Option<String>,
+    /// The path of the next page of the same state, or null after the last. A page can be empty.
+    next: Option<String>,
+}
+
+/// One entry of a state, or its absence, with the proof
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/entry",
+    params(("room_id" = String, Path), EntryName, Place, Wishes),
+    responses((status = 200, body = Entry), (status = 404, body = Error), (status = 409, body = NotYetResolvable))
+)]
+pub(super) async fn one(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    Query(EntryName { r#type, state_key }): Query<EntryName>,
+    Query(place): Query<Place>,
+    Query(wishes): Query<Wishes>,
+) -> Result<Json<Entry>, MatrixError> {
+    let (room, state_key) = (server.room(&room_id)?, state_key.unwrap_or_default());
+    let job = move |room: &mut LiveRoom| {
+        let at = place.find(room)?;
+        let state = room.state_at(&at)?;
+        let event = room.get(state, &r#type, &state_key).map(|id| room.held(&id)).transpose()?;
+        Ok((Resolved::new(room, at)?, event, room.prove_entry(state, &r#type, &state_key)?))
+    };
+    let (answer, event, proof) = room.run(Priority::Live, job).await?;
+    Ok(Json(Entry {
+        answer: answer.certified(&server, &room, wishes).await?,
+        entry: event.as_ref().map(Pdu::id),
+        event: event.as_ref().map(raw_json).transpose()?,
+        proof: padded_base64(&proof),
+    }))
+}
+
+/// A whole state, in pages
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/entries",
+    params(("room_id" = String, Path), Place, PageWishes),
+    responses((status = 200, body = Page), (status = 404, body = Error), (status = 409, body = NotYetResolvable))
+)]
+pub(super) async fn page(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    Query(place): Query<Place>,
+    Query(wishes): Query<PageWishes>,
+) -> Result<Json<Page>, MatrixError> {
+    let from =
+        wishes.from.as_deref().unwrap_or_default().parse().map_err(MatrixError::invalid_param)?;
+    let (with_events, with_proof) = (wishes.events == Some(true), wishes.proof == Some(true));
+    let room = server.room(&room_id)?;
+    let job = move |room: &mut LiveRoom| {
+        let at = place.find(room)?;
+        let state = room.state_at(&at)?;
+        let (range, chunk) = first_chunk(room, state, from)?;
+        Ok((Resolved::new(room, at)?, room.state_hash(state), range, chunk))
+    };
+    let (answer, state_hash, range, chunk) = room.run(Priority::Bulk, job).await?;
+    errors::blocking(move || {
+        let events = chunk::check(&chunk, &RoomRef::of(room.create()), state_hash, range);
+        let events = events.map_err(MatrixError::internal)?;
+        let entry =
+            |it: &Pdu| (it.event_type().into(), it.state_key().unwrap_or("").into(), it.id());
+        let same_state = link(&room_id, "entries", &answer.at);
+        let next =
+            |from| format!("{same_state}&from={from}&events={with_events}&proof={with_proof}");
+        Ok(Json(Page {
+            state: events.iter().map(entry).collect(),
+            events: with_events.then(|| events.iter().map(raw_json).collect()).transpose()?,
+            range: range.to_string(),
+            proof: with_proof.then(|| padded_base64(&chunk)),
+            next: following(range).map(next),
+            answer,
+        }))
+    })
+    .await
+}
+
+/// The chunk of a range that begins where `from` does, and is narrow enough to fit in one.
+fn first_chunk(
+    room: &mut LiveRoom,
+    state: StateId,
+    from: Range,
+) -> Result<(Range, Vec<u8>), JobError> {
+    let mut usual = Range::cover(room.entries(state)).into_iter();
+    let mut range =
+        usual.find(|it| it.path() == from.path() && it.depth() > from.depth()).unwrap_or(from);
+    loop {
+        if let Some(chunk) = room.chunk(state, range)? {
+            return Ok((range, chunk));
+        }
+        [range, _] =
+            range.halves().ok_or_else(|| MatrixError::internal("an entry is too large"))?;
+    }
+}
+
+/// The widest range that begins where this one ends: its bits, plus one.
+fn following(range: Range) -> Option<String> {
+    range.to_string().trim_end_matches('1').strip_suffix('0').map(|bits| format!("{bits}1"))
+}
