@@ -4,4 +4,5 @@
 mod authoring;
 mod harness;
 mod operating;
+mod proving;
 mod saving;

@@ -36,17 +36,14 @@ pub(super) struct Resolved {
     reason: Option<String>,
     state_hash: String,
     entries: u64,
-    certificate: Certificate,
-}
-
-/// What `roomstate verify` checks.
-#[derive(Serialize, ToSchema)]
-struct Certificate {
-    /// What `data` rests on: "witnesses" or "checkpoint". If there is no `data`, "history".
-    basis: &'static str,
-    /// The certificate, in base64.
+    /// The hash of the whole computation up to the event.
     #[serde(skip_serializing_if = "Option::is_none")]
-    data: Option<String>,
+    seal: Option<String>,
+    /// In base64, for `roomstate verify`. It is null if it was not wanted, is too far from `since`,
+    /// or would have to replay a large conflict between heads. `history` is always there.
+    certificate: Option<String>,
+    /// What `certificate` rests on: "witnesses" or "checkpoint".
+    basis: Option<&'static str>,
     /// The seals that a "checkpoint" certificate starts from, as a `--checkpoint` file. They are
     /// this server's word: the answer is proven only to those who hold the same seals already.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -88,6 +85,8 @@ impl Resolved {
             At::Heads(heads) => (None, Some(heads.clone())),
         };
         let verdict = event_id.and_then(|id| room.position(&id)).map(|it| room.verdict_at(it));
+        let seal =
+            event_id.map(|id| room.record(&id)).transpose()?.map(|it| it.link().seal.to_string());
         let history = link(room.room_id(), "history", &at);
         Ok(Self {
             event_id,
@@ -96,7 +95,11 @@ impl Resolved {
             reason: verdict.and_then(Result::err).map(|rule| rule.to_string()),
             state_hash: finding.state_hash.to_string(),
             entries: finding.entries,
-            certificate: Certificate { basis: "history", data: None, checkpoint: None, history },
+            seal,
+            certificate: None,
+            basis: None,
+            checkpoint: None,
+            history,
             at,
         })
     }
@@ -112,10 +115,9 @@ impl Resolved {
         if wishes.inline != Some(false)
             && let Some(inline) = server.certify(room, self.at.clone(), since).await?
         {
-            self.certificate.basis =
-                if inline.checkpoint.is_some() { "checkpoint" } else { "witnesses" };
-            self.certificate.data = Some(padded_base64(&inline.bytes));
-            self.certificate.checkpoint = inline.checkpoint;
+            self.basis = Some(if inline.checkpoint.is_some() { "checkpoint" } else { "witnesses" });
+            self.certificate = Some(padded_base64(&inline.bytes));
+            self.checkpoint = inline.checkpoint;
         }
         Ok(self)
     }
