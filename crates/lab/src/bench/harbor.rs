@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
+use roomstate_certificate::OriginNote;
 use roomstate_event::{Keys, Pdu};
 
 use crate::generate::Manifest;
@@ -43,18 +44,27 @@ impl Harbor {
         }))
     }
 
+    /// Each server's latest origin note.
+    pub fn notes(&self) -> Result<Vec<OriginNote>> {
+        let lines = fs::read(self.folder.join("notes.jsonl")).context("reading notes.jsonl")?;
+        Ok(serde_json::Deserializer::from_slice(&lines).into_iter().collect::<Result<_, _>>()?)
+    }
+
     /// One line as an event.
     pub fn parse(&self, line: &str) -> Result<Pdu> {
         Ok(Pdu::parse(line.as_bytes(), self.manifest.room_version)?)
+    }
+
+    /// Many lines as events, on every core.
+    pub fn parse_all(&self, lines: &[String]) -> Result<Vec<Pdu>> {
+        lines.par_iter().map(|line| self.parse(line)).collect()
     }
 
     /// Every event, ancestors first. Signatures are not checked.
     pub fn events(&self) -> Result<Vec<Pdu>> {
         let mut events = Vec::with_capacity(self.manifest.events);
         for batch in self.batches()? {
-            events.extend(
-                batch?.par_iter().map(|line| self.parse(line)).collect::<Result<Vec<_>>>()?,
-            );
+            events.extend(self.parse_all(&batch?)?);
         }
         Ok(events)
     }

@@ -97,7 +97,8 @@ fn take_in(harbor: &Harbor, database: Database) -> Result<Room<Database>> {
     })
 }
 
-fn peak_mib() -> Result<f64> {
+/// The most memory that this process has held.
+pub fn peak_mib() -> Result<f64> {
     let status =
         std::fs::read_to_string("/proc/self/status").context("measuring memory needs Linux")?;
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));

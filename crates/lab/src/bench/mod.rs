@@ -2,6 +2,7 @@
 //!
 //! A missed target is reported. Only a wrong answer makes the command fail.
 
+mod certificates;
 mod cliffs;
 mod harbor;
 mod intake;
@@ -49,6 +50,9 @@ pub struct Args {
     /// How the memory suite calls this program: the database to fill or restore.
     #[arg(long, hide = true, requires = "room")]
     pub footprint: Option<PathBuf>,
+    /// How the certificates suite calls this program: the certificate to check.
+    #[arg(long, hide = true, requires = "room")]
+    pub certificate: Option<PathBuf>,
 }
 
 /// A group of figures.
@@ -64,6 +68,8 @@ pub enum Suite {
     Cliffs,
     /// The same seals in any order of arrival, with and without reuse.
     Orders,
+    /// Making and checking certificates on each basis, beside recomputing the room.
+    Certificates,
 }
 
 /// Runs the subcommand.
@@ -82,6 +88,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(database) = &args.footprint {
         return memory::measure(&harbor()?, database).map(|()| ExitCode::SUCCESS);
     }
+    if let Some(certificate) = &args.certificate {
+        return certificates::measure_memory(&harbor()?, certificate).map(|()| ExitCode::SUCCESS);
+    }
 
     let mut report = Report::new(args.json);
     for suite in if args.suites.is_empty() { Suite::value_variants() } else { &args.suites } {
@@ -90,6 +99,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Suite::Merges => merges::run(&harbor()?, args.python.as_deref(), &mut report)?,
             Suite::Intake => intake::run(&harbor()?, &mut report)?,
             Suite::Memory => memory::run(&harbor()?, &mut report)?,
+            Suite::Certificates => certificates::run(&harbor()?, &mut report)?,
             Suite::Cliffs => cliffs::run(args.scale, args.seed, &mut report)?,
             Suite::Orders => orders::run(&harbor()?.events()?, args.seed, &mut report)?,
         }

@@ -133,10 +133,10 @@ pub fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
     outcome
 }
 
-/// The time that this `share` of `times` do not exceed.
-pub fn quantile(times: &[Duration], share: f64) -> Duration {
-    let mut times = times.to_vec();
-    times.sort_unstable();
-    let rank = (times.len() as f64 * share).ceil() as usize;
-    times.get(rank.saturating_sub(1)).copied().unwrap_or_default()
+/// The value that this `share` of `values` do not exceed.
+pub fn quantile<T: Copy + Default + Ord>(values: &[T], share: f64) -> T {
+    let mut values = values.to_vec();
+    values.sort_unstable();
+    let rank = (values.len() as f64 * share).ceil() as usize;
+    values.get(rank.saturating_sub(1)).copied().unwrap_or_default()
 }
