@@ -37,6 +37,13 @@ fn long_heals() {
     seeds(3).for_each(|seed| put_to_the_test(seed, &partition::room(seed, 40, 750)));
 }
 
+#[test]
+fn a_new_path_to_an_old_conflict() {
+    seeds(3).for_each(|seed| {
+        put_to_the_test(seed, &partition::room_with_new_path_to_old_conflict());
+    });
+}
+
 /// The rooms of the benchmarks, at a size that the reference can follow.
 #[test]
 fn generated_shapes() {

@@ -48,6 +48,34 @@ pub fn room(seed: u64, users: usize, merges: usize) -> Vec<Pdu> {
     author.events
 }
 
+/// A version 12 room in which the conflicted subgraph grows between two similar merges, though the
+/// conflicted events at its far end stay the same. Chance does not find this one.
+///
+/// A moderator whose membership is in conflict sends power levels that both sides learn. They lie
+/// on a path to that membership, so they are replayed, and their mainline decides the topic.
+pub fn room_with_new_path_to_old_conflict() -> Vec<Pdu> {
+    let mut author = Author { skew: 0, ..Author::new(2, 0) };
+    assert_eq!(author.version, RoomVersion::V12);
+    let join = |user| Act::member(user, user, "join");
+    let levels = |sender| Act::state(sender, POWER_LEVELS, json!({ "users": { user(1): 100 } }));
+    let topic = || Act::state(0, "m.room.topic", json!({}));
+
+    let create = Act::state(0, "m.room.create", json!({ "room_version": "12" }));
+    let public = Act::state(0, JOIN_RULES, json!({ "join_rule": "public" }));
+    let trunk = author.chain(&[], [create, join(0), levels(0), public, join(1), join(2), join(2)]);
+    let trunk = author.chain(&[trunk], [join(2), Act::member(1, 3, "invite")]);
+    let left = author.chain(&[trunk], [1, 2].into_iter().chain(10..50).map(join));
+    let right = author.chain(&[trunk], (50..90).map(join));
+    author.chain(&[left, right], [join(4)]);
+
+    let news = author.chain(&[trunk], [levels(1)]);
+    let left = author.chain(&[left, news], [topic(), join(5), join(6)]);
+    let right = author.chain(&[right], [topic()]);
+    let right = author.chain(&[right, news], [join(7)]);
+    author.chain(&[left, right], [join(8)]);
+    author.events
+}
+
 /// What an event says.
 struct Act {
     sender: String,
@@ -105,11 +133,17 @@ impl Author {
             Act::state(0, JOIN_RULES, json!({ "join_rule": "public" })),
         ];
         let joins = (1..self.users / 2).map(|user| Act::member(user, user, "join"));
-        let mut head = Vec::new();
-        for act in opening.into_iter().chain(joins) {
+        let head = self.chain(&[], opening.into_iter().chain(joins));
+        (0..self.users / 4).fold(head, |head, _| self.act_after(&[head]))
+    }
+
+    /// Writes one or more events in a row. Returns the last.
+    fn chain(&mut self, parents: &[EventId], acts: impl IntoIterator<Item = Act>) -> EventId {
+        let mut head = parents.to_vec();
+        for act in acts {
             head = vec![self.write(act, &head, &self.reference.state_after(&head))];
         }
-        (0..self.users / 4).fold(head[0], |head, _| self.act_after(&[head]))
+        head[0]
     }
 
     /// One more event on one side, sometimes after a small fork of that side's own.
