@@ -7,12 +7,14 @@ use roomstate_resolve::{
     state_path,
 };
 use roomstate_rules::Key;
-use roomstate_trie::{Forest, Hash, Leaves, Nodes, Path, Root, View};
+use roomstate_trie::{Change, Forest, Hash, Leaves, Nodes, Path, Root, View};
 
 /// How many states are committed to between two looks at which are still wanted.
 const BATCH: usize = 256;
 /// How far back among the states that a state was made from to look for one to start from.
 const LINEAGE: usize = 64;
+/// By how many entries a donor is judged.
+const SAMPLE: usize = 32;
 
 #[derive(Debug, Default)]
 pub struct Commitments {
@@ -86,29 +88,35 @@ impl Commitments {
             .extend(new_keys.map(|(event_type, state_key)| state_path(event_type, state_key)));
 
         let start = self.nearest(history, state);
-        let tries = self.committed.get(&start).map_or([Root::EMPTY; 2], |start| start.tries);
         self.make_room(history, start);
-        let states = [start, state].map(|state| history.snapshot(state));
-
-        let mut update = |trie: Trie, changes: Vec<(u32, bool)>| {
-            let meaning = Meaning { trie, state: states[1], history, seals, paths: &self.paths };
-            let mut view = self.forest.view(meaning);
-            let root = view.update(tries[trie as usize], changes);
-            (root, view.hash(root))
-        };
-        let leaf = |event: Event, present| (event.index() as u32, present);
-        let mut changes = Vec::new();
-        history.visit_differing_entries(states, |_, [old, new]| {
-            changes.extend(new.or(old).map(|event| leaf(event, new.is_some())));
-        });
-        let (state_trie, state_root) = update(Trie::State, changes);
-        let mut changes = Vec::new();
-        history
-            .visit_differing_counts(states, |event, [_, new]| changes.push(leaf(event, new > 0)));
-        let (closure_trie, closure) = update(Trie::Closure, changes);
+        let (start, wanted) = (history.snapshot(start), history.snapshot(state));
+        let donor = self.donor(history, start, wanted);
+        let [(state_trie, state_root), (closure_trie, closure)] =
+            [Trie::State, Trie::Closure].map(|trie| {
+                let root = |from: Snapshot| {
+                    self.committed
+                        .get(&from.id())
+                        .map_or(Root::EMPTY, |from| from.tries[trie as usize])
+                };
+                let changes = |from| trie.changes(history, [from, wanted]);
+                let mut view = self.forest.view(Meaning {
+                    trie,
+                    state: wanted,
+                    history,
+                    seals,
+                    paths: &self.paths,
+                });
+                let root = match donor {
+                    Some(donor) => {
+                        view.blend([start, donor].map(root), [start, donor].map(changes))
+                    }
+                    None => view.update(root(start), changes(start)),
+                };
+                (root, view.hash(root))
+            });
 
         let tries = [state_trie, closure_trie];
-        let roots = Roots { state: state_root, closure, entries: states[1].entries() };
+        let roots = Roots { state: state_root, closure, entries: wanted.entries() };
         let committed = Committed { tries, roots, last_used: self.clock };
         self.committed.insert(state, committed);
         committed
@@ -116,12 +124,36 @@ impl Commitments {
 
     /// A state that is committed to, or the empty one, from which `state` differs little.
     fn nearest(&self, history: &History, state: StateId) -> StateId {
-        let related =
-            history.lineage(state).take(LINEAGE).find(|base| self.committed.contains_key(base));
         let all = self.committed.keys().copied().chain([StateId::EMPTY]);
-        related
+        self.related(history, state)
             .or_else(|| all.min_by_key(|other| (other.distance(state), *other)))
             .unwrap_or_default()
+    }
+
+    /// The last state that is committed to among those that `state` was lately made from.
+    fn related(&self, history: &History, state: StateId) -> Option<StateId> {
+        history.lineage(state).take(LINEAGE).find(|base| self.committed.contains_key(base))
+    }
+
+    /// After a large merge, a state that is committed to and has most of what `start` lacks.
+    fn donor(&self, history: &mut History, start: Snapshot, wanted: Snapshot) -> Option<Snapshot> {
+        let (parents, conflict_size) = history.merged_from(wanted.id())?;
+        let mut lacking = Vec::new();
+        history.visit_differing_entries([start, wanted], |key, [_, new]| lacking.push((key, new)));
+        let sample: Vec<_> = lacking.iter().step_by(lacking.len() / SAMPLE + 1).collect();
+        let candidates: Vec<_> =
+            parents.iter().filter_map(|&parent| self.related(history, parent)).collect();
+        let scored = candidates.into_iter().map(|candidate| {
+            let candidate = history.snapshot(candidate);
+            (
+                sample.iter().filter(|(key, new)| history.get(candidate, *key) == *new).count(),
+                candidate,
+            )
+        });
+        let (has, donor) = scored.max_by_key(|&(has, _)| has)?;
+        // A donor that needs many changes of its own costs more to compare than it saves.
+        (lacking.len() > SAMPLE && 2 * has > sample.len() && conflict_size < 16 * lacking.len())
+            .then_some(donor)
     }
 
     /// Lets go of the states that the history has forgotten, and of more if memory is short.
@@ -147,6 +179,23 @@ impl Commitments {
     fn release(&mut self, unwanted: impl Fn(StateId, &Committed) -> bool) {
         let gone = self.committed.extract_if(|state, committed| unwanted(*state, committed));
         self.forest.release(gone.flat_map(|(_, committed)| committed.tries));
+    }
+}
+
+impl Trie {
+    /// What turns this trie of one state into that of another.
+    fn changes(self, history: &History, states: [Snapshot; 2]) -> Vec<Change> {
+        let mut changes = Vec::new();
+        let mut note = |event: Event, set| changes.push((event.index() as u32, set));
+        match self {
+            Self::State => history.visit_differing_entries(states, |_, [old, new]| {
+                new.or(old).into_iter().for_each(|event| note(event, new.is_some()));
+            }),
+            Self::Closure => {
+                history.visit_differing_counts(states, |event, [_, new]| note(event, new > 0))
+            }
+        }
+        changes
     }
 }
 

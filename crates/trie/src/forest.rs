@@ -49,6 +49,12 @@ pub struct View<'a, L> {
     unhashed: Option<Vec<Root>>,
 }
 
+/// A leaf, and whether it is set or removed. A list of changes names no path twice.
+pub type Change = (u32, bool);
+
+/// A change after the first bits of its path. Whole paths would take too much memory.
+type Placed = (u32, Change);
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Branch {
     children: [Root; 2],
@@ -135,32 +141,81 @@ impl Root {
 
 impl<L: Leaves> View<'_, L> {
     /// What [`update`](crate::update) makes, but faster, and already [kept](Forest::keep).
-    /// Each change is a leaf, and whether it is set or removed.
-    pub fn update(
-        &mut self,
-        mut root: Root,
-        changes: impl IntoIterator<Item = (u32, bool)>,
-    ) -> Root {
-        // Neighbours in the trie should share a batch. A whole path would take too much memory.
-        let place = |Path([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]);
-        let placed = |(leaf, present)| (place(self.leaves.path(leaf)), leaf, present);
-        let mut changes: Vec<_> = changes.into_iter().map(placed).collect();
-        changes.sort_unstable_by_key(|&(place, ..)| place);
+    pub fn update(&mut self, root: Root, changes: Vec<Change>) -> Root {
+        let changes = self.place(changes);
+        self.update_placed(root, &changes)
+    }
 
+    /// The same, given two tries and the changes that turn each into the wanted one. Wherever
+    /// either needs no change, its subtree is shared. After a merge, that is nearly everywhere.
+    pub fn blend(&mut self, roots: [Root; 2], changes: [Vec<Change>; 2]) -> Root {
+        let (changes, mut left_over) = (changes.map(|changes| self.place(changes)), Vec::new());
+        let grafted =
+            self.build(|view| view.graft(roots, [&changes[0], &changes[1]], 0, &mut left_over));
+        self.update_placed(grafted, &left_over)
+    }
+
+    fn place(&self, changes: Vec<Change>) -> Vec<Placed> {
+        let prefix = |Path([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]);
+        let placed = |change: Change| (prefix(self.leaves.path(change.0)), change);
+        let mut changes: Vec<_> = changes.into_iter().map(placed).collect();
+        changes.sort_unstable_by_key(|&(prefix, _)| prefix);
+        changes
+    }
+
+    fn update_placed(&mut self, mut root: Root, changes: &[Placed]) -> Root {
         self.forest.keep(root);
         for batch in changes.chunks(BATCH) {
-            let batch = batch
-                .iter()
-                .map(|&(_, leaf, present)| (self.leaves.path(leaf), present.then_some(leaf)));
+            let batch =
+                batch.iter().map(|&(_, (leaf, set))| (self.leaves.path(leaf), set.then_some(leaf)));
             let mut batch: Vec<_> = batch.collect();
             self.fetch_ways(root, &batch);
-            self.unhashed = Some(Vec::with_capacity(8 * batch.len() + 32));
-            let Ok(next) = crate::update(self, root, &mut batch);
-            let unhashed = self.unhashed.take().unwrap_or_default();
-            self.hash_branches(&unhashed);
+            let next = self.build(|view| {
+                let Ok(next) = crate::update(view, root, &mut batch);
+                next
+            });
             self.forest.keep(next);
             self.forest.release([std::mem::replace(&mut root, next)]);
         }
+        root
+    }
+
+    /// The first subtree, with the second's parts wherever only those need no change. The first's
+    /// changes that are still to be made go to `left_over`.
+    fn graft(
+        &mut self,
+        roots: [Root; 2],
+        changes: [&[Placed]; 2],
+        depth: u32,
+        left_over: &mut Vec<Placed>,
+    ) -> Root {
+        if changes[0].is_empty()
+            || roots.iter().any(|root| root.branch() == 0)
+            || depth == u32::BITS
+        {
+            left_over.extend(changes[0]);
+            return roots[0];
+        }
+        if changes[1].is_empty() {
+            return roots[1];
+        }
+        let goes_left = |(prefix, _): &Placed| prefix << depth >> 31 == 0;
+        let [own, other] =
+            changes.map(|changes| changes.split_at(changes.partition_point(goes_left)));
+        let children = roots.map(|root| self.forest.children(root));
+        self.forest.fetch(children.into_iter().flatten());
+        let left = self.graft(children.map(|pair| pair[0]), [own.0, other.0], depth + 1, left_over);
+        let right =
+            self.graft(children.map(|pair| pair[1]), [own.1, other.1], depth + 1, left_over);
+        self.make(Node::Branch([left, right]))
+    }
+
+    /// Lets `make_branches` work, and only then hashes what it made.
+    fn build(&mut self, make_branches: impl FnOnce(&mut Self) -> Root) -> Root {
+        self.unhashed = Some(Vec::with_capacity(128));
+        let root = make_branches(self);
+        let unhashed = self.unhashed.take().unwrap_or_default();
+        unhashed.chunks(8 * BATCH).for_each(|branches| self.hash_branches(branches));
         root
     }
 
@@ -195,12 +250,11 @@ impl<L: Leaves> View<'_, L> {
         let contents: Vec<_> = below.map(|leaf| leaves.contents(leaf)).collect();
         let mut leaf_hashes = contents.iter().map(|contents| leaves.hash(contents));
         for (branch, children) in branches.iter().zip(children) {
-            let hashes = children.map(|child| {
-                child
-                    .leaf()
-                    .and_then(|_| leaf_hashes.next())
-                    .unwrap_or(forest.hashes[child.branch()])
-            });
+            let mut hash_of = |child: Root| match child.leaf() {
+                Some(_) => leaf_hashes.next().unwrap_or_default(),
+                None => forest.hashes[child.branch()],
+            };
+            let hashes = [hash_of(children[0]), hash_of(children[1])];
             forest.hashes[branch.branch()] = Hash::branch(&hashes);
         }
     }

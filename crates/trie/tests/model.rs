@@ -85,6 +85,24 @@ proptest! {
     }
 
     #[test]
+    fn blending_any_two_versions_makes_any_third(batches in batches(), picks in any::<[usize; 3]>()) {
+        let mut forest = Forest::default();
+        let versions = versions(&mut forest, batches);
+        let [first, second, (_, wanted)] = picks.map(|pick| &versions[pick % versions.len()]);
+        let changes = [first, second].map(|(_, model)| {
+            let differing = (0..40).filter(|slot| model.get(slot) != wanted.get(slot));
+            let change = |slot| wanted.get(&slot).map_or_else(|| (model[&slot], false), |&l| (l, true));
+            differing.map(change).collect()
+        });
+        let mut view = forest.view(Slots);
+        let root = view.blend([first.0, second.0], changes);
+        let expected = subtree_hash(&hashed(wanted.values().copied()), 0);
+        prop_assert_eq!(roomstate_trie::Nodes::hash(&view, root), expected);
+        forest.release(versions.iter().map(|version| version.0).chain([root]));
+        prop_assert_eq!(forest.branches(), 0);
+    }
+
+    #[test]
     fn only_the_true_leaves_pass(batches in batches(), slot in 0..40u8, depth in 0..=256usize) {
         let mut forest = Forest::default();
         let (root, model) = versions(&mut forest, batches).pop().unwrap();

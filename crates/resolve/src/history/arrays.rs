@@ -26,7 +26,9 @@ pub struct Arrays {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Array(u32);
 
+/// One cache line.
 #[derive(Clone, Copy, Debug)]
+#[repr(align(64))]
 struct Node([u32; WIDTH]);
 
 impl Default for Arrays {
@@ -71,22 +73,32 @@ impl Arrays {
 
     /// Whether enough has been made since the last collection to pay for another.
     pub fn wants_collecting(&self) -> bool {
-        self.free.len() < 64 && self.nodes.len() > 4096 + self.survivors * 3 / 2
+        self.free.len() < 64 && self.nodes.len() > 4096 + self.survivors * 2
     }
 
     /// Frees every node that none of `live` uses. All other arrays become invalid.
     pub fn collect(&mut self, live: impl IntoIterator<Item = Array>) {
         let mut used = vec![false; self.nodes.len()];
         used[0] = true;
-        let mut stack: Vec<_> = live.into_iter().map(|array| (array.0, TOP_SHIFT)).collect();
-        while let Some((node, shift)) = stack.pop() {
-            if !std::mem::replace(&mut used[node as usize], true) && shift > 0 {
-                let unseen = self.nodes[node as usize].0.into_iter().filter(|&n| !used[n as usize]);
-                stack.extend(unseen.map(|child| (child, shift - BITS)));
+        // Level by level and without branches, so that the processor overlaps the reads.
+        let mut level = Vec::from_iter(live.into_iter().map(|array| array.0));
+        level.retain(|&root| !std::mem::replace(&mut used[root as usize], true));
+        for _ in 0..TOP_SHIFT / BITS {
+            let (mut below, mut found) = (vec![0; level.len() * WIDTH + 1], 0);
+            for &child in level.iter().flat_map(|&node| &self.nodes[node as usize].0) {
+                below[found] = child;
+                found += usize::from(!std::mem::replace(&mut used[child as usize], true));
             }
+            below.truncate(found);
+            level = below;
         }
-        self.free.clear();
-        self.free.extend((0..used.len() as u32).rev().filter(|&node| !used[node as usize]));
+        self.free.resize(used.len() + 1, 0);
+        let mut found = 0;
+        for (node, used) in used.into_iter().enumerate().rev() {
+            self.free[found] = node as u32;
+            found += usize::from(!used);
+        }
+        self.free.truncate(found);
         self.survivors = self.nodes.len() - self.free.len();
     }
 

@@ -41,6 +41,8 @@ pub struct Row {
     marks: u8,
 }
 
+const MOST_UNINDEXED: usize = 8;
+
 const HAS_ACCEPTED_DESCENDANT: u8 = 1;
 const UNDERLIES_SETTINGS: u8 = 2;
 const INVOLVES_OTHERS: u8 = 4;
@@ -86,7 +88,13 @@ impl EventTable {
     }
 
     pub fn find(&self, id: &EventId) -> Option<Event> {
-        self.by_id.find(self.hasher.hash_one(id), |event| self.ids[event.index()] == *id).copied()
+        let indexed = self.by_id.len();
+        match self.ids[indexed..].iter().rposition(|newest| newest == id) {
+            Some(at) => Some(Event::from_index(indexed + at)),
+            None => {
+                self.by_id.find(self.hasher.hash_one(id), |&event| self.id(event) == *id).copied()
+            }
+        }
     }
 
     pub fn id(&self, event: Event) -> EventId {
@@ -150,8 +158,11 @@ impl EventTable {
         event
     }
 
-    /// Lets [`Self::find`] see the events pushed since the last call. Many at once go faster.
+    /// Spares [`Self::find`] a long search among the newest events. Many at once go faster.
     pub fn index(&mut self) {
+        if self.len() - self.by_id.len() < MOST_UNINDEXED {
+            return;
+        }
         if self.by_id.capacity() < self.len() {
             // Left to grow by itself, the table would read the IDs in random order.
             self.by_id = HashTable::with_capacity(self.len());

@@ -71,6 +71,12 @@ impl Reuse {
 }
 
 impl History {
+    /// If `state` came from a large merge lately: its parents, and the size of their conflict.
+    pub fn merged_from(&self, state: StateId) -> Option<(Vec<StateId>, usize)> {
+        let kept = self.reuse.as_ref()?.kept.iter().find(|kept| kept.resolved == state)?;
+        Some((kept.parents.clone(), kept.merge.size()))
+    }
+
     /// The resolution of two or more distinct states, which are in order.
     pub(super) fn merge(&mut self, states: &[StateId]) -> Snapshot {
         if let Some(&known) = self.reuse.as_ref().and_then(|reuse| reuse.results.get(states)) {

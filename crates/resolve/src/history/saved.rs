@@ -53,7 +53,7 @@ impl History {
     }
 
     /// Adds an event as [`Self::add`] once did. `saved` may name only events that are here.
-    /// It cannot be [found](Self::find) before [`Self::finish_restoring`].
+    /// [Finding](Self::find) events is slow until [`Self::finish_restoring`].
     pub fn restore(
         &mut self,
         pdu: &Pdu,

@@ -60,6 +60,13 @@ struct Standing {
     citers_in_first: u32,
 }
 
+impl Standing {
+    /// Whether it is in the full conflicted set whatever the subgraph is.
+    fn is_disputed(&self) -> bool {
+        self.conflicted || self.presence != Presence::AllOrNone
+    }
+}
+
 impl Observed {
     /// Everywhere that the parents differ.
     pub fn by_diff<W: World>(world: &mut W, parents: &[W::State]) -> Result<Self, W::Error> {
@@ -154,7 +161,8 @@ impl Conflict {
         let mut touched = sorted(touched);
         self.subgraph.forget_hints();
         if has_subgraph && self.update_subgraph_ends(world, first, &touched)? {
-            touched = sorted(self.events.keys().copied());
+            let undecided = self.events.iter().filter(|(_, it)| it.citers > 0 && !it.is_disputed());
+            touched = sorted(touched.into_iter().chain(undecided.map(|(&event, _)| event)));
         }
         self.settle(world, touched, has_subgraph)
     }
@@ -232,8 +240,7 @@ impl Conflict {
         let mut moved = Vec::new();
         while let Some(event) = pending.pop() {
             let standing = self.events.entry(event).or_default();
-            let belongs = standing.conflicted
-                || standing.presence != Presence::AllOrNone
+            let belongs = standing.is_disputed()
                 || (standing.citers > 0 && self.subgraph.leads_to_an_end(world, event)?);
             if std::mem::replace(&mut standing.in_full_set, belongs) == belongs {
                 continue;
