@@ -36,7 +36,8 @@ impl Server {
         let room = self.hold_room(create.clone(), Standing::Current).await?;
         let mut events = vec![create];
         events.extend(self.make_events(&room, Priority::Live, first_drafts(&new)).await?);
-        self.copy(&events).await?;
+        // The room exists now even so, and a retry would make another.
+        self.copy(&events).await.map_err(|error| error.with("room_id", room.room_id()))?;
         Ok((room, events.iter().map(Pdu::id).collect()))
     }
 

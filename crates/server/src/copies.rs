@@ -39,7 +39,7 @@ impl Server {
             return Ok(());
         }
         self.metrics().copy_failures.inc();
-        Err(errors::overloaded("too few other servers have saved a copy; it is safe to retry"))
+        Err(errors::overloaded("too few other servers have saved a copy"))
     }
 
     async fn place_copies(&self, body: Bytes) -> bool {
@@ -53,7 +53,7 @@ impl Server {
             let mut patience = Duration::MAX;
             let useful = |peer: &&Peer| peer.elsewhere || !elsewhere_needed || copies_needed > 1;
             for peer in untried.by_ref().filter(useful).take(to_ask) {
-                patience = patience.min(2 * peer.round_trip + HEDGE_MARGIN);
+                patience = patience.min(patience_with(peer));
                 asked.push(self.ask_to_save(peer, body.clone()));
             }
             to_ask = match timeout(patience, asked.next()).await {
@@ -72,12 +72,11 @@ impl Server {
     }
 
     async fn ask_to_save<'peer>(&self, peer: &'peer Peer, body: Bytes) -> Option<&'peer Peer> {
-        let mut attempt = Attempt { server: self, peer, start: Instant::now(), saved: false };
-        match self.client().post(&peer.name, PATH).bytes(body).send().await {
-            Ok(_) => attempt.saved = true,
-            Err(error) => tracing::debug!(peer = peer.name, %error, "no copy"),
-        }
-        attempt.saved.then_some(peer)
+        let mut attempt = Attempt { server: self, peer, start: Instant::now(), saved: None };
+        let response = self.client().post(&peer.name, PATH).bytes(body).send().await;
+        attempt.saved = Some(response.is_ok());
+        response.inspect_err(|error| tracing::debug!(peer = peer.name, %error, "no copy")).ok()?;
+        Some(peer)
     }
 
     /// Takes back the copies that a peer could only park, because it lacked their room or their
@@ -99,19 +98,24 @@ impl Server {
     }
 }
 
+fn patience_with(peer: &Peer) -> Duration {
+    2 * peer.round_trip + HEDGE_MARGIN
+}
+
 /// Tells the list of peers how a request went, also when it is overtaken and dropped.
 struct Attempt<'a> {
     server: &'a Server,
     peer: &'a Peer,
     start: Instant,
-    saved: bool,
+    saved: Option<bool>,
 }
 
 impl Drop for Attempt<'_> {
     fn drop(&mut self) {
         match self.saved {
-            true => self.server.peers().answered(&self.peer.name, self.start.elapsed()),
-            false => self.server.peers().failed(&self.peer.name),
+            Some(true) => self.server.peers().answered(&self.peer.name, self.start.elapsed()),
+            None if self.start.elapsed() < patience_with(self.peer) => {}
+            _ => self.server.peers().failed(&self.peer.name),
         }
     }
 }

@@ -25,6 +25,8 @@ pub(crate) struct Metrics {
     pub parked_events: Gauge,
     pub peers: Gauge,
     pub ready: Gauge,
+    resident_bytes: Gauge,
+    peak_resident_bytes: Gauge,
 }
 
 impl Metrics {
@@ -63,12 +65,26 @@ impl Metrics {
             ),
             peers: add(it, "peers", "Peers configured or met", Gauge::default()),
             ready: add(it, "ready", "1 if every room is loaded and caught up", Gauge::default()),
+            resident_bytes: add(it, "resident_bytes", "Memory in use, on Linux", Gauge::default()),
+            peak_resident_bytes: add(
+                it,
+                "peak_resident_bytes",
+                "The most so far",
+                Gauge::default(),
+            ),
             registry,
         }
     }
 
     /// The OpenMetrics text.
     pub fn encode(&self) -> String {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+        for (gauge, field) in
+            [(&self.resident_bytes, "VmRSS:"), (&self.peak_resident_bytes, "VmHWM:")]
+        {
+            let kib = status.split_whitespace().skip_while(|word| *word != field).nth(1);
+            gauge.set(kib.and_then(|kib| kib.parse().ok()).unwrap_or(0) << 10);
+        }
         let mut text = String::new();
         // Writing to a string cannot fail.
         let _ = prometheus_client::encoding::text::encode(&mut text, &self.registry);

@@ -73,7 +73,7 @@ pub struct Limits {
     pub rooms: usize,
     /// Requests or events that may queue for one room, at each priority.
     pub room_queue: usize,
-    /// Events that may be on their way in at once, in all rooms together.
+    /// Events that may wait to have their signatures checked, in all rooms together.
     pub intake_events: u32,
     /// Waiting events from any one server that is not in `peers`.
     pub stranger_waiting_mib: usize,

@@ -27,8 +27,29 @@ fn rooms_in_any_order_and_across_kills_give_the_offline_answers() {
             node.start();
         }
     }
-    eventually(|| String::from_utf8_lossy(&node.get("/metrics").bytes).contains("parked_events 0"));
     rooms.iter().for_each(|room| node.assert_resolves(&room.pdus));
+}
+
+#[test]
+fn before_its_create_event_an_event_is_saved_under_its_right_id_or_not_at_all() {
+    let node = Node::new().with_keys(&hostile::room_of(0).keys).started();
+    let (mut told_by_signature, mut refused) = (0, 0);
+    for seed in 0..40 {
+        let version = [RoomVersion::V10, RoomVersion::V11][seed as usize % 2];
+        let ambiguous = |event: &&Pdu| {
+            let readings = [RoomVersion::V10, RoomVersion::V11]
+                .map(|it| Pdu::parse(event.to_json().as_bytes(), it));
+            matches!(readings, [Ok(older), Ok(newer)] if older.id() != newer.id())
+        };
+        for event in hostile::room(seed, version).pdus[1..].iter().filter(ambiguous) {
+            match node.try_save([event]).unwrap().ids("saved")[..] {
+                [] => refused += 1,
+                [id] if id == event.id() => told_by_signature += 1,
+                _ => panic!("{} was saved under another ID", event.to_json()),
+            }
+        }
+    }
+    assert!(told_by_signature > 100 && refused * 10 < told_by_signature, "{refused} refused");
 }
 
 #[test]
@@ -67,7 +88,6 @@ fn an_unknown_key_makes_an_event_wait_and_a_forged_copy_does_not_displace_it() {
     node.kill();
     fs::write(node.path("keys.json"), room.keys.to_json()).unwrap();
     node.start();
-    eventually(|| String::from_utf8_lossy(&node.get("/metrics").bytes).contains("parked_events 0"));
     node.assert_resolves(&room.pdus);
     assert_eq!(node.try_save(&forged).unwrap().json["refused"][0]["line"], 1);
 }
@@ -177,4 +197,24 @@ fn a_stranger_gets_a_bounded_allowance_and_cannot_start_a_room() {
     assert!((5..60).contains(&taken), "{taken} rooms were taken");
     assert_eq!(host.get("/_roomstate/v1/rooms").json, json!({"rooms": []}));
     host.save(&hostile::room(100, RoomVersion::V12).pdus[1..]);
+}
+
+#[test]
+fn a_destroyed_room_is_refused_until_it_is_back_from_a_peer() {
+    let room = hostile::room(10, RoomVersion::V11);
+    let (first, second) = (Node::new().with_keys(&room.keys), Node::new().with_keys(&room.keys));
+    let mut first = first.with("--peer", &second.name).started();
+    let second = second.with("--peer", &first.name).started();
+    eventually(|| first.try_save(&room.pdus).unwrap().status == 200);
+    first.signal("TERM");
+    first.exit_status();
+    fs::write(first.room_file(), "not a database at all, nor the start of one".repeat(500))
+        .unwrap();
+
+    second.signal("STOP");
+    first.start();
+    first.state_at(&room.pdus[5]).assert_error(503, "M_UNKNOWN");
+    second.signal("CONT");
+    eventually(|| first.get("/ready").status == 200);
+    first.assert_resolves(&room.pdus);
 }

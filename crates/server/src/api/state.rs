@@ -14,7 +14,7 @@ use roomstate_room::Answer;
 use super::Error;
 use super::answer::{NotYetResolvable, Resolved, Wishes, not_yet_resolvable};
 use super::place::{Place, parse_event_id};
-use crate::{JobError, LiveRoom, Priority, Server, errors};
+use crate::{LiveRoom, Priority, Server, errors};
 
 const MAX_MISSING: usize = 64;
 
@@ -58,32 +58,38 @@ pub(super) async fn at_event(
     Query(wishes): Query<Wishes>,
 ) -> Result<Json<Resolved>, MatrixError> {
     let id = parse_event_id(&event_id)?;
-    // Parked first: an event leaves there only after it has entered its room, so it cannot slip
-    // between the two looks.
-    let was_parked = server.parked.holds(&room_id, &id);
-    let waits_for = match server.room(&room_id) {
-        Ok(room) => match room.run(Priority::Live, move |it| look_up(it, id, was_parked)).await? {
-            Ok(answer) => return answer.certified(&server, &room, wishes).await.map(Json),
-            Err(waits_for) => waits_for,
-        },
-        Err(_) if was_parked => [id].into_iter().chain(EventId::from_room_id(&room_id)).collect(),
-        Err(error) => return Err(error),
-    };
-    Err(explain_wait(&server, room_id, id, waits_for).await?)
+    let mut found = find(&server, &room_id, id).await?;
+    if found.is_err() && server.has_parked_due() {
+        // All that it lacks may have been acknowledged, and be on its way into the room.
+        server.release_parked().await?;
+        found = find(&server, &room_id, id).await?;
+    }
+    match found {
+        Ok(answer) => answer.certified(&server, &server.room(&room_id)?, wishes).await.map(Json),
+        Err(waits_for) => Err(explain_wait(&server, room_id, id, waits_for).await?),
+    }
 }
 
 /// The answer, or else the events that the room lacks for it.
-fn look_up(
-    room: &mut LiveRoom,
-    id: EventId,
-    was_parked: bool,
-) -> Result<Result<Resolved, Vec<EventId>>, JobError> {
-    Ok(match room.answer(&id)? {
-        Answer::Resolved(_) => Ok(Resolved::new(room, At::Event(id))?),
-        Answer::Waiting { missing } => Err(missing),
-        Answer::Unknown if was_parked => Err(vec![id]),
-        Answer::Unknown => return Err(room.unknown_event().into()),
-    })
+type Found = Result<Resolved, Vec<EventId>>;
+
+async fn find(server: &Server, room_id: &str, id: EventId) -> Result<Found, MatrixError> {
+    // Parked first: an event leaves there only after it has entered its room, so it cannot slip
+    // between the two looks.
+    let was_parked = server.parked.holds(room_id, &id);
+    let room = match server.room(room_id) {
+        Err(_) if was_parked => {
+            return Ok(Err([id].into_iter().chain(EventId::from_room_id(room_id)).collect()));
+        }
+        room => room?,
+    };
+    let job = move |room: &mut LiveRoom| match room.answer(&id)? {
+        Answer::Resolved(_) => Resolved::new(room, At::Event(id)).map(Ok),
+        Answer::Waiting { missing } => Ok(Err(missing)),
+        Answer::Unknown if was_parked => Ok(Err(vec![id])),
+        Answer::Unknown => Err(room.unknown_event().into()),
+    };
+    room.run(Priority::Live, job).await
 }
 
 /// What the room lacks may be parked here. Then it is what *those* events lack that is missing.

@@ -27,7 +27,7 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, Settings, errors};
 
 /// Events in one job. Joins get their turn between jobs.
 const EVENTS_PER_JOB: usize = 256;
-const BULK_BATCHES_AT_ONCE: usize = 4;
+const BULK_BATCHES_AT_ONCE: usize = 2;
 const ARRIVALS_KEPT: usize = 1024;
 
 /// Where events come from, which decides how much they are trusted to take up.
@@ -64,6 +64,13 @@ impl From<Pdu> for Incoming {
 }
 
 impl Incoming {
+    fn weight(&self) -> usize {
+        match self {
+            Self::Json(json) => weight_of(json.len()),
+            Self::Parsed(event) => weight_of(event.content().len()),
+        }
+    }
+
     fn json(&self) -> Bytes {
         match self {
             Self::Json(json) => json.clone(),
@@ -98,7 +105,7 @@ pub struct Arrival {
 }
 
 pub(crate) struct Intake {
-    /// One permit for each live event on its way in. Taken before any work is spent on it, so that
+    /// One permit for each live event that awaits screening. Taken before any work is spent on it, so that
     /// under overload a refusal costs next to nothing.
     live: Arc<Semaphore>,
     bulk: Arc<Semaphore>,
@@ -146,11 +153,13 @@ impl Server {
         events: Vec<impl Into<Incoming>>,
     ) -> Result<Outcomes, MatrixError> {
         let events: Vec<Incoming> = events.into_iter().map(Into::into).collect();
-        let permit = self.admit(priority, events.len()).await?;
+        let permit = self.admit(priority, events.iter().map(Incoming::weight).sum()).await?;
         let server = self.clone();
         errors::detached(async move {
-            let outcomes = server.take_in(source, priority, events).await?;
+            let screened = server.screen(&source, priority, events.clone()).await?;
+            // From here on each room's own queue is the bound, so a stuck room holds up no other.
             drop(permit);
+            let outcomes = server.take_in(source, priority, events, screened).await?;
             outcomes.iter().for_each(|outcome| server.count(outcome));
             Ok(outcomes)
         })
@@ -165,13 +174,13 @@ impl Server {
     async fn admit(
         &self,
         priority: Priority,
-        events: usize,
+        weight: usize,
     ) -> Result<Option<OwnedSemaphorePermit>, MatrixError> {
         Ok(match priority {
             Priority::Join => None,
             Priority::Bulk => self.intake.bulk.clone().acquire_owned().await.ok(),
             Priority::Live => {
-                let permits = events.min(self.settings().limits.intake_events as usize) as u32;
+                let permits = weight.min(self.settings().limits.intake_events as usize) as u32;
                 let permit = self.intake.live.clone().try_acquire_many_owned(permits);
                 Some(
                     permit
@@ -186,8 +195,8 @@ impl Server {
         source: Source,
         priority: Priority,
         events: Vec<Incoming>,
+        (screened, opened): (Vec<Screened>, bool),
     ) -> Result<Outcomes, MatrixError> {
-        let (screened, opened) = self.screen(&source, priority, events.clone()).await?;
         let payer = Payer { stranger: self.stranger(&source), already_saved: false };
         let (mut outcomes, wanting) = self.insert(&source, priority, payer, screened).await?;
         if !wanting.is_empty() {
@@ -233,9 +242,6 @@ impl Server {
         }
         let mut jobs = Vec::new();
         for (room, mut ready) in by_room.into_values() {
-            if priority != Priority::Bulk {
-                room.check_queue(priority)?;
-            }
             while !ready.is_empty() {
                 let slice = ready.drain(..ready.len().min(EVENTS_PER_JOB)).collect();
                 jobs.push(self.insert_slice(room.clone(), source, priority, payer.clone(), slice));
@@ -255,7 +261,8 @@ impl Server {
         payer: Payer,
         slice: Vec<Ready>,
     ) -> Result<Vec<(usize, Result<Saved, MatrixError>)>, MatrixError> {
-        let job = room.run_admitted(priority, slice.len(), move |room| {
+        let weight = slice.iter().map(|ready| weight_of(ready.event.content().len())).sum();
+        let job = room.run_admitted(priority, weight, move |room| {
             let (first, mut outcomes, mut new) = (room.len(), Vec::new(), Vec::new());
             for ready in slice {
                 let outcome = insert_one(room, &ready.event, &payer)?;
@@ -308,6 +315,11 @@ impl Server {
         };
         self.metrics().events.get_or_create(&[("outcome", outcome)]).inc();
     }
+}
+
+/// A large event counts as several, so that a limit on events is one on memory too.
+fn weight_of(bytes: usize) -> usize {
+    1 + bytes / 4096
 }
 
 /// The outer error ends the job. The inner one refuses this event alone.

@@ -39,6 +39,11 @@ impl Server {
         Ok(())
     }
 
+    /// Whether some parked event only has yet to be released.
+    pub(crate) fn has_parked_due(&self) -> bool {
+        self.parked.due(1, |awaits| self.has_come(awaits)).is_some()
+    }
+
     fn has_come(&self, awaits: &Awaits) -> bool {
         match awaits {
             Awaits::Key(server, key_id) => self.keyring().keys().get(server, key_id).is_some(),

@@ -19,9 +19,6 @@ pub(super) enum Screened {
     Refused(MatrixError),
 }
 
-/// An event, with the key that it awaits if its signatures cannot be checked yet.
-type Checked = Result<(Pdu, Option<Awaits>), MatrixError>;
-
 impl Server {
     /// Screens each event, after starting the rooms whose create events are among them. Also says
     /// whether it started any.
@@ -45,15 +42,17 @@ impl Server {
                     Priority::Join => None,
                     _ => Some(self.intake.screening.acquire().await),
                 };
-                errors::blocking(move || Ok(share.iter().map(|it| server.screen_one(it)).collect()))
-                    .await
+                errors::blocking(move || {
+                    share.iter().map(|it| server.screen_one(it, priority)).collect()
+                })
+                .await
             }
         });
         let shares: Vec<Vec<_>> = futures::future::try_join_all(shares).await?;
         Ok((shares.into_iter().flatten().collect(), opened))
     }
 
-    pub(super) fn may_start_rooms(&self, source: &Source) -> bool {
+    fn may_start_rooms(&self, source: &Source) -> bool {
         !matches!(source, Source::Pushed(name) if !self.peers().is_configured(name))
     }
 
@@ -61,7 +60,7 @@ impl Server {
         let mut opened = false;
         for candidate in candidates {
             if let Screened::Wanting(Wanting { event, awaits: Awaits::Room(_) }) =
-                self.screen_one(candidate)
+                self.screen_one(candidate, Priority::Bulk)?
                 && crate::rooms::can_start_room(&event)
             {
                 let standing = match source {
@@ -76,59 +75,55 @@ impl Server {
         Ok(opened)
     }
 
-    fn screen_one(&self, incoming: &Incoming) -> Screened {
-        let checked = match incoming {
-            Incoming::Parsed(event) => self.check(event.clone()),
-            Incoming::Json(json) => self.parse_and_check(json),
+    /// Fails only if the event's room has a full queue. That is found out before the signature is
+    /// checked, which is most of the cost, so that overload wastes little.
+    fn screen_one(&self, incoming: &Incoming, priority: Priority) -> Result<Screened, MatrixError> {
+        let parsed = match incoming {
+            Incoming::Parsed(event) => Ok(event.clone()),
+            Incoming::Json(json) => self.parse(json),
         };
-        let (event, awaits) = match checked {
-            Err(error) => return Screened::Refused(error),
-            Ok((event, Some(awaits))) => (event, awaits),
-            Ok((event, None)) => match self.rooms.get(event.room_id()) {
-                Some(room) if room.version() == event.version() => {
-                    return Screened::Ready(room, event);
-                }
-                // Also if the room came while we parsed under a guess. It is then released at once.
-                _ => {
-                    let room_id = event.room_id().into();
-                    (event, Awaits::Room(room_id))
-                }
-            },
+        let event = match parsed {
+            Ok(event) => event,
+            Err(error) => return Ok(Screened::Refused(error)),
         };
-        Screened::Wanting(Wanting { event, awaits })
-    }
-
-    /// The event under the version that its signatures fit, or the key that is needed to tell.
-    fn parse_and_check(&self, json: &[u8]) -> Checked {
-        let mut outcome = Err(MatrixError::bad_json("no room version fits"));
-        for version in self.possible_versions(json).map_err(MatrixError::bad_json)? {
-            let parsed = Pdu::parse(json, version).map_err(MatrixError::bad_json);
-            outcome = match (parsed.and_then(|event| self.check(event)), outcome) {
-                (Ok((event, None)), _) => return Ok((event, None)),
-                (Ok((event, _)), Ok((other, _))) if event.id() != Pdu::id(&other) => {
-                    return Err(MatrixError::invalid_param(
-                        "the event's ID depends on its room's version: send the create event first",
-                    ));
-                }
-                (Err(_), Ok(earlier)) => Ok(earlier),
-                (latest, _) => latest,
-            };
+        // If the room came while we parsed under a guess, the event is parked and released at once.
+        let room = self.rooms.get(event.room_id()).filter(|room| room.version() == event.version());
+        if let Some(room) = room.as_ref().filter(|_| priority != Priority::Bulk) {
+            room.check_queue(priority)?;
         }
-        outcome
-    }
-
-    fn check(&self, event: Pdu) -> Checked {
         if event.needs_whole() && !event.is_whole() {
-            return Err(MatrixError::invalid_param(HistoryError::NeedsWhole));
+            return Ok(Screened::Refused(MatrixError::invalid_param(HistoryError::NeedsWhole)));
         }
         let verdict = event.verify(&self.keyring().keys());
-        match verdict {
-            Ok(()) => Ok((event, None)),
-            Err(SignatureError::UnknownKey { server, key_id }) => {
-                Ok((event, Some(Awaits::Key(server, key_id))))
-            }
-            Err(error) => Err(MatrixError::forbidden(error)),
+        let awaits = match (verdict, room) {
+            (Ok(()), Some(room)) => return Ok(Screened::Ready(room, event)),
+            (Ok(()), None) => Awaits::Room(event.room_id().into()),
+            (Err(SignatureError::UnknownKey { server, key_id }), _) => Awaits::Key(server, key_id),
+            (Err(error), _) => return Ok(Screened::Refused(MatrixError::forbidden(error))),
+        };
+        Ok(Screened::Wanting(Wanting { event, awaits }))
+    }
+
+    /// Without its room, an event may be of version 10 or 11. For most events both give the same
+    /// ID. For the rest they differ in what is signed, so the sender's signature fits only one.
+    fn parse(&self, json: &[u8]) -> Result<Pdu, MatrixError> {
+        let versions = self.possible_versions(json).map_err(MatrixError::bad_json)?;
+        let mut readings: Vec<_> = versions.into_iter().map(|it| Pdu::parse(json, it)).collect();
+        if readings.iter().any(Result::is_ok) {
+            readings.retain(Result::is_ok);
         }
+        let readings: Result<Vec<_>, _> = readings.into_iter().collect();
+        let mut readings = readings.map_err(MatrixError::bad_json)?;
+        readings.dedup_by_key(|event| event.id());
+        if readings.len() > 1 {
+            readings.retain(|it| it.verify_signer(it.origin(), &self.keyring().keys()).is_ok());
+        }
+        readings.pop().ok_or_else(|| {
+            MatrixError::invalid_param(
+                "the event's ID depends on its room's version, and no signature under a known key \
+                 tells which that is: send the create event first",
+            )
+        })
     }
 
     fn possible_versions(&self, event: &[u8]) -> Result<Vec<RoomVersion>, EventError> {
