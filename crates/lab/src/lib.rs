@@ -6,6 +6,7 @@ pub mod bench;
 pub mod generate;
 mod graph;
 pub mod hostile;
+pub mod interop;
 pub mod judge;
 pub mod peers;
 pub mod reference;

@@ -14,6 +14,8 @@ enum Command {
     Judge(roomstate_lab::judge::Args),
     /// Measure speed and memory against their targets.
     Bench(roomstate_lab::bench::Args),
+    /// Have a real Synapse join rooms that live on roomstate servers.
+    Interop(roomstate_lab::interop::Args),
 }
 
 fn main() -> ExitCode {
@@ -21,6 +23,7 @@ fn main() -> ExitCode {
         Command::Generate(args) => roomstate_lab::generate::run(args),
         Command::Judge(args) => roomstate_lab::judge::run(args),
         Command::Bench(args) => roomstate_lab::bench::run(args),
+        Command::Interop(args) => roomstate_lab::interop::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

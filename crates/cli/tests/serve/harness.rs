@@ -95,6 +95,10 @@ impl Node {
         self
     }
 
+    pub fn wait_until_ready(&self) {
+        eventually(|| self.get("/ready").status == 200);
+    }
+
     pub fn kill(&mut self) {
         if let Some(mut child) = self.child.take() {
             let _ = child.kill();

@@ -2,7 +2,10 @@
 #![cfg(unix)]
 
 mod authoring;
+mod federating;
 mod harness;
 mod operating;
 mod proving;
 mod saving;
+mod strangers;
+mod switchboard;

@@ -1,0 +1,137 @@
+//! Several servers end up with the same events, whatever happens between them.
+
+use std::fs;
+
+use roomstate_event::{Keys, Pdu, RoomVersion};
+use roomstate_lab::generate::{Recipe, Shape, generate};
+use roomstate_lab::hostile;
+use serde_json::{Value, json};
+
+use crate::harness::{Node, eventually, lines, resolve, room_path};
+use crate::switchboard::Switchboard;
+
+/// Servers that are not started yet. Each lists those as its peers for which `lists` says so.
+fn federation(size: usize, keys: &Keys, lists: impl Fn(usize, usize) -> bool) -> Vec<Node> {
+    let nodes: Vec<_> = (0..size).map(|_| Node::new().with_keys(keys)).collect();
+    let names: Vec<_> = nodes.iter().map(|node| node.name.clone()).collect();
+    let introduce = |(own, node): (usize, Node)| {
+        let peers = (0..size).filter(|&other| other != own && lists(own, other));
+        peers.fold(node, |node, other| node.with("--peer", &names[other]))
+    };
+    nodes.into_iter().enumerate().map(introduce).collect()
+}
+
+fn start(nodes: impl IntoIterator<Item = Node>) -> Vec<Node> {
+    let nodes: Vec<_> = nodes.into_iter().map(Node::started).collect();
+    nodes.iter().for_each(Node::wait_until_ready);
+    nodes
+}
+
+pub fn import(node: &Node, events: &[Pdu]) {
+    eventually(|| node.post("/_roomstate/v1/import", &lines(events)).json["saved"] == events.len());
+}
+
+pub fn resolved(node: &Node) -> Value {
+    node.get("/_roomstate/v1/rooms").json["rooms"][0]["resolved"].clone()
+}
+
+/// Waits until the nodes hold exactly these events, and checks their current state offline.
+pub fn assert_converge(nodes: &[Node], events: &[Pdu]) {
+    let mut room = resolve(events);
+    let heads = room.heads();
+    let state = room.state_after(&heads).unwrap();
+    let expected = json!([heads, room.state_hash(state).to_string()]);
+    for node in nodes {
+        let current = || node.get(&room_path(room.room_id(), "state"));
+        eventually(|| resolved(node) == room.len() && current().status == 200);
+        let found = current().json;
+        assert_eq!(json!([found["heads"], found["state_hash"]]), expected);
+    }
+}
+
+fn metric(node: &Node, name: &str) -> u64 {
+    let text = String::from_utf8(node.get("/metrics").bytes).unwrap();
+    let line = text.lines().find(|line| line.starts_with("roomstate_") && line.contains(name));
+    line.map_or(0, |line| line.rsplit(' ').next().unwrap().parse().unwrap())
+}
+
+#[test]
+fn gossip_crosses_a_chain_of_servers_and_rejected_events_get_there_too() {
+    let room = hostile::room(11, RoomVersion::V12);
+    let nodes = start(federation(4, &room.keys, |own, other| own.abs_diff(other) == 1));
+    nodes[0].save(&room.pdus);
+    assert_converge(&nodes, &room.pdus);
+    nodes[3].assert_resolves(&room.pdus);
+
+    // Pulls are counted apart, and copies go one hop only. What else arrives came by gossip.
+    let room_id = nodes[0].create_room(json!({"creator": nodes[0].user("ada")}));
+    let message = json!({"sender": nodes[0].user("ada"), "type": "m.room.message", "content": {}});
+    let before = metric(&nodes[3], r#"outcome="resolved""#);
+    eventually(|| {
+        assert_eq!(nodes[0].in_room(&room_id, "send", message.clone()).status, 200);
+        metric(&nodes[3], r#"outcome="resolved""#) > before + 10
+    });
+}
+
+#[test]
+fn both_sides_of_a_partition_go_on_and_then_agree() {
+    let room = generate(&Recipe::new(Shape::Harbor, RoomVersion::V12, 0.03, 5)).unwrap();
+    let partition = room.manifest.partition.unwrap();
+    let board = Switchboard::default();
+    let nodes = federation(4, &room.servers.keys(), |_, _| true);
+    let nodes = start(nodes.into_iter().map(|node| board.connect(node)));
+    let common = &room.events[partition.common];
+    import(&nodes[0], common);
+    assert_converge(&nodes, common);
+
+    board.split(&nodes[2..]);
+    let sides = partition.sides.map(|side| &room.events[side.lines]);
+    for (nodes, side) in nodes.chunks(2).zip(sides) {
+        import(&nodes[0], side);
+    }
+    for (nodes, side) in nodes.chunks(2).zip(sides) {
+        assert_converge(nodes, &[common, side].concat());
+    }
+
+    board.split(&[]);
+    assert_converge(&nodes, &room.events[..partition.heal.start]);
+    import(&nodes[3], &room.events[partition.heal.start..]);
+    assert_converge(&nodes, &room.events);
+}
+
+#[test]
+fn a_wiped_server_is_not_ready_until_it_has_everything_back() {
+    let room = generate(&Recipe::new(Shape::Harbor, RoomVersion::V11, 0.005, 6)).unwrap();
+    let board = Switchboard::default();
+    let nodes = federation(3, &room.servers.keys(), |_, _| true);
+    let mut nodes = start(nodes.into_iter().map(|node| board.connect(node)));
+    import(&nodes[0], &room.events);
+    assert_converge(&nodes, &room.events);
+
+    nodes[0].kill();
+    fs::remove_dir_all(nodes[0].path("data")).unwrap();
+    board.split(&nodes[..1]);
+    nodes[0].start();
+    let current = room_path(&room.manifest.room_id, "state");
+    nodes[0].get(&current).assert_error(503, "M_UNKNOWN");
+    assert_eq!(nodes[0].get("/ready").status, 503);
+
+    board.split(&[]);
+    nodes[0].wait_until_ready();
+    assert_eq!(resolved(&nodes[0]), room.events.len());
+    assert_converge(&nodes, &room.events);
+}
+
+#[test]
+fn ancestors_that_wait_on_another_server_are_fetched() {
+    let room = hostile::room(12, RoomVersion::V10);
+    let nodes = federation(2, &room.keys, |_, _| true);
+    let nodes = start(nodes.into_iter().map(|node| node.with("--set", "copies=0")));
+    // Neither can resolve much alone, so no log has these events.
+    let (first, rest) = room.pdus.split_at(1);
+    nodes.iter().for_each(|node| node.save(first));
+    for (index, event) in rest.iter().enumerate().rev() {
+        nodes[index % 2].save(std::slice::from_ref(event));
+    }
+    assert_converge(&nodes, &room.pdus);
+}

@@ -1,0 +1,213 @@
+//! Servers that the operator never heard of, played by the test: Matrix servers and liars.
+
+use std::sync::{Arc, Mutex};
+
+use axum::extract::Query;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey};
+use roomstate_federation::{
+    Client, ClientError, ClientSettings, Identity, Keyring, Limits, Listener, Request, Signed,
+    escape,
+};
+use roomstate_lab::generate::{Recipe, Shape, generate};
+use roomstate_server::sync::chunk::Packer;
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::federating::{assert_converge, import};
+use crate::harness::{Node, eventually, room_path};
+
+const V1: &str = "/_matrix/federation/v1";
+
+struct Stranger {
+    name: String,
+    client: Client,
+    runtime: Runtime,
+}
+
+impl Stranger {
+    fn serving(routes: Router<Keyring>) -> Self {
+        let runtime = Runtime::new().unwrap();
+        let _inside = runtime.enter();
+        let tls = Some(Identity::self_signed("127.0.0.1").unwrap());
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), tls, Limits::default()).unwrap();
+        let name = listener.local_addr().unwrap().to_string();
+        let (accept_self_signed, allow_private_addresses) = (true, true);
+        let trial =
+            ClientSettings { accept_self_signed, allow_private_addresses, ..Default::default() };
+        let client =
+            Client::new(SigningKey::from_seed(&name, "a", rand::random()), &trial).unwrap();
+        let keyring = Keyring::new(client.clone(), Keys::default(), vec![], Box::new(|_, _| ()));
+        let routes = routes.merge(keyring.routes()).with_state(keyring);
+        runtime.spawn(listener.serve(routes, std::future::pending()));
+        Self { name, client, runtime }
+    }
+
+    /// The answer, or the status and `errcode` of a refusal.
+    fn ask(&self, request: Request) -> Result<Value, String> {
+        self.runtime.block_on(async { request.send().await?.json().await }).map_err(|error| {
+            match error {
+                ClientError::Refused(error) => {
+                    format!("{} {}", error.status.as_u16(), error.errcode)
+                }
+                other => panic!("{other}"),
+            }
+        })
+    }
+
+    fn get(&self, node: &Node, path: &str) -> Result<Value, String> {
+        self.ask(self.client.get(&node.name, path))
+    }
+
+    fn make_join(&self, node: &Node, room_id: &str, user: &str) -> Result<Pdu, String> {
+        let path = format!("{V1}/make_join/{}/{}?ver=11&ver=12", escape(room_id), escape(user));
+        let answer = self.get(node, &path)?;
+        let version = serde_json::from_value(answer["room_version"].clone()).unwrap();
+        let join = Pdu::from_unhashed_json(answer["event"].to_string().as_bytes(), version);
+        Ok(join.unwrap().sign(self.client.signing_key()))
+    }
+
+    fn send_join(&self, node: &Node, join: &Pdu, omit_members: bool) -> Result<Value, String> {
+        let (room_id, id) = (escape(join.room_id()), join.id());
+        let path =
+            format!("/_matrix/federation/v2/send_join/{room_id}/{id}?omit_members={omit_members}");
+        let event: Value = serde_json::from_str(&join.to_json()).unwrap();
+        self.ask(self.client.put(&node.name, path).json(&event))
+    }
+}
+
+fn forbidden<T>() -> Result<T, String> {
+    Err("403 M_FORBIDDEN".into())
+}
+
+fn parse_all(events: &Value) -> Vec<Pdu> {
+    let parse = |it: &Value| Pdu::parse(it.to_string().as_bytes(), RoomVersion::V12).unwrap();
+    events.as_array().unwrap().iter().map(parse).collect()
+}
+
+#[test]
+fn only_servers_in_the_room_may_read_it() {
+    let (node, stranger) = (Node::new().started(), Stranger::serving(Router::new()));
+    let (admin, user) = (node.user("ada"), format!("@bo:{}", stranger.name));
+    let room_id = node.create_room(json!({"creator": admin}));
+    let head = node.get(&room_path(&room_id, "state")).ids("heads")[0];
+    let room = escape(&room_id);
+    let reads = [
+        format!("{V1}/event/{head}"),
+        format!("{V1}/state/{room}?event_id={head}"),
+        format!("{V1}/state_ids/{room}?event_id={head}"),
+        format!("{V1}/event_auth/{room}/{head}"),
+        format!("{V1}/backfill/{room}?v={head}&limit=5"),
+        format!("/_roomstate/v1/rooms/{room}/heads"),
+    ];
+    let try_all =
+        || reads.iter().map(|path| stranger.get(&node, path).map(drop)).collect::<Vec<_>>();
+    assert_eq!(try_all(), vec![forbidden(); 6]);
+    for path in ["gossip", "log?from=0&to=9&step=1"] {
+        assert_eq!(
+            stranger.get(&node, &format!("/_roomstate/v1/rooms/{room}/{path}")),
+            forbidden()
+        );
+    }
+    let listing = stranger.get(&node, "/_roomstate/v1/rooms?after=&seen=0").unwrap();
+    assert_eq!(listing["creates"], json!([]));
+
+    let join = stranger.make_join(&node, &room_id, &user).unwrap();
+    stranger.send_join(&node, &join, true).unwrap();
+    assert_eq!(try_all(), vec![Ok(()); 6]);
+
+    let acl = json!({"allow": ["*"], "deny": ["127.0.0.?"]});
+    let acl =
+        json!({"sender": admin, "type": "m.room.server_acl", "state_key": "", "content": acl});
+    assert_eq!(node.in_room(&room_id, "send", acl).status, 200);
+    eventually(|| try_all() == vec![forbidden(); 6]);
+    assert_eq!(stranger.make_join(&node, &room_id, &user).map(drop), forbidden());
+}
+
+#[test]
+fn a_join_gets_a_closed_auth_chain_or_matrix_s_error() {
+    let (node, stranger) = (Node::new().started(), Stranger::serving(Router::new()));
+    let (admin, user) = (node.user("ada"), format!("@bo:{}", stranger.name));
+    let make_join = |room_id: &str, user: &str| stranger.make_join(&node, room_id, user);
+    let closed = node.create_room(json!({"creator": admin, "join_rule": "invite"}));
+    assert_eq!(make_join(&closed, &user).map(drop), forbidden());
+    let old = node.create_room(json!({"creator": admin, "room_version": "10"}));
+    assert_eq!(make_join(&old, &user).map(drop), Err("400 M_INCOMPATIBLE_ROOM_VERSION".into()));
+
+    let room_id = node.create_room(json!({"creator": admin}));
+    assert_eq!(make_join(&room_id, &node.user("eve")).map(drop), forbidden());
+    node.in_room(&room_id, "membership", json!({"user_id": node.user("cy"), "membership": "join"}));
+    for omit_members in [true, false, true, false] {
+        let join = make_join(&room_id, &user).unwrap();
+        assert_eq!(stranger.send_join(&node, &join.unsigned_copy(), true), forbidden());
+        let answer = stranger.send_join(&node, &join, omit_members).unwrap();
+        let (state, chain) = (parse_all(&answer["state"]), parse_all(&answer["auth_chain"]));
+        let complete = node.state_at(&join).json["entries"] == state.len();
+        assert_eq!((complete, &answer["members_omitted"]), (!omit_members, &json!(omit_members)));
+        for cited in state.iter().chain(&chain).chain([&join]).flat_map(Pdu::auth_events) {
+            assert!(chain.iter().chain(&state).any(|event| event.id() == *cited));
+        }
+    }
+
+    // The template is from before the ban, so the join itself would be accepted.
+    let backdated = make_join(&room_id, &user).unwrap();
+    let ban = json!({"sender": admin, "user_id": user, "membership": "ban"});
+    assert_eq!(node.in_room(&room_id, "membership", ban).status, 200);
+    assert_eq!(stranger.send_join(&node, &backdated, true), forbidden());
+    assert_eq!(make_join(&room_id, &user).map(drop), forbidden());
+}
+
+/// A peer that lists the room's events in its log, and has a way of not delivering them.
+fn liar(events: &[Pdu], deliver: fn(Pdu) -> Option<Pdu>, asked: Arc<Mutex<usize>>) -> Stranger {
+    let log: Arc<[Pdu]> = events.into();
+    let heads = json!({
+        "heads": [log.last().unwrap().id()], "caught_up": true, "contacts": [],
+        "epoch": 1, "length": log.len(), "digest": 0,
+    });
+    let create: Value = serde_json::from_str(&log[0].to_json()).unwrap();
+    let rooms = json!({"creates": [create], "next": null, "version": 0, "surveyed": true});
+    let listed = log.clone();
+    let list = async move |Query(query): Query<std::collections::HashMap<String, usize>>| {
+        let part = listed[query["from"]..query["to"]].iter().step_by(query["step"]);
+        part.flat_map(|event| *event.id().as_bytes()).collect::<Vec<u8>>()
+    };
+    let pack = async move |request: Signed| {
+        *asked.lock().unwrap() += 1;
+        let ids: Vec<_> =
+            request.body.as_chunks().0.iter().map(|id| EventId::from_bytes(*id)).collect();
+        let mut packer = Packer::default();
+        for event in log.iter().filter(|event| ids.contains(&event.id())) {
+            let Some(copy) = deliver(event.clone()) else { return std::future::pending().await };
+            packer.push(&copy);
+        }
+        packer.finish()
+    };
+    Stranger::serving(
+        Router::new()
+            .route("/_roomstate/v1/rooms", get(async move || Json(rooms)))
+            .route("/_roomstate/v1/copies", get(async || Json(json!({"events": []}))))
+            .route("/_roomstate/v1/rooms/{room}/heads", get(async move || Json(heads)))
+            .route("/_roomstate/v1/rooms/{room}/log", get(list))
+            .route("/_roomstate/v1/rooms/{room}/packed", post(pack)),
+    )
+}
+
+#[test]
+fn peers_that_stall_or_forge_cost_only_time() {
+    let room = generate(&Recipe::new(Shape::Harbor, RoomVersion::V12, 0.003, 7)).unwrap();
+    let keys = room.servers.keys();
+    let ways: [fn(Pdu) -> Option<Pdu>; 2] = [|_| None, |event| Some(event.unsigned_copy())];
+    let asked = ways.map(|_| Arc::<Mutex<usize>>::default());
+    let liars = [0, 1].map(|index| liar(&room.events, ways[index], asked[index].clone()));
+    let (node, honest) = (Node::new().with_keys(&keys), Node::new().with_keys(&keys));
+    let node = liars.iter().fold(node, |node, liar| node.with("--peer", &liar.name));
+    let node = node.with("--peer", &honest.name).started();
+    eventually(|| asked.iter().all(|asked| *asked.lock().unwrap() > 0));
+    assert_eq!(crate::federating::resolved(&node), 1);
+    assert_eq!(node.get("/ready").status, 503);
+
+    let honest = honest.with("--peer", &node.name).with("--set", "copies=0").started();
+    import(&honest, &room.events);
+    assert_converge(&[node], &room.events);
+}

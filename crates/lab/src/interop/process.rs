@@ -1,0 +1,68 @@
+//! Child processes on loopback, and plain HTTP to them.
+
+use std::fs::File;
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+
+/// Only so that a broken step fails and does not hang.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A child that is killed when this is dropped.
+pub struct Process(Child);
+
+impl Process {
+    pub fn start(mut command: Command, log: &Path) -> Result<Self> {
+        let log = File::create(log)?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let program = command.get_program().display().to_string();
+        Ok(Self(command.spawn().with_context(|| format!("cannot run {program}"))?))
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// A port below the range that the system hands out, so that no connection takes it meanwhile.
+pub fn free_port() -> Result<u16> {
+    let mut ports = std::iter::repeat_with(|| rand::random_range(2_000..10_000)).take(1000);
+    ports.find(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok()).context("no free port")
+}
+
+/// A request with a JSON answer. Any status but 200 is an error.
+pub fn call(method: &str, url: &str, token: Option<&str>, body: Option<&Value>) -> Result<Value> {
+    let body = body.map(Value::to_string).unwrap_or_default();
+    Ok(serde_json::from_str(&call_with_text(method, url, token, &body)?)?)
+}
+
+pub fn call_with_text(method: &str, url: &str, token: Option<&str>, body: &str) -> Result<String> {
+    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+    let agent = config.timeout_global(Some(PATIENCE)).build().new_agent();
+    let mut request = ureq::http::Request::builder().method(method).uri(url);
+    if let Some(token) = token {
+        request = request.header("Authorization", format!("Bearer {token}"));
+    }
+    let mut response = agent.run(request.body(body)?)?;
+    let text = response.body_mut().with_config().read_to_string()?;
+    ensure!(response.status() == 200, "{method} {url}: {} {text}", response.status());
+    Ok(text)
+}
+
+/// Tries until it works, and otherwise gives the last error.
+pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    let start = Instant::now();
+    loop {
+        match attempt() {
+            Err(_) if start.elapsed() < PATIENCE => std::thread::sleep(Duration::from_millis(50)),
+            last => return last.with_context(|| format!("waiting until {what}")),
+        }
+    }
+}
