@@ -1,7 +1,9 @@
 //! The copies of events that certificates carry. Every byte of them is checked, so they have no
 //! signature that is not needed.
 
+use roomstate_event::codec::DecodeError;
 use roomstate_event::{Keys, Pdu, SignatureError, VerifyingKey};
+use smallvec::SmallVec;
 
 use crate::Invalid;
 use crate::invalid::require;
@@ -11,17 +13,30 @@ pub fn bare(pdu: &Pdu) -> Pdu {
     trimmed(pdu, |_, _| false)
 }
 
+/// Checks that an event has nothing that [`bare`] would take away.
+pub fn check_bare(pdu: &Pdu) -> Result<(), DecodeError> {
+    require(pdu.signatures().len() == 0, "an event has a signature that is not needed")?;
+    require(bare(pdu).is_whole() == pdu.is_whole(), "an event is whole, and need not be")
+}
+
 /// The same, with one signature under a known key from each required signer but `noted`.
 pub fn attested(pdu: &Pdu, keys: &Keys, noted: Option<&str>) -> Pdu {
-    let mut wanted: Vec<_> =
-        pdu.required_signers().filter(|server| Some(&**server) != noted).collect();
-    trimmed(pdu, |server, key_id| {
-        let place = wanted.iter().position(|signer| signer == server);
-        place
-            .filter(|_| keys.get(server, key_id).is_some())
-            .map(|place| wanted.swap_remove(place))
-            .is_some()
-    })
+    let signers = pdu.required_signers().filter(|server| Some(&**server) != noted);
+    let chosen: SmallVec<[_; 2]> =
+        signers.filter_map(|server| good_signature(pdu, &server, keys)).collect();
+    trimmed(pdu, |server, key_id| chosen.contains(&(server, key_id)))
+}
+
+/// The names of a good signature by `server`, on an event that was admitted. That took one, but
+/// another beside it may be junk under a key that became known only later.
+fn good_signature<'a>(pdu: &'a Pdu, server: &str, keys: &Keys) -> Option<(&'a str, &'a str)> {
+    let by_server = || pdu.signatures().filter(|signature| signature.server == server);
+    let is_alone = by_server().count() == 1;
+    let good = by_server().find(|signature| {
+        keys.get(server, signature.key_id)
+            .is_some_and(|key| is_alone || key.verify(&pdu.signed_bytes(), signature.bytes))
+    });
+    good.map(|signature| (signature.server, signature.key_id))
 }
 
 /// Gives `check` the key and signature of each required signer. The origin's may be absent, which

@@ -113,7 +113,7 @@ pub fn write(proof: &Proof, contents: Contents) -> Vec<u8> {
 }
 
 /// The events of exactly the entries in `range`, of the state with this hash. Some may be
-/// redacted copies, which [`Pdu::is_whole`] tells.
+/// redacted copies, which [`Pdu::is_whole`] tells, but none that [needs to be whole](Pdu::needs_whole).
 pub fn check(
     chunk: &[u8],
     room: &RoomRef,
@@ -139,6 +139,7 @@ pub fn check(
         );
         require(range.contains(&path), "an entry is outside the range")?;
         require(pdu.signatures().len() == 0, "an entry has a signature")?;
+        room.check_copy(pdu)?;
         leaves.push((path, state_leaf(&path, &pdu.id())));
     }
     require(proof.0.len() == range.depth || leaves.len() <= 1, "the proof stops above the range")?;

@@ -4,9 +4,10 @@ use std::fmt;
 
 use roomstate_event::codec::{DecodeError, Write};
 use roomstate_event::{EventId, Pdu, RoomVersion, json};
-use roomstate_resolve::{Link, begins_room};
+use roomstate_resolve::{Link, begins_room, check_copy};
 use roomstate_trie::Hash;
 
+use crate::Invalid;
 use crate::invalid::require;
 use crate::wire::{Decoder, Encoder};
 
@@ -145,6 +146,12 @@ impl RoomRef {
             version.as_deref() == Some(self.version.as_str()),
             "the create event names another room version",
         )
+    }
+
+    /// Checks that a resident would take this copy of an event into the room.
+    pub(crate) fn check_copy(&self, pdu: &Pdu) -> Result<(), Invalid> {
+        check_copy(pdu, self.create, self.version, &self.room_id)
+            .map_err(|error| Invalid::Event(pdu.id(), error))
     }
 
     pub(crate) fn write(&self, out: &mut Encoder) {

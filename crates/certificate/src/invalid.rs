@@ -38,6 +38,9 @@ pub enum Invalid {
     /// It holds something that the computation does not read.
     #[error("it holds something that is never read")]
     Surplus,
+    /// Checking it would take more memory or time than a verifier gives.
+    #[error("it is too costly to check")]
+    TooCostly,
     /// Only the sender's word stands behind a seal.
     #[error("nothing that is trusted leads to the seal of {0}")]
     Unanchored(EventId),

@@ -11,6 +11,8 @@ use crate::{Invalid, RoomRef};
 
 /// `RSC`, and the version of the format.
 const MAGIC: [u8; 4] = *b"RSC\x01";
+/// Room version 10 allows 255 characters of any width.
+const MAX_NAME_BYTES: usize = 4 * 255;
 
 /// What some bytes are. It is their sixth, after the magic and the rule set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -201,6 +203,13 @@ impl<'a> Decoder<'a> {
         self.input.varint()?.try_into().map_err(|_| DecodeError("a number is too large"))
     }
 
+    /// A type or a state key.
+    fn name(&mut self) -> Result<String, DecodeError> {
+        let name = self.input.str()?;
+        require(name.len() <= MAX_NAME_BYTES, "a type or state key is too long")?;
+        Ok(name.into())
+    }
+
     pub fn id(&mut self) -> Result<EventId, DecodeError> {
         Ok(EventId::from_bytes(self.hash()?.0))
     }
@@ -228,7 +237,7 @@ impl<'a> Decoder<'a> {
             accepted: self.flag()?,
             before: self.roots()?,
             key: match self.flag()? {
-                true => Some((self.input.str()?.into(), self.input.str()?.into())),
+                true => Some((self.name()?, self.name()?)),
                 false => None,
             },
             height: self.number()?,

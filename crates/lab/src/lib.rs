@@ -8,5 +8,6 @@ mod graph;
 pub mod hostile;
 pub mod interop;
 pub mod judge;
+pub mod liar;
 pub mod peers;
 pub mod reference;

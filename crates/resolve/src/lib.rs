@@ -15,7 +15,9 @@ mod world;
 
 pub use closure::apply;
 pub use commitment::{ClosureLeaf, Roots, closure_path, state_hash, state_leaf, state_path};
-pub use history::{Change, History, HistoryError, Moment, Saved, Snapshot, StateId, begins_room};
+pub use history::{
+    Change, History, HistoryError, Moment, Saved, Snapshot, StateId, begins_room, check_copy,
+};
 pub use merge::resolve;
 pub use seal::{Link, RULE_SET, Record};
 pub use step::{Edges, Outcome, Verdict, step};

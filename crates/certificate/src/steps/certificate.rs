@@ -4,23 +4,19 @@
 use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
+use roomstate_event::codec::Reader;
 use roomstate_event::{EventId, Keys, Pdu, SigningKey};
 use roomstate_resolve::Link;
 use roomstate_trie::Hash;
 
-use super::MAX_BYTES;
+use super::contents::{Draft, within_limits};
 use super::partial::Partial;
-use super::transcript::{Recorder, Source, Transcript, read_events};
-use crate::invalid::require;
+use super::transcript::{Recorder, Source, Transcript};
 use crate::statement::Purpose;
-use crate::wire::{Decoder, Encoder};
 use crate::{
     At, Basis, Checkpoint, Claim, Finding, Invalid, Kind, Policy, RoomRef, Signature, Statement,
     Trust, Verified, authorship,
 };
-
-const MAX_ANCHORS: usize = 16_384;
-const MAX_STAPLED: usize = 256;
 
 /// The way from some anchors to an answer.
 #[derive(Clone, Debug, Default)]
@@ -66,29 +62,18 @@ pub fn prove(
     plan.steps.sort_unstable_by_key(Pdu::id);
     let mut recorder = Recorder { source, transcript: Transcript::default() };
     let (finding, _) = plan.run(room, at, &mut recorder)?;
-
-    let mut out = Encoder::after(kind.prefix());
-    finding.write(&mut out);
-    recorder.transcript.write(&mut out);
-    plan.write(&mut out);
-    Signature::new(sender, Purpose::Certificate, Hash::of(&[&out.out])).write(&mut out.out);
-    require(out.out.len() <= MAX_BYTES, "the certificate is too large")?;
-    Ok(out.out)
+    let draft = Draft { kind, finding, transcript: recorder.transcript, plan };
+    within_limits(draft.sign(sender), &draft.transcript, &draft.plan)
 }
 
 impl Conditional {
     /// Checks all of a certificate but who stands behind its anchors.
     pub fn check(certificate: &[u8], trust: Trust) -> Result<Self, Invalid> {
-        let kind = Kind::of(certificate)?;
-        require(matches!(kind, Kind::Checkpoint | Kind::Witnesses), "not a certificate of steps")?;
-        require(certificate.len() <= MAX_BYTES, "the certificate is too large")?;
-        let input = &mut Decoder::of_kind(certificate, kind)?;
-        let claimed = Finding::read(input)?;
+        let (draft, signature) = Draft::from_bytes(certificate)?;
+        let Draft { kind, finding: claimed, mut transcript, plan } = draft;
         trust.check_subject(&claimed)?;
-        let mut transcript = Transcript::read(input, &claimed.room)?;
-        let plan = Plan::read(input, &claimed.room)?;
-        let signed = &certificate[..certificate.len() - input.input.rest().len()];
-        let sender = Signature::read_last(&mut input.input)?;
+        let signed = &certificate[..certificate.len() - signature.len()];
+        let sender = Signature::read_last(&mut Reader::new(signature))?;
         sender.check(trust.keys, Purpose::Certificate, Hash::of(&[signed]))?;
 
         plan.steps.iter().try_for_each(|pdu| authorship::check_singly(pdu, trust.keys))?;
@@ -159,26 +144,8 @@ impl Conditional {
 
     fn on_witnesses(&self, policy: &Policy, trust: Trust) -> Result<Basis, Invalid> {
         let (needed, mut all) = (policy.threshold(), BTreeSet::new());
-        let sender_key = trust.keys.get(&self.sender.server, &self.sender.key_id);
         for (anchor, statement) in self.anchors.iter().zip(self.statements()) {
-            let fetched = trust.statements.iter().filter(|signed| signed.statement == statement);
-            // One operator may run several names on one key, the sender's among them.
-            let (mut names, mut keys) = (BTreeSet::new(), vec![sender_key]);
-            for signature in anchor.signatures.iter().chain(fetched.map(|signed| &signed.signature))
-            {
-                let (server, key) =
-                    (&signature.server, trust.keys.get(&signature.server, &signature.key_id));
-                if names.len() < needed
-                    && policy.witnesses().contains(server)
-                    && *server != self.sender.server
-                    && !keys.contains(&key)
-                    && !trust.convictions.iter().any(|conviction| conviction.server() == server)
-                    && statement.check(signature, trust.keys).is_ok()
-                {
-                    names.insert(server.clone());
-                    keys.push(key);
-                }
-            }
+            let mut names = self.vouching(&statement, &anchor.signatures, policy, trust);
             if names.len() < needed {
                 return Err(Invalid::TooFewWitnesses { found: names.len(), needed });
             }
@@ -188,6 +155,38 @@ impl Conditional {
             return Err(Invalid::TooFewWitnesses { found: 0, needed });
         }
         Ok(Basis::Witnesses { witnesses: all.into_iter().collect(), threshold: needed })
+    }
+
+    /// The witnesses that count for a statement, up to the threshold.
+    fn vouching(
+        &self,
+        statement: &Statement,
+        stapled: &[Signature],
+        policy: &Policy,
+        trust: Trust,
+    ) -> BTreeSet<String> {
+        let key_of = |signature: &Signature| trust.keys.get(&signature.server, &signature.key_id);
+        // A bad signature is passed over, or one lying witness could spoil an honest certificate.
+        // But the sender gets only one try for each.
+        let mut tried = BTreeSet::new();
+        let stapled = stapled.iter().filter(|it| key_of(it).is_some() && tried.insert(&it.server));
+        let fetched = trust.statements.iter().filter(|signed| signed.statement == *statement);
+        // One operator may run several names on one key, the sender's among them.
+        let (mut names, mut keys) = (BTreeSet::new(), vec![key_of(&self.sender)]);
+        for signature in stapled.chain(fetched.map(|signed| &signed.signature)) {
+            let server = &signature.server;
+            if names.len() < policy.threshold()
+                && policy.witnesses().contains(server)
+                && *server != self.sender.server
+                && !keys.contains(&key_of(signature))
+                && !trust.convictions.iter().any(|conviction| conviction.server() == server)
+                && statement.check(signature, trust.keys).is_ok()
+            {
+                names.insert(server.clone());
+                keys.push(key_of(signature));
+            }
+        }
+        names
     }
 }
 
@@ -249,29 +248,5 @@ impl Plan {
             }
         }
         if left.is_empty() { Ok(order) } else { Err(Invalid::Surplus) }
-    }
-
-    pub(super) fn write(&self, out: &mut Encoder) {
-        out.list(&self.steps, Encoder::event);
-        out.ids(&self.trail);
-        out.list(&self.anchors, |out, anchor| {
-            anchor.claim.write(out);
-            out.list(&anchor.signatures, |out, signature| signature.write(&mut out.out));
-        });
-    }
-
-    pub(super) fn read(input: &mut Decoder, room: &RoomRef) -> Result<Self, Invalid> {
-        Ok(Self {
-            steps: read_events(input, room)?,
-            trail: input.list(usize::MAX, Decoder::id)?,
-            anchors: input.list(MAX_ANCHORS, |input| {
-                let claim = Claim::read(input)?;
-                Ok(Anchor {
-                    claim,
-                    signatures: input
-                        .list(MAX_STAPLED, |input| Signature::read(&mut input.input))?,
-                })
-            })?,
-        })
     }
 }

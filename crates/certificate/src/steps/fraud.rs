@@ -6,12 +6,12 @@
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, Keys, Pdu};
 
+use super::contents::{Case, within_limits};
 use super::partial::Partial;
 use super::transcript::{Recorder, Source, Transcript};
-use super::{Anchor, MAX_BYTES, Plan};
+use super::{Anchor, Plan};
 use crate::invalid::require;
-use crate::wire::{Decoder, Encoder};
-use crate::{Claim, Invalid, Kind, RoomRef, Signed, Statement, authorship};
+use crate::{Claim, Invalid, RoomRef, Signed, Statement, authorship};
 
 /// The case against one server.
 #[derive(Clone, Debug)]
@@ -49,30 +49,18 @@ pub fn prove_fraud(
     };
     let mut recorder = Recorder { source, transcript: Transcript::default() };
     let (_, needed) = refute(room, &plan, &mut recorder)?;
-    let mut out = Encoder::after(Kind::Fraud.prefix());
-    room.write(&mut out);
-    recorder.transcript.write(&mut out);
-    needed.write(&mut out);
-    require(out.out.len() <= MAX_BYTES, "the fraud proof is too large")?;
-    Ok(out.out)
+    let case = Case { room: room.clone(), transcript: recorder.transcript, plan: needed };
+    within_limits(case.to_bytes(), &case.transcript, &case.plan)
 }
 
 /// Checks a fraud proof. It needs the accused's key, and nothing else.
 pub fn check_fraud(proof: &[u8], keys: &Keys) -> Result<Conviction, Invalid> {
-    require(proof.len() <= MAX_BYTES, "the fraud proof is too large")?;
-    let input = &mut Decoder::of_kind(proof, Kind::Fraud)?;
-    let room = RoomRef::read(input)?;
-    let mut transcript = Transcript::read(input, &room)?;
-    let plan = Plan::read(input, &room)?;
-    input.input.finish()?;
+    let Case { room, mut transcript, plan } = Case::from_bytes(proof)?;
     require(
         plan.anchors.len() <= 2 && plan.steps.len() <= 1,
         "a fraud proof has too many statements or steps",
     )?;
-    require(
-        plan.steps.iter().all(|pdu| pdu.signatures().len() == 0),
-        "an event has a signature that is not needed",
-    )?;
+    plan.steps.iter().try_for_each(authorship::check_bare)?;
 
     let (mut accused, mut statements) = (None, Vec::new());
     for anchor in &plan.anchors {

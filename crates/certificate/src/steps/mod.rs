@@ -5,14 +5,29 @@
 //! with a [`Source`] that has everything and a recorder in between.
 
 mod certificate;
+mod contents;
 mod fraud;
 mod partial;
 mod reading;
 mod transcript;
 
 pub use certificate::{Anchor, Conditional, Plan, prove};
+pub use contents::{Case, Draft};
 pub use fraud::{Accusation, Conviction, check_fraud, prove_fraud};
-pub use transcript::{Source, TrieLeaf, TrieNode};
+pub use transcript::{Source, Transcript, TrieLeaf, TrieNode};
 
 /// The size of the largest certificate of steps. A merge of 50,000 conflicts takes a tenth of it.
 pub const MAX_BYTES: usize = 256 << 20;
+
+// Bytes alone bound neither memory nor time: a node can take three of them, and a step of a few
+// hundred can be a merge of all that was opened. The prover meets these limits where the verifier
+// would, and then makes no certificate.
+
+/// How many events, records, steps or trail entries there may be, each.
+pub const MAX_EVENTS: usize = 1 << 18;
+/// How many events may be named, by anchors, records or leaves.
+pub const MAX_NAMED: usize = 1 << 20;
+/// How many trie nodes may be opened or made.
+pub const MAX_NODES: usize = 3_500_000;
+/// How often nodes and records may be read, in all.
+pub const MAX_READS: usize = 1 << 27;

@@ -6,12 +6,12 @@
 use hashbrown::HashMap;
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{
-    Edges, Event, Facts, HistoryError, Link, Record, Roots, apply, begins_room, closure_path,
-    resolve, step,
+    Edges, Event, Facts, Link, Record, Roots, apply, closure_path, resolve, step,
 };
 use roomstate_rules::{Gist, Key, Names};
 use roomstate_trie::{Hash, get};
 
+use super::MAX_NAMED;
 use super::reading::Tries;
 use super::transcript::{Source, TrieLeaf};
 use crate::{Invalid, RoomRef};
@@ -80,6 +80,9 @@ impl<'a> Partial<'a> {
 
     /// Takes a seal as true.
     pub fn learn(&mut self, link: Link) -> Result<Event, Invalid> {
+        if self.events.len() > MAX_NAMED {
+            return Err(Invalid::TooCostly);
+        }
         let event = self.number(&link.id);
         let known = *self.events[event.index()].seal.get_or_insert(link.seal);
         if known == link.seal { Ok(event) } else { Err(Invalid::Contradiction(link.id)) }
@@ -152,6 +155,7 @@ impl<'a> Partial<'a> {
 
     /// An event's record. Its seal vouches for it.
     pub fn sealed(&mut self, event: Event) -> Result<&Sealed, Invalid> {
+        self.tries.count_read()?;
         let Known { id, closure, .. } = self.events[event.index()];
         if self.events[event.index()].sealed.is_none() {
             let record = self
@@ -160,11 +164,13 @@ impl<'a> Partial<'a> {
                 .record(&id)
                 .ok_or_else(|| Invalid::Incomplete(format!("the record of {id}")))?;
             // The record says where in the closure to look. If it lies, nothing is found there.
-            if let (None, Some(closure)) = (self.events[event.index()].seal, closure) {
+            // Look even if another seal is known: the closure then contradicts whoever gave that.
+            let seal = Some(record.seal());
+            if let Some(closure) = closure.filter(|_| self.events[event.index()].seal != seal) {
                 let key = self.key_of(&record);
                 self.count_under(closure, key, &id)?;
             }
-            if self.events[event.index()].seal != Some(record.seal()) {
+            if self.events[event.index()].seal != seal {
                 return Err(Invalid::Unanchored(id));
             }
             self.take_record(event, &record)?;
@@ -202,12 +208,7 @@ impl<'a> Partial<'a> {
     }
 
     fn take_body(&mut self, pdu: &Pdu) -> Result<(Event, Gist), Invalid> {
-        if pdu.needs_whole() && !pdu.is_whole() {
-            return Err(Invalid::Event(pdu.id(), HistoryError::NeedsWhole));
-        }
-        if begins_room(pdu) && pdu.id() != self.room.create {
-            return Err(Invalid::Event(pdu.id(), HistoryError::OtherCreate(self.room.create)));
-        }
+        self.room.check_copy(pdu)?;
         let (event, gist) =
             (self.number(&pdu.id()), Gist::of(pdu, self.room.create, &mut self.names));
         self.events[event.index()].body = Some((gist.clone(), pdu.origin_server_ts()));

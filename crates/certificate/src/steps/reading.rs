@@ -10,6 +10,7 @@ use roomstate_trie::{Hash, Node, Nodes, Path, diff, get, update};
 
 use super::partial::Partial;
 use super::transcript::{Source, TrieLeaf, TrieNode, hash_of};
+use super::{MAX_NODES, MAX_READS};
 use crate::Invalid;
 use crate::invalid::require;
 
@@ -19,11 +20,20 @@ pub(super) struct Tries<'a> {
     nodes: HashMap<Hash, TrieNode>,
     /// How many branches the current operation has opened.
     branches_opened: usize,
+    /// How often nodes and records have been read.
+    reads: usize,
 }
 
 impl<'a> Tries<'a> {
     pub fn new(source: &'a mut dyn Source) -> Self {
-        Self { source, nodes: HashMap::new(), branches_opened: 0 }
+        Self { source, nodes: HashMap::new(), branches_opened: 0, reads: 0 }
+    }
+
+    /// Counts one read of a node or a record. Making a node takes one too.
+    pub fn count_read(&mut self) -> Result<(), Invalid> {
+        self.reads += 1;
+        let is_affordable = self.reads <= MAX_READS && self.nodes.len() < MAX_NODES;
+        if is_affordable { Ok(()) } else { Err(Invalid::TooCostly) }
     }
 
     /// Begins one lookup, diff or update.
@@ -41,6 +51,9 @@ impl Nodes for Tries<'_> {
     const EMPTY: Hash = Hash::EMPTY;
 
     fn open(&mut self, hash: Hash, depth: usize) -> Result<TrieNode, Invalid> {
+        self.count_read()?;
+        // A lying anchor can name a "trie" that is too deep.
+        require(depth <= Path::BITS, "a trie is too deep")?;
         if hash == Hash::EMPTY {
             return Ok(Node::Empty);
         }
@@ -54,13 +67,10 @@ impl Nodes for Tries<'_> {
                 *self.nodes.entry(hash).or_insert(node)
             }
         };
-        // A lying anchor can name a "trie" that is too deep, or whose branches share a child and
-        // so unfold into any number of leaves. In real ones, no operation meets a branch thrice.
+        // Or one whose branches share a child, and so unfold into any number of leaves. In real
+        // ones, no operation meets a branch thrice.
         self.branches_opened += usize::from(matches!(node, Node::Branch(_)));
-        require(
-            depth <= Path::BITS && self.branches_opened <= 2 * self.nodes.len(),
-            "a root is not that of a trie",
-        )?;
+        require(self.branches_opened <= 2 * self.nodes.len(), "a trie's branches share a child")?;
         Ok(node)
     }
 

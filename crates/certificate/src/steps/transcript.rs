@@ -6,6 +6,7 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{ClosureLeaf, Record, state_leaf};
 use roomstate_trie::{Hash, Node, Path};
 
+use super::{MAX_EVENTS, MAX_NODES};
 use crate::invalid::require;
 use crate::wire::{Decoder, Encoder};
 use crate::{Invalid, RoomRef, authorship};
@@ -34,11 +35,14 @@ pub enum TrieLeaf {
 
 /// All that one computation reads. As a [`Source`] it gives each thing once, so that what is left
 /// over shows.
-#[derive(Debug, Default)]
-pub(super) struct Transcript {
-    events: HashMap<EventId, Pdu>,
-    nodes: HashMap<Hash, TrieNode>,
-    records: HashMap<EventId, Record>,
+#[derive(Clone, Debug, Default)]
+pub struct Transcript {
+    /// Events, by their IDs.
+    pub events: HashMap<EventId, Pdu>,
+    /// Trie nodes, by their hashes.
+    pub nodes: HashMap<Hash, TrieNode>,
+    /// Records, by their events' IDs.
+    pub records: HashMap<EventId, Record>,
 }
 
 /// Notes what is read from a source that has everything.
@@ -57,14 +61,14 @@ pub(super) fn hash_of(node: &TrieNode) -> Hash {
 }
 
 impl Transcript {
-    pub fn check_all_read(&self) -> Result<(), Invalid> {
+    pub(super) fn check_all_read(&self) -> Result<(), Invalid> {
         let all_read = self.events.is_empty() && self.nodes.is_empty() && self.records.is_empty();
         if all_read { Ok(()) } else { Err(Invalid::Surplus) }
     }
 
     /// Events and records go by ID. Nodes go by height and then by hash, so that children come
     /// before their parents, which then need not spell out their hashes.
-    pub fn write(&self, out: &mut Encoder) {
+    pub(super) fn write(&self, out: &mut Encoder) {
         out.list(by_id(&self.events), Encoder::event);
         let mut heights = HashMap::new();
         let mut nodes: Vec<_> = self
@@ -80,19 +84,16 @@ impl Transcript {
         out.list(by_id(&self.records), Encoder::record);
     }
 
-    pub fn read(input: &mut Decoder, room: &RoomRef) -> Result<Self, DecodeError> {
+    pub(super) fn read(input: &mut Decoder, room: &RoomRef) -> Result<Self, DecodeError> {
         let events = read_events(input, room)?;
-        require(
-            events.iter().all(|pdu| pdu.signatures().len() == 0),
-            "an event has a signature that is not needed",
-        )?;
-        let nodes: Vec<_> = input.list(usize::MAX, |input| {
+        events.iter().try_for_each(authorship::check_bare)?;
+        let nodes: Vec<_> = input.list(MAX_NODES, |input| {
             let node = read_node(input)?;
             let hash = hash_of(&node);
             input.implied(&hash.0);
             Ok((hash, node))
         })?;
-        let records: Vec<Record> = input.list(usize::MAX, Decoder::record)?;
+        let records: Vec<Record> = input.list(MAX_EVENTS, Decoder::record)?;
         require(records.is_sorted_by(|a, b| a.id < b.id), "the records are not in order")?;
 
         let transcript = Self {
@@ -130,7 +131,7 @@ impl Transcript {
 
 /// Events in the order of their IDs.
 pub(super) fn read_events(input: &mut Decoder, room: &RoomRef) -> Result<Vec<Pdu>, DecodeError> {
-    let events: Vec<Pdu> = input.list(usize::MAX, |input| input.event(room))?;
+    let events: Vec<Pdu> = input.list(MAX_EVENTS, |input| input.event(room))?;
     require(events.is_sorted_by(|a, b| a.id() < b.id()), "the events are not in order")
         .map(|()| events)
 }

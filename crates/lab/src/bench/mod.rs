@@ -4,6 +4,7 @@
 
 mod certificates;
 mod cliffs;
+mod disputes;
 mod harbor;
 mod intake;
 mod memory;
@@ -66,6 +67,8 @@ pub enum Suite {
     Memory,
     /// Unusual shapes of history, beside an ordinary room.
     Cliffs,
+    /// Finding a lie anywhere in the room, and proving it.
+    Disputes,
     /// The same seals in any order of arrival, with and without reuse.
     Orders,
     /// Making and checking certificates on each basis, beside recomputing the room.
@@ -100,6 +103,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Suite::Intake => intake::run(&harbor()?, &mut report)?,
             Suite::Memory => memory::run(&harbor()?, &mut report)?,
             Suite::Certificates => certificates::run(&harbor()?, &mut report)?,
+            Suite::Disputes => disputes::run(&harbor()?, args.seed, &mut report)?,
             Suite::Cliffs => cliffs::run(args.scale, args.seed, &mut report)?,
             Suite::Orders => orders::run(&harbor()?.events()?, args.seed, &mut report)?,
         }

@@ -21,7 +21,12 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new(seed: u64) -> Self {
-        let hostile::HostileRoom { pdus, mut keys } = hostile::room_of(seed);
+        let hostile::HostileRoom { pdus, keys } = hostile::room_of(seed);
+        Self::of(pdus, keys)
+    }
+
+    /// The room of these events, which have their ancestors first.
+    pub fn of(pdus: Vec<Pdu>, mut keys: Keys) -> Self {
         let mut room = Room::create(pdus[0].clone(), MemoryLog::default()).unwrap();
         for pdu in &pdus {
             room.insert(pdu).unwrap();

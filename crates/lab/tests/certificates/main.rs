@@ -1,4 +1,6 @@
 //! Certificates on hostile rooms: honest ones pass, and nothing else does.
 
+mod disputes;
 mod fixture;
 mod honest;
+mod script;

@@ -65,6 +65,24 @@ pub fn begins_room(pdu: &Pdu) -> bool {
     pdu.is_create() && pdu.prev_events().is_empty() && pdu.auth_events().is_empty()
 }
 
+/// Whether this copy of an event could ever be part of the room that `create` began.
+pub fn check_copy(
+    pdu: &Pdu,
+    create: EventId,
+    version: RoomVersion,
+    room_id: &str,
+) -> Result<(), HistoryError> {
+    if pdu.room_id() != room_id || pdu.version() != version {
+        Err(HistoryError::OtherRoom(pdu.room_id().into()))
+    } else if begins_room(pdu) && pdu.id() != create {
+        Err(HistoryError::OtherCreate(create))
+    } else if pdu.needs_whole() && !pdu.is_whole() {
+        Err(HistoryError::NeedsWhole)
+    } else {
+        Ok(())
+    }
+}
+
 impl History {
     /// The history of the room that `create` begins. It is empty: that event must be added too.
     pub fn new(create: &Pdu) -> Self {
@@ -89,15 +107,7 @@ impl History {
 
     /// Whether this copy of an event could ever be added.
     pub fn check_copy(&self, pdu: &Pdu) -> Result<(), HistoryError> {
-        if pdu.room_id() != self.room_id || pdu.version() != self.version {
-            Err(HistoryError::OtherRoom(pdu.room_id().into()))
-        } else if begins_room(pdu) && pdu.id() != self.create {
-            Err(HistoryError::OtherCreate(self.create))
-        } else if pdu.needs_whole() && !pdu.is_whole() {
-            Err(HistoryError::NeedsWhole)
-        } else {
-            Ok(())
-        }
+        check_copy(pdu, self.create, self.version, &self.room_id)
     }
 
     /// The parents of `pdu`, or the first of them that is not here.

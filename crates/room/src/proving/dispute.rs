@@ -1,30 +1,33 @@
 //! Finding the first wrong step behind a statement that is not what this room computed.
 //!
 //! A wrong seal passes to all descendants, and a right one vouches for all ancestors. So each round
-//! asks about the older half of the suspects, and keeps one half or the other.
+//! cuts the suspects into parts, asks about each, and keeps the oldest that is wrong. It ends with
+//! a wrong record whose parents are right, or with a wrong seal that a right one vouches for.
 
 use roomstate_certificate::steps::{Accusation, prove_fraud};
 use roomstate_certificate::{At, Claim, Invalid, Signed, Testimony};
 use roomstate_event::{EventId, Keys};
 use roomstate_resolve::{Event, Link, Record, World};
 
-use super::history::ancestors;
 use super::oracle::Oracle;
-use super::plan::Route;
+use super::suspects::Vouched;
 use crate::{Log, Room, RoomError};
 
-/// A server that answers is convicted within about log₂ of the events. Stalling gains it no more.
-const MAX_ROUNDS: usize = 48;
+/// In how many rounds the accused may leave questions open. Any other round makes progress.
+const MAX_STALLS: usize = 16;
+/// A longer way from a right seal to a wrong one is cut short by asking about points on it.
+const MAX_TRAIL: usize = 32;
 
 /// One side of a dispute. The other only has to sign [`Testimony`] for the events that it is asked.
 #[derive(Debug)]
 pub struct Dispute {
-    /// The accused's wrong statement on the oldest event so far, with its record if that has come.
-    wrong: (Signed, Option<Record>),
-    /// Its right seals.
+    /// The statement in dispute, and then every wrong answer.
+    wrong: Vec<Evidence>,
+    /// The right answers.
     right: Vec<(Event, Signed)>,
     asked: Vec<EventId>,
     rounds: usize,
+    stalls: usize,
 }
 
 /// What to do next in a dispute.
@@ -40,6 +43,22 @@ pub enum Move {
     GiveUp,
 }
 
+/// Something that the accused signed, with the record behind it if that has come.
+#[derive(Debug)]
+struct Evidence {
+    signed: Signed,
+    record: Option<Record>,
+}
+
+/// A wrong seal.
+#[derive(Clone, Copy)]
+struct Lie<'a> {
+    event: Event,
+    evidence: &'a Evidence,
+    /// Whether it takes the record to see it.
+    in_record: bool,
+}
+
 impl Dispute {
     /// How many events one round asks about at most.
     pub const MAX_QUESTIONS: usize = 1024;
@@ -50,12 +69,13 @@ impl Dispute {
         if statement.statement.create != room.create_id() {
             return Err(Invalid::OtherRoom(statement.statement.create));
         }
-        Ok(Self { wrong: (statement, None), right: Vec::new(), asked: Vec::new(), rounds: 0 })
+        let wrong = vec![Evidence { signed: statement, record: None }];
+        Ok(Self { wrong, right: Vec::new(), asked: Vec::new(), rounds: 0, stalls: 0 })
     }
 
     /// The server that signed the statement.
     pub fn accused(&self) -> &str {
-        &self.wrong.0.signature.server
+        &self.wrong[0].signed.signature.server
     }
 
     /// How often it has been asked.
@@ -78,107 +98,110 @@ impl Dispute {
         if room.dag.link(event) == link {
             self.right.push((event, signed));
         } else {
-            self.wrong = (signed, Some(testimony.record));
+            self.wrong.push(Evidence { signed, record: Some(testimony.record) });
         }
     }
 
     /// The next move.
     pub fn next<L: Log>(&mut self, room: &mut Room<L>) -> Result<Move, RoomError> {
-        let Some(suspect) = self.oldest_wrong_parent(room)? else {
-            return self.wrong_by_itself(room);
-        };
-        let history = &mut room.dag.history;
-        let cleared = ancestors(history, self.right.iter().map(|(event, _)| *event));
-        let is_cleared = |index: usize| cleared.get(index) == Some(&true);
-        if is_cleared(suspect.index()) {
-            return self.contradiction(room, suspect);
+        let mut lies = Vec::new();
+        for evidence in &self.wrong {
+            let below = evidence.lies_below(room);
+            if below.is_empty() {
+                return evidence.wrong_by_itself(room);
+            }
+            let own = evidence.record.iter().filter_map(|record| room.resolved(&record.id).ok());
+            lies.extend(own.map(|event| Lie { event, evidence, in_record: false }));
+            let in_record = evidence.record.is_some();
+            lies.extend(below.into_iter().map(|event| Lie { event, evidence, in_record }));
         }
-        if self.rounds == MAX_ROUNDS {
+        let history = &room.dag.history;
+        let vouched = Vouched::by(history, self.right.iter().map(|(event, _)| *event));
+        // A lie that is vouched for comes first, and the nearest of those. Else the oldest.
+        let rank = |lie: &Lie| (vouched.distance(lie.event).unwrap_or(u32::MAX), lie.event);
+        let Some(lie) = lies.into_iter().min_by_key(rank) else { return Ok(Move::Agree) };
+        let questions = match vouched.distance(lie.event).map(|_| vouched.way_to(lie.event)) {
+            None => vouched.questions(history, lie.event),
+            Some(way) if way.len() <= MAX_TRAIL => return self.contradiction(room, lie, &way),
+            Some(way) => {
+                let stride = way.len().div_ceil(Self::MAX_QUESTIONS).max(MAX_TRAIL / 2);
+                way.into_iter().step_by(stride).skip(1).collect()
+            }
+        };
+
+        self.stalls += usize::from(!self.asked.is_empty());
+        if self.stalls > MAX_STALLS {
             return Ok(Move::GiveUp);
         }
-        let mut open = ancestors(history, [suspect]);
-        let suspects: Vec<_> = (0..open.len())
-            .filter(|&index| open[index] && !is_cleared(index))
-            .map(Event::from_index)
-            .collect();
-        let older_half = &suspects[..suspects.len().div_ceil(2)];
-        older_half
-            .iter()
-            .flat_map(|&event| history.parents(event))
-            .for_each(|parent| open[parent.index()] = false);
-        let heads = older_half.iter().rev().filter(|event| open[event.index()]);
-        self.asked = heads.take(Self::MAX_QUESTIONS).map(|&event| history.id(event)).collect();
+        let questions = questions.into_iter().take(Self::MAX_QUESTIONS);
+        self.asked = questions.map(|event| history.id(event)).collect();
         self.rounds += 1;
         Ok(Move::Ask(self.asked.clone()))
     }
 
-    /// The oldest event for which the wrong statement asserts a wrong seal, its own aside if the
-    /// record is here. A record that names the wrong parents is wrong by itself.
-    fn oldest_wrong_parent<L: Log>(&self, room: &Room<L>) -> Result<Option<Event>, RoomError> {
-        let links: Vec<Link> = match &self.wrong {
-            (signed, None) => signed.statement.claim.links().to_vec(),
-            (_, Some(record)) => {
-                let links = record.prev.iter().chain(&record.auth);
-                let parents = room.dag.history.parents(room.resolved(&record.id)?);
-                if !parents
-                    .map(|parent| room.dag.history.id(parent))
-                    .eq(links.clone().map(|link| link.id))
-                {
-                    return Ok(None);
-                }
-                links.copied().collect()
-            }
-        };
-        let events =
-            links.iter().map(|link| room.resolved(&link.id)).collect::<Result<Vec<_>, _>>()?;
-        Ok(events
-            .into_iter()
-            .zip(links)
-            .filter(|(event, link)| room.dag.link(*event) != *link)
-            .map(|(event, _)| event)
-            .min())
-    }
-
-    /// All that the statement builds on is right, so one step shows whether it is.
-    fn wrong_by_itself<L: Log>(&self, room: &mut Room<L>) -> Result<Move, RoomError> {
-        let statement = &self.wrong.0.statement;
-        let step = match (&self.wrong.1, &statement.claim) {
-            (Some(record), _) => room.event(&record.id)?,
-            (None, Claim::Seal(_)) => return Ok(Move::Agree),
-            (None, Claim::Resolution { parents, .. }) => {
-                if room.statement(&At::heads(parents.iter().map(|parent| parent.id)))? == *statement
-                {
-                    return Ok(Move::Agree);
-                }
-                None
-            }
-        };
-        self.accuse(room, Accusation { statements: Vec::new(), trail: Vec::new(), step })
-    }
-
-    /// The accused has vouched for `event` through a descendant, and given it a wrong seal too.
-    fn contradiction<L: Log>(&self, room: &mut Room<L>, event: Event) -> Result<Move, RoomError> {
-        let history = &mut room.dag.history;
-        let route = Route::find(history, self.right.iter().map(|(event, _)| *event), &[event])?;
-        let vouching = self.right.iter().find(|(event, _)| route.anchors.contains(event));
-        let statements = vouching.map(|(_, signed)| signed.clone()).into_iter().collect();
-        let trail = route.trail.iter().rev().map(|&event| history.id(event)).collect();
-        self.accuse(room, Accusation { statements, trail, step: None })
-    }
-
-    /// Puts the wrong statement and its record at the start of an accusation, and proves that.
-    fn accuse<L: Log>(
+    /// The accused has given an event a wrong seal, and vouched for its right one along `way`.
+    fn contradiction<L: Log>(
         &self,
         room: &mut Room<L>,
-        mut accusation: Accusation,
+        lie: Lie,
+        way: &[Event],
     ) -> Result<Move, RoomError> {
-        let (signed, record) = self.wrong.clone();
-        accusation.statements.insert(0, signed);
-        accusation.trail.splice(..0, record.iter().map(|record| record.id));
-        let room_ref = room.room_ref();
-        let mut oracle = Oracle::new(room);
-        oracle.disputed = record;
-        let proof = prove_fraud(&room_ref, accusation, &mut oracle);
-        oracle.finish(proof).map(Move::Convict)
+        let vouching = self.right.iter().find(|(event, _)| *event == way[0]);
+        let statements = vouching.map(|(_, signed)| signed.clone()).into_iter().collect();
+        let trail = way[..way.len() - 1].iter().map(|&event| room.dag.history.id(event)).collect();
+        let record = lie.evidence.record.clone().filter(|_| lie.in_record);
+        accuse(room, &lie.evidence.signed, record, Accusation { statements, trail, step: None })
     }
+}
+
+impl Evidence {
+    /// The events to which it gives wrong seals, its own aside if the record is here. A record that
+    /// names the wrong parents is wrong by itself.
+    fn lies_below<L: Log>(&self, room: &Room<L>) -> Vec<Event> {
+        let history = &room.dag.history;
+        let links: Vec<Link> = match &self.record {
+            None => self.signed.statement.claim.links().to_vec(),
+            Some(record) => {
+                let links = record.prev.iter().chain(&record.auth).copied();
+                let parents = history.find(&record.id).into_iter().flat_map(|e| history.parents(e));
+                if !parents.map(|parent| history.id(parent)).eq(links.clone().map(|link| link.id)) {
+                    return Vec::new();
+                }
+                links.collect()
+            }
+        };
+        let wrong = |link: Link| history.find(&link.id).filter(|&e| room.dag.link(e) != link);
+        links.into_iter().filter_map(wrong).collect()
+    }
+
+    /// All that it builds on is right, so one step shows whether it is.
+    fn wrong_by_itself<L: Log>(&self, room: &mut Room<L>) -> Result<Move, RoomError> {
+        let statement = &self.signed.statement;
+        let at = match &statement.claim {
+            Claim::Seal(link) => At::Event(link.id),
+            Claim::Resolution { parents, .. } => At::heads(parents.iter().map(|parent| parent.id)),
+        };
+        if room.statement(&at)? == *statement {
+            return Ok(Move::Agree);
+        }
+        let step = self.record.as_ref().map(|record| room.event(&record.id)).transpose()?.flatten();
+        let accusation = Accusation { statements: Vec::new(), trail: Vec::new(), step };
+        accuse(room, &self.signed, self.record.clone(), accusation)
+    }
+}
+
+/// Puts a wrong statement and its record at the start of an accusation, and proves that.
+fn accuse<L: Log>(
+    room: &mut Room<L>,
+    wrong: &Signed,
+    record: Option<Record>,
+    mut accusation: Accusation,
+) -> Result<Move, RoomError> {
+    accusation.statements.insert(0, wrong.clone());
+    accusation.trail.splice(..0, record.iter().map(|record| record.id));
+    let room_ref = room.room_ref();
+    let mut oracle = Oracle::new(room);
+    oracle.disputed = record;
+    let proof = prove_fraud(&room_ref, accusation, &mut oracle);
+    oracle.finish(proof).map(Move::Convict)
 }

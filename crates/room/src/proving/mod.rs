@@ -4,6 +4,7 @@ mod dispute;
 mod history;
 mod oracle;
 mod plan;
+mod suspects;
 
 pub use dispute::{Dispute, Move};
 pub use history::HistoryProver;

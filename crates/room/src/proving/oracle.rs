@@ -32,10 +32,13 @@ impl<'a, L: Log> Oracle<'a, L> {
         Self { room, disputed: None, places: HashMap::new(), failure: None }
     }
 
-    /// Gets ready to be asked for the roots that a true claim names.
+    /// Gets ready to be asked for the roots that a claim names, if they are the true ones.
     pub fn expect(&mut self, claim: &Claim) -> Result<(), RoomError> {
         if let Claim::Resolution { parents, roots } = claim {
             let ids: Vec<_> = parents.iter().map(|parent| parent.id).collect();
+            if self.room.roots_after(&ids)? != *roots {
+                return Err(Invalid::WrongAnswer.into());
+            }
             let state = self.room.state_after(&ids)?;
             self.note_roots(state, roots);
         }
@@ -44,7 +47,11 @@ impl<'a, L: Log> Oracle<'a, L> {
 
     /// What the prover made, unless the room failed it.
     pub fn finish(self, proof: Result<Vec<u8>, Invalid>) -> Result<Vec<u8>, RoomError> {
-        self.failure.map_or(proof.map_err(RoomError::from), Err)
+        match (self.failure, proof) {
+            (Some(failure), _) => Err(failure),
+            (None, Err(Invalid::TooCostly)) => Err(RoomError::TooFar),
+            (None, proof) => Ok(proof?),
+        }
     }
 
     fn note_roots(&mut self, state: StateId, roots: &Roots) {

@@ -14,13 +14,13 @@ const MAX_EVENTS: usize = 50_000;
 
 /// A walk down the history from the anchors and the targets at once, the newest event first.
 #[derive(Default)]
-pub struct Route {
+struct Route {
     /// The targets and their ancestors that are not anchors or ancestors of anchors.
-    pub steps: Vec<Event>,
+    steps: Vec<Event>,
     /// The records that lead from anchors to what those steps read.
-    pub trail: BTreeSet<Event>,
+    trail: BTreeSet<Event>,
     /// The anchors in which trails start.
-    pub anchors: HashSet<Event>,
+    anchors: HashSet<Event>,
     /// For each ancestor of an anchor that was met, the newest child through which it was.
     covered: HashMap<Event, Option<Event>>,
     /// The events yet to be looked at, and whether each needs a step unless it gets covered.
@@ -29,7 +29,7 @@ pub struct Route {
 }
 
 impl Route {
-    pub fn find(
+    fn find(
         history: &mut History,
         anchors: impl IntoIterator<Item = Event>,
         targets: &[Event],
