@@ -46,3 +46,8 @@ things to coincide, and has a room written for it (`room_with_new_path_to_old_co
 right in the resolver; only the tests lacked them.
 
 Whoever adds a cache to the resolver should remove its invalidation once, and see these tests fail.
+
+## A longer run
+
+With `ROOMSTATE_SOAK=40` at commit `9057d0e`: 12,000 hostile rooms, 2,160 partitioned ones and 280 of the
+benchmarks' shapes, each in six orders. No difference, in 489 s on five threads.
