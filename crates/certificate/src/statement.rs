@@ -8,7 +8,7 @@ use roomstate_trie::Hash;
 use crate::finding::MAX_HEADS;
 use crate::invalid::require;
 use crate::wire::{Decoder, Encoder};
-use crate::{Invalid, Kind};
+use crate::{At, Invalid, Kind};
 
 /// Something that a server has computed about a room. It is true or false for ever.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -104,6 +104,14 @@ impl Claim {
         match self {
             Self::Seal(link) => std::slice::from_ref(link),
             Self::Resolution { parents, .. } => parents,
+        }
+    }
+
+    /// The place in the history that it is about.
+    pub fn at(&self) -> At {
+        match self {
+            Self::Seal(link) => At::Event(link.id),
+            Self::Resolution { parents, .. } => At::heads(parents.iter().map(|parent| parent.id)),
         }
     }
 

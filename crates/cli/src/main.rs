@@ -3,6 +3,7 @@
 
 mod import;
 mod input;
+mod join;
 mod output;
 mod progress;
 mod resolve;
@@ -21,6 +22,8 @@ enum Command {
     Resolve(resolve::Args),
     /// Run a server.
     Serve(serve::Args),
+    /// Join a room as a new server, and verify its state.
+    Join(join::Args),
     /// Put a room into a server's data folder, offline.
     Import(import::Args),
 }
@@ -37,6 +40,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Resolve(args) => resolve::run(args),
         Command::Serve(args) => serve::run(args),
+        Command::Join(args) => join::run(args),
         Command::Import(args) => import::run(args),
     };
     outcome.unwrap_or_else(|error| {

@@ -36,6 +36,15 @@ pub struct Args {
     /// A server to catch up with and to leave copies on. May be repeated.
     #[arg(long = "peer", value_name = "HOST:PORT")]
     peers: Vec<String>,
+    /// A server whose word is taken when joining a room. May be repeated.
+    #[arg(long = "witness", value_name = "HOST:PORT")]
+    witnesses: Vec<String>,
+    /// How many witnesses must agree [default: more than half].
+    #[arg(long, value_name = "N")]
+    threshold: Option<String>,
+    /// A server that is trusted to vouch for other servers' keys. May be repeated.
+    #[arg(long = "notary", value_name = "HOST:PORT")]
+    notaries: Vec<String>,
     /// For trying out several servers at home: accept self-signed certificates and private addresses.
     #[arg(long)]
     trial: bool,
@@ -45,6 +54,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    exit_code(roomstate_server::run(settings(args)?))
+}
+
+/// The settings, from the file, the environment and the flags, each beating the last.
+pub fn settings(args: Args) -> Result<Settings> {
+    let list = |names: Vec<String>| (!names.is_empty()).then(|| names.join(","));
     let trial = args.trial.then(|| "true".to_owned());
     let flags = [
         ("name", args.name),
@@ -53,15 +68,22 @@ pub fn run(args: Args) -> Result<ExitCode> {
         ("data", args.data),
         ("keys", args.keys),
         ("signing_key", args.signing_key),
-        ("peers", Some(args.peers.join(",")).filter(|peers| !peers.is_empty())),
+        ("peers", list(args.peers)),
+        ("witnesses.servers", list(args.witnesses)),
+        ("witnesses.threshold", args.threshold),
+        ("federation.notaries", list(args.notaries)),
         ("federation.accept_self_signed", trial.clone()),
         ("federation.allow_private_addresses", trial),
     ];
     let flags = flags.into_iter().filter_map(|(key, value)| Some((key.to_owned(), value?)));
     let environment = std::env::vars_os()
         .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)));
-    let settings = Settings::load(args.config.as_deref(), environment, flags.chain(args.set))?;
-    match roomstate_server::run(settings) {
+    Settings::load(args.config.as_deref(), environment, flags.chain(args.set))
+}
+
+/// How a server's end is reported.
+pub fn exit_code(end: Result<()>) -> Result<ExitCode> {
+    match end {
         Err(error) if error.is::<DiskFailure>() => {
             tell(format_args!("error: {error}"));
             Ok(ExitCode::FAILURE)

@@ -31,6 +31,11 @@ impl Keys {
         self.0.get(server)?.get(key_id)
     }
 
+    /// Whether any key of `server` is here.
+    pub fn knows(&self, server: &str) -> bool {
+        self.0.contains_key(server)
+    }
+
     /// Every server, key ID and key, in order.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &str, &VerifyingKey)> {
         self.0.iter().flat_map(|(server, keys)| {

@@ -260,6 +260,11 @@ impl<L: Log> Room<L> {
         users.is_some_and(|users| any_joined(&dag.history, state, users))
     }
 
+    /// Whether any event names a user of `server`.
+    pub fn has_heard_of(&mut self, server: &str) -> bool {
+        self.dag.servers.users(self.dag.history.names()).contains_key(server)
+    }
+
     /// The servers with a joined user, in order.
     pub fn joined_servers(&mut self, state: StateId) -> Vec<String> {
         let (state, dag) = (self.snapshot(state), &mut self.dag);

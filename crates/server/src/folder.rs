@@ -4,6 +4,7 @@
 //! signing.key      unless the settings put it elsewhere
 //! server.db        the list of rooms, keys, peers, parked events
 //! rooms/HASH.db    one room's events and whatever was signed about them
+//! joins/HASH.db    the state at a join, until the room has been recomputed
 //! damaged/         files that failed a checksum, kept for the operator to look at or delete
 //! ```
 
@@ -42,6 +43,10 @@ impl Folder {
         self.0.join("rooms").join(name + ".db")
     }
 
+    pub fn state_file(&self, room_id: &str) -> PathBuf {
+        self.0.join("joins").join(self.room_file(room_id).file_name().unwrap_or_default())
+    }
+
     pub fn room_files(&self) -> io::Result<Vec<PathBuf>> {
         let entries = fs::read_dir(self.0.join("rooms"))?;
         let mut files = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
@@ -53,8 +58,7 @@ impl Folder {
     pub fn repair(&self, file: &Path) -> io::Result<()> {
         // Until the last rename the damaged file stays where it is, so a crash only repeats this.
         let rescued = file.with_extension("rescued");
-        remove_if_there(&rescued)?;
-        remove_if_there(&journal_of(&rescued))?;
+        remove_database(&rescued)?;
         let mut fresh = Database::open(&rescued)?;
         match Database::open(file) {
             Ok(mut damaged) => damaged.salvage(&mut fresh)?,
@@ -74,6 +78,10 @@ impl Folder {
         fs::rename(&rescued, file)?;
         sync_folder_of(file)
     }
+}
+
+pub(crate) fn remove_database(file: &Path) -> io::Result<()> {
+    remove_if_there(&journal_of(file)).and_then(|()| remove_if_there(file))
 }
 
 fn journal_of(file: &Path) -> PathBuf {

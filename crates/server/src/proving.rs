@@ -34,9 +34,14 @@ impl Server {
         since: Vec<EventId>,
     ) -> Result<Option<Inline>, MatrixError> {
         let (keys, sender) = (self.keys_snapshot(), self.signing_key().clone());
-        let job = move |room: &mut LiveRoom| match since.is_empty() {
-            true => from_parents(room, &at, &keys, &sender),
-            false => from_checkpoint(room, &at, &since, &keys, &sender),
+        let vouched = if since.is_empty() { self.vouch(room, &at).await } else { None };
+        let job = move |room: &mut LiveRoom| match vouched {
+            Some(anchor) => {
+                let bytes = room.prove_steps(Kind::Witnesses, &at, vec![anchor], &keys, &sender)?;
+                Ok(Some(Inline { bytes, checkpoint: None }))
+            }
+            None if since.is_empty() => from_parents(room, &at, &keys, &sender),
+            None => from_checkpoint(room, &at, &since, &keys, &sender),
         };
         room.run(Priority::Live, job).await
     }

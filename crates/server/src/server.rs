@@ -8,14 +8,16 @@ use axum::Router;
 use axum::extract::FromRef;
 use roomstate_event::{Pdu, SigningKey};
 use roomstate_federation::{Client, ClientSettings, Identity, Keyring, Listener, MatrixError};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SetOnce};
 
 use crate::folder::Folder;
 use crate::intake::{Allowance, Intake, Parked};
 use crate::metrics::Metrics;
 use crate::rooms::{Context, Rooms};
 use crate::{Peers, Priority, Records, RoomHandle, Settings, Standing, Stop};
-use crate::{api, copies, errors, http, identity, keys, matrix, notes, proving, sync};
+use crate::{
+    api, copies, errors, http, identity, join, keys, matrix, notes, proving, sync, witness,
+};
 
 /// A running server. Every task and handler shares it.
 pub struct Server {
@@ -29,8 +31,11 @@ pub struct Server {
     pub(crate) intake: Intake,
     pub(crate) sync: sync::Syncing,
     pub(crate) matrix: matrix::Matrix,
+    pub(crate) joins: join::Joins,
+    pub(crate) witnessing: witness::Witnessing,
     /// Whether peers have told us, since the start, which rooms we should be holding.
     surveyed: AtomicBool,
+    listening: SetOnce<()>,
 }
 
 /// The state of every router. Handlers take `State<Arc<Server>>` from it.
@@ -61,6 +66,7 @@ impl Server {
         let key = identity::load_or_create(&settings.name, &key_file)?;
         let client = Client::new(key, &client_settings(settings))?;
         let keyring = keys::open_keyring(&context, client.clone())?;
+        let convictions = witness::Convictions::load(&context.records, &keyring.keys())?;
         Ok(Arc::new(Self {
             keys_snapshot: keys::Snapshot::new(&keyring),
             history_streams: Arc::new(Semaphore::new(proving::MAX_HISTORY_STREAMS)),
@@ -71,6 +77,9 @@ impl Server {
             intake: Intake::new(settings),
             sync: sync::Syncing::new(settings),
             matrix: matrix::Matrix::default(),
+            joins: join::Joins::default(),
+            witnessing: witness::Witnessing::new(convictions),
+            listening: SetOnce::new(),
             surveyed: AtomicBool::new(context.peers.is_empty()),
             context,
         }))
@@ -84,6 +93,8 @@ impl Server {
             .merge(notes::routes())
             .merge(matrix::routes())
             .merge(sync::routes())
+            .merge(witness::routes())
+            .merge(join::resident::routes())
     }
 
     /// Serves until [`stop`](Self::stop) is requested, with `federation` as the routes for other
@@ -108,7 +119,9 @@ impl Server {
         tracing::info!(name = settings.name, %listen, %api_listen, "listening");
         listening();
 
+        self.resume_joins()?;
         self.start_tasks();
+        let _ = self.listening.set(());
         tokio::join!(
             outside.serve(http::finish(federation, self), self.stop().requested()),
             local.serve(http::finish(api::routes(self), self), self.stop().requested()),
@@ -119,6 +132,11 @@ impl Server {
             None => tracing::info!("stopped"),
         }
         Ok(())
+    }
+
+    /// Waits until the server listens, and has taken up what a restart interrupted.
+    pub async fn listening(&self) {
+        self.listening.wait().await;
     }
 
     fn start_tasks(self: &Arc<Self>) {
@@ -237,6 +255,10 @@ impl Server {
     /// To stop the server, or to wait for that.
     pub fn stop(&self) -> &Stop {
         &self.context.stop
+    }
+
+    pub(crate) fn folder(&self) -> &Folder {
+        &self.context.folder
     }
 
     pub(crate) fn metrics(&self) -> &Metrics {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use roomstate_certificate::Policy;
 use roomstate_federation::ServerName;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -37,6 +38,8 @@ pub struct Settings {
     pub threads: usize,
     /// How other servers are reached and trusted.
     pub federation: FederationSettings,
+    /// Whose word this server takes when it joins a room.
+    pub witnesses: WitnessSettings,
     /// Bounds on queues, memory and disk.
     pub limits: Limits,
     /// What is logged, and how.
@@ -61,6 +64,16 @@ pub struct FederationSettings {
     pub proxy: Option<String>,
     /// Servers that are trusted to vouch for other servers' keys.
     pub notaries: Vec<String>,
+}
+
+/// The `[witnesses]` table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct WitnessSettings {
+    /// Their server names. Without any, a join checks the whole history.
+    pub servers: Vec<String>,
+    /// How many of them must agree. 0 means more than half.
+    pub threshold: usize,
 }
 
 /// The `[limits]` table.
@@ -128,7 +141,12 @@ impl Settings {
     /// Refuses settings that a server must not start with.
     pub fn check(&self) -> Result<()> {
         ensure!(!self.name.is_empty(), "the server needs a name, such as --name example.org:8448");
-        for name in [&self.name].into_iter().chain(&self.peers).chain(&self.federation.notaries) {
+        for name in [&self.name]
+            .into_iter()
+            .chain(&self.peers)
+            .chain(&self.federation.notaries)
+            .chain(&self.witnesses.servers)
+        {
             ensure!(ServerName::parse(name).is_some(), "{name:?} is not a server name (HOST:PORT)");
         }
         ensure!(self.api_token.as_deref() != Some(""), "api_token is empty");
@@ -142,6 +160,7 @@ impl Settings {
             self.federation.tls_certificate.is_some() == self.federation.tls_key.is_some(),
             "tls_certificate and tls_key go together"
         );
+        self.witnesses.policy()?;
         ensure!(self.limits.intake_events > 0, "limits.intake_events must be at least 1");
         Ok(())
     }
@@ -152,6 +171,18 @@ impl Settings {
             0 => std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4)),
             threads => threads,
         }
+    }
+}
+
+impl WitnessSettings {
+    /// The policy, if there are witnesses.
+    pub fn policy(&self) -> Result<Option<Policy>> {
+        let threshold = match self.threshold {
+            0 if self.servers.is_empty() => return Ok(None),
+            0 => self.servers.len() / 2 + 1,
+            threshold => threshold,
+        };
+        Policy::new(self.servers.clone(), threshold).map(Some).map_err(anyhow::Error::msg)
     }
 }
 
@@ -187,6 +218,7 @@ impl Default for Settings {
             copies: 1,
             threads: 0,
             federation: FederationSettings::default(),
+            witnesses: WitnessSettings::default(),
             limits: Limits::default(),
             log: LogSettings::default(),
         }

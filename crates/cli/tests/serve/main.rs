@@ -4,6 +4,7 @@
 mod authoring;
 mod federating;
 mod harness;
+mod joining;
 mod operating;
 mod proving;
 mod saving;

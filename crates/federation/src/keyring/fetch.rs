@@ -15,7 +15,7 @@ use super::document::MAX_DOCUMENT_BYTES;
 use super::notary::{Criteria, MAX_QUERIED_SERVERS, Query, ServerKeys};
 use super::notary::{OWN_KEYS_PATH, QUERY_PATH, STORED_KEYS_PATH};
 use super::{KeyDocument, KeyName, Keyring};
-use crate::now_ms;
+use crate::{Lane, now_ms};
 
 const MAX_FETCHES: usize = 512;
 /// One caller's share of those, so that a download leaves room for the keys of joining servers.
@@ -53,6 +53,16 @@ impl Keyring {
         attempts.push(self.fetch_directly(server, key_id).boxed());
         while attempts.next().await.is_some() && self.key(server, key_id).is_none() {}
         self.key(server, key_id)
+    }
+
+    /// Gets ready for a signed answer from `server`: fetches its keys if none are known, and
+    /// opens a connection either way.
+    pub async fn get_acquainted(&self, server: &str) {
+        if self.keys().knows(server) {
+            self.0.client.preconnect(server, Lane::Interactive);
+        } else {
+            self.fetch_directly(server, "").await;
+        }
     }
 
     /// Finds many keys with few requests, and returns those that it could not find. `carrier`

@@ -3,6 +3,7 @@
 mod answer;
 mod entries;
 mod events;
+mod joins;
 mod lines;
 mod place;
 mod rooms;
@@ -74,6 +75,10 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(state::keys))
         .routes(routes!(entries::one))
         .routes(routes!(entries::page))
+        .routes(routes!(joins::join, joins::status))
+        .routes(routes!(joins::state))
+        .routes(routes!(joins::convicted))
+        .routes(routes!(joins::fraud_proof))
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);

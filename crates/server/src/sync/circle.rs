@@ -68,6 +68,11 @@ impl Circle {
         }
     }
 
+    /// Some servers that hold the room and have been answering.
+    pub fn residents(&self, count: usize) -> Vec<String> {
+        self.contacts.lock().answering(count)
+    }
+
     /// Passes on events that entered the federation here. Only resolved ones go out.
     pub fn spread(&self, events: impl IntoIterator<Item = EventId>) {
         if events.into_iter().any(|id| self.unspread.try_send(id).is_err()) {

@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 pub use self::circle::Circle;
-pub use self::protocol::{Heads, Remote, Tally};
+pub use self::protocol::{Heads, Remote, Tally, room_path};
 use crate::{AppState, RoomHandle, Server, Settings};
 
 /// Each mesh has a handful of connections of its own.

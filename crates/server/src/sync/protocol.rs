@@ -40,7 +40,12 @@ pub(super) fn routes() -> Router<AppState> {
 }
 
 pub(super) fn path(room: &RoomHandle, endpoint: &str) -> String {
-    format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(room.room_id()))
+    room_path(room.room_id(), endpoint)
+}
+
+/// The path of one of roomstate's own endpoints for a room.
+pub fn room_path(room_id: &str, endpoint: &str) -> String {
+    format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(room_id))
 }
 
 /// What a server says that it has of a room.

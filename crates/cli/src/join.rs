@@ -1,0 +1,155 @@
+//! `roomstate join`: run a server for as long as it takes to join a room.
+
+use std::fmt;
+use std::net::TcpListener;
+use std::process::ExitCode;
+use std::sync::{Arc, mpsc};
+
+use anyhow::{Context, Result};
+use futures::StreamExt;
+use roomstate_server::join::{JoinRequest, JoinStatus, Stage};
+use roomstate_server::{Server, Settings};
+use serde::Serialize;
+
+use crate::output::{Printable, Printer, tell};
+use crate::serve;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "The contacts fetch this server's key, so they must be able to reach --name. \
+    With --trial and no --name, a free loopback port is used. Run it again to take up an \
+    interrupted join, and run `roomstate serve` on the same folder to stay in the room.\n\n\
+    Example:\n  roomstate join '!room' --via a.example --via b.example --name me.example \\\n    \
+    --witness w1.example --witness w2.example --witness w3.example"
+)]
+pub struct Args {
+    /// The room's ID.
+    room: String,
+    /// A server that holds the room. It need not be trusted. May be repeated.
+    #[arg(long, value_name = "HOST:PORT", required = true)]
+    via: Vec<String>,
+    /// The user to let in [default: @roomstate:NAME].
+    #[arg(long, value_name = "USER_ID")]
+    user: Option<String>,
+    /// How far to go: verified, whole-state or resident.
+    #[arg(long, value_name = "STAGE", default_value = "resident")]
+    until: Stage,
+    /// Print one JSON object for each stage.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten, next_help_heading = "This server")]
+    server: serve::Args,
+}
+
+#[derive(Serialize)]
+struct Report(JoinStatus);
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let mut settings = serve::settings(args.server)?;
+    if settings.name.is_empty() && settings.federation.allow_private_addresses {
+        settings.listen = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+        settings.name = settings.listen.to_string();
+    }
+    let defaults = Settings::default();
+    if settings.api_listen == defaults.api_listen {
+        settings.api_listen.set_port(0);
+    }
+    if settings.log == defaults.log {
+        settings.log.level = "error".into();
+    }
+    let request = JoinRequest { user: args.user, via: args.via, until: args.until };
+    let (sender, outcome) = mpsc::channel();
+    let end = roomstate_server::run_with(settings, |server, routes| {
+        let joining = server.clone();
+        server.spawn(async move {
+            joining.listening().await;
+            let _ = sender.send(follow(&joining, &args.room, request, args.json).await);
+            joining.stop().request();
+        });
+        routes
+    });
+    if end.is_err() {
+        return serve::exit_code(end);
+    }
+    outcome.try_recv().context("interrupted; run it again to go on")?
+}
+
+/// Prints each stage as it passes, and progress in between.
+async fn follow(
+    server: &Arc<Server>,
+    room: &str,
+    request: JoinRequest,
+    json: bool,
+) -> Result<ExitCode> {
+    let refuse = |error: &str| {
+        tell(format_args!("refused: {}", Printable(error)));
+        Ok(ExitCode::FAILURE)
+    };
+    let mut statuses = match server.join(room, request).await {
+        Ok(statuses) => Box::pin(statuses),
+        Err(error) if error.errcode == "M_INVALID_PARAM" => {
+            anyhow::bail!("{}", Printable(&error.message))
+        }
+        Err(error) => return refuse(&error.to_string()),
+    };
+    let (mut printed, mut told) = (None, (0, 0));
+    while let Some(status) = statuses.next().await {
+        if let Some(error) = &status.error {
+            return refuse(error);
+        }
+        let progress = (status.entries_fetched, status.events_fetched);
+        if printed.replace(status.stage) != Some(status.stage) {
+            let mut printer = Printer::new(json);
+            printer.print(&Report(status))?;
+            printer.finish()?;
+        } else if progress != told && status.stage == Stage::Verified {
+            tell(format_args!("  {} of {} entries", status.entries_fetched, status.entries));
+        } else if progress != told {
+            tell(format_args!("  {} events recomputed", status.events_fetched));
+        }
+        told = progress;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self(it) = self;
+        match it.stage {
+            Stage::Verified => {
+                writeln!(
+                    f,
+                    "1. verified after {} ms: {} is in, through {}",
+                    it.elapsed_ms, it.user, it.sender
+                )?;
+                writeln!(f, "   join event  {}", it.event_id)?;
+                writeln!(f, "   state hash  {} ({} entries)", it.state_hash, it.entries)?;
+                for contact in &it.passed_over {
+                    writeln!(f, "   passed over {}", Printable(contact))?;
+                }
+                if let Some(behind) = it.behind {
+                    writeln!(
+                        f,
+                        "   witnesses   {} (the sender was {behind} events behind)",
+                        it.witnesses.join(", ")
+                    )?;
+                }
+                write!(
+                    f,
+                    "   basis       {}, in {} bytes: right if {}",
+                    it.basis, it.certificate_bytes, it.assumes
+                )
+            }
+            Stage::WholeState => write!(
+                f,
+                "2. whole state after {} ms: {} entries, each checked against {}",
+                it.elapsed_ms, it.entries, it.state_hash
+            ),
+            Stage::Resident => write!(
+                f,
+                "3. resident after {} ms: {} events recomputed, giving {} too",
+                it.elapsed_ms, it.events_fetched, it.state_hash
+            ),
+        }
+    }
+}

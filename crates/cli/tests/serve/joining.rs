@@ -1,0 +1,194 @@
+//! The verified join, through honest, dead, paused and refusing contacts.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::harness::{BINARY, Node, Reply, eventually, room_path};
+
+/// Residents that mirror one room, which has a few members.
+struct Federation {
+    residents: Vec<Node>,
+    room: String,
+}
+
+impl Federation {
+    fn new(residents: usize, version: &str) -> Self {
+        let mut residents: Vec<_> = (0..residents).map(|_| Node::new()).collect();
+        let names: Vec<_> = residents.iter().map(|node| node.name.clone()).collect();
+        for node in &mut residents {
+            let peers = names.iter().filter(|name| **name != node.name);
+            node.arguments.extend(peers.flat_map(|name| ["--peer".into(), name.clone()]));
+            node.start();
+        }
+        eventually(|| residents.iter().all(|node| node.get("/ready").status == 200));
+        let room = residents[0]
+            .create_room(json!({"creator": residents[0].user("alice"), "room_version": version}));
+        for number in 0..20 {
+            let join =
+                json!({"user_id": residents[0].user(&format!("u{number}")), "membership": "join"});
+            assert_eq!(residents[0].in_room(&room, "membership", join).status, 200);
+        }
+        let federation = Self { residents, room };
+        federation.settle();
+        federation
+    }
+
+    fn settle(&self) {
+        let heads = |node: &Node| {
+            node.get(&room_path(&self.room, "state?inline=false")).json["heads"].clone()
+        };
+        eventually(|| self.residents.iter().all(|node| heads(node) == heads(&self.residents[0])));
+    }
+
+    /// A newcomer whose witnesses are all the residents.
+    fn newcomer(&self, threshold: usize) -> Node {
+        let node = self
+            .residents
+            .iter()
+            .fold(Node::new(), |node, witness| node.with("--witness", &witness.name));
+        node.with("--threshold", &threshold.to_string()).started()
+    }
+
+    fn join(&self, node: &Node, via: &[&str], until: &str) -> Reply {
+        node.in_room(
+            &self.room,
+            "join",
+            json!({"user": node.user("new"), "via": via, "until": until}),
+        )
+    }
+
+    /// Checks a status against what a resident says of the same event.
+    fn assert_right(&self, status: &Value) {
+        let path =
+            room_path(&self.room, &format!("state/{}", status["event_id"].as_str().unwrap()));
+        eventually(|| self.residents[0].get(&path).status == 200);
+        let answer = self.residents[0].get(&path).json;
+        for field in ["status", "state_hash", "entries"] {
+            assert_eq!(status[field], answer[field]);
+        }
+    }
+}
+
+fn lines(bytes: &[u8]) -> Vec<Value> {
+    let text = String::from_utf8_lossy(bytes);
+    text.lines()
+        .map(|line| serde_json::from_str(line).unwrap_or_else(|_| panic!("{text}")))
+        .collect()
+}
+
+fn last_status(reply: &Reply) -> Value {
+    assert_eq!(reply.status, 200, "{}", reply.json);
+    let status = lines(&reply.bytes).pop().unwrap();
+    assert_eq!(status["error"], Value::Null);
+    status
+}
+
+#[test]
+fn a_newcomer_passes_all_stages_across_restarts_and_vouches_only_after_the_last() {
+    for version in ["10", "11", "12"] {
+        let federation = Federation::new(3, version);
+        let (contact, mut node) = (&*federation.residents[0].name, federation.newcomer(2));
+        let verified = last_status(&federation.join(&node, &[contact], "verified"));
+        assert_eq!(
+            (&verified["stage"], &verified["basis"]),
+            (&json!("verified"), &json!("witnesses"))
+        );
+        assert!(!verified["witnesses"].as_array().unwrap().contains(&json!(contact)));
+        assert_eq!(verified["events"].as_array().unwrap().len(), 3);
+        federation.assert_right(&verified);
+
+        node.kill();
+        node.start();
+        let whole = last_status(&federation.join(&node, &[contact], "whole_state"));
+        assert_eq!(
+            (&whole["event_id"], &whole["entries_fetched"]),
+            (&verified["event_id"], &verified["entries"])
+        );
+        let (mut next, mut entries) = (json!(""), 0);
+        while let Some(from) = next.as_str() {
+            let page =
+                node.get(&room_path(&federation.room, &format!("join/state?from={from}"))).json;
+            entries += page["entries"].as_array().unwrap().len();
+            next = page["next"].clone();
+        }
+        assert_eq!(verified["entries"], entries);
+        let one = format!(
+            "join/state?type=m.room.member&state_key={}",
+            federation.residents[0].user("u7")
+        );
+        let one = node.get(&room_path(&federation.room, &one)).json;
+        assert_eq!(one["entries"][0]["event"]["content"]["membership"], "join");
+
+        let second = Node::new().with("--witness", &node.name).started();
+        assert_ne!(federation.join(&second, &[&node.name], "verified").status, 200);
+
+        node.kill();
+        node.start();
+        assert_eq!(
+            last_status(&federation.join(&node, &[contact], "resident"))["stage"],
+            "resident"
+        );
+        let through_it =
+            last_status(&federation.join(&federation.newcomer(2), &[&node.name], "verified"));
+        federation.assert_right(&through_it);
+        let vouched_by_it = last_status(&federation.join(&second, &[contact], "verified"));
+        assert_eq!(vouched_by_it["witnesses"], json!([node.name]));
+    }
+}
+
+#[test]
+fn dead_and_paused_contacts_and_witnesses_cost_only_time() {
+    let federation = Federation::new(4, "12");
+    let (dead, paused) = (Node::new(), &federation.residents[3]);
+    paused.signal("STOP");
+    let node = federation.newcomer(2);
+    let status = last_status(&federation.join(
+        &node,
+        &[&dead.name, &paused.name, &federation.residents[0].name],
+        "resident",
+    ));
+    assert_eq!(status["sender"], federation.residents[0].name);
+    federation.assert_right(&status);
+}
+
+#[test]
+fn a_banned_user_and_a_closed_room_get_forbidden() {
+    let federation = Federation::new(2, "12");
+    let (host, room) = (&federation.residents[0], &federation.room);
+    let (banned, outsider) = (federation.newcomer(1), federation.newcomer(1));
+    let ban =
+        json!({"sender": host.user("alice"), "user_id": banned.user("new"), "membership": "ban"});
+    assert_eq!(host.in_room(room, "membership", ban).status, 200);
+    federation.join(&banned, &[&host.name], "verified").assert_error(403, "M_FORBIDDEN");
+
+    let close = json!({"sender": host.user("alice"), "type": "m.room.join_rules", "state_key": "", "content": {"join_rule": "invite"}});
+    assert_eq!(host.in_room(room, "send", close).status, 200);
+    federation.join(&outsider, &[&host.name], "verified").assert_error(403, "M_FORBIDDEN");
+    outsider
+        .in_room("!other", "join", json!({"via": [host.name]}))
+        .assert_error(404, "M_NOT_FOUND");
+}
+
+#[test]
+fn the_command_checks_the_whole_history_when_it_has_no_witnesses() {
+    let (federation, folder) = (Federation::new(1, "11"), tempfile::tempdir().unwrap());
+    let mut command = Command::new(BINARY);
+    command.args([
+        "join",
+        &federation.room,
+        "--trial",
+        "--json",
+        "--via",
+        &federation.residents[0].name,
+    ]);
+    let output = command.arg("--data").arg(folder.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let statuses = lines(&output.stdout);
+    assert_eq!(
+        (&statuses[0]["stage"], &statuses[0]["basis"]),
+        (&json!("verified"), &json!("history"))
+    );
+    assert_eq!(statuses[statuses.len() - 1]["stage"], "resident");
+    federation.assert_right(&statuses[0]);
+}

@@ -1,0 +1,177 @@
+//! Joining a room, and what a newcomer can be asked before it is a resident.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use futures::StreamExt;
+use roomstate_certificate::chunk::Range;
+use roomstate_event::EventId;
+use roomstate_federation::MatrixError;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use utoipa::{IntoParams, ToSchema};
+
+use super::{Error, json_body};
+use crate::join::{JoinRequest, JoinStatus};
+use crate::{Server, errors};
+
+/// Join a room that this server does not hold
+///
+/// The answer begins once stage 1 has passed. It has one status a line, until the stage that was
+/// asked for. The join goes on if the client hangs up, and after a restart.
+#[utoipa::path(
+    post,
+    path = "/_roomstate/v1/rooms/{room_id}/join",
+    params(("room_id" = String, Path)),
+    request_body = JoinRequest,
+    responses(
+        (status = 200, body = JoinStatus, content_type = "application/x-ndjson"),
+        (status = 403, description = "The user is banned, or the room is closed", body = Error),
+        (status = 502, description = "No contact gave a join that could be verified", body = Error)
+    )
+)]
+pub(super) async fn join(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    body: Body,
+) -> Result<impl IntoResponse, MatrixError> {
+    let statuses = server.join(&room_id, json_body(body).await?).await?;
+    let lines = statuses.take_until(server.stop().requested()).map(|status| {
+        Ok::<_, Infallible>(serde_json::to_string(&status).unwrap_or_default() + "\n")
+    });
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)))
+}
+
+/// Where a join stands
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/join",
+    params(("room_id" = String, Path)),
+    responses((status = 200, body = JoinStatus), (status = 404, body = Error), (status = 503, description = "Stage 1 is under way", body = Error))
+)]
+pub(super) async fn status(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+) -> Result<Json<JoinStatus>, MatrixError> {
+    server
+        .joins
+        .get(&room_id)?
+        .status()
+        .map(Json)
+        .ok_or_else(|| errors::unavailable("the join is not verified yet"))
+}
+
+#[derive(Deserialize, IntoParams)]
+pub(super) struct Wanted {
+    /// With `state_key`, asks for one entry.
+    #[serde(rename = "type")]
+    event_type: Option<String>,
+    #[serde(default)]
+    state_key: String,
+    /// The `next` of the previous page.
+    #[serde(default)]
+    from: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Page {
+    entries: Vec<Entry>,
+    /// Absent on the last page.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = JoinedEntry)]
+struct Entry {
+    #[schema(value_type = String)]
+    event_id: EventId,
+    /// Whether only a redacted copy has come so far.
+    redacted: bool,
+    #[schema(value_type = Object)]
+    event: Option<Box<RawValue>>,
+}
+
+/// The state at the join, in pages or one entry, between stages 2 and 3
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/join/state",
+    params(("room_id" = String, Path), Wanted),
+    responses((status = 200, body = inline(Page)), (status = 404, body = Error))
+)]
+pub(super) async fn state(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    Query(wanted): Query<Wanted>,
+) -> Result<Json<Page>, MatrixError> {
+    let file = server.joins.get(&room_id)?.whole_state();
+    let file = file.ok_or_else(|| {
+        MatrixError::not_found(
+            "the join has not passed stage 2, or has passed stage 3 and the room can be asked",
+        )
+    })?;
+    let range = match &wanted.event_type {
+        Some(event_type) => Range::entry(event_type, &wanted.state_key),
+        None => wanted.from.parse().map_err(MatrixError::invalid_param)?,
+    };
+    errors::blocking(move || {
+        let (range, mut events) =
+            file.chunk_from(range).map_err(errors::unavailable)?.unwrap_or((range, Vec::new()));
+        let mut next = file.range_after(range).map(|range| range.to_string());
+        if let Some(event_type) = &wanted.event_type {
+            events.retain(|event| {
+                event.event_type() == event_type && event.state_key() == Some(&wanted.state_key)
+            });
+            next = None;
+        }
+        let entry = |event: roomstate_event::Pdu| Entry {
+            event_id: event.id(),
+            redacted: !event.is_whole(),
+            event: RawValue::from_string(event.to_json()).ok(),
+        };
+        Ok(Json(Page { entries: events.into_iter().map(entry).collect(), next }))
+    })
+    .await
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Convicted {
+    server: String,
+    /// The event at which its lie shows.
+    #[schema(value_type = String)]
+    event_id: EventId,
+}
+
+/// The servers that are proven to have lied
+#[utoipa::path(get, path = "/_roomstate/v1/fraud", responses((status = 200, body = Vec<Convicted>)))]
+pub(super) async fn convicted(State(server): State<Arc<Server>>) -> Json<Vec<Convicted>> {
+    let convictions = server.witnessing.convictions.all();
+    Json(
+        convictions
+            .iter()
+            .map(|it| Convicted { server: it.server().into(), event_id: it.event() })
+            .collect(),
+    )
+}
+
+/// The fraud proof against a server, for `roomstate verify`
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/fraud/{server}",
+    params(("server" = String, Path)),
+    responses((status = 200, content_type = "application/octet-stream"), (status = 404, body = Error))
+)]
+pub(super) async fn fraud_proof(
+    State(server): State<Arc<Server>>,
+    Path(liar): Path<String>,
+) -> Result<Vec<u8>, MatrixError> {
+    server
+        .fraud_proof(&liar)
+        .await?
+        .ok_or_else(|| MatrixError::not_found("no proof against that server is kept"))
+}

@@ -1,0 +1,357 @@
+//! Stage 1 through one contact, which is not trusted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roomstate_certificate::chunk::check_entry;
+use roomstate_certificate::{At, Basis, Conditional, Invalid, Policy, Signed, Trust, Verified};
+use roomstate_event::{EventId, Pdu, RoomVersion, Template, base64, json};
+use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tokio::time::Instant;
+
+use super::protocol::{Welcome, first_entries};
+use super::{JoinStatus, Saved, Stage, history};
+use crate::Server;
+use crate::sync::room_path;
+use crate::witness::Panel;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long witnesses are waited for, in one attempt.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(6);
+/// If too few witnesses have vouched by now, the whole history is checked instead.
+const HISTORY_AFTER: Duration = Duration::from_secs(15);
+const MAX_TEMPLATE_BYTES: usize = 128 << 10;
+const MAX_WELCOME_BYTES: usize = 2 << 20;
+
+/// Who is joining what, through whom.
+pub(super) struct Attempt<'a> {
+    pub server: &'a Arc<Server>,
+    pub room_id: &'a str,
+    pub user: &'a str,
+    pub contact: &'a str,
+    pub policy: Option<&'a Policy>,
+    pub began: Instant,
+}
+
+/// Why an attempt failed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub(super) enum Failure {
+    #[error(transparent)]
+    Request(#[from] ClientError),
+    #[error("its answer is refused: {0}")]
+    Invalid(#[from] Invalid),
+    #[error("its answer is refused: {0}")]
+    Wrong(&'static str),
+    #[error("the witnesses say otherwise")]
+    Overruled,
+    #[error("it is convicted of fraud")]
+    Convicted,
+    #[error("too few witnesses vouch for its answer")]
+    Unvouched,
+    #[error("a signing key of {0} cannot be found")]
+    UnknownKey(String),
+}
+
+#[derive(Deserialize)]
+struct Offer {
+    room_version: String,
+    event: Offered,
+}
+
+#[derive(Deserialize)]
+struct Offered {
+    room_id: String,
+    sender: String,
+    #[serde(rename = "type")]
+    event_type: String,
+    state_key: String,
+    content: Box<RawValue>,
+    prev_events: Vec<EventId>,
+    auth_events: Vec<EventId>,
+    depth: u64,
+}
+
+/// What a basis has established.
+struct Proven {
+    verified: Verified,
+    certificate_bytes: u64,
+    statements: Vec<Signed>,
+    behind: Option<usize>,
+}
+
+impl Failure {
+    /// How soon the same contact may be tried again, if at all.
+    pub fn retry_after(&self) -> Option<Duration> {
+        match self {
+            Self::Request(ClientError::Refused(error)) => error.retry_after(),
+            Self::Request(ClientError::Unreachable(_) | ClientError::TimedOut)
+            | Self::Unvouched
+            | Self::UnknownKey(_) => Some(Duration::ZERO),
+            _ => None,
+        }
+    }
+
+    /// The contact's own final error.
+    pub fn refusal(&self) -> Option<&MatrixError> {
+        match self {
+            Self::Request(ClientError::Refused(error))
+                if error.retry_after().is_none() && error.status.is_client_error() =>
+            {
+                Some(error)
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Attempt<'_> {
+    /// Our join, signed. Of the contact's template it takes only the place in the history.
+    pub async fn signed_template(&self) -> Result<Pdu, Failure> {
+        self.require_unconvicted()?;
+        let path = format!(
+            "/_matrix/federation/v1/make_join/{}/{}?ver=10&ver=11&ver=12",
+            escape(self.room_id),
+            escape(self.user)
+        );
+        let request = self.server.client().get(self.contact, path).timeout(REQUEST_TIMEOUT);
+        let Offer { room_version, event } =
+            request.max_response_bytes(MAX_TEMPLATE_BYTES).send().await?.json().await?;
+        let version = RoomVersion::ALL.into_iter().find(|version| version.as_str() == room_version);
+        let version = version.ok_or(Failure::Wrong("the room version is not supported"))?;
+        let content = json::canonical(event.content.get().as_bytes()).unwrap_or_default();
+        let is_ours = (&*event.room_id, &*event.sender, &*event.state_key)
+            == (self.room_id, self.user, self.user);
+        if !is_ours
+            || event.event_type != "m.room.member"
+            || json::get(&content, "membership") != Some(r#""join""#)
+            || event.prev_events.is_empty()
+        {
+            return Err(Failure::Wrong("the template is not this user's join of this room"));
+        }
+        let template = Template {
+            room_id: event.room_id,
+            sender: event.sender,
+            event_type: event.event_type,
+            state_key: Some(event.state_key),
+            content: r#"{"membership":"join"}"#.into(),
+            prev_events: event.prev_events,
+            auth_events: event.auth_events,
+            depth: event.depth,
+            origin_server_ts: now_ms(),
+        };
+        let join = template
+            .build(version)
+            .map_err(|_| Failure::Wrong("the template makes no valid event"))?;
+        Ok(join.sign(self.server.signing_key()))
+    }
+
+    /// Has the contact save `join`, and verifies the state before it.
+    pub async fn verify(&self, join: Pdu) -> Result<Saved, Failure> {
+        // The parents are known already, so the witnesses work while the contact does.
+        let (parents, deadline) =
+            (At::heads(join.prev_events().iter().copied()), Instant::now() + WITNESS_TIMEOUT);
+        let panel = self.policy.map(|policy| {
+            Panel::ask(self.server, policy, self.room_id, &parents, self.contact, deadline)
+        });
+        let welcome = send(self.server, self.contact, &join).await?;
+        let proven = match panel {
+            Some(panel) => self.on_witnesses(&join, &welcome, panel).await,
+            None => Err(Failure::Unvouched),
+        };
+        let proven = match proven {
+            Err(Failure::Unvouched)
+                if self.policy.is_none() || self.began.elapsed() > HISTORY_AFTER =>
+            {
+                let (verified, certificate_bytes) =
+                    history::verify(self.server, self.contact, &join).await?;
+                Proven { verified, certificate_bytes, statements: Vec::new(), behind: None }
+            }
+            other => other?,
+        };
+        self.conclude(join, welcome, proven)
+    }
+
+    async fn on_witnesses(
+        &self,
+        join: &Pdu,
+        welcome: &Welcome,
+        mut panel: Panel,
+    ) -> Result<Proven, Failure> {
+        let (keyring, at) = (self.server.keyring(), At::Event(join.id()));
+        let Signed { statement, signature } = &welcome.statement;
+        keyring
+            .obtain_one(self.contact, &signature.key_id)
+            .await
+            .ok_or_else(|| Failure::UnknownKey(self.contact.into()))?;
+        welcome.statement.check(&keyring.keys()).map_err(Invalid::from)?;
+        let conditional =
+            Conditional::check(&welcome.certificate, Trust::new(&at, &keyring.keys()))?;
+        if signature.server != self.contact
+            || conditional.sender() != self.contact
+            || !conditional.statements().eq([statement.clone()])
+        {
+            return Err(Failure::Wrong("the certificate does not start from its own statement"));
+        }
+        let outcome = loop {
+            self.require_unconvicted()?;
+            if panel.upholds(statement) {
+                let statements: Vec<_> =
+                    panel.agreeing(statement).map(|word| word.signed.clone()).collect();
+                let (keys, convictions) =
+                    (keyring.keys(), self.server.witnessing.convictions.all());
+                let trust = Trust {
+                    policy: self.policy,
+                    statements: &statements,
+                    convictions: &convictions,
+                    ..Trust::new(&at, &keys)
+                };
+                match conditional.accept(trust) {
+                    Err(Invalid::TooFewWitnesses { .. }) => {}
+                    verified => {
+                        break verified
+                            .map(|verified| (verified, statements))
+                            .map_err(Failure::from);
+                    }
+                }
+            } else if panel.overrules(statement) {
+                break Err(Failure::Overruled);
+            }
+            if !panel.hear_another().await {
+                break Err(Failure::Unvouched);
+            }
+        };
+        let mut behind: Vec<_> = panel.agreeing(statement).map(|word| word.behind).collect();
+        behind.sort_unstable();
+        self.server.spawn(pursue_disagreement(
+            self.server.clone(),
+            self.room_id.into(),
+            welcome.statement.clone(),
+            panel,
+        ));
+        let (verified, statements) = outcome?;
+        Ok(Proven {
+            verified,
+            certificate_bytes: welcome.certificate.len() as u64,
+            statements,
+            behind: behind.get(behind.len() / 2).copied(),
+        })
+    }
+
+    /// Checks the rest of the welcome against the verified state hash.
+    fn conclude(&self, join: Pdu, welcome: Welcome, proven: Proven) -> Result<Saved, Failure> {
+        let Verified { finding, basis, .. } = proven.verified;
+        if (&*finding.room.room_id, finding.room.version) != (self.room_id, join.version()) {
+            return Err(Invalid::OtherRoom(finding.room.create).into());
+        }
+        if !finding.accepted {
+            return Err(Failure::Wrong("the join that it offered is rejected"));
+        }
+        let mut events = Vec::new();
+        for (proof, (event_type, state_key)) in welcome.entries.iter().zip(first_entries(self.user))
+        {
+            let Some(event) =
+                check_entry(proof, &finding.room, finding.state_hash, event_type, state_key)?
+            else {
+                continue;
+            };
+            if event.needs_whole() && !event.is_whole() {
+                return Err(Failure::Wrong("an entry that counts only whole is redacted"));
+            }
+            events.extend(RawValue::from_string(event.to_json()));
+        }
+        let create = Pdu::parse(welcome.create.as_bytes(), join.version())
+            .ok()
+            .filter(|create| create.id() == finding.room.create);
+        let create = create.ok_or(Failure::Wrong("the create event is not the room's"))?;
+        let on_witnesses = matches!(basis, Basis::Witnesses { .. });
+        let status = JoinStatus {
+            stage: Stage::Verified,
+            room_id: self.room_id.into(),
+            user: self.user.into(),
+            event_id: join.id(),
+            status: "accepted".into(),
+            state_hash: finding.state_hash.to_string(),
+            entries: finding.entries,
+            prev_events: join.prev_events().into(),
+            basis: basis.name().into(),
+            assumes: basis.assumes(),
+            witnesses: if let Basis::Witnesses { witnesses, .. } = basis {
+                witnesses
+            } else {
+                Vec::new()
+            },
+            sender: self.contact.into(),
+            behind: proven.behind,
+            passed_over: Vec::new(),
+            certificate_bytes: proven.certificate_bytes,
+            certificate: on_witnesses.then(|| base64::encode(&welcome.certificate)),
+            statements: proven
+                .statements
+                .iter()
+                .map(|signed| base64::encode(signed.to_bytes()))
+                .collect(),
+            events,
+            entries_fetched: 0,
+            events_fetched: 0,
+            elapsed_ms: 0,
+            error: None,
+        };
+        Ok(Saved {
+            status,
+            until: Stage::Verified,
+            room_version: join.version().number(),
+            join: join.to_json(),
+            create: create.to_json(),
+            anchor: on_witnesses.then(|| base64::encode(welcome.statement.to_bytes())),
+            residents: welcome.residents,
+        })
+    }
+
+    fn require_unconvicted(&self) -> Result<(), Failure> {
+        if self.server.witnessing.convictions.names(self.contact) {
+            Err(Failure::Convicted)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Hands a signed join to a resident.
+pub(super) async fn send(server: &Server, resident: &str, join: &Pdu) -> Result<Welcome, Failure> {
+    let request =
+        server.client().put(resident, room_path(join.room_id(), "join")).bytes(join.to_json());
+    let request = request.timeout(REQUEST_TIMEOUT).max_response_bytes(MAX_WELCOME_BYTES);
+    Ok(Welcome::from_bytes(&request.send().await?.bytes().await?)?)
+}
+
+/// Hears the remaining witnesses out. If any disagrees with the sender, somebody lies, and each
+/// side is given the chance to convict the other.
+async fn pursue_disagreement(
+    server: Arc<Server>,
+    room_id: String,
+    senders: Signed,
+    mut panel: Panel,
+) {
+    /// For a join through another contact to reach the residents, who then let us in.
+    const ADMISSION: Duration = Duration::from_secs(3);
+    while panel.hear_another().await {}
+    let all = || panel.heard.iter().map(|word| &word.signed).chain([&senders]);
+    if all().all(|signed| signed.statement == senders.statement) {
+        return;
+    }
+    tokio::time::sleep(ADMISSION).await;
+    let support = |signed: &Signed| panel.agreeing(&signed.statement).count();
+    let mut suspects: Vec<_> = all().collect();
+    suspects.sort_by_key(|signed| support(signed));
+    for suspect in suspects {
+        let is_convicted =
+            |signed: &Signed| server.witnessing.convictions.names(&signed.signature.server);
+        let opponents =
+            all().filter(|other| other.statement != suspect.statement && !is_convicted(other));
+        let opponents: Vec<_> =
+            opponents.map(|other| other.signature.server.clone()).take(3).collect();
+        server.have_pursued(&room_id, suspect, &opponents).await;
+    }
+}

@@ -1,0 +1,336 @@
+//! The verified join. `docs/joining.md` has the whole picture.
+//!
+//! 1. [`race`] and [`attempt`]: a contact saves the join, and the state hash at it is verified.
+//! 2. [`whole_state`]: every entry comes from many residents, checked against that hash.
+//! 3. [`settle`]: all history is fetched and recomputed, and must give the same hash.
+
+mod attempt;
+mod history;
+pub mod protocol;
+mod race;
+pub(crate) mod resident;
+mod settle;
+mod status;
+mod whole_state;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roomstate_certificate::{Conviction, Finding, RoomRef, Signed};
+use roomstate_event::{Pdu, RoomVersion, base64, server_of};
+use roomstate_federation::{MatrixError, ServerName};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
+
+pub use self::status::{JoinRequest, JoinStatus, Stage};
+pub(crate) use self::whole_state::StateFile;
+use crate::{Server, errors};
+
+/// Joins that have passed stage 1, by room ID.
+const SHELF: &str = "joins";
+const MAX_CONTACTS: usize = 16;
+const MAX_JOINS: usize = 1024;
+/// Chunks of state that may be waiting to be made, for all newcomers together.
+const MAX_UPLOADS: usize = 32;
+
+/// This server's joins, under way or done.
+pub(crate) struct Joins {
+    by_room: Mutex<BTreeMap<String, Arc<Join>>>,
+    uploads: Semaphore,
+}
+
+/// One join.
+pub(crate) struct Join {
+    room_id: String,
+    began: Instant,
+    /// Empty until stage 1 has passed.
+    progress: watch::Sender<Option<Result<Saved, MatrixError>>>,
+    /// The entries of stage 2, for as long as there is no room to ask instead.
+    state: Mutex<Option<Arc<StateFile>>>,
+}
+
+/// What survives a restart.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Saved {
+    status: JoinStatus,
+    until: Stage,
+    room_version: u8,
+    /// The signed join and the signed create event, as JSON.
+    join: String,
+    create: String,
+    /// The statement that stage 1 rests on, in base64, unless it rests on `history`.
+    anchor: Option<String>,
+    /// Servers that hold the room: those that were only named first, and our contacts last.
+    residents: Vec<String>,
+}
+
+/// What stage 1 has established, parsed again.
+struct Verified {
+    finding: Finding,
+    join: Pdu,
+    create: Pdu,
+    residents: Vec<String>,
+}
+
+impl Default for Joins {
+    fn default() -> Self {
+        Self { by_room: Mutex::default(), uploads: Semaphore::new(MAX_UPLOADS) }
+    }
+}
+
+impl Joins {
+    pub fn get(&self, room_id: &str) -> Result<Arc<Join>, MatrixError> {
+        self.by_room
+            .lock()
+            .get(room_id)
+            .cloned()
+            .ok_or_else(|| MatrixError::not_found("this server has not joined that room"))
+    }
+
+    pub fn all(&self) -> Vec<Arc<Join>> {
+        self.by_room.lock().values().cloned().collect()
+    }
+}
+
+impl Server {
+    /// Joins a room. Returns once stage 1 has passed or failed; the rest goes on by itself, also
+    /// after a restart. The stream gives each new status until the join has gone as far as asked.
+    ///
+    /// Asking again for a room gives the join that is there, and takes it further if need be.
+    pub async fn join(
+        self: &Arc<Self>,
+        room_id: &str,
+        request: JoinRequest,
+    ) -> Result<impl futures::Stream<Item = JoinStatus> + use<>, MatrixError> {
+        let until = request.until;
+        let user = request.user.clone().unwrap_or_else(|| format!("@roomstate:{}", self.name()));
+        let join = self.find_or_begin(room_id, &user, request)?;
+        let mut progress = join.progress.subscribe();
+        let outcome =
+            progress.wait_for(Option::is_some).await.map_err(MatrixError::internal)?.clone();
+        let saved = outcome.ok_or_else(|| MatrixError::internal("the join has no outcome"))??;
+        if saved.status.user != user {
+            return Err(MatrixError::invalid_param(format!(
+                "{} is joining that room; others can join once this server is a resident",
+                saved.status.user
+            )));
+        }
+        if saved.until < until {
+            join.save(self, |saved| saved.until = until).await?;
+        }
+        Ok(status::follow(saved.status, progress, until))
+    }
+
+    /// Takes up the joins that a restart has interrupted.
+    pub(crate) fn resume_joins(self: &Arc<Self>) -> Result<(), MatrixError> {
+        let mut stored = Vec::new();
+        self.records().transact(|records| {
+            records.each(SHELF, |_, json| stored.extend(serde_json::from_slice::<Saved>(json)))
+        })?;
+        for saved in stored {
+            let join = Join::new(&saved.status.room_id);
+            join.progress.send_replace(Some(Ok(saved)));
+            self.joins.by_room.lock().insert(join.room_id.clone(), join.clone());
+            self.spawn(join.carry_on(self.clone()));
+        }
+        Ok(())
+    }
+
+    /// A fraud proof overrules any number of signatures, also those that a join has relied on.
+    pub(crate) async fn reconsider_joins(&self, conviction: &Conviction) {
+        for join in self.joins.all() {
+            let anchor = join
+                .saved()
+                .and_then(|saved| Signed::from_bytes(&base64::decode(&saved.anchor?)?).ok());
+            if anchor.is_some_and(|anchor| conviction.statements() == [anchor.statement]) {
+                join.contradict(
+                    self,
+                    format!(
+                        "the fraud proof against {} refutes what stage 1 rested on",
+                        conviction.server()
+                    ),
+                )
+                .await;
+            }
+        }
+    }
+
+    fn find_or_begin(
+        self: &Arc<Self>,
+        room_id: &str,
+        user: &str,
+        request: JoinRequest,
+    ) -> Result<Arc<Join>, MatrixError> {
+        if !user.starts_with('@') || server_of(user) != Some(self.name()) {
+            return Err(MatrixError::invalid_param(format!(
+                "the user must be of the form @name:{}",
+                self.name()
+            )));
+        }
+        let mut joins = self.joins.by_room.lock();
+        if let Some(join) = joins.get(room_id) {
+            return Ok(join.clone());
+        }
+        if self.rooms.get(room_id).is_some() {
+            return Err(MatrixError::invalid_param(
+                "this server holds that room already: change the user's membership instead",
+            ));
+        }
+        let is_contact = |name: &String| ServerName::parse(name).is_some() && name != self.name();
+        if !(1..=MAX_CONTACTS).contains(&request.via.len()) || !request.via.iter().all(is_contact) {
+            return Err(MatrixError::invalid_param(format!(
+                "`via` must name 1 to {MAX_CONTACTS} other servers"
+            )));
+        }
+        if joins.values().filter(|join| join.saved().is_none()).count() >= MAX_JOINS {
+            return Err(errors::overloaded("too many joins are under way"));
+        }
+        let join = Join::new(room_id);
+        joins.insert(room_id.to_owned(), join.clone());
+        self.spawn(join.clone().run(self.clone(), user.to_owned(), request));
+        Ok(join)
+    }
+}
+
+impl Join {
+    fn new(room_id: &str) -> Arc<Self> {
+        Arc::new(Self {
+            room_id: room_id.to_owned(),
+            began: Instant::now(),
+            progress: watch::Sender::new(None),
+            state: Mutex::new(None),
+        })
+    }
+
+    /// Where the join stands, once stage 1 has passed.
+    pub fn status(&self) -> Option<JoinStatus> {
+        self.saved().map(|saved| saved.status)
+    }
+
+    /// The whole state at the join, once stage 2 has passed and until stage 3 has.
+    pub fn whole_state(&self) -> Option<Arc<StateFile>> {
+        self.state
+            .lock()
+            .clone()
+            .filter(|_| self.status().is_some_and(|status| status.error.is_none()))
+    }
+
+    async fn run(self: Arc<Self>, server: Arc<Server>, user: String, request: JoinRequest) {
+        let verified = async {
+            let mut saved = race::run(&server, &self.room_id, &user, &request).await?;
+            saved.status.elapsed_ms = self.began.elapsed().as_millis() as u64;
+            store(&server, &saved).await.map(|()| saved)
+        };
+        let outcome = verified.await;
+        match &outcome {
+            Ok(Saved { status, .. }) => tracing::info!(
+                room = self.room_id,
+                sender = status.sender,
+                basis = status.basis,
+                status.elapsed_ms,
+                "verified the join"
+            ),
+            Err(error) => {
+                tracing::warn!(room = self.room_id, %error, "cannot join");
+                server.joins.by_room.lock().remove(&self.room_id);
+            }
+        }
+        self.progress.send_replace(Some(outcome));
+        self.carry_on(server).await;
+    }
+
+    async fn carry_on(self: Arc<Self>, server: Arc<Server>) {
+        let Some(saved) = self
+            .saved()
+            .filter(|saved| saved.status.error.is_none() && saved.status.stage < Stage::Resident)
+        else {
+            return;
+        };
+        let later_stages = async {
+            let verified =
+                saved.parse().ok_or_else(|| MatrixError::internal("the saved join is unusable"))?;
+            self.wanted(Stage::WholeState).await?;
+            let state = whole_state::fetch(&server, &self, &verified).await?;
+            *self.state.lock() = Some(state);
+            self.reach(&server, Stage::WholeState).await?;
+            self.wanted(Stage::Resident).await?;
+            settle::run(&server, &self, &verified).await
+        };
+        if let Err(error) = later_stages.await {
+            tracing::error!(room = self.room_id, %error, "the join cannot go on; a restart takes it up again");
+            self.update(|saved| saved.status.error = Some(error.message));
+        }
+    }
+
+    async fn wanted(&self, stage: Stage) -> Result<(), MatrixError> {
+        let is_wanted = |progress: &Option<Result<Saved, _>>| matches!(progress, Some(Ok(saved)) if saved.until >= stage);
+        self.progress.subscribe().wait_for(is_wanted).await.map(drop).map_err(MatrixError::internal)
+    }
+
+    async fn reach(&self, server: &Server, stage: Stage) -> Result<(), MatrixError> {
+        tracing::info!(room = self.room_id, ?stage, "the join has reached its next stage");
+        self.save(server, |saved| saved.status.stage = saved.status.stage.max(stage)).await
+    }
+
+    /// Stage 1 was wrong. The certificate stays in the status, as evidence.
+    async fn contradict(&self, server: &Server, finding: String) {
+        tracing::error!(
+            room = self.room_id,
+            finding,
+            "THE VERIFIED JOIN WAS WRONG: too many witnesses lied, or keys were forged"
+        );
+        let _ = self.save(server, |saved| saved.status.error = Some(finding)).await;
+    }
+
+    fn saved(&self) -> Option<Saved> {
+        self.progress.borrow().clone()?.ok()
+    }
+
+    /// Changes the status in memory alone, which is enough for progress.
+    fn update(&self, change: impl FnOnce(&mut Saved)) {
+        self.progress.send_modify(|progress| {
+            if let Some(Ok(saved)) = progress {
+                change(saved);
+                saved.status.elapsed_ms = self.began.elapsed().as_millis() as u64;
+            }
+        });
+    }
+
+    /// Changes the status, and then stores it. If a crash comes between, the work is done again.
+    async fn save(
+        &self,
+        server: &Server,
+        change: impl FnOnce(&mut Saved),
+    ) -> Result<(), MatrixError> {
+        self.update(change);
+        match self.saved() {
+            Some(saved) => store(server, &saved).await,
+            None => Ok(()),
+        }
+    }
+}
+
+async fn store(server: &Server, saved: &Saved) -> Result<(), MatrixError> {
+    let (room_id, json) =
+        (saved.status.room_id.clone(), serde_json::to_vec(saved).map_err(MatrixError::internal)?);
+    server.records().run(move |records| records.put(SHELF, room_id.as_bytes(), &json)).await
+}
+
+impl Saved {
+    fn parse(&self) -> Option<Verified> {
+        let parse = |json: &str| {
+            Pdu::parse(json.as_bytes(), RoomVersion::from_number(self.room_version)?).ok()
+        };
+        let (join, create) = (parse(&self.join)?, parse(&self.create)?);
+        let finding = Finding {
+            room: RoomRef::of(&create),
+            at: roomstate_certificate::At::Event(join.id()),
+            accepted: true,
+            state_hash: self.status.state_hash.parse().ok()?,
+            entries: self.status.entries,
+        };
+        Some(Verified { finding, join, create, residents: self.residents.clone() })
+    }
+}

@@ -1,0 +1,122 @@
+//! The resident's side of the three stages.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::routing::{get, put};
+use axum::{Json, Router};
+use bytes::Bytes;
+use roomstate_certificate::chunk::Range;
+use roomstate_certificate::steps::Anchor;
+use roomstate_certificate::{At, Kind};
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::{KeyName, MatrixError, Signed};
+use serde::Deserialize;
+
+use super::protocol::{MAX_RESIDENTS, Welcome, first_entries};
+use crate::{AppState, JobError, LiveRoom, Priority, Server, errors};
+
+pub(crate) fn routes() -> Router<AppState> {
+    Router::new()
+        .route("/_roomstate/v1/rooms/{room_id}/join", put(serve_join))
+        .route("/_roomstate/v1/rooms/{room_id}/signers", get(serve_signers))
+        .route("/_roomstate/v1/rooms/{room_id}/state/{event_id}/history", get(serve_history))
+        .route("/_roomstate/v1/rooms/{room_id}/state/{event_id}/chunk", get(serve_chunk))
+}
+
+/// Sending the same join again is harmless, and gets the same answer.
+async fn serve_join(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    request: Signed,
+) -> Result<Vec<u8>, MatrixError> {
+    let room = server.room(&room_id)?;
+    let join = Pdu::parse(&request.body, room.version()).map_err(MatrixError::bad_json)?;
+    server.accept_join(&room, &request.origin, &join).await?;
+    let copy = [Bytes::from(join.to_json())];
+    let residents = server.circle(&room).residents(MAX_RESIDENTS);
+    let (prover, create) = (server.clone(), room.create().to_json());
+    let welcome = room.run_admitted(Priority::Join, 1, move |room| {
+        room.welcome(&prover, &join, create, residents)
+    });
+    let (welcome, ()) = tokio::try_join!(welcome, server.save_copies(&copy))?;
+    Ok(welcome.to_bytes())
+}
+
+impl LiveRoom {
+    /// It walks no auth chain and reads no state but a few paths of the tries.
+    fn welcome(
+        &mut self,
+        server: &Server,
+        join: &Pdu,
+        create: String,
+        residents: Vec<String>,
+    ) -> Result<Welcome, JobError> {
+        let (key, at) = (server.signing_key(), At::Event(join.id()));
+        let statement = self.statement(&At::heads(join.prev_events().iter().copied()))?;
+        let anchor = Anchor { claim: statement.claim.clone(), signatures: Vec::new() };
+        let certificate =
+            self.prove_steps(Kind::Witnesses, &at, vec![anchor], &server.keyring().keys(), key)?;
+        let (state, mut entries) = (self.state_at(&at)?, <[Vec<u8>; 4]>::default());
+        for (proof, (event_type, state_key)) in entries.iter_mut().zip(first_entries(join.sender()))
+        {
+            *proof = self.prove_entry(state, event_type, state_key)?;
+        }
+        Ok(Welcome { certificate, statement: statement.sign(key), entries, create, residents })
+    }
+}
+
+/// The names of the keys that a `history` certificate may need. The keys themselves must come
+/// from their servers or from the verifier's notaries.
+async fn serve_signers(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    request: Signed,
+) -> Result<Json<Vec<KeyName>>, MatrixError> {
+    let keys = server.keys_snapshot();
+    let list = move |room: &mut LiveRoom| {
+        let signers = keys.iter().filter(|(server, ..)| room.has_heard_of(server));
+        Ok(Json(signers.map(|(server, key_id, _)| (server.into(), key_id.into())).collect()))
+    };
+    server.room(&room_id)?.run_for(&request.origin, Priority::Bulk, list).await
+}
+
+async fn serve_history(
+    State(server): State<Arc<Server>>,
+    Path((room_id, id)): Path<(String, EventId)>,
+    request: Signed,
+) -> Result<Body, MatrixError> {
+    let room = server.room(&room_id)?;
+    room.run_for(&request.origin, Priority::Live, |room| Ok(room.require_caught_up()?)).await?;
+    server.stream_history(&room, At::Event(id), true).await
+}
+
+#[derive(Deserialize)]
+struct ChunkQuery {
+    range: String,
+}
+
+async fn serve_chunk(
+    State(server): State<Arc<Server>>,
+    Path((room_id, id)): Path<(String, EventId)>,
+    Query(query): Query<ChunkQuery>,
+    request: Signed,
+) -> Result<Vec<u8>, MatrixError> {
+    let range: Range = query.range.parse().map_err(MatrixError::invalid_param)?;
+    let _turn =
+        server.joins.uploads.try_acquire().map_err(|_| errors::overloaded("too many transfers"))?;
+    let read = move |room: &mut LiveRoom| {
+        let state = room.state_before(&id).map_err(|_| room.unknown_event())?;
+        let too_large = || {
+            MatrixError::new(
+                StatusCode::PAYLOAD_TOO_LARGE,
+                "M_TOO_LARGE",
+                "ask for that range in halves",
+            )
+        };
+        Ok(room.chunk(state, range)?.ok_or_else(too_large)?)
+    };
+    server.room(&room_id)?.run_for(&request.origin, Priority::Bulk, read).await
+}

@@ -1,0 +1,89 @@
+//! Stage 3: becoming a resident.
+//!
+//! A newcomer's room is one that is very far behind, so the ordinary pull does the work. What is
+//! left to do here is to start it, and to hold its result against what stage 1 was told.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roomstate_event::{Pdu, SignatureError};
+use roomstate_federation::MatrixError;
+use tokio::time::sleep;
+
+use super::{Join, Stage, Verified, attempt};
+use crate::{LiveRoom, Priority, Server, Source, Standing, errors, folder};
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+const PAUSE: Duration = Duration::from_secs(2);
+
+pub(super) async fn run(
+    server: &Arc<Server>,
+    join: &Join,
+    verified: &Verified,
+) -> Result<(), MatrixError> {
+    let sender = join.status().map(|status| status.sender).unwrap_or_default();
+    // A server that has never met a peer takes its disk to be complete when it restarts.
+    server.peers().met(&sender).await?;
+    let room = server.hold_room(signed_create(server, verified).await, Standing::Joining).await?;
+    let residents =
+        verified.residents.iter().filter(|name| !server.witnessing.convictions.names(name));
+    residents.for_each(|name| server.circle(&room).add_contact(name));
+
+    let at = verified.finding.at.clone();
+    let recomputed = loop {
+        let summary = room.summary();
+        join.update(|saved| saved.status.events_fetched = summary.resolved as u64);
+        if summary.standing == Standing::Current {
+            // Whoever we pulled from may lack the join, or have it only redacted.
+            let _ =
+                server.submit(Source::Operator, Priority::Live, vec![verified.join.clone()]).await;
+            let at = at.clone();
+            if let Ok(finding) =
+                room.run(Priority::Live, move |room: &mut LiveRoom| Ok(room.finding(&at)?)).await
+            {
+                break finding;
+            }
+        }
+        sleep(REPORT_INTERVAL).await;
+    };
+    if recomputed != verified.finding {
+        let verdict = if recomputed.accepted { "accepted" } else { "rejected" };
+        join.contradict(
+            server,
+            format!(
+                "recomputed, the join is {verdict} and the state before it is {}",
+                recomputed.state_hash
+            ),
+        )
+        .await;
+        return Ok(());
+    }
+    join.reach(server, Stage::Resident).await?;
+    *join.state.lock() = None;
+    let path = server.folder().state_file(&join.room_id);
+    errors::blocking(move || folder::remove_database(&path).map_err(errors::unavailable)).await
+}
+
+/// A copy of the create event with a good signature. Stage 1 has checked only its ID.
+async fn signed_create(server: &Arc<Server>, verified: &Verified) -> Pdu {
+    let (mut copy, mut residents) = (verified.create.clone(), verified.residents.iter().cycle());
+    loop {
+        let resident = residents.next().map(String::as_str);
+        let checked = copy.verify(&server.keyring().keys());
+        if let Err(SignatureError::UnknownKey { server: origin, key_id }) = checked {
+            server.keyring().obtain(vec![(origin, key_id)], resident).await;
+        }
+        if copy.verify(&server.keyring().keys()).is_ok() && (copy.is_whole() || !copy.needs_whole())
+        {
+            return copy;
+        }
+        tracing::warn!(room = copy.room_id(), "the create event's signature cannot be checked yet");
+        sleep(PAUSE).await;
+        if let Ok(welcome) =
+            attempt::send(server, resident.unwrap_or_default(), &verified.join).await
+        {
+            let other = Pdu::parse(welcome.create.as_bytes(), copy.version());
+            copy = other.ok().filter(|other| other.id() == copy.id()).unwrap_or(copy);
+        }
+    }
+}

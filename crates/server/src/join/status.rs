@@ -1,0 +1,123 @@
+//! What is asked of a join, and what it reports.
+
+use futures::{Stream, StreamExt, stream};
+use roomstate_event::EventId;
+use roomstate_federation::MatrixError;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tokio::sync::watch;
+use utoipa::ToSchema;
+
+use super::Saved;
+
+/// A join to make. The witnesses and notaries come from the server's own settings.
+#[derive(Clone, Debug, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct JoinRequest {
+    /// The user to let in. By default, `@roomstate:` and the server's name.
+    #[serde(default)]
+    pub user: Option<String>,
+    /// Servers that hold the room. None of them is trusted.
+    pub via: Vec<String>,
+    /// How far to go.
+    #[serde(default)]
+    pub until: Stage,
+}
+
+/// How much of a room a newcomer holds.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// The state hash at its join, and what it takes to let its user in.
+    Verified,
+    /// Every entry of that state, with its event.
+    WholeState,
+    /// All history, recomputed. Now it serves joins and acts as a witness.
+    #[default]
+    Resident,
+}
+
+/// Where a join stands.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct JoinStatus {
+    /// The last stage that has passed.
+    pub stage: Stage,
+    /// The room.
+    pub room_id: String,
+    /// The user.
+    pub user: String,
+    /// The join event.
+    #[schema(value_type = String)]
+    pub event_id: EventId,
+    /// Its verdict, which is "accepted".
+    pub status: String,
+    /// The hash of the state before it.
+    pub state_hash: String,
+    /// How many entries that state has.
+    pub entries: u64,
+    /// The join's parents.
+    #[schema(value_type = Vec<String>)]
+    pub prev_events: Vec<EventId>,
+    /// "witnesses" or "history".
+    pub basis: String,
+    /// What that basis assumes.
+    pub assumes: String,
+    /// The witnesses that vouched.
+    pub witnesses: Vec<String>,
+    /// The contact that saved the join and sent the certificate.
+    pub sender: String,
+    /// How many of the witnesses' newest 1,024 events the join does not descend from.
+    pub behind: Option<usize>,
+    /// Why other contacts were passed over.
+    pub passed_over: Vec<String>,
+    /// How many bytes the certificate has.
+    pub certificate_bytes: u64,
+    /// The sender's certificate in base64, unless it was the whole history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub certificate: Option<String>,
+    /// The witnesses' signed statements that it rests on, each in base64.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub statements: Vec<String>,
+    /// The proven create, power-levels, join-rules and own membership events, where there are any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Object>)]
+    pub events: Vec<Box<RawValue>>,
+    /// The progress of stage 2, towards `entries`.
+    pub entries_fetched: u64,
+    /// The progress of stage 3.
+    pub events_fetched: u64,
+    /// Since the join began, or since the restart that took it up again.
+    pub elapsed_ms: u64,
+    /// Why the join cannot go on, or what has shown stage 1 to be wrong.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
+impl std::str::FromStr for Stage {
+    type Err = serde_json::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        serde_json::from_value(name.replace('-', "_").into())
+    }
+}
+
+/// `first`, and then each change without the evidence, until the stage `until` or an error.
+pub(super) fn follow(
+    first: JoinStatus,
+    progress: watch::Receiver<Option<Result<Saved, MatrixError>>>,
+    until: Stage,
+) -> impl Stream<Item = JoinStatus> {
+    let goes_on = move |status: &JoinStatus| status.stage < until && status.error.is_none();
+    let later = stream::unfold(goes_on(&first).then_some(progress), move |progress| async move {
+        let mut progress = progress?;
+        progress.changed().await.ok()?;
+        let status = progress.borrow_and_update().clone()?.ok()?.status;
+        let status =
+            JoinStatus { certificate: None, statements: Vec::new(), events: Vec::new(), ..status };
+        let progress = goes_on(&status).then_some(progress);
+        Some((status, progress))
+    });
+    stream::once(async { first }).chain(later)
+}

@@ -1,0 +1,158 @@
+//! Being a witness, asking witnesses, and pursuing those who sign what is wrong.
+
+mod disputes;
+mod panel;
+pub mod protocol;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::routing::post;
+use roomstate_certificate::{At, Statement};
+use roomstate_federation::{MatrixError, read_body};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+pub(crate) use self::disputes::Convictions;
+pub(crate) use self::panel::Panel;
+use self::protocol::{MAX_QUESTION_BYTES, Question, Word};
+use crate::{AppState, JobError, LiveRoom, Priority, RoomHandle, Server, errors};
+
+/// How long a question waits for events that are still on their way here.
+const PATIENCE: Duration = Duration::from_secs(3);
+const MAX_WAITING_QUESTIONS: usize = 2048;
+/// Heads further back than this many events can make the conflict most of the room. Anybody may
+/// ask, so only one such question is taken at a time, last in the queue, and with a rest after it.
+const ANCIENT: usize = 200_000;
+const REST_AFTER_ANCIENT: Duration = Duration::from_secs(20);
+/// Of how many of the newest events a witness counts those that the asked events lack.
+const FRESHNESS_WINDOW: usize = 1024;
+
+/// What a server needs to act as a witness.
+pub(crate) struct Witnessing {
+    questions: Semaphore,
+    ancient: Arc<Semaphore>,
+    disputes: Arc<Semaphore>,
+    pub convictions: Convictions,
+}
+
+enum Readiness {
+    Ready(Statement, usize),
+    Unresolved,
+    Ancient,
+}
+
+impl Witnessing {
+    pub fn new(convictions: Convictions) -> Self {
+        Self {
+            questions: Semaphore::new(MAX_WAITING_QUESTIONS),
+            ancient: Arc::new(Semaphore::new(1)),
+            disputes: Arc::new(Semaphore::new(disputes::MAX_AT_ONCE)),
+            convictions,
+        }
+    }
+}
+
+pub(crate) fn routes() -> Router<AppState> {
+    Router::new()
+        .route("/_roomstate/v1/rooms/{room_id}/statement", post(serve_statement))
+        .route("/_roomstate/v1/rooms/{room_id}/testimony", post(disputes::serve_testimony))
+        .route("/_roomstate/v1/rooms/{room_id}/dispute", post(disputes::serve_dispute))
+}
+
+/// The asker's signature is not checked: finding a newcomer's key would cost round trips, and the
+/// answer is only hashes about events whose IDs it already has.
+async fn serve_statement(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    body: Body,
+) -> Result<Vec<u8>, MatrixError> {
+    let _turn = server
+        .witnessing
+        .questions
+        .try_acquire()
+        .map_err(|_| errors::overloaded("too many questions are waiting"))?;
+    let body = read_body(body, MAX_QUESTION_BYTES).await?;
+    let question: Question = serde_json::from_slice(&body).map_err(MatrixError::bad_json)?;
+    let (statement, behind) =
+        server.statement_when_resolved(&server.room(&room_id)?, question.into()).await?;
+    Ok(Word { signed: statement.sign(server.signing_key()), behind }.to_bytes())
+}
+
+impl Server {
+    /// Our statement about `at` and how far behind that is, once its events have come.
+    pub(crate) async fn statement_when_resolved(
+        &self,
+        room: &RoomHandle,
+        at: At,
+    ) -> Result<(Statement, usize), MatrixError> {
+        let (mut changes, at) = (room.watch(), Arc::new(at));
+        let waiting = async {
+            let mut priority = Priority::Join;
+            loop {
+                let at = at.clone();
+                match room.run(priority, move |room| room.try_statement(&at, priority)).await? {
+                    Readiness::Ready(statement, behind) => return Ok((statement, behind)),
+                    Readiness::Unresolved => {
+                        changes.changed().await.map_err(MatrixError::internal)?
+                    }
+                    Readiness::Ancient => priority = self.take_ancient_turn()?,
+                }
+            }
+        };
+        timeout(PATIENCE, waiting)
+            .await
+            .map_err(|_| errors::unavailable("those events are not resolved here"))?
+    }
+
+    fn take_ancient_turn(&self) -> Result<Priority, MatrixError> {
+        let turn = self.witnessing.ancient.clone().try_acquire_owned();
+        let turn = turn.map_err(|_| {
+            MatrixError::overloaded(
+                "merges that reach so far back are rationed",
+                REST_AFTER_ANCIENT,
+            )
+        })?;
+        self.spawn(async move {
+            tokio::time::sleep(REST_AFTER_ANCIENT).await;
+            drop(turn);
+        });
+        Ok(Priority::Bulk)
+    }
+}
+
+impl LiveRoom {
+    fn try_statement(&mut self, at: &At, priority: Priority) -> Result<Readiness, JobError> {
+        self.require_caught_up()?;
+        let Some(positions) =
+            at.events().iter().map(|id| self.position(id)).collect::<Option<Vec<_>>>()
+        else {
+            return Ok(Readiness::Unresolved);
+        };
+        let is_ancient = matches!(at, At::Heads(_))
+            && positions.iter().any(|position| position + ANCIENT < self.len());
+        if is_ancient && priority != Priority::Bulk {
+            return Ok(Readiness::Ancient);
+        }
+        Ok(Readiness::Ready(self.statement(at)?, self.newest_not_below(&positions)))
+    }
+
+    /// How many of the newest events are neither at `positions` nor ancestors of those.
+    fn newest_not_below(&self, positions: &[usize]) -> usize {
+        let first = self.len().saturating_sub(FRESHNESS_WINDOW);
+        let mut below = vec![false; self.len() - first];
+        let mark = |below: &mut [bool], position: usize| {
+            position.checked_sub(first).inspect(|&index| below[index] = true);
+        };
+        positions.iter().for_each(|&position| mark(&mut below, position));
+        for index in (0..below.len()).rev() {
+            if below[index] {
+                self.parents_at(first + index).for_each(|parent| mark(&mut below, parent));
+            }
+        }
+        below.iter().filter(|is_below| !**is_below).count()
+    }
+}

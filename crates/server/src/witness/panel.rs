@@ -1,0 +1,126 @@
+//! Asking our own witnesses, all at once, and hearing them as they answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roomstate_certificate::steps::Anchor;
+use roomstate_certificate::{At, Policy, Statement};
+use roomstate_federation::ClientError;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::protocol::{Question, Word};
+use crate::sync::room_path;
+use crate::{Priority, RoomHandle, Server};
+
+/// Between two tries at a witness that could not answer, and gave no hint of its own.
+const PAUSE: Duration = Duration::from_millis(250);
+const MAX_WORD_BYTES: usize = 128 << 10;
+/// How long an answer of the local API waits for witnesses.
+const VOUCHING: Duration = Duration::from_secs(1);
+
+/// One question to the witnesses. Dropping it withdraws the question.
+pub struct Panel {
+    asked: JoinSet<Option<Word>>,
+    /// What has been heard, at most once from each witness, and with a good signature.
+    pub heard: Vec<Word>,
+    threshold: usize,
+}
+
+impl Panel {
+    /// Asks every witness that could count for a certificate from `sender`, until `deadline`.
+    pub fn ask(
+        server: &Arc<Server>,
+        policy: &Policy,
+        room_id: &str,
+        at: &At,
+        sender: &str,
+        deadline: Instant,
+    ) -> Self {
+        let mut asked = JoinSet::new();
+        let counts = |name: &&String| *name != sender && !server.witnessing.convictions.names(name);
+        for witness in policy.witnesses().iter().filter(counts) {
+            let asking = keep_asking(
+                server.clone(),
+                witness.clone(),
+                room_path(room_id, "statement"),
+                at.clone(),
+            );
+            asked.spawn(async move { timeout_at(deadline, asking).await.ok().flatten() });
+        }
+        Self { asked, heard: Vec::new(), threshold: policy.threshold() }
+    }
+
+    /// Waits for one more witness. False if none is left.
+    pub async fn hear_another(&mut self) -> bool {
+        while let Some(answer) = self.asked.join_next().await {
+            if let Ok(Some(word)) = answer {
+                self.heard.push(word);
+                return true;
+            }
+        }
+        false
+    }
+
+    /// The witnesses that have said exactly this.
+    pub fn agreeing(&self, statement: &Statement) -> impl Iterator<Item = &Word> {
+        self.heard.iter().filter(move |word| word.signed.statement == *statement)
+    }
+
+    /// Whether as many as must have said this.
+    pub fn upholds(&self, statement: &Statement) -> bool {
+        self.agreeing(statement).count() >= self.threshold
+    }
+
+    /// Whether as many as must agree on something else.
+    pub fn overrules(&self, statement: &Statement) -> bool {
+        self.heard
+            .iter()
+            .any(|word| word.signed.statement != *statement && self.upholds(&word.signed.statement))
+    }
+}
+
+async fn keep_asking(server: Arc<Server>, witness: String, path: String, at: At) -> Option<Word> {
+    loop {
+        let request = server.client().post(&witness, &path).json(&Question::from(at.clone()));
+        let bytes =
+            match async { request.max_response_bytes(MAX_WORD_BYTES).send().await?.bytes().await }
+                .await
+            {
+                Ok(bytes) => bytes,
+                Err(ClientError::Refused(error)) => {
+                    sleep(error.retry_after()?.min(4 * PAUSE)).await;
+                    continue;
+                }
+                Err(_) => {
+                    sleep(PAUSE).await;
+                    continue;
+                }
+            };
+        let word = Word::from_bytes(&bytes).ok()?;
+        let (claim, signature) = (&word.signed.statement.claim, &word.signed.signature);
+        if claim.at() != at || signature.server != witness {
+            return None;
+        }
+        server.keyring().obtain_one(&witness, &signature.key_id).await?;
+        return word.signed.check(&server.keyring().keys()).is_ok().then_some(word);
+    }
+}
+
+impl Server {
+    /// Our own statement about `at`, with the signatures of enough of our witnesses, if we have
+    /// any and they answer promptly. A witness that says otherwise is pursued.
+    pub(crate) async fn vouch(self: &Arc<Self>, room: &RoomHandle, at: &At) -> Option<Anchor> {
+        let policy = self.settings().witnesses.policy().ok()??;
+        let (room_id, asked) = (room.room_id(), at.clone());
+        let ours = &room.run(Priority::Live, move |room| Ok(room.statement(&asked)?)).await.ok()?;
+        let mut panel =
+            Panel::ask(self, &policy, room_id, at, self.name(), Instant::now() + VOUCHING);
+        while !panel.upholds(ours) && panel.hear_another().await {}
+        for word in panel.heard.iter().filter(|word| word.signed.statement != *ours) {
+            self.pursue(room_id, word.signed.clone());
+        }
+        let signatures = panel.agreeing(ours).map(|word| word.signed.signature.clone()).collect();
+        panel.upholds(ours).then(|| Anchor { claim: ours.claim.clone(), signatures })
+    }
+}

@@ -1,0 +1,78 @@
+//! What is said to and by a witness. `docs/joining.md` lists the endpoints.
+
+use roomstate_certificate::{At, Invalid, Signed, Testimony};
+use roomstate_event::EventId;
+use roomstate_event::codec::{Reader, Write};
+use roomstate_room::Dispute;
+use serde::{Deserialize, Serialize};
+
+/// Room for the heads of any real room, and for the events of one round of a dispute.
+pub(super) const MAX_QUESTION_BYTES: usize = 64 << 10;
+
+/// The body of `POST …/statement`: `{"event": "$…"}` or `{"heads": ["$…"]}`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Question {
+    /// What is this event's seal?
+    Event(EventId),
+    /// What do the states after these events resolve to?
+    Heads(Vec<EventId>),
+}
+
+/// A witness's answer.
+#[derive(Clone, Debug)]
+pub struct Word {
+    /// Its statement.
+    pub signed: Signed,
+    /// How many of its newest 1,024 events are not among the events asked about or their ancestors.
+    pub behind: usize,
+}
+
+impl From<Question> for At {
+    fn from(question: Question) -> Self {
+        match question {
+            Question::Event(id) => Self::Event(id),
+            Question::Heads(heads) => Self::heads(heads),
+        }
+    }
+}
+
+impl From<At> for Question {
+    fn from(at: At) -> Self {
+        match at {
+            At::Event(id) => Self::Event(id),
+            At::Heads(heads) => Self::Heads(heads),
+        }
+    }
+}
+
+impl Word {
+    /// `behind` as a varint, and the signed statement.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        out.put_varint(self.behind as u64);
+        out.extend(self.signed.to_bytes());
+        out
+    }
+
+    /// Decodes one, without checking its signature.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Invalid> {
+        let mut input = Reader::new(bytes);
+        Ok(Self { behind: input.varint()? as usize, signed: Signed::from_bytes(input.rest())? })
+    }
+}
+
+/// The answer to `POST …/testimony`, whose body is a JSON array of event IDs.
+pub fn write_testimonies(testimonies: impl IntoIterator<Item = Testimony>) -> Vec<u8> {
+    let mut out = Vec::new();
+    testimonies.into_iter().for_each(|testimony| out.put_bytes(&testimony.to_bytes()));
+    out
+}
+
+/// As many testimonies as can be read.
+pub fn read_testimonies(bytes: &[u8]) -> Vec<Testimony> {
+    let mut input = Reader::new(bytes);
+    std::iter::from_fn(|| Testimony::from_bytes(input.bytes().ok()?).ok())
+        .take(Dispute::MAX_QUESTIONS)
+        .collect()
+}
