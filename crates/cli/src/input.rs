@@ -50,7 +50,7 @@ impl RoomFiles {
 }
 
 /// Far more than the one resolving thread can keep up with.
-const MAX_THREADS: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+pub const MAX_THREADS: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 
 /// Reads a `KEYS` file.
 pub fn read_keys(path: &Path) -> Result<Keys> {

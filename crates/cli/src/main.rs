@@ -1,13 +1,19 @@
-//! The `roomstate` command: one module for each subcommand, and [`input`], [`progress`] and
-//! [`output`] for what they share.
+//! The `roomstate` command: one module for each subcommand, and [`input`], [`files`], [`place`],
+//! [`entries`], [`progress`] and [`output`] for what they share.
 
+mod entries;
+mod files;
 mod import;
 mod input;
 mod join;
 mod output;
+mod place;
 mod progress;
+mod prove;
 mod resolve;
 mod serve;
+mod verify;
+mod vouch;
 
 use std::io;
 use std::process::ExitCode;
@@ -20,6 +26,16 @@ use clap::Parser;
 enum Command {
     /// Give the verdict and state at events of a room, or its current state.
     Resolve(resolve::Args),
+    /// Make a certificate for the state at an event.
+    Prove(prove::Args),
+    /// Check a certificate or a fraud proof.
+    Verify(verify::Args),
+    /// Resolve a room, and sign the result as a witness.
+    Witness(vouch::WitnessArgs),
+    /// Resolve a room, and keep seals from which to check later certificates.
+    Checkpoint(vouch::CheckpointArgs),
+    /// Make a signing key, or show the public half of one.
+    Key(vouch::KeyArgs),
     /// Run a server.
     Serve(serve::Args),
     /// Join a room as a new server, and verify its state.
@@ -31,6 +47,8 @@ enum Command {
 const EXIT_CODES: &str = "Exit codes: 0 done; 1 refused; 2 unusable input or arguments; \
                           3 an event that was asked about is not yet resolvable.";
 
+/// The exit code for a certificate or proof that does not hold.
+const REFUSED: u8 = 1;
 /// The exit code for input or arguments that cannot be used. Any error leads to it.
 const UNUSABLE: u8 = 2;
 /// The exit code when some event that was asked about is not yet resolvable.
@@ -39,6 +57,11 @@ const NOT_YET_RESOLVABLE: u8 = 3;
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Resolve(args) => resolve::run(args),
+        Command::Prove(args) => prove::run(args),
+        Command::Verify(args) => verify::run(args),
+        Command::Witness(args) => vouch::witness(args),
+        Command::Checkpoint(args) => vouch::checkpoint(args),
+        Command::Key(args) => vouch::key(args),
         Command::Serve(args) => serve::run(args),
         Command::Join(args) => join::run(args),
         Command::Import(args) => import::run(args),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::io::{self, BufWriter, StdoutLock, Write};
 
+use roomstate_certificate::{At, Finding};
 use roomstate_event::{EventId, SignatureError};
 use roomstate_room::Resolved;
 use roomstate_store::import::Lack;
@@ -88,6 +89,37 @@ impl Status {
     }
 }
 
+/// What a certificate binds.
+#[derive(Serialize)]
+pub struct Found {
+    #[serde(flatten)]
+    subject: Subject,
+    #[serde(flatten)]
+    pub state: State,
+    room_id: String,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Subject {
+    Event { event_id: EventId, status: &'static str },
+    Heads { heads: Vec<EventId> },
+}
+
+impl Found {
+    /// Without the state's entries.
+    pub fn new(finding: &Finding) -> Self {
+        let status = if finding.accepted { "accepted" } else { "rejected" };
+        let subject = match finding.at.clone() {
+            At::Event(event_id) => Subject::Event { event_id, status },
+            At::Heads(heads) => Subject::Heads { heads },
+        };
+        let (state_hash, entries) = (finding.state_hash.to_string(), finding.entries);
+        let state = State { state_hash, entries, state: None };
+        Self { subject, state, room_id: finding.room.room_id.clone() }
+    }
+}
+
 /// A type, a state key and the event that holds them.
 pub type Entry = (String, String, EventId);
 
@@ -138,6 +170,21 @@ impl Display for EventAnswer {
                 write!(f, "rejected by rule {rule}: {reason}\n  state before it: {before}")
             }
             Status::NotYetResolvable(missing) => write!(f, "not yet resolvable{missing}"),
+        }
+    }
+}
+
+impl Display for Found {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.subject {
+            Subject::Event { event_id, status } => {
+                write!(f, "{event_id} {status}\n  state before it: {}", self.state)
+            }
+            Subject::Heads { heads } => {
+                write!(f, "{}", Printable(&self.room_id))?;
+                heads.iter().try_for_each(|head| write!(f, "\n  head {head}"))?;
+                write!(f, "\n  state after them: {}", self.state)
+            }
         }
     }
 }

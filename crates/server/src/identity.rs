@@ -9,8 +9,8 @@ use rand::distr::{Alphanumeric, SampleString};
 use roomstate_event::SigningKey;
 use roomstate_store::sync_folder_of;
 
-/// Reads the key, or makes one if the file is not there.
-pub(crate) fn load_or_create(server: &str, path: &Path) -> Result<SigningKey> {
+/// Reads a server's signing key, or makes one if the file is not there.
+pub fn load_or_create_key(server: &str, path: &Path) -> Result<SigningKey> {
     match fs::read_to_string(path) {
         Ok(text) => SigningKey::from_file_text(server, &text).map_err(Into::into),
         Err(error) if error.kind() == ErrorKind::NotFound => create(server, path),

@@ -33,6 +33,7 @@ pub mod witness;
 
 pub use author::NewRoom;
 pub use errors::JobError;
+pub use identity::load_or_create_key;
 pub use intake::{Arrival, Incoming, Outcomes, Saved, Source};
 pub use notes::keep_note;
 pub use peers::{Peer, Peers};

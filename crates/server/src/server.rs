@@ -63,7 +63,7 @@ impl Server {
             open_context(settings).with_context(|| format!("cannot use {}", data.display()))?;
         let (settings, folder) = (&context.settings, &context.folder);
         let key_file = settings.signing_key.clone().unwrap_or_else(|| folder.signing_key());
-        let key = identity::load_or_create(&settings.name, &key_file)?;
+        let key = identity::load_or_create_key(&settings.name, &key_file)?;
         let client = Client::new(key, &client_settings(settings))?;
         let keyring = keys::open_keyring(&context, client.clone())?;
         let convictions = witness::Convictions::load(&context.records, &keyring.keys())?;

@@ -126,3 +126,28 @@ fn notes_replace_signatures_and_come_back_with_a_wiped_servers_events() {
     eventually(|| origin.get("/ready").status == 200);
     assert!(history(&origin, &current.json) == with_own_note);
 }
+
+#[test]
+fn the_verify_command_takes_answers_as_they_are_served() {
+    let room = hostile::room(5, RoomVersion::V12);
+    let node = Node::new().with_keys(&room.keys).started();
+    node.save(&room.pdus);
+    let event = &room.pdus[40];
+    let answer = node.state_at(event);
+    for (name, contents) in [
+        ("served-keys", node.get("/_roomstate/v1/keys").bytes),
+        ("checkpoint", answer.json["checkpoint"].to_string().into()),
+        ("history", history(&node, &answer.json)),
+        ("answer", answer.bytes),
+    ] {
+        std::fs::write(node.path(name), contents).unwrap();
+    }
+    let verify = |arguments: &[&str]| {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_roomstate"));
+        command.args(["verify", "--keys", "served-keys", "--at", &event.id().to_string()]);
+        command.args(arguments).current_dir(node.path("")).output().unwrap().status.code()
+    };
+    assert_eq!(verify(&["history"]), Some(0));
+    assert_eq!(verify(&["answer", "--checkpoint", "checkpoint"]), Some(0));
+    assert_eq!(verify(&["answer"]), Some(1), "the server's own checkpoint must not count");
+}

@@ -1,0 +1,48 @@
+//! The arguments that say where in a room's history an answer is wanted.
+
+use anyhow::Result;
+use roomstate_certificate::At;
+use roomstate_event::EventId;
+use roomstate_room::Room;
+use roomstate_store::FileLog;
+
+use crate::input::RoomFiles;
+use crate::output::{EventAnswer, Printer, Status};
+use crate::resolve::status;
+
+/// Before one event, or after several.
+#[derive(clap::Args)]
+#[group(id = "place", multiple = false)]
+pub struct Place {
+    /// The event: its verdict, and the state before it.
+    #[arg(long, value_name = "EVENT_ID")]
+    at: Option<EventId>,
+    /// Instead, the state after these events: for a room's heads, its current state.
+    #[arg(long, value_name = "EVENT_ID", num_args = 1..)]
+    after: Vec<EventId>,
+}
+
+impl Place {
+    /// The place, if one was given.
+    pub fn get(&self) -> Option<At> {
+        let heads = (!self.after.is_empty()).then(|| At::heads(self.after.iter().copied()));
+        self.at.map(At::Event).or(heads)
+    }
+}
+
+/// The room, if all of `events` are resolved in it. Otherwise prints what they lack.
+pub fn room_with(
+    files: &RoomFiles,
+    events: &[EventId],
+    json: bool,
+) -> Result<Option<Room<FileLog>>> {
+    let (mut imported, mut printer, mut all_resolved) = (files.import()?, Printer::new(json), true);
+    for &event_id in events {
+        if let status @ Status::NotYetResolvable(_) = status(&mut imported, &event_id, false)? {
+            printer.print(&EventAnswer { event_id, status })?;
+            all_resolved = false;
+        }
+    }
+    printer.finish()?;
+    Ok(imported.room.filter(|_| all_resolved))
+}

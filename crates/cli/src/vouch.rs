@@ -1,0 +1,97 @@
+//! `roomstate witness`, `checkpoint` and `key`: what certificates of steps start from, made offline.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use roomstate_certificate::{At, Checkpoint};
+use roomstate_event::{EventId, Keys};
+
+use crate::input::{RoomFiles, read_keys};
+use crate::output::tell;
+use crate::place::{Place, room_with};
+use crate::{NOT_YET_RESOLVABLE, files};
+
+#[derive(clap::Args)]
+#[command(mut_group("place", |place| place.required(true)))]
+pub struct WitnessArgs {
+    #[command(flatten)]
+    files: RoomFiles,
+    #[command(flatten)]
+    place: Place,
+    /// The witness's key, in Synapse's format.
+    #[arg(long, value_name = "FILE")]
+    signing_key: PathBuf,
+    /// The witness's server name [default: the one that has this key in KEYS].
+    #[arg(long, value_name = "SERVER")]
+    name: Option<String>,
+    /// Where the signed statement goes.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct CheckpointArgs {
+    #[command(flatten)]
+    files: RoomFiles,
+    /// An event whose seal to keep. May be repeated [default: the room's heads].
+    #[arg(long, value_name = "EVENT_ID")]
+    at: Vec<EventId>,
+    /// Where the checkpoint goes.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct KeyArgs {
+    /// The signing key, in Synapse's format. It is made if it is not there.
+    file: PathBuf,
+    /// The server whose key it is.
+    #[arg(long, value_name = "SERVER")]
+    name: String,
+    /// Add the public key to this KEYS file, instead of printing it.
+    #[arg(long, value_name = "KEYS")]
+    add_to: Option<PathBuf>,
+}
+
+pub fn witness(args: WitnessArgs) -> Result<ExitCode> {
+    let at = args.place.get().context("give --at or --after")?;
+    let keys = read_keys(&args.files.keys)?;
+    let key = files::read_signing_key(&args.signing_key, args.name.as_deref(), &keys)?;
+    let Some(mut room) = room_with(&args.files, at.events(), false)? else {
+        return Ok(NOT_YET_RESOLVABLE.into());
+    };
+    files::write(&args.out, &room.statement(&at)?.sign(&key).to_bytes())?;
+    tell(format_args!("wrote the statement of {} to {}", key.server(), args.out.display()));
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn checkpoint(args: CheckpointArgs) -> Result<ExitCode> {
+    let Some(mut room) = room_with(&args.files, &args.at, false)? else {
+        tell("no checkpoint was written: the room's create event or other ancestors are missing");
+        return Ok(NOT_YET_RESOLVABLE.into());
+    };
+    let mut seals = Vec::new();
+    for id in if args.at.is_empty() { room.heads() } else { args.at } {
+        seals.extend(room.statement(&At::Event(id))?.claim.links());
+    }
+    files::write_checkpoint(&args.out, &Checkpoint { create: room.create_id(), seals })?;
+    tell(format_args!("wrote a checkpoint to {}", args.out.display()));
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn key(args: KeyArgs) -> Result<ExitCode> {
+    let mut keys = match &args.add_to {
+        Some(path) if path.exists() => read_keys(path)?,
+        _ => Keys::default(),
+    };
+    let key = roomstate_server::load_or_create_key(&args.name, &args.file)?;
+    keys.insert(key.server(), key.key_id(), key.verifying_key());
+    let is_there = keys.get(key.server(), key.key_id()) == Some(&key.verifying_key());
+    ensure!(is_there, "{} already has another key called {}", key.server(), key.key_id());
+    match &args.add_to {
+        Some(path) => files::write(path, (keys.to_json() + "\n").as_bytes())?,
+        None => println!("{}", keys.to_json()),
+    }
+    Ok(ExitCode::SUCCESS)
+}
