@@ -1,59 +1,44 @@
 //! Many versions of a large trie, in little memory.
-//!
-//! A large forest fits in no cache, and waiting for memory costs more than hashing. So work is
-//! done in passes whose reads do not depend on each other, and the processor overlaps them.
 
-use std::convert::Infallible;
 use std::hint::black_box;
 
-use crate::{Hash, Node, Nodes, Path};
+use crate::Hash;
 
-/// How many changes are made together. All that they touch should fit in the cache.
+/// A branch with no more leaves than this is a *twig*, and keeps no hash. Two branches in three
+/// are twigs, and an update passes by only one or two.
+const TWIG_LEAVES: u32 = 3;
+/// How many branches are released together.
 const BATCH: usize = 256;
 
-/// The branches of any number of tries, 44 bytes each, freed when their last user lets go.
+/// The branches of any number of tries, freed when their last user lets go. Each takes 12 bytes,
+/// and 32 more if it keeps its hash.
 ///
-/// Leaves take no room: each is a number below 2³¹, which [`Leaves`] turns into a path and a hash.
+/// Leaves take no room: each is a number below 2³¹, which [`Leaves`](crate::Leaves) turns into a
+/// path and a hash. Tries are read and changed through a [`View`](crate::View).
 #[derive(Debug)]
 pub struct Forest {
-    /// Branch 0 stands in for whatever is not a branch, so that a pass need not tell them apart.
-    branches: Vec<Branch>,
-    /// By branch. Walking and freeing never read these.
+    /// The branches that keep their hash, and the twigs.
+    pools: [Pool; 2],
+    /// By branch of the first pool. Walking and freeing never read these.
     hashes: Vec<Hash>,
-    free: Vec<Root>,
 }
 
-/// Gives the leaves of one trie their meaning.
-pub trait Leaves {
-    /// All that a leaf's hash covers. Many are read before any is hashed.
-    type Contents;
-
-    /// Where `leaf` belongs.
-    fn path(&self, leaf: u32) -> Path;
-    /// What it holds.
-    fn contents(&self, leaf: u32) -> Self::Contents;
-    /// Its hash, from [`Hash::leaf`].
-    fn hash(&self, contents: &Self::Contents) -> Hash;
-}
-
-/// A subtree in a [`Forest`]: 0 if empty, a leaf with the top bit set, or else a branch from 1 up.
+/// A subtree in a [`Forest`].
+///
+/// | Top bits | The other bits |
+/// |---|---|
+/// | `1` | a leaf |
+/// | `010`, `011` | a twig with two or three leaves |
+/// | `000` | a branch that keeps its hash, or 0 for the empty subtree |
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Root(u32);
 
-/// A forest together with the meaning of one trie's leaves.
 #[derive(Debug)]
-pub struct View<'a, L> {
-    forest: &'a mut Forest,
-    leaves: L,
-    /// While a batch of changes is made: its new branches, children first.
-    unhashed: Option<Vec<Root>>,
+struct Pool {
+    /// Branch 0 stands in for whatever is not a branch, so that a pass need not tell them apart.
+    branches: Vec<Branch>,
+    free: Vec<u32>,
 }
-
-/// A leaf, and whether it is set or removed. A list of changes names no path twice.
-pub type Change = (u32, bool);
-
-/// A change after the first bits of its path. Whole paths would take too much memory.
-type Placed = (u32, Change);
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Branch {
@@ -63,63 +48,94 @@ struct Branch {
 
 impl Default for Forest {
     fn default() -> Self {
-        Self { branches: vec![Branch::default()], hashes: vec![Hash::EMPTY], free: Vec::new() }
+        let pool = || Pool { branches: vec![Branch::default()], free: Vec::new() };
+        Self { pools: [pool(), pool()], hashes: vec![Hash::EMPTY] }
     }
 }
 
 impl Forest {
-    /// The forest as [`Nodes`]. A root made through those must be [`kept`](Self::keep).
-    pub fn view<L: Leaves>(&mut self, leaves: L) -> View<'_, L> {
-        View { forest: self, leaves, unhashed: None }
-    }
-
     /// Keeps a trie until it is [`released`](Self::release).
     pub fn keep(&mut self, root: Root) {
-        self.branches[root.branch()].users += u32::from(root.branch() != 0);
+        self.pools[root.pool()].branches[root.index()].users += u32::from(root.is_branch());
     }
 
     /// Lets go of tries, and frees the branches that no other trie shares.
     pub fn release(&mut self, roots: impl IntoIterator<Item = Root>) {
-        let mut pending = Vec::from_iter(roots);
+        let (mut pending, mut orphans) = (Vec::from_iter(roots), Vec::new());
         while !pending.is_empty() {
             let start = pending.len().saturating_sub(BATCH);
             self.fetch(pending[start..].iter().copied());
-            let first_freed = self.free.len();
-            for root in pending.drain(start..).filter(|root| root.branch() != 0) {
-                let users = &mut self.branches[root.branch()].users;
-                *users -= 1;
-                if *users == 0 {
-                    self.free.push(root);
+            for root in pending.drain(start..).filter(|root| root.is_branch()) {
+                let pool = &mut self.pools[root.pool()];
+                let branch = &mut pool.branches[root.index()];
+                branch.users -= 1;
+                if branch.users == 0 {
+                    orphans.extend(branch.children);
+                    pool.free.push(root.index() as u32);
                 }
             }
-            pending.extend(self.free[first_freed..].iter().flat_map(|&freed| self.children(freed)));
+            pending.append(&mut orphans);
         }
     }
 
     /// How many branches are in use.
     pub fn branches(&self) -> usize {
-        self.branches.len() - 1 - self.free.len()
+        self.pools.iter().map(|pool| pool.branches.len() - 1 - pool.free.len()).sum()
     }
 
-    fn children(&self, root: Root) -> [Root; 2] {
-        self.branches[root.branch()].children
+    /// A branch's children. Anything else has two empty ones.
+    #[inline]
+    pub(crate) fn children(&self, root: Root) -> [Root; 2] {
+        self.branch(root).children
+    }
+
+    /// The hash that a branch keeps. Anything else gives that of the empty subtree.
+    #[inline]
+    pub(crate) fn kept_hash(&self, root: Root) -> &Hash {
+        &self.hashes[if root.keeps_hash() { root.index() } else { 0 }]
+    }
+
+    /// Gives a new branch the hash that it keeps.
+    #[inline]
+    pub(crate) fn set_hash(&mut self, root: Root, hash: Hash) {
+        self.hashes[root.index()] = hash;
     }
 
     /// Adds a branch, which has no hash yet.
-    fn add(&mut self, children: [Root; 2]) -> Root {
+    #[inline]
+    pub(crate) fn add(&mut self, children: [Root; 2]) -> Root {
         children.into_iter().for_each(|child| self.keep(child));
-        let root = self.free.pop().unwrap_or_else(|| {
-            self.branches.push(Branch::default());
-            self.hashes.push(Hash::EMPTY);
-            Root(self.branches.len() as u32 - 1)
+        let leaves = children[0].few_leaves() + children[1].few_leaves();
+        let kind = Root(if leaves <= TWIG_LEAVES { leaves << Root::INDEX_BITS } else { 0 });
+        let pool = &mut self.pools[kind.pool()];
+        let index = pool.free.pop().unwrap_or_else(|| {
+            pool.branches.push(Branch::default());
+            pool.branches.len() as u32 - 1
         });
-        self.branches[root.branch()] = Branch { children, users: 0 };
-        root
+        pool.branches[index as usize] = Branch { children, users: 0 };
+        self.hashes.resize(self.pools[0].branches.len(), Hash::EMPTY);
+        Root(kind.0 | index)
     }
 
     /// Brings these branches into the cache.
-    fn fetch(&self, roots: impl Iterator<Item = Root>) {
-        black_box(roots.fold(0, |any, root| any | self.branches[root.branch()].users));
+    #[inline]
+    pub(crate) fn fetch(&self, roots: impl Iterator<Item = Root>) {
+        black_box(roots.fold(0, |any, root| any | self.branch(root).users));
+    }
+
+    /// Brings into the cache the places that the next branches will take. Those lie all over.
+    pub(crate) fn fetch_free(&self, branches: usize, twigs: usize) {
+        for (pool, count) in self.pools.iter().zip([branches, twigs]) {
+            let next = pool.free.iter().rev().take(count);
+            black_box(next.fold(0, |any, &index| any | pool.branches[index as usize].users));
+        }
+        let next = self.pools[0].free.iter().rev().take(branches);
+        black_box(next.fold(0, |any, &index| any | self.hashes[index as usize].0[16]));
+    }
+
+    #[inline]
+    fn branch(&self, root: Root) -> &Branch {
+        &self.pools[root.pool()].branches[root.index()]
     }
 }
 
@@ -128,182 +144,43 @@ impl Root {
     pub const EMPTY: Self = Self(0);
 
     const LEAF: u32 = 1 << 31;
+    const INDEX_BITS: u32 = 29;
 
-    fn leaf(self) -> Option<u32> {
+    pub(crate) fn of_leaf(leaf: u32) -> Self {
+        Self(leaf | Self::LEAF)
+    }
+
+    pub(crate) fn leaf(self) -> Option<u32> {
         self.0.checked_sub(Self::LEAF)
     }
 
-    /// The number of the branch, or 0 if this is none.
-    fn branch(self) -> usize {
-        if self.0 < Self::LEAF { self.0 as usize } else { 0 }
-    }
-}
-
-impl<L: Leaves> View<'_, L> {
-    /// What [`update`](crate::update) makes, but faster, and already [kept](Forest::keep).
-    pub fn update(&mut self, root: Root, changes: Vec<Change>) -> Root {
-        let changes = self.place(changes);
-        self.update_placed(root, &changes)
+    pub(crate) fn is_branch(self) -> bool {
+        (1..Self::LEAF).contains(&self.0)
     }
 
-    /// The same, given two tries and the changes that turn each into the wanted one. Wherever
-    /// either needs no change, its subtree is shared. After a merge, that is nearly everywhere.
-    pub fn blend(&mut self, roots: [Root; 2], changes: [Vec<Change>; 2]) -> Root {
-        let (changes, mut left_over) = (changes.map(|changes| self.place(changes)), Vec::new());
-        let grafted =
-            self.build(|view| view.graft(roots, [&changes[0], &changes[1]], 0, &mut left_over));
-        self.update_placed(grafted, &left_over)
+    pub(crate) fn is_twig(self) -> bool {
+        (1 << Self::INDEX_BITS..Self::LEAF).contains(&self.0)
     }
 
-    fn place(&self, changes: Vec<Change>) -> Vec<Placed> {
-        let prefix = |Path([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]);
-        let placed = |change: Change| (prefix(self.leaves.path(change.0)), change);
-        let mut changes: Vec<_> = changes.into_iter().map(placed).collect();
-        changes.sort_unstable_by_key(|&(prefix, _)| prefix);
-        changes
+    pub(crate) fn keeps_hash(self) -> bool {
+        (1..1 << Self::INDEX_BITS).contains(&self.0)
     }
 
-    fn update_placed(&mut self, mut root: Root, changes: &[Placed]) -> Root {
-        self.forest.keep(root);
-        for batch in changes.chunks(BATCH) {
-            let batch =
-                batch.iter().map(|&(_, (leaf, set))| (self.leaves.path(leaf), set.then_some(leaf)));
-            let mut batch: Vec<_> = batch.collect();
-            self.fetch_ways(root, &batch);
-            let next = self.build(|view| {
-                let Ok(next) = crate::update(view, root, &mut batch);
-                next
-            });
-            self.forest.keep(next);
-            self.forest.release([std::mem::replace(&mut root, next)]);
-        }
-        root
-    }
-
-    /// The first subtree, with the second's parts wherever only those need no change. The first's
-    /// changes that are still to be made go to `left_over`.
-    fn graft(
-        &mut self,
-        roots: [Root; 2],
-        changes: [&[Placed]; 2],
-        depth: u32,
-        left_over: &mut Vec<Placed>,
-    ) -> Root {
-        if changes[0].is_empty()
-            || roots.iter().any(|root| root.branch() == 0)
-            || depth == u32::BITS
-        {
-            left_over.extend(changes[0]);
-            return roots[0];
-        }
-        if changes[1].is_empty() {
-            return roots[1];
-        }
-        let goes_left = |(prefix, _): &Placed| prefix << depth >> 31 == 0;
-        let [own, other] =
-            changes.map(|changes| changes.split_at(changes.partition_point(goes_left)));
-        let children = roots.map(|root| self.forest.children(root));
-        self.forest.fetch(children.into_iter().flatten());
-        let left = self.graft(children.map(|pair| pair[0]), [own.0, other.0], depth + 1, left_over);
-        let right =
-            self.graft(children.map(|pair| pair[1]), [own.1, other.1], depth + 1, left_over);
-        self.make(Node::Branch([left, right]))
-    }
-
-    /// Lets `make_branches` work, and only then hashes what it made.
-    fn build(&mut self, make_branches: impl FnOnce(&mut Self) -> Root) -> Root {
-        self.unhashed = Some(Vec::with_capacity(128));
-        let root = make_branches(self);
-        let unhashed = self.unhashed.take().unwrap_or_default();
-        unhashed.chunks(8 * BATCH).for_each(|branches| self.hash_branches(branches));
-        root
-    }
-
-    /// Walks down all the paths abreast, so that what lies along them is in the cache.
-    fn fetch_ways(&self, root: Root, changes: &[(Path, Option<u32>)]) {
-        let mut walkers: Vec<_> = changes.iter().map(|(path, _)| (path, root)).collect();
-        for depth in 0..Path::BITS {
-            let mut any_branch = 0;
-            for (path, at) in &mut walkers {
-                let children = self.forest.children(*at);
-                any_branch |= at.branch();
-                *at = if at.branch() == 0 { *at } else { children[path.side(depth)] };
-                self.forest.fetch(children.into_iter());
-            }
-            if any_branch == 0 {
-                break;
-            }
-        }
-        let leaves = walkers.iter().filter_map(|(_, end)| end.leaf());
-        black_box(leaves.fold(0, |any, leaf| any | self.leaves.path(leaf).0[0]));
-    }
-
-    /// Hashes branches that are given children first.
-    fn hash_branches(&mut self, branches: &[Root]) {
-        let Self { forest, leaves, .. } = self;
-        let children: Vec<_> = branches.iter().map(|&branch| forest.children(branch)).collect();
-        let touch = |any, child: &Root| {
-            any | forest.hashes[child.branch()].0[0] | forest.hashes[child.branch()].0[31]
-        };
-        black_box(children.as_flattened().iter().fold(0, touch));
-        let below = children.as_flattened().iter().filter_map(|child| child.leaf());
-        let contents: Vec<_> = below.map(|leaf| leaves.contents(leaf)).collect();
-        let mut leaf_hashes = contents.iter().map(|contents| leaves.hash(contents));
-        for (branch, children) in branches.iter().zip(children) {
-            let mut hash_of = |child: Root| match child.leaf() {
-                Some(_) => leaf_hashes.next().unwrap_or_default(),
-                None => forest.hashes[child.branch()],
-            };
-            let hashes = [hash_of(children[0]), hash_of(children[1])];
-            forest.hashes[branch.branch()] = Hash::branch(&hashes);
-        }
-    }
-}
-
-impl<L> View<'_, L> {
-    /// What the leaves mean.
-    pub fn leaves(&self) -> &L {
-        &self.leaves
-    }
-}
-
-impl<L: Leaves> Nodes for View<'_, L> {
-    type Ref = Root;
-    type Leaf = u32;
-    type Error = Infallible;
-
-    const EMPTY: Root = Root::EMPTY;
-
-    fn open(&mut self, node: Root, _depth: usize) -> Result<Node<Root, u32>, Infallible> {
-        Ok(match node.branch() {
-            0 => node.leaf().map_or(Node::Empty, Node::Leaf),
-            _ => Node::Branch(self.forest.children(node)),
-        })
-    }
-
-    fn make(&mut self, node: Node<Root, u32>) -> Root {
-        match node {
-            Node::Empty => Root::EMPTY,
-            Node::Leaf(leaf) => Root(leaf | Root::LEAF),
-            Node::Branch(children) => {
-                let branch = self.forest.add(children);
-                match &mut self.unhashed {
-                    Some(unhashed) => unhashed.push(branch),
-                    None => self.hash_branches(&[branch]),
-                }
-                branch
-            }
+    /// How many leaves it has, or one more than a twig can.
+    fn few_leaves(self) -> u32 {
+        match self.leaf() {
+            Some(_) => 1,
+            None if self.keeps_hash() => TWIG_LEAVES + 1,
+            None => self.0 >> Self::INDEX_BITS,
         }
     }
 
-    fn path(&self, leaf: u32) -> Path {
-        self.leaves.path(leaf)
+    fn pool(self) -> usize {
+        self.is_twig().into()
     }
 
-    fn hash(&self, node: Root) -> Hash {
-        match node.leaf() {
-            Some(leaf) => self.leaves.hash(&self.leaves.contents(leaf)),
-            None => self.forest.hashes[node.branch()],
-        }
+    /// Its place in its pool, or 0 if it is no branch.
+    fn index(self) -> usize {
+        if self.is_branch() { self.0 as usize % (1 << Self::INDEX_BITS) } else { 0 }
     }
 }

@@ -1,0 +1,232 @@
+//! Reading and changing the tries of a [`Forest`].
+//!
+//! A large forest fits in no cache, and waiting for memory costs more than hashing. So work is
+//! done in passes whose reads do not depend on each other, and the processor overlaps them.
+
+use std::convert::Infallible;
+use std::hint::black_box;
+
+use crate::{Forest, Hash, Node, Nodes, Path, Root};
+
+/// How many changes are made together. All that they touch should fit in the cache.
+const BATCH: usize = 256;
+
+/// Gives the leaves of one trie their meaning.
+pub trait Leaves {
+    /// All that a leaf's hash covers. Many are read before any is hashed.
+    type Contents;
+
+    /// Where `leaf` belongs.
+    fn path(&self, leaf: u32) -> Path;
+    /// What it holds.
+    fn contents(&self, leaf: u32) -> Self::Contents;
+    /// Its hash, from [`Hash::leaf`].
+    fn hash(&self, contents: &Self::Contents) -> Hash;
+}
+
+/// A forest together with the meaning of one trie's leaves.
+#[derive(Debug)]
+pub struct View<'a, L> {
+    forest: &'a mut Forest,
+    leaves: L,
+    /// While a batch of changes is made: its new branches that keep a hash, children first.
+    unhashed: Option<Vec<Root>>,
+}
+
+/// A leaf, and whether it is set or removed. A list of changes names no path twice.
+pub type Change = (u32, bool);
+
+/// A change after the first bits of its path. Whole paths would take too much memory.
+type Placed = (u32, Change);
+
+impl Forest {
+    /// The forest as [`Nodes`]. A root made through those must be [`kept`](Self::keep).
+    pub fn view<L: Leaves>(&mut self, leaves: L) -> View<'_, L> {
+        View { forest: self, leaves, unhashed: None }
+    }
+}
+
+impl<L: Leaves> View<'_, L> {
+    /// What the leaves mean.
+    pub fn leaves(&self) -> &L {
+        &self.leaves
+    }
+
+    /// What [`update`](crate::update) makes, but faster, and already [kept](Forest::keep).
+    pub fn update(&mut self, root: Root, changes: Vec<Change>) -> Root {
+        let changes = self.place(changes);
+        self.update_placed(root, &changes)
+    }
+
+    /// The same, given two tries and the changes that turn each into the wanted one. Wherever
+    /// either needs no change, its subtree is shared. After a merge, that is nearly everywhere.
+    pub fn blend(&mut self, roots: [Root; 2], changes: [Vec<Change>; 2]) -> Root {
+        let (changes, mut left_over) = (changes.map(|changes| self.place(changes)), Vec::new());
+        let grafted =
+            self.build(|view| view.graft(roots, [&changes[0], &changes[1]], 0, &mut left_over));
+        self.update_placed(grafted, &left_over)
+    }
+
+    fn place(&self, changes: Vec<Change>) -> Vec<Placed> {
+        let prefix = |Path([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]);
+        let placed = |change: Change| (prefix(self.leaves.path(change.0)), change);
+        let mut changes: Vec<_> = changes.into_iter().map(placed).collect();
+        changes.sort_unstable_by_key(|&(prefix, _)| prefix);
+        changes
+    }
+
+    fn update_placed(&mut self, mut root: Root, changes: &[Placed]) -> Root {
+        self.forest.keep(root);
+        for batch in changes.chunks(BATCH) {
+            let batch =
+                batch.iter().map(|&(_, (leaf, set))| (self.leaves.path(leaf), set.then_some(leaf)));
+            let mut batch: Vec<_> = batch.collect();
+            self.forest.fetch_free(16 + 8 * batch.len(), 2 * batch.len());
+            self.fetch_ways(root, &batch);
+            let next = self.build(|view| {
+                let Ok(next) = crate::update(view, root, &mut batch);
+                next
+            });
+            self.forest.keep(next);
+            self.forest.release([std::mem::replace(&mut root, next)]);
+        }
+        root
+    }
+
+    /// The first subtree, with the second's parts wherever only those need no change. The first's
+    /// changes that are still to be made go to `left_over`.
+    fn graft(
+        &mut self,
+        roots: [Root; 2],
+        changes: [&[Placed]; 2],
+        depth: u32,
+        left_over: &mut Vec<Placed>,
+    ) -> Root {
+        if changes[0].is_empty() || roots.iter().any(|root| !root.is_branch()) || depth == u32::BITS
+        {
+            left_over.extend(changes[0]);
+            return roots[0];
+        }
+        if changes[1].is_empty() {
+            return roots[1];
+        }
+        let goes_left = |(prefix, _): &Placed| prefix << depth >> 31 == 0;
+        let [own, other] =
+            changes.map(|changes| changes.split_at(changes.partition_point(goes_left)));
+        let children = roots.map(|root| self.forest.children(root));
+        self.forest.fetch(children.into_iter().flatten());
+        let left = self.graft(children.map(|pair| pair[0]), [own.0, other.0], depth + 1, left_over);
+        let right =
+            self.graft(children.map(|pair| pair[1]), [own.1, other.1], depth + 1, left_over);
+        self.make(Node::Branch([left, right]))
+    }
+
+    /// Lets `make_branches` work, and only then hashes what it made.
+    fn build(&mut self, make_branches: impl FnOnce(&mut Self) -> Root) -> Root {
+        self.unhashed = Some(Vec::with_capacity(128));
+        let root = make_branches(self);
+        let unhashed = self.unhashed.take().unwrap_or_default();
+        unhashed.chunks(8 * BATCH).for_each(|branches| self.hash_branches(branches));
+        root
+    }
+
+    /// Walks down all the paths abreast, so that what lies along them is in the cache.
+    fn fetch_ways(&self, root: Root, changes: &[(Path, Option<u32>)]) {
+        let mut walkers: Vec<_> = changes.iter().map(|(path, _)| (path, root)).collect();
+        for depth in 0..Path::BITS {
+            let mut any_branch = false;
+            for (path, at) in &mut walkers {
+                let children = self.forest.children(*at);
+                any_branch |= at.is_branch();
+                *at = if at.is_branch() { children[path.side(depth)] } else { *at };
+                self.forest.fetch(children.into_iter());
+            }
+            if !any_branch {
+                break;
+            }
+        }
+        let leaves = walkers.iter().filter_map(|(_, end)| end.leaf());
+        black_box(leaves.fold(0, |any, leaf| any | self.leaves.path(leaf).0[0]));
+    }
+
+    /// Hashes branches that are given children first.
+    fn hash_branches(&mut self, branches: &[Root]) {
+        let children: Vec<_> =
+            branches.iter().map(|&branch| self.forest.children(branch)).collect();
+        let kept = children.as_flattened().iter().map(|&child| self.forest.kept_hash(child));
+        black_box(kept.fold(0, |any, Hash(bytes)| any | bytes[0] | bytes[31]));
+        let mut leaves = Vec::with_capacity(children.len());
+        children.as_flattened().iter().for_each(|&child| self.bare_leaves(child, &mut leaves));
+        let contents: Vec<_> = leaves.into_iter().map(|leaf| self.leaves.contents(leaf)).collect();
+
+        let mut contents = contents.iter();
+        for (&branch, [left, right]) in branches.iter().zip(children) {
+            let mut next =
+                |_| contents.next().map_or(Hash::EMPTY, |contents| self.leaves.hash(contents));
+            let hashes = [self.hash_with(left, &mut next), self.hash_with(right, &mut next)];
+            self.forest.set_hash(branch, Hash::branch(&hashes));
+        }
+    }
+
+    /// Lists the leaves that [`Self::hash_with`] will ask for, in the same order.
+    fn bare_leaves(&self, node: Root, leaves: &mut Vec<u32>) {
+        leaves.extend(node.leaf());
+        if node.is_twig() {
+            self.forest
+                .children(node)
+                .into_iter()
+                .for_each(|child| self.bare_leaves(child, leaves));
+        }
+    }
+
+    fn hash_with(&self, node: Root, hash_leaf: &mut impl FnMut(u32) -> Hash) -> Hash {
+        match node.leaf() {
+            Some(leaf) => hash_leaf(leaf),
+            None if node.is_twig() => {
+                let [left, right] = self.forest.children(node);
+                Hash::branch(&[self.hash_with(left, hash_leaf), self.hash_with(right, hash_leaf)])
+            }
+            None => *self.forest.kept_hash(node),
+        }
+    }
+}
+
+impl<L: Leaves> Nodes for View<'_, L> {
+    type Ref = Root;
+    type Leaf = u32;
+    type Error = Infallible;
+
+    const EMPTY: Root = Root::EMPTY;
+
+    fn open(&mut self, node: Root, _depth: usize) -> Result<Node<Root, u32>, Infallible> {
+        Ok(match node.leaf() {
+            None if node.is_branch() => Node::Branch(self.forest.children(node)),
+            leaf => leaf.map_or(Node::Empty, Node::Leaf),
+        })
+    }
+
+    #[inline]
+    fn make(&mut self, node: Node<Root, u32>) -> Root {
+        match node {
+            Node::Empty => Root::EMPTY,
+            Node::Leaf(leaf) => Root::of_leaf(leaf),
+            Node::Branch(children) => {
+                let branch = self.forest.add(children);
+                match &mut self.unhashed {
+                    _ if branch.is_twig() => {}
+                    Some(unhashed) => unhashed.push(branch),
+                    None => self.hash_branches(&[branch]),
+                }
+                branch
+            }
+        }
+    }
+
+    fn path(&self, leaf: u32) -> Path {
+        self.leaves.path(leaf)
+    }
+
+    fn hash(&self, node: Root) -> Hash {
+        self.hash_with(node, &mut |leaf| self.leaves.hash(&self.leaves.contents(leaf)))
+    }
+}
