@@ -15,6 +15,7 @@ use crate::output::{Printable, Printer, tell};
 use crate::serve;
 
 #[derive(clap::Args)]
+#[group(id = "join")]
 #[command(
     after_help = "The contacts fetch this server's key, so they must be able to reach --name. \
     With --trial and no --name, a free loopback port is used. Run it again to take up an \

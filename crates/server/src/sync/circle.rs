@@ -251,9 +251,16 @@ impl Rounds {
             let contacts = self.circle.contacts.lock();
             contacts.caught_up(since.elapsed()) && (!joining || !contacts.answering(1).is_empty())
         });
+        // Whatever its peers say, a newcomer knows from stage 1 that these events exist.
+        let join =
+            self.server.joins.get(self.circle.room.room_id()).ok().and_then(|it| it.status());
+        let proven =
+            join.filter(|it| it.error.is_none()).map(|it| it.prev_events).unwrap_or_default();
         let declare = move |room: &mut LiveRoom| {
             let epoch = room.tally().epoch;
-            if level_at.is_some_and(|(level_at, _)| level_at == epoch) {
+            if level_at.is_some_and(|(level_at, _)| level_at == epoch)
+                && proven.iter().all(|id| room.position(id).is_some())
+            {
                 room.mark_caught_up();
             }
             Ok(epoch)
