@@ -9,5 +9,7 @@ pub mod hostile;
 pub mod interop;
 pub mod judge;
 pub mod liar;
+pub mod loopback;
 pub mod peers;
 pub mod reference;
+pub mod spread;

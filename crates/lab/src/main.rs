@@ -16,6 +16,8 @@ enum Command {
     Bench(roomstate_lab::bench::Args),
     /// Have a real Synapse join rooms that live on roomstate servers.
     Interop(roomstate_lab::interop::Args),
+    /// Measure gossip, healing and refilling between real servers.
+    Spread(roomstate_lab::spread::Args),
 }
 
 fn main() -> ExitCode {
@@ -24,6 +26,7 @@ fn main() -> ExitCode {
         Command::Judge(args) => roomstate_lab::judge::run(args),
         Command::Bench(args) => roomstate_lab::bench::run(args),
         Command::Interop(args) => roomstate_lab::interop::run(args),
+        Command::Spread(args) => roomstate_lab::spread::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -1,14 +1,15 @@
 //! Several servers end up with the same events, whatever happens between them.
 
 use std::fs;
+use std::time::Duration;
 
 use roomstate_event::{Keys, Pdu, RoomVersion};
 use roomstate_lab::generate::{Recipe, Shape, generate};
 use roomstate_lab::hostile;
+use roomstate_lab::loopback::Network;
 use serde_json::{Value, json};
 
 use crate::harness::{Node, eventually, lines, resolve, room_path};
-use crate::switchboard::Switchboard;
 
 /// Servers that are not started yet. Each lists those as its peers for which `lists` says so.
 fn federation(size: usize, keys: &Keys, lists: impl Fn(usize, usize) -> bool) -> Vec<Node> {
@@ -19,6 +20,11 @@ fn federation(size: usize, keys: &Keys, lists: impl Fn(usize, usize) -> bool) ->
         peers.fold(node, |node, other| node.with("--peer", &names[other]))
     };
     nodes.into_iter().enumerate().map(introduce).collect()
+}
+
+fn through(network: &Network, node: Node) -> Node {
+    let proxy = network.connect(&node.name).unwrap();
+    node.with("--set", &proxy)
 }
 
 fn start(nodes: impl IntoIterator<Item = Node>) -> Vec<Node> {
@@ -77,14 +83,14 @@ fn gossip_crosses_a_chain_of_servers_and_rejected_events_get_there_too() {
 fn both_sides_of_a_partition_go_on_and_then_agree() {
     let room = generate(&Recipe::new(Shape::Harbor, RoomVersion::V12, 0.03, 5)).unwrap();
     let partition = room.manifest.partition.unwrap();
-    let board = Switchboard::default();
+    let network = Network::new(|_, _| Duration::ZERO).unwrap();
     let nodes = federation(4, &room.servers.keys(), |_, _| true);
-    let nodes = start(nodes.into_iter().map(|node| board.connect(node)));
+    let nodes = start(nodes.into_iter().map(|node| through(&network, node)));
     let common = &room.events[partition.common];
     import(&nodes[0], common);
     assert_converge(&nodes, common);
 
-    board.split(&nodes[2..]);
+    network.split(nodes[2..].iter().map(|node| node.name.as_str()));
     let sides = partition.sides.map(|side| &room.events[side.lines]);
     for (nodes, side) in nodes.chunks(2).zip(sides) {
         import(&nodes[0], side);
@@ -93,7 +99,7 @@ fn both_sides_of_a_partition_go_on_and_then_agree() {
         assert_converge(nodes, &[common, side].concat());
     }
 
-    board.split(&[]);
+    network.split([]);
     assert_converge(&nodes, &room.events[..partition.heal.start]);
     import(&nodes[3], &room.events[partition.heal.start..]);
     assert_converge(&nodes, &room.events);
@@ -102,21 +108,21 @@ fn both_sides_of_a_partition_go_on_and_then_agree() {
 #[test]
 fn a_wiped_server_is_not_ready_until_it_has_everything_back() {
     let room = generate(&Recipe::new(Shape::Harbor, RoomVersion::V11, 0.005, 6)).unwrap();
-    let board = Switchboard::default();
+    let network = Network::new(|_, _| Duration::ZERO).unwrap();
     let nodes = federation(3, &room.servers.keys(), |_, _| true);
-    let mut nodes = start(nodes.into_iter().map(|node| board.connect(node)));
+    let mut nodes = start(nodes.into_iter().map(|node| through(&network, node)));
     import(&nodes[0], &room.events);
     assert_converge(&nodes, &room.events);
 
     nodes[0].kill();
     fs::remove_dir_all(nodes[0].path("data")).unwrap();
-    board.split(&nodes[..1]);
+    network.split([nodes[0].name.as_str()]);
     nodes[0].start();
     let current = room_path(&room.manifest.room_id, "state");
     nodes[0].get(&current).assert_error(503, "M_UNKNOWN");
     assert_eq!(nodes[0].get("/ready").status, 503);
 
-    board.split(&[]);
+    network.split([]);
     nodes[0].wait_until_ready();
     assert_eq!(resolved(&nodes[0]), room.events.len());
     assert_converge(&nodes, &room.events);

@@ -9,4 +9,3 @@ mod operating;
 mod proving;
 mod saving;
 mod strangers;
-mod switchboard;

@@ -1,7 +1,5 @@
 //! `roomstate-lab interop`: real Synapse and roomstate processes in one room, on loopback.
 
-mod process;
-mod resident;
 mod synapse;
 
 use std::collections::BTreeSet;
@@ -15,9 +13,8 @@ use rand_chacha::ChaCha8Rng;
 use roomstate_event::{RoomVersion, SigningKey};
 use serde_json::json;
 
-use self::process::{eventually, free_port};
-use self::resident::Resident;
 use self::synapse::{Notary, Synapse};
+use crate::loopback::{Resident, eventually, free_port, roomstate_binary};
 
 /// Arguments of `roomstate-lab interop`.
 #[derive(clap::Args, Debug)]
@@ -41,9 +38,7 @@ pub struct Args {
 
 /// Runs the scenario in every room version. After a failure, the servers' logs are kept.
 pub fn run(args: Args) -> Result<ExitCode> {
-    let beside = std::env::current_exe()?.with_file_name("roomstate");
-    let binary = args.roomstate.clone().unwrap_or(beside);
-    ensure!(binary.exists(), "{} is missing: cargo build --workspace", binary.display());
+    let binary = roomstate_binary(&args.roomstate)?;
     ensure!(args.python.exists(), "{} is missing", args.python.display());
     let folder = tempfile::tempdir()?;
     let random = ChaCha8Rng::seed_from_u64(args.seed);
@@ -76,13 +71,13 @@ impl Lab<'_> {
         drop(vanishing);
 
         let keys = json!({host.key.key_id(): host.key.verifying_key().to_string()});
-        let notary = Notary { name: host.key.server(), keys };
+        let notary = Notary { name: host.name(), keys };
         let synapse = Synapse::start(&self.args.python, &self.folder.join("synapse"), &notary)?;
         let key = self.key()?;
         let trusting = self.start(key, &[format!("federation.notaries={}", synapse.name)])?;
         for (version, room) in &rooms {
             self.step(*version, "Synapse joins, with us as its notary", || {
-                let join = format!("/join/{room}?via={}", host.key.server());
+                let join = format!("/join/{room}?via={}", host.name());
                 synapse.call("POST", &join, Some(&json!({})))?;
                 agree(&synapse, &host, room)
             })?;

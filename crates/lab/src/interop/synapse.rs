@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::{Context, Result};
 use serde_json::{Value, json};
 
-use super::process::{Process, call, eventually, free_port};
+use crate::loopback::{Process, call, eventually, free_port};
 
 /// A running Synapse with one user. It ends when it is dropped.
 pub struct Synapse {
@@ -43,7 +43,7 @@ impl Synapse {
 
         let mut command = Command::new(std::path::absolute(python)?);
         command.args(["-m", "synapse.app.homeserver", "-c", "homeserver.yaml"]).current_dir(folder);
-        let process = Process::start(command, &folder.join("log"))?;
+        let process = Process::start(&mut command, &folder.join("log"))?;
         let client_url = format!("http://127.0.0.1:{client_port}/_matrix/client/v3");
         let account =
             json!({"username": "sam", "password": "lab", "auth": {"type": "m.login.dummy"}});

@@ -4,6 +4,8 @@ use std::fs::File;
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -16,8 +18,9 @@ const PATIENCE: Duration = Duration::from_secs(120);
 pub struct Process(Child);
 
 impl Process {
-    pub fn start(mut command: Command, log: &Path) -> Result<Self> {
-        let log = File::create(log)?;
+    /// Runs a command with its output in a file.
+    pub fn start(command: &mut Command, log: &Path) -> Result<Self> {
+        let log = File::options().create(true).append(true).open(log)?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let program = command.get_program().display().to_string();
         Ok(Self(command.spawn().with_context(|| format!("cannot run {program}"))?))
@@ -33,7 +36,8 @@ impl Drop for Process {
 
 /// A port below the range that the system hands out, so that no connection takes it meanwhile.
 pub fn free_port() -> Result<u16> {
-    let mut ports = std::iter::repeat_with(|| rand::random_range(2_000..10_000)).take(1000);
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(0..8_000).into());
+    let mut ports = (0..1000).map(|_| 2_000 + NEXT.fetch_add(1, Ordering::Relaxed) % 8_000);
     ports.find(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok()).context("no free port")
 }
 
@@ -43,7 +47,12 @@ pub fn call(method: &str, url: &str, token: Option<&str>, body: Option<&Value>) 
     Ok(serde_json::from_str(&call_with_text(method, url, token, &body)?)?)
 }
 
-pub fn call_with_text(method: &str, url: &str, token: Option<&str>, body: &str) -> Result<String> {
+pub(super) fn call_with_text(
+    method: &str,
+    url: &str,
+    token: Option<&str>,
+    body: &str,
+) -> Result<String> {
     let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
     let agent = config.timeout_global(Some(PATIENCE)).build().new_agent();
     let mut request = ureq::http::Request::builder().method(method).uri(url);

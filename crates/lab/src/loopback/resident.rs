@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
@@ -12,39 +12,74 @@ use serde_json::{Value, json};
 
 use super::process::{Process, call, call_with_text, eventually, free_port};
 
+/// The `roomstate` program: the one chosen, or else the one beside this program.
+pub fn roomstate_binary(chosen: &Option<PathBuf>) -> Result<PathBuf> {
+    let binary = chosen.clone().unwrap_or(std::env::current_exe()?.with_file_name("roomstate"));
+    ensure!(binary.exists(), "{} is missing: cargo build --workspace", binary.display());
+    Ok(binary)
+}
+
 /// A running roomstate server. It ends when it is dropped.
 pub struct Resident {
+    /// Its signing key.
     pub key: SigningKey,
     api: String,
-    _process: Process,
+    folder: PathBuf,
+    command: Command,
+    process: Option<Process>,
 }
 
 impl Resident {
-    /// Starts a server under the key's name, which is its address, with further `key=value` settings.
+    /// Starts a server under the key's name, which is its address, with `key=value` settings.
     pub fn start(
         binary: &Path,
-        folder: &Path,
+        parent: &Path,
         key: SigningKey,
         settings: &[String],
     ) -> Result<Self> {
         let (name, api) = (key.server(), format!("127.0.0.1:{}", free_port()?));
-        let folder = folder.join(name.replace(':', "-"));
-        fs::create_dir_all(&folder)?;
-        fs::write(folder.join("signing.key"), key.to_file_text())?;
+        let folder = Self::folder_of(parent, name);
+        let key_file = folder.with_added_extension("key");
+        fs::write(&key_file, key.to_file_text())?;
         let mut command = Command::new(binary);
         command.args(["serve", "--trial", "--name", name, "--listen", name, "--api-listen", &api]);
-        command.arg("--data").arg(&folder);
+        command.arg("--data").arg(&folder).arg("--signing-key").arg(key_file);
         command.args(settings.iter().flat_map(|setting| ["--set", setting]));
-        let process = Process::start(command, &folder.join("log"))?;
-        let resident = Self { key, api: format!("http://{api}"), _process: process };
-        eventually("roomstate starts", || resident.text("GET", "/health", ""))?;
+        let mut resident =
+            Self { key, api: format!("http://{api}"), folder, command, process: None };
+        resident.launch()?;
         Ok(resident)
     }
 
+    /// The data folder that a server will have.
+    pub fn folder_of(parent: &Path, name: &str) -> PathBuf {
+        parent.join(name.replace(':', "-"))
+    }
+
+    /// Kills the server, and starts it again with nothing but its signing key.
+    pub fn restart_empty(&mut self) -> Result<()> {
+        self.process = None;
+        fs::remove_dir_all(&self.folder)?;
+        self.launch()
+    }
+
+    fn launch(&mut self) -> Result<()> {
+        let log = self.folder.with_added_extension("log");
+        self.process = Some(Process::start(&mut self.command, &log)?);
+        eventually("roomstate starts", || self.text("GET", "/health", "")).map(drop)
+    }
+
+    /// Its server name.
+    pub fn name(&self) -> &str {
+        self.key.server()
+    }
+
+    /// The ID of one of its users.
     pub fn user(&self, localpart: &str) -> String {
         format!("@{localpart}:{}", self.key.server())
     }
 
+    /// A request to the local API, which must succeed.
     pub fn text(&self, method: &str, path: &str, body: &str) -> Result<String> {
         call_with_text(method, &format!("{}{path}", self.api), None, body)
     }
@@ -55,6 +90,7 @@ impl Resident {
         eventually("a request is taken", || call("POST", &url, None, Some(&body)))
     }
 
+    /// Sends a state event with an empty state key.
     pub fn set_state(
         &self,
         room_id: &str,
@@ -72,6 +108,12 @@ impl Resident {
         self.text("GET", &format!("/_roomstate/v1/rooms/{room_id}/export"), "")
     }
 
+    /// The heads and the hash of the current state.
+    pub fn current(&self, room_id: &str) -> Result<Value> {
+        let url = format!("{}/_roomstate/v1/rooms/{room_id}/state?inline=false", self.api);
+        call("GET", &url, None, None)
+    }
+
     /// The events of the current state. They are worked out from an export, and must have the
     /// hash that the server reports.
     pub fn state(&self, room_id: &str) -> Result<BTreeSet<String>> {
@@ -83,8 +125,7 @@ impl Resident {
             room.insert(&Pdu::parse(line.as_bytes(), version)?)?;
         }
         let state = room.state_after(&room.heads())?;
-        let url = format!("{}/_roomstate/v1/rooms/{room_id}/state", self.api);
-        let reported = call("GET", &url, None, None)?;
+        let reported = self.current(room_id)?;
         ensure!(reported["state_hash"] == room.state_hash(state).to_string(), "another hash");
         Ok(room.state_ids(state).iter().map(ToString::to_string).collect())
     }
