@@ -12,6 +12,7 @@ mod merges;
 mod orders;
 mod report;
 mod rooms;
+mod serving;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -65,6 +66,8 @@ pub enum Suite {
     Intake,
     /// Memory and disk for the whole room, and restoring it.
     Memory,
+    /// A real server on one core: durable intake across many rooms, and overload.
+    Serving,
     /// Unusual shapes of history, beside an ordinary room.
     Cliffs,
     /// Finding a lie anywhere in the room, and proving it.
@@ -104,6 +107,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Suite::Memory => memory::run(&harbor()?, &mut report)?,
             Suite::Certificates => certificates::run(&harbor()?, &mut report)?,
             Suite::Disputes => disputes::run(&harbor()?, args.seed, &mut report)?,
+            Suite::Serving => serving::run(args.scale, args.seed, &mut report)?,
             Suite::Cliffs => cliffs::run(args.scale, args.seed, &mut report)?,
             Suite::Orders => orders::run(&harbor()?.events()?, args.seed, &mut report)?,
         }
