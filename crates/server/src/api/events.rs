@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use roomstate_event::EventId;
 use roomstate_federation::MatrixError;
-use serde::Serialize;
-use utoipa::ToSchema;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
 use super::Error;
 use super::lines::Lines;
@@ -40,6 +40,15 @@ struct Refused {
     /// The first line is 1.
     line: u64,
     error: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Part {
+    /// How many events to leave out at the start. A server keeps its events in the order in which
+    /// it resolved them, so this carries on from an earlier export of that many lines.
+    #[serde(default)]
+    from: usize,
 }
 
 /// Save events
@@ -121,7 +130,7 @@ async fn acknowledge(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/export",
-    params(("room_id" = String, Path)),
+    params(("room_id" = String, Path), Part),
     responses(
         (status = 200, body = String, content_type = "application/x-ndjson"),
         (status = 404, body = Error)
@@ -130,11 +139,12 @@ async fn acknowledge(
 pub(super) async fn export(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
+    Query(Part { from }): Query<Part>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let room = server.room(&room_id)?;
     let extent = room.run(Priority::Bulk, |room| Ok((room.len(), room.incarnation())));
     let (length, incarnation) = extent.await?;
-    let slices = futures::stream::iter((0..length).step_by(EXPORTED_PER_JOB));
+    let slices = futures::stream::iter((from..length).step_by(EXPORTED_PER_JOB));
     let chunks = futures::StreamExt::then(slices, move |first| {
         let room = room.clone();
         async move {
