@@ -4,7 +4,7 @@
 //! on the last line. So the file is skimmed once before any event is taken in.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
 
 use roomstate_event::{EventError, EventId, Keys, Pdu, RoomVersion, json};
@@ -24,6 +24,12 @@ pub enum Create {
     /// It is not in the file. It is one of these, which the room's events cite most.
     Among(Vec<EventId>),
 }
+
+/// Fingerprints of events, so that repeats count once.
+///
+/// It is a tree for the sake of small allocations. Once glibc has freed a large block, it puts all
+/// blocks up to that size on its heap, where the room's growing columns then leave holes.
+type Seen = BTreeSet<u64>;
 
 /// What the first pass learns of one room ID.
 #[derive(Default)]
@@ -92,7 +98,7 @@ impl Import<'_> {
         file: &mut EventsFile,
         observer: &mut dyn Observer,
     ) -> Result<HashMap<String, Claim>, ImportError> {
-        let (mut claims, mut seen) = (HashMap::<String, Claim>::new(), HashSet::new());
+        let (mut claims, mut seen) = (HashMap::<String, Claim>::new(), Seen::new());
         let hasher = RandomState::new();
         let glance = |line: &[u8]| Glance::at(line, self.keys, &hasher);
         file.for_each_line(self.threads, glance, |place, glance| {
@@ -120,7 +126,7 @@ impl Import<'_> {
         room_id: &str,
         observer: &mut dyn Observer,
     ) -> Result<HashMap<EventId, u32>, ImportError> {
-        let (mut citations, mut seen) = (HashMap::<EventId, u32>::new(), HashSet::new());
+        let (mut citations, mut seen) = (HashMap::<EventId, u32>::new(), Seen::new());
         let hasher = RandomState::new();
         // Version 10 has the loosest limits, and the IDs do not matter here beyond telling repeats.
         let parse = |line: &[u8]| Pdu::parse(line, RoomVersion::V10).ok();
