@@ -15,7 +15,9 @@ use roomstate_certificate::steps::{Anchor, Draft, Plan, Transcript};
 use roomstate_certificate::{
     At, Claim, Finding, Hash, Kind, Link, Record, Roots, Signed, Statement, Testimony,
 };
+use roomstate_event::codec::Write;
 use roomstate_event::{EventId, Keys, SigningKey};
+use roomstate_resolve::RULE_SET;
 use roomstate_room::{Dispute, Log, Move, Room, StateId};
 
 /// One false story about a room. Liars that begin with the same lie collude.
@@ -185,6 +187,15 @@ impl Liar {
     fn relink(&self, link: &mut Link) {
         link.seal = *self.seals.get(&link.id).unwrap_or(&link.seal);
     }
+}
+
+/// `body` as a certificate of steps that `sender` has signed, whatever is in it.
+pub fn sign_anything(body: &[u8], sender: &SigningKey) -> Vec<u8> {
+    let mut names = Vec::new();
+    names.put_str(sender.server());
+    names.put_str(sender.key_id());
+    let message = [&b"roomstate\0\x01"[..], &[RULE_SET], &names, &Hash::of(&[body]).0].concat();
+    [body, &names, &sender.sign(&message)].concat()
 }
 
 /// How a dispute went.

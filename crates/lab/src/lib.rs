@@ -13,3 +13,4 @@ pub mod loopback;
 pub mod peers;
 pub mod reference;
 pub mod spread;
+pub mod tamper;

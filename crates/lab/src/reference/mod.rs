@@ -6,7 +6,7 @@
 
 mod resolution;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use roomstate_event::{EventId, Pdu, RoomVersion};
@@ -133,6 +133,16 @@ impl Reference {
     /// The resolution of the states after these events.
     pub fn state_after(&self, ids: &[EventId]) -> StateMap {
         self.spelled_out(&self.resolve_after(ids))
+    }
+
+    /// The same, once `tamper` has changed the full conflicted set.
+    pub fn tampered_state_after(
+        &self,
+        ids: &[EventId],
+        tamper: impl FnOnce(&mut HashSet<EventId>),
+    ) -> StateMap {
+        let states: Vec<&State> = ids.iter().map(|id| &*self.events[id].after).collect();
+        self.spelled_out(&self.resolve_tampering(&states, tamper))
     }
 
     /// The resolution of any states, each given by its events.

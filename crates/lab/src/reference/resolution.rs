@@ -10,6 +10,14 @@ use crate::graph::{EventSet, conflicted_subgraph, not_in_all, reach};
 
 impl Reference {
     pub(super) fn resolve_states(&self, states: &[&State]) -> State {
+        self.resolve_tampering(states, |_| ())
+    }
+
+    pub(super) fn resolve_tampering(
+        &self,
+        states: &[&State],
+        tamper: impl FnOnce(&mut EventSet),
+    ) -> State {
         let (unconflicted, conflicted) = separate(states);
         if conflicted.is_empty() {
             return unconflicted;
@@ -23,6 +31,7 @@ impl Reference {
         if v2_1 && self.variant != Variant::NoSubgraph {
             full.extend(conflicted_subgraph(&conflicted, |id| self.auth_events(id)));
         }
+        tamper(&mut full);
 
         let mut state = if v2_1 { State::new() } else { unconflicted.clone() };
         let power_events = self.power_events_and_ancestors(&full);

@@ -1,5 +1,6 @@
 //! Certificates on hostile rooms: honest ones pass, and nothing else does.
 
+mod bytes;
 mod disputes;
 mod fixture;
 mod honest;
