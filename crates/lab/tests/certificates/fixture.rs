@@ -1,9 +1,12 @@
 //! A hostile room, with a sender and witnesses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use roomstate_certificate::steps::Anchor;
-use roomstate_certificate::{At, Checkpoint, Kind, OriginNote, Policy, Trust};
+use roomstate_certificate::history::{HistoryWriter, Noted};
+use roomstate_certificate::steps::{Anchor, Draft};
+use roomstate_certificate::{
+    At, Checkpoint, Finding, Invalid, Kind, OriginNote, Policy, Statement, Trust, Verified, verify,
+};
 use roomstate_event::{EventId, Keys, Pdu, SigningKey};
 use roomstate_lab::hostile;
 use roomstate_room::{MemoryLog, Room};
@@ -51,6 +54,23 @@ impl Fixture {
         Trust { policy: Some(&self.policy), ..Trust::new(at, &self.keys) }
     }
 
+    /// Has the sender sign a draft, and checks that under the policy.
+    pub fn check(&self, draft: &Draft) -> Result<Verified, Invalid> {
+        verify(&draft.sign(&self.sender), self.trust(&draft.finding.at))
+    }
+
+    /// The create event, `at` and their ancestors, in order.
+    pub fn ancestors(&self, at: &At) -> Vec<Pdu> {
+        let mut wanted =
+            BTreeSet::from_iter(at.events().iter().copied().chain([self.pdus[0].id()]));
+        for pdu in self.pdus.iter().rev() {
+            if wanted.contains(&pdu.id()) {
+                wanted.extend(pdu.prev_events().iter().chain(pdu.auth_events()));
+            }
+        }
+        self.pdus.iter().filter(|pdu| wanted.contains(&pdu.id())).cloned().collect()
+    }
+
     /// One note from each origin, for all its events.
     pub fn notes(&self) -> Vec<OriginNote> {
         let mut by_origin = BTreeMap::<_, Vec<_>>::new();
@@ -67,15 +87,9 @@ impl Fixture {
         std::iter::from_fn(|| prover.next(&mut self.room, &self.keys).unwrap()).flatten().collect()
     }
 
-    /// From three witnesses' statements about `anchor`.
-    pub fn on_witnesses(&mut self, at: &At, anchor: &At) -> Vec<u8> {
-        let statement = self.room.statement(anchor).unwrap();
-        let sign =
-            |witness: &&str| statement.clone().sign(&hostile::signing_key(witness)).signature;
-        let anchor = Anchor {
-            signatures: WITNESSES[..3].iter().map(sign).collect(),
-            claim: statement.claim,
-        };
+    /// From three witnesses' statements about `anchored`.
+    pub fn on_witnesses(&mut self, at: &At, anchored: &At) -> Vec<u8> {
+        let anchor = anchor(&self.room.statement(anchored).unwrap(), &WITNESSES[..3]);
         self.room.prove_steps(Kind::Witnesses, at, vec![anchor], &self.keys, &self.sender).unwrap()
     }
 
@@ -89,4 +103,42 @@ impl Fixture {
             self.room.prove_steps(Kind::Checkpoint, at, anchors, &self.keys, &self.sender);
         (certificate.unwrap(), Checkpoint { create: self.room.create_id(), seals })
     }
+}
+
+/// Whether a call to `verify` or the like fails in this way.
+#[macro_export]
+macro_rules! refused {
+    ($outcome:expr, $why:pat) => {{
+        let outcome = $outcome.map(drop);
+        assert!(matches!(outcome, Err($why)), "{outcome:?}");
+    }};
+}
+
+/// What a certificate of steps holds.
+pub fn draft(certificate: &[u8]) -> Draft {
+    Draft::from_bytes(certificate).unwrap().0
+}
+
+/// A statement with these servers' signatures.
+pub fn anchor(statement: &Statement, signers: &[&str]) -> Anchor {
+    let sign = |server: &&str| statement.clone().sign(&hostile::signing_key(server)).signature;
+    Anchor { claim: statement.claim.clone(), signatures: signers.iter().map(sign).collect() }
+}
+
+/// An unsigned certificate on the `history` basis, of any events that have their ancestors first.
+/// They keep the signatures that `keys` know, but their origin's if that has a note.
+pub fn history(finding: &Finding, events: &[Pdu], notes: &[OriginNote], keys: &Keys) -> Vec<u8> {
+    let position = |id: &EventId| events.iter().position(|pdu| pdu.id() == *id);
+    let mut writer = HistoryWriter::new(finding, events.len(), notes.len(), false);
+    for (place, pdu) in events.iter().enumerate() {
+        let parents = pdu.prev_events().iter().chain(pdu.auth_events());
+        let distances = parents.map(|parent| place - position(parent).unwrap());
+        let is_noted = notes.iter().any(|note| note.events.contains(&pdu.id()));
+        writer.event(pdu, distances, keys, is_noted);
+    }
+    for note in notes {
+        let noted = note.events.iter().map(|id| position(id).map_or(Noted::Other(*id), Noted::At));
+        writer.note(&note.signature, &noted.collect::<Vec<_>>());
+    }
+    writer.take()
 }

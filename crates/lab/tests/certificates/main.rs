@@ -2,6 +2,9 @@
 
 mod bytes;
 mod disputes;
+mod events;
 mod fixture;
 mod honest;
 mod script;
+mod states;
+mod witnesses;
