@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use roomstate_certificate::{At, Testimony, check_fraud};
+use roomstate_certificate::{At, Claim, Signed, Testimony, check_fraud};
 use roomstate_event::{EventId, Keys, SigningKey};
 use roomstate_room::{Log, Move, Room};
 
@@ -50,6 +50,22 @@ pub fn run(harbor: &Harbor, seed: u64, report: &mut Report) -> Result<()> {
     }
     summarise("consistent", &consistent, report);
     summarise("two-faced", &two_faced, report);
+    if let Some(partition) = &harbor.manifest.partition {
+        let sides = At::heads(partition.sides.iter().flat_map(|side| side.heads.iter().copied()));
+        let mut statement = room.statement(&sides)?;
+        if let Claim::Resolution { roots, .. } = &mut statement.claim {
+            roots.entries += 1;
+        }
+        let cost = convict(&mut room, statement.sign(&key), &keys, |_, _| bail!("no need to ask"))?;
+        report.check("a lie about the heal itself: convicted", cost.convicted);
+        report.figure(
+            "a lie about the heal itself: fraud proof",
+            cost.proof_bytes as f64 / 1024.0,
+            "KiB",
+        );
+        report.time("a lie about the heal itself: the accuser's work", cost.accuser);
+        report.time("a lie about the heal itself: checking it", cost.checking);
+    }
     Ok(())
 }
 
@@ -62,14 +78,23 @@ fn try_liar(
     mut lie_about: impl FnMut(&EventId) -> bool,
 ) -> Result<Cost> {
     let statement = liar.statement(room, &At::heads(room.heads()))?.sign(key);
+    convict(room, statement, keys, |room, id| {
+        let record = if lie_about(id) { liar.record(room, id)? } else { room.record(id)? };
+        Ok(Testimony::new(room.create_id(), record, key))
+    })
+}
+
+fn convict<L: Log>(
+    room: &mut Room<L>,
+    statement: Signed,
+    keys: &Keys,
+    mut answer: impl FnMut(&mut Room<L>, &EventId) -> Result<Testimony>,
+) -> Result<Cost> {
+    let accused = statement.signature.server.clone();
     let (mut cost, mut answering) = (Cost::default(), Duration::ZERO);
     let trial = timed(&mut cost.accuser, || {
         dispute(room, statement, keys, |room, asked| {
-            let answer = |id| {
-                let record = if lie_about(id) { liar.record(room, id)? } else { room.record(id)? };
-                Ok(Testimony::new(room.create_id(), record, key))
-            };
-            timed(&mut answering, || asked.iter().map(answer).collect())
+            timed(&mut answering, || asked.iter().map(|id| answer(room, id)).collect())
         })
     })?;
     let Move::Convict(proof) = &trial.outcome else { bail!("a liar got away: {trial:?}") };
@@ -79,7 +104,7 @@ fn try_liar(
         questions: trial.questions,
         proof_bytes: proof.len(),
         accuser: cost.accuser - answering,
-        convicted: conviction.is_ok_and(|conviction| conviction.server() == key.server()),
+        convicted: conviction.is_ok_and(|conviction| conviction.server() == accused),
         ..cost
     })
 }

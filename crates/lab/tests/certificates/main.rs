@@ -1,9 +1,12 @@
 //! Certificates on hostile rooms: honest ones pass, and nothing else does.
 
 mod bytes;
+mod costly;
 mod disputes;
+mod encodings;
 mod events;
 mod fixture;
+mod framing;
 mod honest;
 mod script;
 mod states;
