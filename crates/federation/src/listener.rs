@@ -12,6 +12,7 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::ConnectInfo;
 use axum::http::{Request, StatusCode};
+use axum::response::IntoResponse;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, Incoming, SizeHint};
@@ -20,7 +21,7 @@ use hyper_util::server::conn::auto;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
@@ -32,6 +33,8 @@ use crate::{Identity, MatrixError};
 const BACKLOG: u32 = 4096;
 const MAX_HEADER_BYTES: usize = 32 << 10;
 const MAX_STREAMS: u32 = 256;
+/// Requests being handled at once, on all connections together.
+const MAX_HANDLERS: usize = 8192;
 /// A body earns time at this rate, so a large one may take long and a trickle may not.
 const MIN_BODY_BYTES_PER_SECOND: f64 = 16_384.0;
 /// When every place is taken, connections that were idle this long make room.
@@ -92,6 +95,7 @@ impl Listener {
             router: router.with_state(()),
             tls: self.tls.map(|identity| TlsAcceptor::from(identity.0)),
             limits: self.limits,
+            handlers: Arc::new(Semaphore::new(MAX_HANDLERS)),
             crowded: Notify::new(),
             stopping: CancellationToken::new(),
         });
@@ -132,17 +136,33 @@ impl Listener {
 
 /// Reads a request's whole body, of at most `max_bytes`.
 pub async fn read_body(mut body: Body, max_bytes: usize) -> Result<Bytes, MatrixError> {
-    let mut bytes = Vec::new();
+    /// For all the bodies that this process is reading, beyond the first few KiB of each.
+    static BUDGET: Semaphore = Semaphore::const_new(128 << 20);
+    const FREE_BYTES: usize = 8 << 10;
+
+    let (mut bytes, mut charged) = (Vec::new(), None::<SemaphorePermit>);
     while (bytes.len() as u64).saturating_add(body.size_hint().lower()) <= max_bytes as u64 {
         let Some(frame) = body.frame().await else { return Ok(bytes.into()) };
         let frame = frame.map_err(|error| {
             let message = format!("the body did not arrive: {error}");
             MatrixError::new(StatusCode::REQUEST_TIMEOUT, "M_UNKNOWN", message)
         })?;
-        bytes.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
+        let data = frame.into_data().unwrap_or_default();
+        if bytes.len() + data.len() > FREE_BYTES {
+            let charge = BUDGET.try_acquire_many(data.len() as u32).map_err(|_| too_busy())?;
+            match &mut charged {
+                None => charged = Some(charge),
+                Some(charged) => charged.merge(charge),
+            }
+        }
+        bytes.extend_from_slice(&data);
     }
     let message = format!("the body is larger than {max_bytes} bytes");
     Err(MatrixError::new(StatusCode::PAYLOAD_TOO_LARGE, "M_TOO_LARGE", message))
+}
+
+fn too_busy() -> MatrixError {
+    MatrixError::overloaded("too many requests are under way", Duration::from_secs(1))
 }
 
 /// What all connections of one listener have in common.
@@ -150,6 +170,7 @@ struct Shared {
     router: Router,
     tls: Option<TlsAcceptor>,
     limits: Limits,
+    handlers: Arc<Semaphore>,
     crowded: Notify,
     stopping: CancellationToken,
 }
@@ -172,9 +193,13 @@ impl Shared {
             let handling = Handling::begin(activity.clone());
             let mut request = request.map(|body| Deadlined::new(body, self.limits.body_timeout));
             request.extensions_mut().insert(ConnectInfo(peer));
-            let response = self.router.clone().call(request);
+            let (mut router, turn) =
+                (self.router.clone(), self.handlers.clone().try_acquire_owned());
             async move {
-                let response = response.await?;
+                let response = match turn {
+                    Ok(_turn) => router.call(request).await?,
+                    Err(_) => too_busy().into_response(),
+                };
                 let activity = handling.0.clone();
                 drop(handling);
                 Ok::<_, Infallible>(response.map(|body| Watched { body, activity }))

@@ -184,15 +184,32 @@ impl<'a> Federation<'a> {
 
     fn refill(&mut self) -> Result<Value> {
         let before = self.received_bytes()[0];
+        let calm_us = self.answer_times(|times| times.len() < TIMED_EVENTS)?;
         self.servers[0].restart_empty()?;
         let start = Instant::now();
-        let held_ms = self.converge(&self.servers, self.events, start)?[0];
-        eventually("it is ready", || self.servers[0].text("GET", "/ready", ""))?;
+        let serving_us = self.answer_times(|_| {
+            start.elapsed() < LONGEST_WAIT && self.servers[0].text("GET", "/ready", "").is_err()
+        })?;
+        let ready_ms = start.elapsed().as_millis() as u64;
+        self.converge(&self.servers, self.events, start)?;
         let bytes_per_event = (self.received_bytes()[0] - before) / self.events as u64;
         Ok(json!({
-            "step": "refill", "events": self.events, "held_ms": held_ms,
-            "ready_ms": start.elapsed().as_millis() as u64, "bytes_per_event": bytes_per_event,
+            "step": "refill", "events": self.events, "ready_ms": ready_ms,
+            "bytes_per_event": bytes_per_event,
+            "source_calm_us": summary(calm_us), "source_serving_us": summary(serving_us),
         }))
+    }
+
+    /// How long the first server's neighbour takes to give its current state, again and again.
+    fn answer_times(&self, go_on: impl Fn(&[u64]) -> bool) -> Result<Vec<u64>> {
+        let mut times = Vec::new();
+        while go_on(&times) {
+            let start = Instant::now();
+            self.servers[1].current(&self.manifest.room_id)?;
+            times.push(start.elapsed().as_micros() as u64);
+            thread::sleep(Duration::from_millis(50));
+        }
+        Ok(times)
     }
 
     /// Like [`hold`], and then checks that all report one current state.
@@ -281,5 +298,6 @@ fn round_trip(first: &str, second: &str) -> Duration {
 fn summary(values: impl IntoIterator<Item = u64>) -> Value {
     let mut values = Vec::from_iter(values);
     values.sort_unstable();
-    json!({"median": values.get(values.len() / 2), "worst": values.last()})
+    let (median, p99) = (values.get(values.len() / 2), values.get(values.len() * 99 / 100));
+    json!({"median": median, "p99": p99, "worst": values.last()})
 }

@@ -84,6 +84,8 @@ pub struct Limits {
     pub connections: usize,
     /// Rooms that the server holds.
     pub rooms: usize,
+    /// Rooms that get a gossip mesh, with connections of its own. The others only compare and pull.
+    pub gossip_rooms: usize,
     /// Requests or events that may queue for one room, at each priority.
     pub room_queue: usize,
     /// Events that may wait to have their signatures checked, in all rooms together.
@@ -230,6 +232,7 @@ impl Default for Limits {
         Self {
             connections: 2048,
             rooms: 10_000,
+            gossip_rooms: 128,
             room_queue: 4096,
             intake_events: 8192,
             stranger_waiting_mib: 4,

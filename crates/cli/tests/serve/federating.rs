@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use roomstate_event::{Keys, Pdu, RoomVersion};
+use roomstate_event::{Keys, Pdu, RoomVersion, SigningKey, Template};
 use roomstate_lab::generate::{Recipe, Shape, generate};
 use roomstate_lab::hostile;
 use roomstate_lab::loopback::Network;
@@ -140,4 +140,47 @@ fn ancestors_that_wait_on_another_server_are_fetched() {
         nodes[index % 2].save(std::slice::from_ref(event));
     }
     assert_converge(&nodes, &room.pdus);
+}
+
+#[test]
+fn a_wiped_server_gets_back_acknowledged_events_that_still_wait() {
+    let room = hostile::room(13, RoomVersion::V12);
+    let mut nodes = start(federation(2, &room.keys, |_, _| true));
+    nodes[0].save(&[&room.pdus[..1], &room.pdus[2..]].concat());
+    nodes[0].kill();
+    fs::remove_dir_all(nodes[0].path("data")).unwrap();
+    nodes[0].start();
+    nodes[0].wait_until_ready();
+    nodes[1].kill();
+    assert_eq!(nodes[0].state_at(&room.pdus[2]).ids("missing"), [room.pdus[1].id()]);
+}
+
+#[test]
+fn a_whole_copy_replaces_a_redacted_one() {
+    let nodes = start(
+        federation(2, &Keys::default(), |_, _| true)
+            .into_iter()
+            .map(|node| node.with("--set", "copies=0")),
+    );
+    let room_id = nodes[0].create_room(json!({"creator": nodes[0].user("ada")}));
+    let parent = nodes[0].get(&room_path(&room_id, "state")).ids("heads");
+    let key = fs::read_to_string(nodes[0].path("data/signing.key")).unwrap();
+    let message = Template {
+        room_id: room_id.clone(),
+        sender: nodes[0].user("ada"),
+        event_type: "m.room.message".into(),
+        content: r#"{"body":"in full"}"#.into(),
+        prev_events: parent,
+        ..Template::default()
+    };
+    let key = SigningKey::from_file_text(&nodes[0].name, &key).unwrap();
+    let message = message.build(RoomVersion::V12).unwrap().sign(&key);
+    let copy_on =
+        |node: &Node| node.get(&room_path(&room_id, &format!("events/{}", message.id()))).bytes;
+    let is_whole = |copy: Vec<u8>| String::from_utf8_lossy(&copy).contains("in full");
+    nodes[0].save(&[message.redacted()]);
+    eventually(|| nodes[1].state_at(&message).status == 200);
+    assert!(!is_whole(copy_on(&nodes[1])));
+    nodes[0].save(std::slice::from_ref(&message));
+    eventually(|| is_whole(copy_on(&nodes[1])));
 }

@@ -95,6 +95,11 @@ impl Keyring {
     /// It runs for as long as it is polled, unless there are no notaries.
     pub async fn keep_stapled(self) {
         let own = [(self.own_name().to_owned(), self.0.client.signing_key().key_id().to_owned())];
+        // Others' stapled keys are of use only with the keys of whichever notary signed them.
+        for notary in self.notaries().filter(|notary| !self.keys().knows(notary)) {
+            let (keyring, notary) = (self.clone(), notary.to_owned());
+            tokio::spawn(async move { keyring.get_acquainted(&notary).await });
+        }
         let mut pause = FIRST_PAUSE;
         for notary in self.notaries().collect::<Vec<_>>().into_iter().cycle() {
             self.ask(notary, QUERY_PATH, &own).await;

@@ -55,7 +55,7 @@ impl Circle {
             transfer: Mutex::default(),
         });
         server.spawn(Rounds::new(server.clone(), circle.clone()).run());
-        server.spawn(spread::keep_publishing(circle.clone(), to_spread));
+        server.spawn(spread::keep_publishing(server.keyring().clone(), circle.clone(), to_spread));
         server.spawn(missing::keep_fetching(server.clone(), circle.clone()));
         circle
     }
@@ -243,14 +243,29 @@ impl Rounds {
         }
     }
 
+    fn is_level(&self, waited: Duration) -> bool {
+        let mut contacts = self.circle.contacts.lock();
+        if !contacts.caught_up(waited) {
+            return false;
+        }
+        if contacts.level_with_a_resident() {
+            return true;
+        }
+        // Before we conclude that nobody has more, the peers that we left out are asked too.
+        let mut others = self.server.peers().ranked().into_iter();
+        while contacts.has_room()
+            && let Some(peer) = others.next()
+        {
+            contacts.add(&peer.name);
+        }
+        // A room that is new to us cannot be complete on the word of those who are behind as well.
+        self.circle.room.summary().standing == Standing::Behind && contacts.caught_up(waited)
+    }
+
     /// Declares the room caught up once the visits show it. They count only if they were made
     /// since the room was last read from disk, because damage may have cost it events.
     async fn check_progress(&mut self) {
-        let joining = self.circle.room.summary().standing == Standing::Joining;
-        let level_at = self.catching_up.filter(|(_, since)| {
-            let contacts = self.circle.contacts.lock();
-            contacts.caught_up(since.elapsed()) && (!joining || !contacts.answering(1).is_empty())
-        });
+        let level_at = self.catching_up.filter(|(_, since)| self.is_level(since.elapsed()));
         // Whatever its peers say, a newcomer knows from stage 1 that these events exist.
         let join =
             self.server.joins.get(self.circle.room.room_id()).ok().and_then(|it| it.status());

@@ -65,12 +65,17 @@ impl Contacts {
         if self.0.contains_key(name) {
             return;
         }
-        if self.0.len() >= MAX_CONTACTS {
+        if !self.has_room() {
             let spare = |it: &Contact| it.partner_since.is_none() && !it.visiting;
             let leaving = self.any(|it| spare(it) && it.is_failing()).or_else(|| self.any(spare));
             leaving.map(|name| self.0.remove(&name));
         }
         self.0.insert(name.to_owned(), Contact::default());
+    }
+
+    /// Whether a name can be added without losing another.
+    pub fn has_room(&self) -> bool {
+        self.0.len() < MAX_CONTACTS
     }
 
     /// Whether there are too few to keep all visits busy.
@@ -107,7 +112,7 @@ impl Contacts {
         while choose(self, self.any(|it| it.urgent && it.is_due(now))) {}
         if catching_up {
             while choose(self, self.any(|it| it.outcome.is_none() && it.is_due(now))) {}
-            while choose(self, self.any(|it| !it.is_level() && it.is_due(now))) {}
+            while choose(self, self.any(|it| !it.is_resident() && it.is_due(now))) {}
         }
         if regular {
             let partners = self.0.iter().filter(|(_, it)| it.is_partner() && it.is_due(now));
@@ -173,6 +178,11 @@ impl Contacts {
         caught_up(self.0.values().map(|contact| contact.outcome).collect(), waited)
     }
 
+    /// Whether we hold all that some contact had which is caught up itself.
+    pub fn level_with_a_resident(&self) -> bool {
+        self.0.values().any(Contact::is_resident)
+    }
+
     /// Forgets what visits have shown, because the room has lost events.
     pub fn start_over(&mut self) {
         for contact in self.0.values_mut() {
@@ -201,8 +211,8 @@ impl Contact {
         self.partner_since.is_some()
     }
 
-    fn is_level(&self) -> bool {
-        matches!(self.outcome, Some(Outcome::Level { .. }))
+    fn is_resident(&self) -> bool {
+        self.outcome == Some(Outcome::Level { caught_up: true })
     }
 
     fn is_failing(&self) -> bool {

@@ -22,7 +22,7 @@ use crate::{LiveRoom, Priority, Server, Source, matrix};
 /// Most events stop waiting by themselves within this time.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
-const WHOLE_COPY_INTERVAL: Duration = Duration::from_secs(30);
+const WHOLE_COPY_INTERVAL: Duration = Duration::from_secs(15);
 /// Each request is for a random few of many, so that IDs which nobody has cannot starve the rest.
 const CONSIDERED: usize = 4096;
 const ASKED: usize = 128;

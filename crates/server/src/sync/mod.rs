@@ -26,8 +26,6 @@ pub use self::circle::Circle;
 pub use self::protocol::{Heads, Remote, Tally, room_path};
 use crate::{AppState, RoomHandle, Server, Settings};
 
-/// Each mesh has a handful of connections of its own.
-const MAX_MESHES: usize = 128;
 const MAX_VISITS: usize = 128;
 /// Large chunks being packed at once. Past this, a peer is told to come back.
 const MAX_UPLOADS: usize = 32;
@@ -74,7 +72,8 @@ impl Server {
         if let Some(circle) = circles.get(room.room_id()) {
             return circle.clone();
         }
-        let circle = Circle::start(self, room, circles.len() < MAX_MESHES);
+        let with_gossip = circles.len() < self.settings().limits.gossip_rooms;
+        let circle = Circle::start(self, room, with_gossip);
         circles.insert(room.room_id().to_owned(), circle.clone());
         circle
     }

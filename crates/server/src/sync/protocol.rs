@@ -1,4 +1,4 @@
-//! The endpoints for comparing and transferring events: each one's client, then its handler.
+//! The endpoints for comparing and transferring events: the client, then the handlers.
 //!
 //! A server's *log* is its resolved events in the order in which it resolved them. It only grows,
 //! and has ancestors first. Each server has an order of its own, but events are fetched by ID,
@@ -35,6 +35,7 @@ pub(super) fn routes() -> Router<AppState> {
     Router::new()
         .route("/_roomstate/v1/rooms/{room_id}/heads", get(serve_heads))
         .route("/_roomstate/v1/rooms/{room_id}/log", get(serve_log))
+        .route("/_roomstate/v1/rooms/{room_id}/waiting", get(serve_waiting))
         .route("/_roomstate/v1/rooms/{room_id}/packed", post(serve_packed))
         .route("/_roomstate/v1/rooms/{room_id}/gossip", get(serve_gossip))
 }
@@ -140,6 +141,12 @@ impl Remote<'_> {
         Ok(ids)
     }
 
+    /// The events that wait for ancestors there, and so are not in its log.
+    pub(super) async fn waiting(&self) -> Result<Vec<EventId>, ClientError> {
+        let request = self.server.client().get(self.name, path(self.room, "waiting"));
+        Ok(unpack_ids(&request.send().await?.bytes().await?))
+    }
+
     /// Those of up to 1,024 events that it has and that fit in one chunk. They are the events
     /// that were asked for, but their signatures are still to be checked.
     pub async fn packed(
@@ -202,6 +209,15 @@ async fn serve_log(
     };
     let priority = class(to.saturating_sub(from).div_ceil(step.get())).1;
     server.room(&room_id)?.run_for(&origin, priority, list).await
+}
+
+async fn serve_waiting(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    Signed { origin, .. }: Signed,
+) -> Result<Vec<u8>, MatrixError> {
+    let list = |room: &mut LiveRoom| Ok(pack_ids(room.waiting().take(MAX_LISTED_IDS)));
+    server.room(&room_id)?.run_for(&origin, Priority::Live, list).await
 }
 
 async fn serve_packed(

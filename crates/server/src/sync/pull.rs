@@ -19,7 +19,7 @@ use super::circle::{Circle, Lease};
 use super::contacts::{Cursor, Outcome, Visit};
 use super::protocol::{Heads, MAX_LISTED_IDS, Remote, SHARED_CONTACTS, Tally, class};
 use super::sources::{Chunk, Sources};
-use crate::{JobError, LiveRoom, Priority, Server};
+use crate::{JobError, LiveRoom, Priority, Server, Source, Standing};
 
 /// Up to this many new positions are simply read. More take a search, and the room's one lease.
 const NEARBY: usize = 512;
@@ -71,7 +71,7 @@ pub(super) async fn visit(
         began: Instant::now(),
         inserted: 0,
     };
-    let outcome = match pull.run().await {
+    let outcome = match pull.run_and_reclaim(server).await {
         Ok(()) => Outcome::Level { caught_up: pull.theirs.caught_up },
         Err(Halt::Later) => Outcome::Ahead,
         Err(Halt::Failed(reason)) => {
@@ -121,6 +121,26 @@ struct Pull<'a> {
 }
 
 impl Pull<'_> {
+    /// An event is acknowledged even if it has to wait, so after a restart we also take those
+    /// that wait on our configured peers. They may be the copies of what our own disk has lost.
+    async fn run_and_reclaim(&mut self, server: &Arc<Server>) -> Result<(), Halt> {
+        self.run().await?;
+        let (room, peer) = (&self.circle.room, self.leader.name);
+        if room.summary().standing != Standing::Behind || !server.peers().is_configured(peer) {
+            return Ok(());
+        }
+        let mut ids = self.leader.waiting().await?;
+        let keep_lacking = move |room: &mut LiveRoom| {
+            ids.retain(|id| room.position(id).is_none() && !room.is_waiting(id));
+            Ok(ids)
+        };
+        for ids in room.run(Priority::Live, keep_lacking).await?.chunks(MAX_EVENTS) {
+            let events = Vec::from(self.sources.clone().fetch(0, ids.to_vec()).await?.events);
+            server.submit(Source::Fetched(peer.into()), Priority::Bulk, events).await?;
+        }
+        Ok(())
+    }
+
     async fn run(&mut self) -> Result<(), Halt> {
         let length = self.theirs.log.length;
         if self.position.is_none() && !self.lacks_something().await? {

@@ -1,11 +1,20 @@
 //! New events go out by gossip, and are relayed only once they have resolved here.
+//!
+//! ```text
+//! message = count key_document* chunk
+//! ```
+//!
+//! A server's first event takes its notary-signed key along, or every resident would fetch it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use roomstate_event::codec::{Reader, Write};
 use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu};
-use roomstate_federation::{Gossip, MAX_MESSAGE_BYTES, MatrixError, Rumour, Validation};
+use roomstate_federation::{
+    Gossip, KeyDocument, Keyring, MAX_MESSAGE_BYTES, MatrixError, Rumour, Validation,
+};
 use roomstate_room::Inserted;
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::mpsc;
@@ -14,8 +23,11 @@ use tokio::time::{sleep, timeout};
 use super::chunk::{self, Packer};
 use super::circle::Circle;
 use super::protocol::path;
-use crate::{Arrival, LiveRoom, Priority, RoomHandle, Server, Source, errors};
+use crate::{Arrival, JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
 
+const MAX_DOCUMENTS: usize = 32;
+/// Leaves room for one more event and one more key document, both of the largest size.
+const FULL_MESSAGE_BYTES: usize = (MAX_MESSAGE_BYTES - MAX_EVENT_BYTES) / 2;
 /// More events than this at once are an import, which peers had better pull.
 const MAX_BURST: usize = 200;
 /// At least this long between batches, so that a busy room sends large messages, not many.
@@ -43,7 +55,11 @@ pub(super) async fn keep_spreading_own(server: Arc<Server>) {
     }
 }
 
-pub(super) async fn keep_publishing(circle: Arc<Circle>, mut unspread: mpsc::Receiver<EventId>) {
+pub(super) async fn keep_publishing(
+    keyring: Keyring,
+    circle: Arc<Circle>,
+    mut unspread: mpsc::Receiver<EventId>,
+) {
     loop {
         let mut ids = Vec::new();
         if unspread.recv_many(&mut ids, chunk::MAX_EVENTS).await == 0 {
@@ -53,23 +69,54 @@ pub(super) async fn keep_publishing(circle: Arc<Circle>, mut unspread: mpsc::Rec
             circle.tell_partners();
             continue;
         };
-        let pack = move |room: &mut LiveRoom| {
-            let mut positions: Vec<_> = ids.iter().filter_map(|id| room.position(id)).collect();
-            positions.sort_unstable();
-            let (mut messages, mut packer) = (Vec::new(), Packer::default());
-            for position in positions {
-                if packer.size() > MAX_MESSAGE_BYTES - MAX_EVENT_BYTES {
-                    messages.push(std::mem::take(&mut packer).finish());
-                }
-                packer.push(&room.event_at(position)?);
-            }
-            messages.extend((packer.size() > 0).then(|| packer.finish()));
-            Ok(messages)
-        };
+        let keyring = keyring.clone();
+        let pack = move |room: &mut LiveRoom| write_messages(room, &keyring, &ids);
         let messages = circle.room.run(Priority::Live, pack).await;
         messages.into_iter().flatten().for_each(|message| gossip.publish(message));
         sleep(BATCH_INTERVAL).await;
     }
+}
+
+/// Messages with those of the events that have resolved, ancestors first.
+fn write_messages(
+    room: &mut LiveRoom,
+    keyring: &Keyring,
+    ids: &[EventId],
+) -> Result<Vec<Vec<u8>>, JobError> {
+    let mut positions: Vec<_> = ids.iter().filter_map(|id| room.position(id)).collect();
+    positions.sort_unstable();
+    let (mut positions, mut messages) = (positions.into_iter().peekable(), Vec::new());
+    while positions.peek().is_some() {
+        let (mut documents, mut packer, mut bytes) = (Vec::new(), Packer::default(), 0);
+        while bytes + packer.size() < FULL_MESSAGE_BYTES
+            && documents.len() < MAX_DOCUMENTS
+            && let Some(position) = positions.next()
+        {
+            let event = room.event_at(position)?;
+            packer.push(&event);
+            if let Some(document) = keyring.notarised(event.origin()).pop() {
+                let before = room.state_before(&event.id())?;
+                if !room.has_joined_member(before, event.origin()) {
+                    bytes += document.json().len();
+                    documents.push(document);
+                }
+            }
+        }
+        let mut message = Vec::new();
+        message.put_varint(documents.len() as u64);
+        documents.iter().for_each(|document| message.put_str(document.json()));
+        messages.push([message, packer.finish()].concat());
+    }
+    Ok(messages)
+}
+
+fn read_message(message: &[u8], room: &RoomHandle) -> Option<(Vec<KeyDocument>, Vec<Pdu>)> {
+    let mut input = Reader::new(message);
+    let count = input.count(MAX_DOCUMENTS).ok()?;
+    let documents =
+        (0..count).map(|_| KeyDocument::parse(input.str().ok()?)).collect::<Option<_>>()?;
+    let events = chunk::unpack(input.rest(), room.version(), room.room_id()).ok()?;
+    (!events.is_empty()).then_some((documents, events))
 }
 
 pub(super) fn start_mesh(server: &Arc<Server>, room: &RoomHandle) -> Gossip {
@@ -96,11 +143,10 @@ async fn validate(
         return Ok(Validation::Ignore);
     }
     let handle = room.clone();
-    let unpack =
-        move || Ok(chunk::unpack(&data, handle.version(), handle.room_id()).unwrap_or_default());
-    let events = errors::blocking(unpack).await?;
-    if events.is_empty() {
-        return Ok(Validation::Reject);
+    let read = errors::blocking(move || Ok(read_message(&data, &handle))).await?;
+    let Some((documents, events)) = read else { return Ok(Validation::Reject) };
+    for document in &documents {
+        server.keyring().offer(document).await;
     }
     let mut unresolved = Vec::new();
     for outcome in server.submit(Source::Pushed(from.clone()), Priority::Live, events).await? {
