@@ -9,7 +9,8 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row};
 
 use crate::checksum::{self, damage, place_of_blob, place_of_record};
 
-/// The exclusive lock keeps a second process out, and spares the shared-memory file.
+/// The exclusive lock keeps a second process out, and spares the shared-memory file. The heap limit
+/// is on all open files together, whose caches would otherwise add up to 2 MiB a room.
 const SETUP: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA page_size = 8192;
@@ -18,6 +19,7 @@ const SETUP: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA journal_size_limit = 8388608;
     PRAGMA cache_size = -2048;
+    PRAGMA soft_heap_limit = 16777216;
     PRAGMA cell_size_check = ON;";
 
 const SCHEMA: &str = "

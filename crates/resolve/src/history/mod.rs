@@ -11,6 +11,8 @@ mod reuse;
 mod saved;
 mod states;
 
+use std::ops::RangeInclusive;
+
 use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_rules::{Gist, Key, Names};
 
@@ -22,8 +24,9 @@ use self::states::States;
 pub use self::states::{Change, Moment, Snapshot, StateId};
 use crate::{Edges, Event, Outcome, Verdict, World, apply, step};
 
-/// How many of the states that were used last stay ready to read.
-const RECENT_STATES: usize = 1024;
+/// How many of the states that were used last stay ready to read: one for every 64 events,
+/// within these bounds. A server holds many small rooms, and in those any state is cheap to recall.
+const RECENT_STATES: RangeInclusive<usize> = 128..=1024;
 /// How many of the newest heads keep their states ready, however long ago those were used.
 const PINNED_HEADS: usize = 8192;
 
@@ -95,7 +98,7 @@ impl History {
             states: States::default(),
             arrays: Arrays::default(),
             reuse: Some(Reuse::default()),
-            live_limit: 2 * RECENT_STATES,
+            live_limit: 2 * RECENT_STATES.start(),
             conflicts_met: 0,
         }
     }
@@ -149,9 +152,9 @@ impl History {
             let heads = self.events.heads().iter().rev().take(PINNED_HEADS);
             let heads =
                 heads.map(|&head| self.events.row(head)).flat_map(|row| [row.before, row.after]);
-            self.states
-                .forget(RECENT_STATES, heads.chain(self.reuse.iter().flat_map(Reuse::states)));
-            self.live_limit = self.states.live().len() + RECENT_STATES;
+            let recent = (self.len() / 64).clamp(*RECENT_STATES.start(), *RECENT_STATES.end());
+            self.states.forget(recent, heads.chain(self.reuse.iter().flat_map(Reuse::states)));
+            self.live_limit = self.states.live().len() + recent;
         }
         if self.arrays.wants_collecting() {
             self.arrays.collect(self.states.live().flat_map(|state| [state.entries, state.counts]));
