@@ -52,7 +52,9 @@ pub fn run_with(
 }
 
 fn start_logging(settings: &LogSettings) -> Result<()> {
-    let levels: Targets = settings.level.parse().context("cannot use log.level")?;
+    // The gossip library announces itself once for every room. Naming it in the settings undoes this.
+    let levels = format!("libp2p=warn,{}", settings.level);
+    let levels: Targets = levels.parse().context("cannot use log.level")?;
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false);
     let lines = match settings.json {
         true => lines.json().flatten_event(true).boxed(),
