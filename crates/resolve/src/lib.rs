@@ -18,7 +18,7 @@ pub use commitment::{ClosureLeaf, Roots, closure_path, state_hash, state_leaf, s
 pub use history::{
     Change, History, HistoryError, Moment, Saved, Snapshot, StateId, begins_room, check_copy,
 };
-pub use merge::resolve;
+pub use merge::{SETTINGS, resolve};
 pub use seal::{Link, RULE_SET, Record};
 pub use step::{Edges, Outcome, Verdict, step};
-pub use world::{Event, Events, Facts, Hints, World};
+pub use world::{Event, Events, Facts, World};

@@ -27,17 +27,6 @@ pub struct Facts {
     pub skip: Option<Event>,
 }
 
-/// Knowledge that shortens the walk for the conflicted subgraph, and changes no result. No seal
-/// covers it, so a verifier assumes the worst. The *settings* are the create event, the power
-/// levels and the join rules.
-#[derive(Clone, Copy, Debug)]
-pub struct Hints {
-    /// The event may be a setting, or in the auth chain of one.
-    pub may_underlie_settings: bool,
-    /// Its auth chain may hold more than events of its own key, and what underlies settings.
-    pub may_involve_others: bool,
-}
-
 /// Events and states that can be read, and states that can be made.
 ///
 /// A state comes with its *closure*: the events in it or in its auth chain, each with a count
@@ -78,10 +67,18 @@ pub trait World {
     /// Says that `event` is about to be read, and is most likely in the closure of `state`.
     fn expect_in(&mut self, _state: Self::State, _event: Event) {}
 
-    /// What the world happens to know about an event's place among auth chains.
-    fn hints(&self, _event: Event) -> Hints {
-        Hints { may_underlie_settings: true, may_involve_others: true }
-    }
+    /// False only if the auth chain of `event` holds nothing but events of its own key, *settings*
+    /// (create, power levels, join rules) and their auth chains.
+    ///
+    /// This and the next shorten the walk for the conflicted subgraph, and change no result.
+    fn may_involve_others(&mut self, event: Event) -> Result<bool, Self::Error>;
+
+    /// False only if `event` is no setting, and in the auth chain of none in the state's closure.
+    fn may_underlie_settings(
+        &mut self,
+        state: Self::State,
+        event: Event,
+    ) -> Result<bool, Self::Error>;
 
     /// The state's entry for `key`.
     fn entry(&mut self, state: Self::State, key: Key) -> Result<Option<Event>, Self::Error>;

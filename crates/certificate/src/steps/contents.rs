@@ -92,6 +92,8 @@ pub(super) fn within_limits(
     let sizes = [
         (bytes.len(), MAX_BYTES),
         (transcript.events.len().max(transcript.records.len()), MAX_EVENTS),
+        (transcript.citers.len(), MAX_EVENTS),
+        (transcript.citers.values().map(Vec::len).sum(), MAX_NAMED),
         (plan.steps.len().max(plan.trail.len()), MAX_EVENTS),
         (plan.anchors.len(), MAX_ANCHORS),
         (links, MAX_NAMED),

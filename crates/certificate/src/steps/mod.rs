@@ -5,6 +5,7 @@
 //! with a [`Source`] that has everything and a recorder in between.
 
 mod certificate;
+mod citers;
 mod contents;
 mod fraud;
 mod partial;
@@ -12,6 +13,7 @@ mod reading;
 mod transcript;
 
 pub use certificate::{Anchor, Conditional, Plan, prove};
+pub use citers::Cited;
 pub use contents::{Case, Draft};
 pub use fraud::{Accusation, Conviction, check_fraud, prove_fraud};
 pub use transcript::{Source, Transcript, TrieLeaf, TrieNode};
@@ -23,7 +25,7 @@ pub const MAX_BYTES: usize = 256 << 20;
 // hundred can be a merge of all that was opened. The prover meets these limits where the verifier
 // would, and then makes no certificate.
 
-/// How many events, records, steps or trail entries there may be, each.
+/// How many events, records, lists of citers, steps or trail entries there may be, each.
 pub const MAX_EVENTS: usize = 1 << 18;
 /// How many events may be named, by anchors, records or leaves.
 pub const MAX_NAMED: usize = 1 << 20;

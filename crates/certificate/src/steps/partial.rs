@@ -11,9 +11,9 @@ use roomstate_resolve::{
 use roomstate_rules::{Gist, Key, Names};
 use roomstate_trie::{Hash, get};
 
-use super::MAX_NAMED;
 use super::reading::Tries;
 use super::transcript::{Source, TrieLeaf};
+use super::{Cited, MAX_NAMED};
 use crate::{Invalid, RoomRef};
 
 pub(super) struct Partial<'a> {
@@ -24,6 +24,10 @@ pub(super) struct Partial<'a> {
     numbers: HashMap<EventId, Event>,
     /// By their parents in the order of IDs, the resolutions that are known.
     resolutions: HashMap<Vec<EventId>, Roots>,
+    /// For each state that was worked out after an event, the first such event.
+    pub owners: HashMap<Roots, EventId>,
+    /// What has been asked of [`Self::is_clear_of_settings`], with the answers.
+    pub cleared: HashMap<Cited, bool>,
 }
 
 /// What is known of one event.
@@ -59,6 +63,8 @@ impl<'a> Partial<'a> {
             events: Vec::new(),
             numbers: HashMap::new(),
             resolutions: HashMap::new(),
+            owners: HashMap::new(),
+            cleared: HashMap::new(),
         };
         world.take_body(&create)?;
         Ok(world)
@@ -204,6 +210,7 @@ impl<'a> Partial<'a> {
         }
         let &Sealed { accepted, before, key, .. } = self.sealed(event)?;
         let after = apply(self, before, key.filter(|_| accepted).map(|key| (key, Some(event))))?;
+        self.owners.entry(after).or_insert(self.events[event.index()].id);
         Ok(*self.events[event.index()].after.insert(after))
     }
 

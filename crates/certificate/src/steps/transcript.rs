@@ -1,12 +1,14 @@
 //! What a computation reads, and how that is encoded.
 
+use std::collections::BTreeMap;
+
 use hashbrown::HashMap;
 use roomstate_event::codec::{DecodeError, Write};
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{ClosureLeaf, Record, state_leaf};
 use roomstate_trie::{Hash, Node, Path};
 
-use super::{MAX_EVENTS, MAX_NODES};
+use super::{Cited, MAX_EVENTS, MAX_NAMED, MAX_NODES};
 use crate::invalid::require;
 use crate::wire::{Decoder, Encoder};
 use crate::{Invalid, RoomRef, authorship};
@@ -19,6 +21,9 @@ pub trait Source {
     fn record(&mut self, id: &EventId) -> Option<Record>;
     /// A trie node. Its parent has been asked for, or it is a root from a record or an anchor.
     fn node(&mut self, hash: &Hash) -> Option<TrieNode>;
+    /// In order, all that has an event in its auth chain within one closure, if that includes no
+    /// setting. It only saves a walk, so it may always be left out.
+    fn citers(&mut self, cited: Cited) -> Option<Vec<EventId>>;
 }
 
 /// A node of either trie.
@@ -43,6 +48,8 @@ pub struct Transcript {
     pub nodes: HashMap<Hash, TrieNode>,
     /// Records, by their events' IDs.
     pub records: HashMap<EventId, Record>,
+    /// Lists of [citers](Source::citers).
+    pub citers: BTreeMap<Cited, Vec<EventId>>,
 }
 
 /// Notes what is read from a source that has everything.
@@ -63,7 +70,7 @@ pub(super) fn hash_of(node: &TrieNode) -> Hash {
 impl Transcript {
     pub(super) fn check_all_read(&self) -> Result<(), Invalid> {
         let all_read = self.events.is_empty() && self.nodes.is_empty() && self.records.is_empty();
-        if all_read { Ok(()) } else { Err(Invalid::Surplus) }
+        if all_read && self.citers.is_empty() { Ok(()) } else { Err(Invalid::Surplus) }
     }
 
     /// Events and records go by ID. Nodes go by height and then by hash, so that children come
@@ -82,6 +89,11 @@ impl Transcript {
             out.implied(&hash.0);
         });
         out.list(by_id(&self.records), Encoder::record);
+        out.list(&self.citers, |out, (cited, citers)| {
+            out.hash(cited.after.as_bytes());
+            out.hash(cited.event.as_bytes());
+            out.ids(citers);
+        });
     }
 
     pub(super) fn read(input: &mut Decoder, room: &RoomRef) -> Result<Self, DecodeError> {
@@ -100,6 +112,7 @@ impl Transcript {
             events: events.into_iter().map(|pdu| (pdu.id(), pdu)).collect(),
             nodes: nodes.iter().copied().collect(),
             records: records.into_iter().map(|record| (record.id, record)).collect(),
+            citers: read_citers(input)?,
         };
         let (mut heights, mut last) = (HashMap::with_capacity(nodes.len()), None);
         for (hash, node) in nodes {
@@ -134,6 +147,19 @@ pub(super) fn read_events(input: &mut Decoder, room: &RoomRef) -> Result<Vec<Pdu
     let events: Vec<Pdu> = input.list(MAX_EVENTS, |input| input.event(room))?;
     require(events.is_sorted_by(|a, b| a.id() < b.id()), "the events are not in order")
         .map(|()| events)
+}
+
+fn read_citers(input: &mut Decoder) -> Result<BTreeMap<Cited, Vec<EventId>>, DecodeError> {
+    let mut named = 0;
+    let lists: Vec<_> = input.list(MAX_EVENTS, |input| {
+        let cited = Cited { after: input.id()?, event: input.id()? };
+        let citers: Vec<_> = input.list(MAX_NAMED - named, Decoder::id)?;
+        named += citers.len();
+        require(citers.is_sorted_by(|a, b| a < b), "some citers are not in order")?;
+        Ok((cited, citers))
+    })?;
+    require(lists.is_sorted_by(|a, b| a.0 < b.0), "the lists of citers are not in order")?;
+    Ok(lists.into_iter().collect())
 }
 
 fn by_id<T>(items: &HashMap<EventId, T>) -> impl ExactSizeIterator<Item = &T> {
@@ -194,6 +220,10 @@ impl Source for Transcript {
     fn node(&mut self, hash: &Hash) -> Option<TrieNode> {
         self.nodes.remove(hash)
     }
+
+    fn citers(&mut self, cited: Cited) -> Option<Vec<EventId>> {
+        self.citers.remove(&cited)
+    }
 }
 
 impl Source for Recorder<'_> {
@@ -208,5 +238,9 @@ impl Source for Recorder<'_> {
 
     fn node(&mut self, hash: &Hash) -> Option<TrieNode> {
         Some(*self.transcript.nodes.entry(*hash).or_insert(self.source.node(hash)?))
+    }
+
+    fn citers(&mut self, cited: Cited) -> Option<Vec<EventId>> {
+        Some(self.transcript.citers.entry(cited).or_insert(self.source.citers(cited)?).clone())
     }
 }

@@ -1,6 +1,7 @@
 //! Certificates on hostile rooms: honest ones pass, and nothing else does.
 
 mod bytes;
+mod citers;
 mod costly;
 mod disputes;
 mod encodings;

@@ -10,7 +10,7 @@ use roomstate_rules::{Gist, Key};
 
 use super::StateId;
 use crate::merge::SETTINGS;
-use crate::{Edges, Event, Facts, Hints, Verdict};
+use crate::{Edges, Event, Facts, Verdict};
 
 /// Events in an order that has ancestors first, at about 110 bytes each.
 #[derive(Debug, Default)]
@@ -123,12 +123,12 @@ impl EventTable {
         Facts { height: row.height, power_levels: row.power_levels, depth, skip }
     }
 
-    pub fn hints(&self, event: Event) -> Hints {
-        let marks = self.row(event).marks;
-        Hints {
-            may_underlie_settings: marks & UNDERLIES_SETTINGS != 0,
-            may_involve_others: marks & INVOLVES_OTHERS != 0,
-        }
+    pub fn involves_others(&self, event: Event) -> bool {
+        self.row(event).marks & INVOLVES_OTHERS != 0
+    }
+
+    pub fn underlies_settings(&self, event: Event) -> bool {
+        self.row(event).marks & UNDERLIES_SETTINGS != 0
     }
 
     pub fn heads(&self) -> &BTreeSet<Event> {

@@ -201,6 +201,11 @@ impl History {
         Edges { prev: self.events.prev(event).into(), auth: self.events.auth(event).into() }
     }
 
+    /// An event's `auth_events`, the implied one included.
+    pub fn auth_of(&self, event: Event) -> &[Event] {
+        self.events.auth(event)
+    }
+
     /// An event's parents of both kinds.
     pub fn parents(&self, event: Event) -> impl Iterator<Item = Event> {
         self.events.prev(event).iter().chain(self.events.auth(event)).copied()

@@ -8,7 +8,7 @@ use roomstate_rules::{Gist, Key};
 use smallvec::SmallVec;
 
 use super::{Change, History, Snapshot};
-use crate::{Event, Events, Facts, Hints, World};
+use crate::{Event, Events, Facts, World};
 
 impl History {
     /// Visits, in order, every key at which two states differ, with the entry on each side.
@@ -83,8 +83,12 @@ impl World for History {
         })
     }
 
-    fn hints(&self, event: Event) -> Hints {
-        self.events.hints(event)
+    fn may_involve_others(&mut self, event: Event) -> Result<bool, Infallible> {
+        Ok(self.events.involves_others(event))
+    }
+
+    fn may_underlie_settings(&mut self, _: Snapshot, event: Event) -> Result<bool, Infallible> {
+        Ok(self.events.underlies_settings(event))
     }
 
     fn entry(&mut self, state: Snapshot, key: Key) -> Result<Option<Event>, Infallible> {

@@ -164,7 +164,7 @@ impl Conflict {
             let undecided = self.events.iter().filter(|(_, it)| it.citers > 0 && !it.is_disputed());
             touched = sorted(touched.into_iter().chain(undecided.map(|(&event, _)| event)));
         }
-        self.settle(world, touched, has_subgraph)
+        self.settle(world, first, touched, has_subgraph)
     }
 
     pub fn size(&self) -> usize {
@@ -234,6 +234,7 @@ impl Conflict {
     fn settle<W: World>(
         &mut self,
         world: &mut W,
+        first: W::State,
         mut pending: Vec<Event>,
         has_subgraph: bool,
     ) -> Result<Vec<(Key, Event)>, W::Error> {
@@ -241,7 +242,7 @@ impl Conflict {
         while let Some(event) = pending.pop() {
             let standing = self.events.entry(event).or_default();
             let belongs = standing.is_disputed()
-                || (standing.citers > 0 && self.subgraph.leads_to_an_end(world, event)?);
+                || (standing.citers > 0 && self.subgraph.leads_to_an_end(world, first, event)?);
             if std::mem::replace(&mut standing.in_full_set, belongs) == belongs {
                 continue;
             }

@@ -45,7 +45,7 @@ pub(crate) struct Merge {
 }
 
 /// The keys that only power events write.
-pub(crate) const SETTINGS: [Key; 3] = [Key::POWER_LEVELS, Key::JOIN_RULES, Key::CREATE];
+pub const SETTINGS: [Key; 3] = [Key::POWER_LEVELS, Key::JOIN_RULES, Key::CREATE];
 
 impl Merge {
     /// Resolves two or more states.

@@ -46,20 +46,21 @@ impl Subgraph {
         Ok(changed)
     }
 
-    /// Says that the world may have more events now, and so other [hints](World::hints).
+    /// Says that the world may have more events now, and so other settings.
     pub fn forget_hints(&mut self) {
         if let Some(floors) = &mut self.floors {
             floors.under_settings = None;
         }
     }
 
-    /// Whether there is an end in the auth chain of `start`.
+    /// Whether there is an end in the auth chain of `start`, which is in the closure of `state`.
     pub fn leads_to_an_end<W: World>(
         &mut self,
         world: &mut W,
+        state: W::State,
         start: Event,
     ) -> Result<bool, W::Error> {
-        if self.ends.is_empty() || !self.may_lead(world, start)? {
+        if self.ends.is_empty() || !self.may_lead(world, state, start)? {
             return Ok(false);
         }
         let mut stack: SmallVec<[Event; 8]> = smallvec![start];
@@ -69,7 +70,7 @@ impl Subgraph {
                 continue;
             }
             let (mut leads, mut unknown) = (false, None);
-            if self.may_lead(world, event)? {
+            if self.may_lead(world, state, event)? {
                 for cited in world.auth_events(event)? {
                     match self.leads.get(&cited) {
                         _ if self.ends.contains_key(&cited) => leads = true,
@@ -87,19 +88,41 @@ impl Subgraph {
     }
 
     /// Whether `event` is higher than some end that could be in its auth chain.
-    fn may_lead<W: World>(&mut self, world: &mut W, event: Event) -> Result<bool, W::Error> {
+    fn may_lead<W: World>(
+        &mut self,
+        world: &mut W,
+        state: W::State,
+        event: Event,
+    ) -> Result<bool, W::Error> {
         let floors = self.floors.get_or_insert_with(|| Floors::of(&self.ends));
         let height = world.facts(event)?.height;
-        if height <= floors.of_all || world.hints(event).may_involve_others {
+        if height <= floors.of_all || world.may_involve_others(event)? {
             return Ok(height > floors.of_all);
         }
-        let under_settings = *floors.under_settings.get_or_insert_with(|| {
-            let ends = self.ends.iter().filter(|(end, _)| world.hints(**end).may_underlie_settings);
-            ends.map(|(_, &(_, height))| height).min().unwrap_or(u32::MAX)
-        });
+        let under_settings = match floors.under_settings {
+            Some(floor) => floor,
+            None => *floors.under_settings.insert(floor_under_settings(world, state, &self.ends)?),
+        };
         let of_own_key = world.key(event)?.and_then(|key| floors.by_key.get(&key));
         Ok(height > under_settings || of_own_key.is_some_and(|&floor| height > floor))
     }
+}
+
+/// Asks about the lowest ends first, and about no more than it must: an answer can cost a proof.
+fn floor_under_settings<W: World>(
+    world: &mut W,
+    state: W::State,
+    ends: &HashMap<Event, (Key, u32)>,
+) -> Result<u32, W::Error> {
+    let mut ends: SmallVec<[_; 4]> =
+        ends.iter().map(|(&end, &(_, height))| (height, end)).collect();
+    ends.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| world.id(a.1).cmp(&world.id(b.1))));
+    for (height, end) in ends {
+        if world.may_underlie_settings(state, end)? {
+            return Ok(height);
+        }
+    }
+    Ok(u32::MAX)
 }
 
 impl Floors {

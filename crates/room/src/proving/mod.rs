@@ -1,5 +1,6 @@
 //! Statements, certificates and chunks.
 
+mod citers;
 mod dispute;
 mod history;
 mod oracle;

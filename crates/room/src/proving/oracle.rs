@@ -1,12 +1,13 @@
 //! A room as the source from which a prover reads.
 
 use hashbrown::HashMap;
-use roomstate_certificate::steps::{Source, TrieLeaf, TrieNode};
+use roomstate_certificate::steps::{Cited, Source, TrieLeaf, TrieNode};
 use roomstate_certificate::{Claim, Invalid};
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{Event, Record, Roots, StateId, World};
 use roomstate_trie::{Hash, Node, Nodes, Path, descend};
 
+use super::citers::Search;
 use crate::commitments::Trie;
 use crate::{Log, Room, RoomError};
 
@@ -16,6 +17,7 @@ pub struct Oracle<'a, L> {
     pub disputed: Option<Record>,
     /// The nodes that may be asked for next. A room does not index its nodes by hash.
     places: HashMap<Hash, Place>,
+    search: Search,
     failure: Option<RoomError>,
 }
 
@@ -29,7 +31,13 @@ struct Place {
 
 impl<'a, L: Log> Oracle<'a, L> {
     pub fn new(room: &'a mut Room<L>) -> Self {
-        Self { room, disputed: None, places: HashMap::new(), failure: None }
+        Self {
+            room,
+            disputed: None,
+            places: HashMap::new(),
+            search: Search::default(),
+            failure: None,
+        }
     }
 
     /// Gets ready to be asked for the roots that a claim names, if they are the true ones.
@@ -79,6 +87,10 @@ impl<L: Log> Source for Oracle<'_, L> {
         let record = self.noting_failure(read)?;
         self.note_roots(self.room.state_before(id).ok()?, &record.before);
         Some(record)
+    }
+
+    fn citers(&mut self, cited: Cited) -> Option<Vec<EventId>> {
+        self.search.citers(&mut self.room.dag.history, cited)
     }
 
     fn node(&mut self, hash: &Hash) -> Option<TrieNode> {
