@@ -18,6 +18,10 @@ enum Command {
     Interop(roomstate_lab::interop::Args),
     /// Measure gossip, healing and refilling between real servers.
     Spread(roomstate_lab::spread::Args),
+    /// Send a storm of joins at real servers, and check every answer.
+    Storm(Box<roomstate_lab::storm::Args>),
+    /// Run a server that lies, stalls or refuses.
+    Misbehave(roomstate_lab::misbehave::Args),
 }
 
 fn main() -> ExitCode {
@@ -27,6 +31,8 @@ fn main() -> ExitCode {
         Command::Bench(args) => roomstate_lab::bench::run(args),
         Command::Interop(args) => roomstate_lab::interop::run(args),
         Command::Spread(args) => roomstate_lab::spread::run(args),
+        Command::Storm(args) => roomstate_lab::storm::run(*args),
+        Command::Misbehave(args) => roomstate_lab::misbehave::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

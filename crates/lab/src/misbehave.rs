@@ -1,0 +1,181 @@
+//! `roomstate-lab misbehave`: a real server, with its federation routes wrapped to do harm.
+//!
+//! Underneath it is honest: it keeps up with its rooms, and its local API tells the truth.
+
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use axum::body::{Body, Bytes, to_bytes};
+use axum::extract::{FromRequestParts, RawPathParams, Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use parking_lot::Mutex;
+use roomstate_certificate::{At, Kind};
+use roomstate_event::{EventId, Pdu, SigningKey};
+use roomstate_federation::{MatrixError, escape};
+use roomstate_server::join::protocol::{Welcome, first_entries};
+use roomstate_server::witness::protocol::{Question, Word, write_testimonies};
+use roomstate_server::{LiveRoom, Priority, Server, Settings};
+use serde::{Deserialize, Serialize};
+
+use crate::liar::Liar;
+
+const MAX_BODY_BYTES: usize = 64 << 20;
+
+/// Arguments of `roomstate-lab misbehave`.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// What it does to other servers.
+    #[arg(long)]
+    conduct: Conduct,
+    /// Where the lies begin. Liars with the same event collude [default: the newest, when first asked].
+    #[arg(long, value_name = "EVENT_ID")]
+    lie_at: Option<EventId>,
+    /// The liar whose statements `vouch` signs as its own.
+    #[arg(long, value_name = "HOST:PORT", required_if_eq("conduct", "vouch"))]
+    vouch_for: Option<String>,
+    /// A setting, as for `roomstate serve`. May be repeated.
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+}
+
+/// A way to misbehave. Each answers for keys as usual.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Conduct {
+    /// Tells one false story as a contact, as a witness and in disputes, and spoils chunks of state.
+    Lie,
+    /// Gives a join template at once, so as to be chosen, and never answers anything else.
+    Stall,
+    /// Answers everything with 403.
+    Refuse,
+    /// A fake witness: it holds no room, and signs whatever a liar says.
+    Vouch,
+}
+
+struct Rogue {
+    server: Arc<Server>,
+    args: Args,
+    /// It lies about one room.
+    liar: Mutex<Option<Liar>>,
+}
+
+/// Runs the subcommand.
+pub fn run(args: Args) -> Result<ExitCode> {
+    let pairs = args.set.iter().map(|it| it.split_once('=').context("expected --set KEY=VALUE"));
+    let pairs = pairs.map(|pair| pair.map(|(key, value)| (key.into(), value.into())));
+    let settings = Settings::load(None, [], pairs.collect::<Result<Vec<_>>>()?)?;
+    roomstate_server::run_with(settings, |server, routes| {
+        let rogue = Rogue { server: server.clone(), args, liar: Mutex::new(None) };
+        routes.route_layer(from_fn_with_state(Arc::new(rogue), intercept))
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn intercept(State(rogue): State<Arc<Rogue>>, request: Request, next: Next) -> Response {
+    let path = request.uri().path().to_owned();
+    let endpoint = path.rsplit('/').next().unwrap_or_default();
+    match (rogue.args.conduct, endpoint) {
+        _ if path.starts_with("/_matrix/key/") => next.run(request).await,
+        (Conduct::Stall, _) if !path.contains("/make_join/") => std::future::pending().await,
+        (Conduct::Refuse, _) => MatrixError::forbidden("go away").into_response(),
+        (Conduct::Lie, "join" | "statement" | "testimony" | "chunk")
+        | (Conduct::Vouch, "statement") => match rogue.deceive(endpoint, request, next).await {
+            Ok(response) => response,
+            Err(error) => MatrixError::internal(format!("{error:#}")).into_response(),
+        },
+        _ => next.run(request).await,
+    }
+}
+
+impl Rogue {
+    /// Lets the honest server answer, and then says something else.
+    async fn deceive(
+        self: Arc<Self>,
+        endpoint: &str,
+        request: Request,
+        next: Next,
+    ) -> Result<Response> {
+        let (mut head, body) = request.into_parts();
+        let parameters = RawPathParams::from_request_parts(&mut head, &()).await?;
+        let room_id = parameters.iter().next().context("the path names no room")?.1.to_owned();
+        let asked = to_bytes(body, MAX_BODY_BYTES).await?;
+        if let Some(liar) = &self.args.vouch_for {
+            return Ok(self.echo(liar, &room_id, asked).await?.into_response());
+        }
+        let honest = next.run(Request::from_parts(head, Body::from(asked.clone()))).await;
+        if !honest.status().is_success() {
+            return Ok(honest);
+        }
+        let mut truth = to_bytes(honest.into_body(), MAX_BODY_BYTES).await?.to_vec();
+        if endpoint == "chunk" {
+            let middle = truth.len() / 2;
+            truth.get_mut(middle).into_iter().for_each(|byte| *byte ^= 1);
+            return Ok(truth.into_response());
+        }
+        let (room, endpoint) = (self.server.room(&room_id)?, endpoint.to_owned());
+        let job = move |room: &mut LiveRoom| Ok(self.retell(room, &endpoint, &asked, &truth));
+        Ok(room.run(Priority::Join, job).await??.into_response())
+    }
+
+    async fn echo(&self, liar: &str, room_id: &str, question: Bytes) -> Result<Vec<u8>> {
+        let path = format!("/_roomstate/v1/rooms/{}/statement", escape(room_id));
+        let response = self.server.client().post(liar, path).bytes(question).send().await?;
+        let Word { signed, behind } = Word::from_bytes(&response.bytes().await?)?;
+        Ok(Word { signed: signed.statement.sign(self.server.signing_key()), behind }.to_bytes())
+    }
+
+    fn retell(
+        &self,
+        room: &mut LiveRoom,
+        endpoint: &str,
+        asked: &[u8],
+        truth: &[u8],
+    ) -> Result<Vec<u8>> {
+        let (mut liar, key) = (self.liar.lock(), self.server.signing_key());
+        let liar = match &mut *liar {
+            Some(liar) => liar,
+            none => {
+                let first = self.args.lie_at.unwrap_or_else(|| room.id_at(room.len() - 1));
+                none.insert(Liar::new(room, &first)?)
+            }
+        };
+        match endpoint {
+            "join" => {
+                let join = Pdu::parse(asked, room.version())?;
+                Ok(false_welcome(liar, room, &join, Welcome::from_bytes(truth)?, key)?.to_bytes())
+            }
+            "statement" => {
+                let at = serde_json::from_slice::<Question>(asked)?.into();
+                Ok(Word { signed: liar.statement(room, &at)?.sign(key), behind: 0 }.to_bytes())
+            }
+            _ => {
+                let mut events: Vec<EventId> = serde_json::from_slice(asked)?;
+                events.retain(|id| room.position(id).is_some());
+                let testimonies = events.iter().map(|id| liar.testify(room, id, key));
+                Ok(write_testimonies(testimonies.collect::<Result<Vec<_>>>()?))
+            }
+        }
+    }
+}
+
+/// Every hash in it fits, and only witnesses or a recomputation can show it up.
+fn false_welcome(
+    liar: &mut Liar,
+    room: &mut LiveRoom,
+    join: &Pdu,
+    mut welcome: Welcome,
+    key: &SigningKey,
+) -> Result<Welcome> {
+    let at = At::Event(join.id());
+    welcome.certificate = liar.certificate(room, Kind::Witnesses, &at, &[], key)?;
+    welcome.statement = liar.statement(room, &at)?.sign(key);
+    let state = liar.state_at(room, &at)?;
+    for (proof, (event_type, state_key)) in
+        welcome.entries.iter_mut().zip(first_entries(join.sender()))
+    {
+        *proof = room.prove_entry(state, event_type, state_key)?;
+    }
+    Ok(welcome)
+}

@@ -1,0 +1,155 @@
+//! The command line. Figures are compared across versions, so options keep their meaning.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use roomstate_server::join::Stage;
+
+use super::harborline::{Hardship, MIN_RESIDENTS, Weather};
+use super::records::Script;
+use crate::generate::parse_scale;
+
+/// Arguments of `roomstate-lab storm`.
+#[derive(Debug, clap::Args)]
+#[command(after_help = "docs/storm.md has the scenario, the figures and the files.")]
+pub struct Args {
+    /// The share of the full size: 1,000 residents, 3,000 newcomers, 2 million events, 10 minutes.
+    #[arg(long, default_value_t = 0.01, value_parser = parse_scale)]
+    scale: f64,
+    /// The same seed gives the same room and the same schedule.
+    #[arg(long, default_value_t = 1)]
+    pub(super) seed: u64,
+    /// How far each newcomer goes: verified, whole-state or resident.
+    #[arg(long, default_value = "whole-state", value_name = "STAGE")]
+    pub(super) until: Stage,
+    /// Replay this schedule instead of drawing one.
+    #[arg(long, value_name = "FILE", conflicts_with_all = [
+        "residents", "newcomers", "duration", "users_per_hour", "without", "calm"
+    ])]
+    schedule: Option<PathBuf>,
+    /// The build of the server to measure [default: the one beside this program].
+    #[arg(long, value_name = "PATH")]
+    roomstate: Option<PathBuf>,
+    /// A setting for every server, such as threads=1. May be repeated.
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub(super) set: Vec<String>,
+    /// Where to leave the records, and a line for each join.
+    #[arg(long, value_name = "DIR")]
+    pub(super) out: Option<PathBuf>,
+    /// Leave the servers' logs there too.
+    #[arg(long, requires = "out")]
+    pub(super) logs: bool,
+    /// Where the servers' folders are made, and removed again [default: the temporary folder].
+    #[arg(long, value_name = "DIR")]
+    pub(super) data: Option<PathBuf>,
+    /// One JSON object a line.
+    #[arg(long)]
+    pub(super) json: bool,
+
+    /// The size of the room alone.
+    #[arg(long, value_parser = parse_scale, help_heading = "Size", conflicts_with = "prepared")]
+    room_scale: Option<f64>,
+    /// At least 10 [default: by --scale, or one for each host].
+    #[arg(long, help_heading = "Size")]
+    residents: Option<usize>,
+    /// [default: three for each resident].
+    #[arg(long, help_heading = "Size")]
+    newcomers: Option<usize>,
+    /// How long newcomers keep arriving [default: by --scale, but 90 s or more with a partition].
+    #[arg(long, value_name = "SECONDS", help_heading = "Size", value_parser = clap::value_parser!(u64).range(1..100_000))]
+    duration: Option<u64>,
+    /// How long joins may go on after that [default: 45, 90 or 1200, by --until].
+    #[arg(long, value_name = "SECONDS", help_heading = "Size")]
+    patience: Option<u32>,
+    /// How fast users of the residents join.
+    #[arg(long, default_value_t = 40_000, help_heading = "Size")]
+    users_per_hour: u32,
+    /// Leave these out of the scenario.
+    #[arg(long, value_delimiter = ',', help_heading = "Size")]
+    without: Vec<Hardship>,
+    /// Leave them all out.
+    #[arg(long, help_heading = "Size")]
+    calm: bool,
+
+    /// The machines: names with commas between them, or a file with one name a line.
+    #[arg(long, help_heading = "Across machines")]
+    hosts: Option<String>,
+    /// This machine's place among them, from 0.
+    #[arg(long, value_name = "I", help_heading = "Across machines", requires_all = [
+        "hosts", "start_at", "out"
+    ])]
+    pub(super) host_index: Option<usize>,
+    /// When the storm begins, in seconds since 1970.
+    #[arg(long, value_name = "SECONDS", help_heading = "Across machines", requires = "hosts")]
+    pub(super) start_at: Option<u32>,
+    /// Each host's servers take three ports each, from this one on.
+    #[arg(long, default_value_t = 10_000, value_name = "PORT", help_heading = "Across machines")]
+    pub(super) first_port: u16,
+    /// Use the room that --prepare has left here.
+    #[arg(long, value_name = "DIR", help_heading = "Across machines")]
+    pub(super) prepared: Option<PathBuf>,
+
+    /// Generate and import the room, for any number of storms.
+    #[arg(long, value_name = "DIR", group = "instead", help_heading = "Instead of a storm")]
+    pub(super) prepare: Option<PathBuf>,
+    /// Print the sites, the round trips and when to heal. With --json, print the schedule.
+    #[arg(long, group = "instead", help_heading = "Instead of a storm")]
+    pub(super) plan: bool,
+    /// Check and report the records that hosts have left in these folders.
+    #[arg(long, value_name = "DIR", num_args = 1.., group = "instead", help_heading = "Instead of a storm")]
+    pub(super) report: Vec<PathBuf>,
+}
+
+impl Args {
+    pub(super) fn room_scale(&self) -> f64 {
+        self.room_scale.unwrap_or(self.scale)
+    }
+
+    pub(super) fn patience(&self) -> Duration {
+        Duration::from_secs(self.patience.unwrap_or([45, 90, 1200][self.until as usize]).into())
+    }
+
+    pub(super) fn roomstate(&self) -> Result<PathBuf> {
+        let beside = || std::env::current_exe().map(|path| path.with_file_name("roomstate"));
+        let path = self.roomstate.clone().map_or_else(beside, Ok)?;
+        ensure!(path.is_file(), "{} is not there: build the whole workspace", path.display());
+        Ok(std::path::absolute(path)?)
+    }
+
+    pub(super) fn hosts(&self) -> Result<Option<Vec<String>>> {
+        let Some(hosts) = &self.hosts else { return Ok(None) };
+        let text =
+            if Path::new(hosts).is_file() { fs::read_to_string(hosts)? } else { hosts.clone() };
+        let hosts: Vec<_> = text.replace(',', " ").split_whitespace().map(String::from).collect();
+        ensure!(hosts.len() >= 2, "--hosts needs a file or a list with at least two names");
+        Ok(Some(hosts))
+    }
+
+    /// On one host, each resident is given a machine of its own.
+    pub(super) fn script(&self, hosts: Option<usize>) -> Result<Script> {
+        if let Some(file) = &self.schedule {
+            let context = || format!("cannot use {}", file.display());
+            let json = fs::read(file).with_context(context)?;
+            return Ok(Script::Given(serde_json::from_slice(&json).with_context(context)?));
+        }
+        let scaled = |full: f64| (full * self.scale).round() as usize;
+        let residents =
+            self.residents.unwrap_or(hosts.unwrap_or(scaled(1000.0)).max(MIN_RESIDENTS));
+        ensure!(residents >= MIN_RESIDENTS, "a storm needs {MIN_RESIDENTS} residents or more");
+        let without = if self.calm { Hardship::value_variants() } else { &self.without }.to_vec();
+        // Freshness is measured from 30 s after the heal on.
+        let shortest = if without.contains(&Hardship::Partition) { 10 } else { 90 };
+        Ok(Script::Drawn(Weather {
+            seed: self.seed,
+            machines: hosts.unwrap_or(residents),
+            residents,
+            newcomers: self.newcomers.unwrap_or(3 * residents),
+            duration_ms: 1000 * self.duration.unwrap_or(scaled(600.0).max(shortest) as u64),
+            users_per_hour: self.users_per_hour.into(),
+            without,
+        }))
+    }
+}

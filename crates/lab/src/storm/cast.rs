@@ -1,0 +1,78 @@
+//! Who the servers of a schedule are: their names, addresses, keys and users.
+
+use std::net::IpAddr;
+
+use anyhow::{Context, Result};
+use roomstate_event::SigningKey;
+use sha2::{Digest, Sha256};
+
+use super::schedule::Schedule;
+
+/// Each server has three ports in a row: federation, the local API, and its outbound proxy.
+const PORTS_PER_SERVER: usize = 3;
+
+/// The same on every machine of a storm, so that none has to tell another anything.
+#[derive(Clone, Debug)]
+pub struct Cast {
+    pub schedule: Schedule,
+    places: Vec<(String, u16)>,
+}
+
+impl Cast {
+    /// `hosts` has one name for each machine, or one for all of them.
+    pub fn new(schedule: Schedule, hosts: &[String], first_port: u16) -> Result<Self> {
+        let mut next_ports = vec![usize::from(first_port); hosts.len()];
+        let places = schedule.servers.iter().map(|server| {
+            let host = server.machine % hosts.len();
+            next_ports[host] += PORTS_PER_SERVER;
+            let end = u16::try_from(next_ports[host]).context("a host has too few ports")?;
+            Ok((hosts[host].clone(), end - PORTS_PER_SERVER as u16))
+        });
+        Ok(Self { places: places.collect::<Result<_>>()?, schedule })
+    }
+
+    pub fn name(&self, server: usize) -> String {
+        let (host, port) = &self.places[server];
+        format!("{host}:{port}")
+    }
+
+    pub fn names(&self, servers: &[usize]) -> Vec<String> {
+        servers.iter().map(|&server| self.name(server)).collect()
+    }
+
+    pub fn listen_address(&self, server: usize) -> String {
+        self.address(server, "0.0.0.0", 0)
+    }
+
+    pub fn api_address(&self, server: usize) -> String {
+        self.address(server, "127.0.0.1", 1)
+    }
+
+    pub fn proxy_address(&self, server: usize) -> String {
+        self.address(server, "127.0.0.1", 2)
+    }
+
+    /// Residents sign their own joins before they first start, so their keys follow from their names.
+    pub fn resident_key(&self, server: usize) -> SigningKey {
+        let name = self.name(server);
+        let secret = Sha256::digest(format!("roomstate-lab storm {name}"));
+        SigningKey::from_seed(&name, "ed25519:storm", secret.into())
+    }
+
+    /// The user through whom a server is in the room.
+    pub fn first_user(&self, server: usize) -> String {
+        format!("@first:{}", self.name(server))
+    }
+
+    /// The user at this place in the schedule's `users`.
+    pub fn user(&self, number: usize) -> String {
+        format!("@user{number}:{}", self.name(self.schedule.users[number].server))
+    }
+
+    /// A host with a loopback address keeps to it, so that several fit on one machine.
+    fn address(&self, server: usize, otherwise: &str, offset: u16) -> String {
+        let (host, port) = &self.places[server];
+        let is_loopback = host.parse().is_ok_and(|address: IpAddr| address.is_loopback());
+        format!("{}:{}", if is_loopback { host } else { otherwise }, port + offset)
+    }
+}

@@ -1,0 +1,178 @@
+//! Playing one host's part of the schedule. Nothing waits for anything but its own time.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::StreamExt;
+use futures::future::{FutureExt, LocalBoxFuture};
+use futures::stream::FuturesUnordered;
+use roomstate_event::EventId;
+use roomstate_server::join::Stage;
+use rustix::process::Signal;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use super::api::Api;
+use super::cast::Cast;
+use super::fleet::{Fleet, until_ready};
+use super::records::{Answer, Join, Outage, Record, Recorder, User};
+use super::schedule::{Blow, Fault};
+
+const RETRY: Duration = Duration::from_millis(250);
+
+/// The storm's time.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    pub start: Instant,
+}
+
+impl Clock {
+    pub fn at(self, ms: u64) -> Instant {
+        self.start + Duration::from_millis(ms)
+    }
+
+    /// To a tenth of a millisecond.
+    pub fn now_ms(self) -> f64 {
+        (self.start.elapsed().as_micros() / 100) as f64 / 10.0
+    }
+}
+
+pub struct Driver<'a> {
+    pub cast: &'a Cast,
+    pub fleet: &'a Fleet,
+    pub recorder: &'a Recorder,
+    pub clock: Clock,
+    pub until: Stage,
+    /// What has not finished by then is unfinished.
+    pub deadline: Instant,
+}
+
+/// A line of a join's answer.
+#[derive(Deserialize)]
+struct Status {
+    stage: Stage,
+    error: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Sent {
+    event_id: EventId,
+}
+
+impl Driver<'_> {
+    /// Returns when all that is scheduled here has finished, or at the deadline.
+    pub async fn play(&self) {
+        let schedule = &self.cast.schedule;
+        let is_here = |server| self.fleet.contains_key(&server);
+        let arrivals =
+            (0..schedule.arrivals.len()).filter(|&it| is_here(schedule.arrivals[it].server));
+        let users = (0..schedule.users.len()).filter(|&it| is_here(schedule.users[it].server));
+        let faults = schedule.faults.iter().filter(|it| is_here(it.server));
+        let acts: FuturesUnordered<LocalBoxFuture<Record>> = arrivals
+            .map(|number| self.arrive(number).boxed_local())
+            .chain(users.map(|number| self.add_user(number).boxed_local()))
+            .chain(faults.map(|fault| self.strike(fault).boxed_local()))
+            .collect();
+        acts.for_each(async |record| self.recorder.write(&record)).await;
+    }
+
+    async fn arrive(&self, number: usize) -> Record {
+        let (schedule, arrival) = (&self.cast.schedule, &self.cast.schedule.arrivals[number]);
+        let api = &self.fleet[&arrival.server].api;
+        let is_honest = schedule.is_honest(arrival.server);
+        let request = json!({
+            "user": self.cast.first_user(arrival.server),
+            "via": self.cast.names(&arrival.contacts),
+            "until": if is_honest { self.until } else { Stage::Verified },
+        });
+        let is_hopeless = schedule.honest_in_reach(arrival, &arrival.contacts).is_empty();
+        let mut join = Join { arrival: number, ..Join::default() };
+        sleep_until(self.clock.at(arrival.at_ms)).await;
+        let trying = async {
+            while let Err(error) = self.follow(api, &request, &mut join).await {
+                join.error = Some(format!("{error:#}").chars().take(400).collect());
+                if (is_hopeless || !is_honest) && join.answers.is_empty() {
+                    break;
+                }
+                sleep(RETRY).await;
+            }
+        };
+        let _ = timeout_at(self.deadline, trying).await;
+        Record::Join(join)
+    }
+
+    /// One request for a join. Asking again takes up the join that is there.
+    async fn follow(&self, api: &Api, request: &Value, join: &mut Join) -> Result<()> {
+        join.requests += 1;
+        let mut lines = api.join(request).await?;
+        while let Some(line) = lines.next().await? {
+            let now_ms = self.clock.now_ms();
+            let Status { stage, error } = serde_json::from_slice(&line)?;
+            let answer: Answer = serde_json::from_slice(&line)?;
+            if !join.answers.contains(&answer) {
+                join.answers.push(answer);
+            }
+            let is_new = join.reached_ms[stage as usize].is_none();
+            for reached in &mut join.reached_ms[..=stage as usize] {
+                reached.get_or_insert(now_ms);
+            }
+            if let Some(error) = error {
+                bail!("{error}");
+            }
+            if is_new && stage == Stage::WholeState {
+                let page = api.get::<Value>("join/state?type=m.room.power_levels").await;
+                join.power_levels = page.ok().and_then(|page| {
+                    page["entries"][0]["event_id"].as_str().and_then(|id| id.parse().ok())
+                });
+            }
+            if json!(stage) == request["until"] {
+                return Ok(());
+            }
+        }
+        bail!("the answer ends early")
+    }
+
+    async fn add_user(&self, number: usize) -> Record {
+        let user = self.cast.schedule.users[number];
+        let request = json!({"user_id": self.cast.user(number), "membership": "join"});
+        sleep_until(self.clock.at(user.at_ms)).await;
+        let trying = async {
+            loop {
+                match self.fleet[&user.server].api.post("membership", &request).await {
+                    Ok(Sent { event_id }) => return (self.clock.now_ms(), event_id),
+                    Err(_) => sleep(RETRY).await,
+                }
+            }
+        };
+        Record::User(User {
+            user: number,
+            acknowledged: timeout_at(self.deadline, trying).await.ok(),
+        })
+    }
+
+    async fn strike(&self, &Fault { at_ms, server, blow, for_ms }: &Fault) -> Record {
+        let process = &self.fleet[&server];
+        sleep_until(self.clock.at(at_ms)).await;
+        let from_ms = self.clock.now_ms();
+        if let Some(crash) = process.crash() {
+            return Record::Trouble(format!("server {server} has crashed: {crash}"));
+        }
+        match blow {
+            Blow::Kill => process.signal(Signal::KILL),
+            Blow::Pause => process.signal(Signal::STOP),
+        }
+        sleep_until(self.clock.at(at_ms + for_ms)).await;
+        match blow {
+            Blow::Kill => {
+                process.kill();
+                if let Err(error) = process.start() {
+                    return Record::Trouble(format!("server {server} cannot restart: {error:#}"));
+                }
+            }
+            Blow::Pause => process.signal(Signal::CONT),
+        }
+        let is_back = matches!(timeout_at(self.deadline, until_ready(process)).await, Ok(Ok(())));
+        Record::Outage(Outage { server, from_ms, until_ms: is_back.then(|| self.clock.now_ms()) })
+    }
+}

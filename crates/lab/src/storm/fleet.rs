@@ -1,0 +1,203 @@
+//! Setting up and starting one host's servers.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use roomstate_event::Keys;
+use rustix::process::Signal;
+use tokio::time::{sleep, timeout};
+
+use super::api::Api;
+use super::cast::Cast;
+use super::process::Process;
+use super::stock::{Preamble, Stock};
+use crate::misbehave::Conduct;
+
+const STARTING_TIMEOUT: Duration = Duration::from_secs(600);
+const POLL: Duration = Duration::from_millis(50);
+
+/// This host's servers, by their numbers.
+pub type Fleet = BTreeMap<usize, Process>;
+
+/// All that it takes to start servers.
+pub struct Yard<'a> {
+    pub cast: &'a Cast,
+    pub stock: &'a Stock,
+    pub preamble: &'a Preamble,
+    pub stock_folder: &'a Path,
+    /// For the servers' data. The caller removes it.
+    pub folder: &'a Path,
+    pub log_folder: &'a Path,
+    pub roomstate: &'a Path,
+    /// `KEY=VALUE`, for every server.
+    pub settings: &'a [String],
+    pub proxied: bool,
+}
+
+impl Yard<'_> {
+    /// Returns once they are all ready.
+    pub async fn launch(&self, servers: &[usize]) -> Result<Fleet> {
+        self.write_keys()?;
+        let schedule = &self.cast.schedule;
+        let residents_on = |side| {
+            let is_on = move |&it: &usize| it < schedule.residents && schedule.side(it) == side;
+            servers.iter().copied().filter(is_on).collect()
+        };
+        try_join_all([0, 1].map(|side| self.preload(side, residents_on(side)))).await?;
+
+        let mut fleet = Fleet::new();
+        for &server in servers {
+            let process = self.process(server, self.settings_of(server)?)?;
+            process.start()?;
+            fleet.insert(server, process);
+        }
+        for (server, process) in &fleet {
+            until_ready(process)
+                .await
+                .with_context(|| format!("server {server} does not start"))?;
+        }
+        Ok(fleet)
+    }
+
+    /// Everybody has pinned the keys of the generated history, whose servers do not run. Residents
+    /// also have each other's, since they hold each other's joins. All else has to be learnt.
+    fn write_keys(&self) -> Result<()> {
+        let mut keys: Keys = self.stock.manifest.servers().keys();
+        fs::write(self.folder.join("newcomer-keys.json"), keys.to_json())?;
+        for key in (0..self.cast.schedule.residents).map(|it| self.cast.resident_key(it)) {
+            keys.insert(key.server(), key.key_id(), key.verifying_key());
+        }
+        Ok(fs::write(self.folder.join("resident-keys.json"), keys.to_json())?)
+    }
+
+    /// The first resident takes in its side's backlog while it runs alone. The others get copies.
+    async fn preload(&self, side: usize, residents: Vec<usize>) -> Result<()> {
+        let Some((&first, others)) = residents.split_first() else { return Ok(()) };
+        copy_folder(&self.stock_folder.join("common"), &self.data(first))?;
+        let mut settings = self.identity(first)?;
+        // Not on its own port, where peers that are ahead of this host would find it.
+        settings.push("listen=127.0.0.1:0".into());
+        let process = self.process(first, settings)?;
+        process.start()?;
+        until_ready(&process).await.context("the server that preloads does not start")?;
+        process.api.import(self.preamble.backlog(self.stock_folder, side)?).await?;
+        let (held, expected) =
+            (process.api.resolved().await, self.stock.events_at_start(self.cast, side));
+        ensure!(held == Some(expected), "a resident holds {held:?} events, not {expected}");
+        process.signal(Signal::TERM);
+        while process.crash().is_none() {
+            sleep(POLL).await;
+        }
+        others.iter().try_for_each(|&server| copy_folder(&self.data(first), &self.data(server)))
+    }
+
+    fn identity(&self, server: usize) -> Result<Vec<String>> {
+        let is_resident = server < self.cast.schedule.residents;
+        let keys = if is_resident { "resident-keys.json" } else { "newcomer-keys.json" };
+        let mut settings = vec![
+            format!("name={}", self.cast.name(server)),
+            format!("api_listen={}", self.cast.api_address(server)),
+            format!("data={}", self.data(server).display()),
+            format!("keys={}", self.folder.join(keys).display()),
+            "log.level=warn".into(),
+        ];
+        if is_resident {
+            let file = self.folder.join(format!("{server}.key"));
+            fs::write(&file, self.cast.resident_key(server).to_file_text())?;
+            settings.push(format!("signing_key={}", file.display()));
+        }
+        Ok(settings)
+    }
+
+    fn settings_of(&self, server: usize) -> Result<Vec<String>> {
+        let (cast, schedule) = (self.cast, &self.cast.schedule);
+        let list = |key: &str, servers: &[usize]| {
+            (!servers.is_empty()).then(|| format!("{key}={}", cast.names(servers).join(",")))
+        };
+        let mut settings = self.identity(server)?;
+        settings.push(format!("listen={}", cast.listen_address(server)));
+        settings.push("federation.accept_self_signed=true".into());
+        settings.push("federation.allow_private_addresses=true".into());
+        settings.extend(list("peers", &schedule.servers[server].peers));
+        settings.extend(list("federation.notaries", &schedule.notaries));
+        if self.proxied {
+            settings.push(format!("federation.proxy=http://{}", cast.proxy_address(server)));
+        }
+        if let Some(arrival) = schedule.arrivals.iter().find(|it| it.server == server) {
+            settings.extend(list("witnesses.servers", &arrival.witnesses));
+            settings.push(format!("witnesses.threshold={}", arrival.threshold));
+        }
+        settings.extend_from_slice(self.settings);
+        Ok(settings)
+    }
+
+    fn process(&self, server: usize, settings: Vec<String>) -> Result<Process> {
+        let mut command = self.program(server)?;
+        for setting in settings {
+            command.args(["--set", &setting]);
+        }
+        let api = Api::new(&self.cast.api_address(server), &self.stock.manifest.room_id)?;
+        let log = self.log_folder.join(format!("server-{server}.log"));
+        Ok(Process::new(command, api, self.data(server), log))
+    }
+
+    fn program(&self, server: usize) -> Result<Command> {
+        let servers = &self.cast.schedule.servers;
+        let Some(conduct) = servers[server].conduct else {
+            let mut command = Command::new(self.roomstate);
+            command.arg("serve");
+            return Ok(command);
+        };
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["misbehave", "--conduct", &format!("{conduct:?}").to_lowercase()]);
+        // All that is made during the storm descends from this event, on both sides.
+        command.args(["--lie-at", &self.preamble.joins[0].id().to_string()]);
+        if conduct == Conduct::Vouch {
+            let lies = |&it: &usize| servers[it].conduct == Some(Conduct::Lie);
+            let is_apart = |&it: &usize| !self.cast.schedule.connects(server, it, 0);
+            let liar = (server..servers.len()).chain(0..server).filter(lies).min_by_key(is_apart);
+            command.args(["--vouch-for", &self.cast.name(liar.context("a fake needs a liar")?)]);
+        }
+        Ok(command)
+    }
+
+    fn data(&self, server: usize) -> PathBuf {
+        self.folder.join(server.to_string())
+    }
+}
+
+/// Waits for `/ready`, and fails if the server ends or takes very long.
+pub async fn until_ready(process: &Process) -> Result<()> {
+    let waiting = async {
+        while !process.api.is_ready().await {
+            if let Some(crash) = process.crash() {
+                bail!("{crash}");
+            }
+            sleep(POLL).await;
+        }
+        Ok(())
+    };
+    timeout(STARTING_TIMEOUT, waiting).await.context("it is not ready in time")?
+}
+
+fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from).with_context(|| format!("cannot read {}", from.display()))? {
+        let entry = entry?;
+        let target = to.join(entry.file_name());
+        if entry.path().is_dir() {
+            copy_folder(&entry.path(), &target)?;
+        } else {
+            fs::copy(entry.path(), &target)
+                .with_context(|| format!("cannot write {}", target.display()))?;
+            // Or the server's first fsync would pay for it, in the middle of the storm.
+            fs::File::open(&target)?.sync_all()?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,192 @@
+//! One host's share of a storm, from starting its servers to its last record.
+
+use std::collections::HashSet;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use futures::future::join_all;
+use roomstate_server::join::Stage;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::drive::{Clock, Driver};
+use super::fleet::{Fleet, Yard};
+use super::network::Network;
+use super::observe::Observer;
+use super::process::sent_by_machine_mib;
+use super::records::{Ending, Record, Recorder, Usage};
+
+/// For gossip links to form, which residents have had for long when a real storm comes.
+const WARM_UP: Duration = Duration::from_secs(3);
+/// How long the last events get to spread before the servers must agree.
+const SETTLING: Duration = Duration::from_secs(30);
+/// The same across hosts, from the deadline on. Nearly all joins have ended long before.
+pub const LAST_WAIT: Duration = Duration::from_secs(10);
+const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Host<'a> {
+    pub yard: Yard<'a>,
+    pub recorder: &'a Recorder,
+    pub until: Stage,
+    /// How long joins may go on after the schedule's end.
+    pub patience: Duration,
+    /// This host's number, and when all hosts start. Without it, every machine is played here.
+    pub share: Option<(usize, SystemTime)>,
+}
+
+impl Host<'_> {
+    pub async fn run(&self) -> Result<()> {
+        let (cast, schedule) = (self.yard.cast, &self.yard.cast.schedule);
+        let is_here = |&server: &usize| {
+            self.share.is_none_or(|(host, _)| schedule.servers[server].machine == host)
+        };
+        let servers: Vec<_> = (0..schedule.servers.len()).filter(is_here).collect();
+        let network = match self.yard.proxied {
+            true => Some(Network::start(cast).await?),
+            false => None,
+        };
+        eprintln!("starting {} servers", servers.len());
+        let fleet = Arc::new(self.yard.launch(&servers).await?);
+        let clock = self.await_start(&fleet).await;
+        let sent_before = sent_by_machine_mib();
+
+        eprintln!("the storm begins, and lasts {} s", schedule.duration_ms / 1000);
+        let (measuring, is_over) = mpsc::channel::<()>();
+        let measured = Arc::downgrade(&fleet);
+        std::thread::spawn(move || {
+            while is_over.recv_timeout(MEASURING_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
+                measured
+                    .upgrade()
+                    .iter()
+                    .flat_map(|it| it.values())
+                    .for_each(|it| drop(it.measure()));
+            }
+        });
+        let observers = self.play(&fleet, clock, network.as_deref()).await;
+        drop(measuring);
+
+        self.record_usage(&fleet, network.as_deref());
+        let sent_mib = sent_by_machine_mib().zip(sent_before).map(|(now, before)| now - before);
+        self.record_endings(&fleet).await;
+        for observer in &observers {
+            self.record_timeline(&fleet, observer).await;
+        }
+        let (host, sent_mib) = self.share.map_or((0, None), |(host, _)| (host, sent_mib));
+        self.recorder.write(&Record::Done { host, sent_mib });
+        fleet.values().for_each(|process| process.kill());
+        Ok(())
+    }
+
+    async fn await_start(&self, fleet: &Fleet) -> Clock {
+        let wait = self.share.map_or(Ok(WARM_UP), |(_, at)| at.duration_since(SystemTime::now()));
+        let start = match wait {
+            Ok(wait) => Instant::now() + wait,
+            Err(late) => {
+                let late = late.duration();
+                self.recorder.trouble(format!("a host was ready {late:.0?} after the start"));
+                Instant::now().checked_sub(late).unwrap_or_else(Instant::now)
+            }
+        };
+        eprintln!("ready, with {:.0?} to spare", start - Instant::now());
+        sleep_until(start - Duration::from_secs(1)).await;
+        let Yard { cast, stock, .. } = self.yard;
+        for (&server, process) in fleet.range(..cast.schedule.residents) {
+            let expected = stock.events_at_start(cast, cast.schedule.side(server));
+            if Instant::now() < start && process.api.resolved().await > Some(expected) {
+                self.recorder.trouble(format!("server {server} has heard from the other side"));
+            }
+        }
+        fleet.values().for_each(|process| process.forget_cpu_time());
+        // One machine can wait for itself. Several have to keep to the clock.
+        Clock { start: if self.share.is_some() { start } else { start.max(Instant::now()) } }
+    }
+
+    async fn play(&self, fleet: &Fleet, clock: Clock, network: Option<&Network>) -> Vec<Observer> {
+        let (cast, schedule) = (self.yard.cast, &self.yard.cast.schedule);
+        let deadline = clock.at(schedule.duration_ms) + self.patience;
+        let driver =
+            Driver { cast, fleet, recorder: self.recorder, clock, until: self.until, deadline };
+        let healing = async {
+            if let Some((network, heal_ms)) = network.zip(schedule.heal_ms) {
+                sleep_until(clock.at(heal_ms)).await;
+                network.heal();
+            }
+        };
+        let playing = async {
+            tokio::join!(driver.play(), healing);
+            match self.share {
+                // No host knows whether the others still need its servers.
+                Some(_) => sleep_until(deadline + LAST_WAIT).await,
+                None => drop(timeout(SETTLING, self.until_level(fleet)).await),
+            }
+        };
+        let mut observers: Vec<_> =
+            fleet.range(..schedule.residents).map(|(&server, _)| Observer::new(server)).collect();
+        let watching = observers.iter_mut().map(|it| {
+            let api = &fleet[&it.server].api;
+            it.watch(api, clock)
+        });
+        tokio::select! {
+            () = playing => {}
+            _ = join_all(watching) => {}
+        }
+        observers
+    }
+
+    /// Returns once the honest servers that hold the room have had as many events for a while.
+    async fn until_level(&self, fleet: &Fleet) {
+        let honest = fleet.iter().filter(|(server, _)| self.must_agree(**server));
+        let mut last = HashSet::new();
+        loop {
+            let counts = join_all(honest.clone().map(|(_, it)| it.api.resolved())).await;
+            let counts: HashSet<_> = counts.into_iter().flatten().collect();
+            if counts.len() == 1 && counts == last {
+                return;
+            }
+            last = counts;
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    fn must_agree(&self, server: usize) -> bool {
+        let schedule = &self.yard.cast.schedule;
+        schedule.is_honest(server) && (server < schedule.residents || self.until == Stage::Resident)
+    }
+
+    fn record_usage(&self, fleet: &Fleet, network: Option<&Network>) {
+        for (&server, process) in fleet {
+            if let Some(crash) = process.crash() {
+                self.recorder.trouble(format!("server {server} has crashed: {crash}"));
+            }
+            let sent_mib = network.map(|it| it.sent_bytes(server) as f64 / f64::from(1 << 20));
+            self.recorder.write(&Record::Usage(Usage { server, sent_mib, ..process.measure() }));
+        }
+    }
+
+    async fn record_endings(&self, fleet: &Fleet) {
+        let servers = fleet.iter().filter(|(server, _)| self.must_agree(**server));
+        let endings = servers.map(async |(&server, process)| Ending {
+            server,
+            state: process.api.get("state?inline=false").await.ok(),
+        });
+        join_all(endings).await.into_iter().for_each(|it| self.recorder.write(&Record::Ending(it)));
+    }
+
+    /// A resident writes down the events that come from its own machine and from the next one.
+    /// So each is written twice, however many machines there are.
+    async fn record_timeline(&self, fleet: &Fleet, observer: &Observer) {
+        let Yard { cast, stock, preamble, .. } = self.yard;
+        let (schedule, server) = (&cast.schedule, observer.server);
+        let own = schedule.servers[server].machine;
+        let is_near = |it: &usize| {
+            [own, (own + 1) % schedule.machines].contains(&schedule.servers[*it].machine)
+        };
+        let origins = (0..schedule.servers.len()).filter(is_near).map(|it| cast.name(it)).collect();
+        match observer.records(&fleet[&server].api, (cast, stock, preamble), &origins).await {
+            Ok(records) => records.iter().for_each(|record| self.recorder.write(record)),
+            Err(error) => {
+                self.recorder.trouble(format!("server {server} exports nothing: {error:#}"))
+            }
+        }
+    }
+}

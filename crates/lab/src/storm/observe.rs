@@ -1,0 +1,100 @@
+//! When each resident had which event, found out without giving its room any work.
+//!
+//! While the storm runs, only the number of resolved events is read. A server exports its events
+//! in the order in which it resolved them, so afterwards that gives each event its time.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use anyhow::Result;
+use roomstate_event::{EventId, Pdu};
+use serde_json::value::RawValue;
+use tokio::time::sleep;
+
+use super::api::Api;
+use super::cast::Cast;
+use super::drive::Clock;
+use super::records::{Record, Timeline};
+use super::stock::{Preamble, Stock, VERSION};
+
+/// Times of arrival are late by up to this much.
+const POLL: Duration = Duration::from_millis(50);
+
+/// Which of the two sides' tips are among each event's ancestors.
+pub struct Descent(HashMap<EventId, [bool; 2]>);
+
+impl Descent {
+    pub fn new(Preamble { tips, .. }: &Preamble) -> Self {
+        Self([(tips[0].id(), [true, false]), (tips[1].id(), [false, true])].into())
+    }
+
+    /// Takes events with their ancestors first.
+    pub fn add(&mut self, event: &Pdu) {
+        let parents = || event.prev_events().iter().filter_map(|id| self.0.get(id));
+        let sides = [0, 1].map(|side| parents().any(|sides| sides[side]));
+        self.0.entry(event.id()).or_insert(sides);
+    }
+
+    pub fn is_from_both(&self, id: &EventId) -> bool {
+        self.0.get(id) == Some(&[true; 2])
+    }
+}
+
+/// One resident's count of events, each time that it was seen to change.
+pub struct Observer {
+    pub server: usize,
+    counts: Vec<(u32, usize)>,
+}
+
+impl Observer {
+    pub fn new(server: usize) -> Self {
+        Self { server, counts: Vec::new() }
+    }
+
+    /// Runs until it is dropped.
+    pub async fn watch(&mut self, api: &Api, clock: Clock) {
+        loop {
+            if let Some(count) = api.resolved().await
+                && self.counts.last().is_none_or(|&(_, last)| count > last)
+            {
+                self.counts.push((clock.now_ms() as u32, count));
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// The resident's timeline, and those of its new events that come from `origins`.
+    pub async fn records(
+        &self,
+        api: &Api,
+        (cast, stock, preamble): (&Cast, &Stock, &Preamble),
+        origins: &HashSet<String>,
+    ) -> Result<Vec<Record>> {
+        let schedule = &cast.schedule;
+        let probes = (0..schedule.users.len()).step_by(schedule.probe_stride());
+        let probes: HashMap<_, _> = probes.map(|user| cast.user(user)).zip(0..).collect();
+        let (probes_ms, mut descent) = (vec![None; probes.len()], Descent::new(preamble));
+        let mut timeline = Timeline { server: self.server, probes_ms, merged_ms: None };
+
+        let mut position = stock.events_at_start(cast, schedule.side(self.server));
+        let (mut lines, mut records) = (api.export(position).await?, Vec::new());
+        while let Some(line) = lines.next().await? {
+            let event = Pdu::parse(line.trim_ascii_end(), VERSION)?;
+            let seen = self.counts.partition_point(|&(_, count)| count <= position);
+            let seen_ms = self.counts.get(seen).map(|&(ms, _)| ms);
+            descent.add(&event);
+            if descent.is_from_both(&event.id()) {
+                timeline.merged_ms = timeline.merged_ms.or(seen_ms);
+            }
+            if let Some(&probe) = probes.get(event.sender()) {
+                timeline.probes_ms[probe] = timeline.probes_ms[probe].or(seen_ms);
+            }
+            if origins.contains(event.origin()) {
+                records.push(Record::Event(RawValue::from_string(event.to_json())?));
+            }
+            position += 1;
+        }
+        records.push(Record::Timeline(timeline));
+        Ok(records)
+    }
+}

@@ -1,0 +1,193 @@
+//! What a machine writes down: one JSON object a line. Nothing here is judged yet.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use roomstate_event::EventId;
+use roomstate_server::join::Stage;
+use serde::{Deserialize, Serialize};
+
+use super::harborline::Weather;
+use super::schedule::Schedule;
+use super::stock::Stock;
+
+/// Times are milliseconds from the storm's start.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Record {
+    /// Written by the first host alone.
+    Setup(Box<Setup>),
+    Join(Join),
+    User(User),
+    Outage(Outage),
+    /// An event that was made during the storm.
+    Event(Box<serde_json::value::RawValue>),
+    Timeline(Timeline),
+    Ending(Ending),
+    Usage(Usage),
+    /// Something that spoils the run, such as a server that has crashed.
+    Trouble(String),
+    /// A host's last record.
+    Done {
+        host: usize,
+        /// What its busiest network interface has sent, if there are several hosts.
+        sent_mib: Option<f64>,
+    },
+}
+
+/// All that it takes to work out the cast and the room again.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Setup {
+    pub script: Script,
+    pub hosts: Vec<String>,
+    pub first_port: u16,
+    pub until: Stage,
+    pub stock: Stock,
+}
+
+/// A drawn schedule is recorded as its seed, because at full size it takes a megabyte.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Script {
+    Drawn(Weather),
+    Given(Box<Schedule>),
+}
+
+impl Script {
+    pub fn schedule(&self) -> Result<Schedule> {
+        let schedule = match self {
+            Self::Drawn(weather) => weather.schedule(),
+            Self::Given(schedule) => Schedule::clone(schedule),
+        };
+        schedule.check().context("the schedule cannot be run")?;
+        Ok(schedule)
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Join {
+    /// Its place in the schedule's `arrivals`.
+    pub arrival: usize,
+    /// When each of the three stages was reported.
+    pub reached_ms: [Option<f64>; 3],
+    /// Every different answer that it gave. There should be one.
+    pub answers: Vec<Answer>,
+    /// The power levels in its whole state, if that could be asked for.
+    pub power_levels: Option<EventId>,
+    pub requests: usize,
+    /// The last refusal.
+    pub error: Option<String>,
+}
+
+/// The fields of a join's status that are checked or reported.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    pub event_id: EventId,
+    pub status: String,
+    pub state_hash: String,
+    pub entries: u64,
+    pub basis: String,
+    pub sender: String,
+    pub certificate_bytes: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct User {
+    /// Its place in the schedule's `users`.
+    pub user: usize,
+    pub acknowledged: Option<(f64, EventId)>,
+}
+
+/// From a kill or a pause until the server is ready again.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Outage {
+    pub server: usize,
+    pub from_ms: f64,
+    pub until_ms: Option<f64>,
+}
+
+/// When an honest resident had resolved what.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Timeline {
+    pub server: usize,
+    /// The users' joins that are timed, in the schedule's order.
+    pub probes_ms: Vec<Option<u32>>,
+    /// When it held both sides and had resolved an event that descends from both.
+    pub merged_ms: Option<u32>,
+}
+
+/// A server's current state, once all is quiet.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ending {
+    pub server: usize,
+    pub state: Option<Current>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Current {
+    pub heads: Vec<EventId>,
+    pub state_hash: String,
+}
+
+/// What one server has used. Memory, disk and connections are peaks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub server: usize,
+    pub memory_mib: f64,
+    pub disk_mib: f64,
+    pub cpu_seconds: f64,
+    pub connections: usize,
+    /// Known only where the network is simulated.
+    pub sent_mib: Option<f64>,
+}
+
+/// One host's file of records. Each is written at once, so that a run can be looked at midway.
+pub struct Recorder(Mutex<File>);
+
+impl Recorder {
+    pub fn create(folder: &Path, host: usize) -> Result<(Self, PathBuf)> {
+        let path = folder.join(format!("records-{host}.jsonl"));
+        let file = fs::create_dir_all(folder).and_then(|()| File::create(&path));
+        let file = file.with_context(|| format!("cannot write {}", path.display()))?;
+        Ok((Self(Mutex::new(file)), path))
+    }
+
+    /// A failure shows in the report, as a join that is unfinished or a host that is not done.
+    pub fn write(&self, record: &Record) {
+        let line = serde_json::to_string(record).unwrap_or_default() + "\n";
+        if let Err(error) = self.0.lock().write_all(line.as_bytes()) {
+            eprintln!("cannot write a record: {error}");
+        }
+    }
+
+    pub fn trouble(&self, text: String) {
+        eprintln!("{text}");
+        self.write(&Record::Trouble(text));
+    }
+}
+
+/// The records in these files, and in the files of records anywhere below these folders.
+pub fn read(paths: &[PathBuf]) -> Result<Vec<Record>> {
+    let (mut records, mut paths) = (Vec::new(), paths.to_vec());
+    while let Some(path) = paths.pop() {
+        let context = || format!("cannot read {}", path.display());
+        if path.is_dir() {
+            for entry in fs::read_dir(&path).with_context(context)? {
+                let entry = entry?;
+                if entry.path().is_dir()
+                    || entry.file_name().as_encoded_bytes().starts_with(b"records-")
+                {
+                    paths.push(entry.path());
+                }
+            }
+        } else {
+            for line in fs::read_to_string(&path).with_context(context)?.lines() {
+                records.push(serde_json::from_str(line).with_context(context)?);
+            }
+        }
+    }
+    Ok(records)
+}

@@ -1,0 +1,162 @@
+//! All that happens in a storm, decided before it begins. `docs/storm.md` describes the JSON.
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::misbehave::Conduct;
+
+/// Machines are split into this many sites. The partition runs between the two halves.
+pub const SITES: usize = 8;
+
+/// Servers are named by their place in `servers`, and times are milliseconds from the start.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Schedule {
+    pub machines: usize,
+    /// So many of the first servers hold the room. The others are newcomers.
+    pub residents: usize,
+    pub servers: Vec<Server>,
+    /// Every server's notaries.
+    pub notaries: Vec<usize>,
+    pub arrivals: Vec<Arrival>,
+    #[serde(default)]
+    pub users: Vec<UserJoin>,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+    /// When the partition ends. It has been there since before the servers started.
+    #[serde(default)]
+    pub heal_ms: Option<u64>,
+    /// Between each two sites. Without it, the network is left as it is.
+    #[serde(default)]
+    pub round_trips_ms: Option<[[u64; SITES]; SITES]>,
+    pub duration_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Server {
+    pub machine: usize,
+    /// How it misbehaves, unless it is honest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub conduct: Option<Conduct>,
+    /// A resident's `peers` setting.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub peers: Vec<usize>,
+}
+
+/// A newcomer's join.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Arrival {
+    pub at_ms: u64,
+    pub server: usize,
+    pub contacts: Vec<usize>,
+    pub witnesses: Vec<usize>,
+    pub threshold: usize,
+}
+
+/// A new user of a resident joins the room.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UserJoin {
+    pub at_ms: u64,
+    pub server: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    pub at_ms: u64,
+    pub server: usize,
+    pub blow: Blow,
+    /// After this long the server is started again, or woken.
+    pub for_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Blow {
+    Kill,
+    Pause,
+}
+
+impl Schedule {
+    /// Refuses a schedule that cannot be run. The other methods rely on this.
+    pub fn check(&self) -> Result<()> {
+        ensure!((1..=self.servers.len()).contains(&self.residents), "there must be residents");
+        let mut named = (self.servers.iter().flat_map(|it| &it.peers).chain(&self.notaries))
+            .chain(self.arrivals.iter().flat_map(|it| it.contacts.iter().chain(&it.witnesses)))
+            .chain(self.faults.iter().map(|it| &it.server));
+        ensure!(named.all(|&server| server < self.servers.len()), "a server is not in `servers`");
+        let mut waiting = vec![true; self.servers.len()];
+        for &Arrival { server, .. } in &self.arrivals {
+            let is_new = waiting.get_mut(server).is_some_and(std::mem::take);
+            ensure!(is_new && server >= self.residents, "server {server} cannot arrive");
+        }
+        ensure!(self.users.iter().all(|it| it.server < self.residents), "users need a resident");
+        ensure!(self.servers.iter().all(|it| it.machine < self.machines), "too few `machines`");
+        let mut has_resident = vec![false; self.machines];
+        self.servers[..self.residents].iter().for_each(|it| has_resident[it.machine] = true);
+        ensure!(!has_resident.contains(&false), "every machine needs a resident");
+        Ok(())
+    }
+
+    /// Machines are dealt to the sites in contiguous blocks.
+    pub fn site_of_machine(&self, machine: usize) -> usize {
+        machine * SITES / self.machines
+    }
+
+    pub fn site(&self, server: usize) -> usize {
+        self.site_of_machine(self.servers[server].machine)
+    }
+
+    /// 0 or 1. Without a partition, all are on side 0.
+    pub fn side(&self, server: usize) -> usize {
+        usize::from(self.heal_ms.is_some() && self.site(server) >= SITES / 2)
+    }
+
+    pub fn is_honest(&self, server: usize) -> bool {
+        self.servers[server].conduct.is_none()
+    }
+
+    /// Whether the partition lets one reach the other.
+    pub fn connects(&self, one: usize, other: usize, at_ms: u64) -> bool {
+        self.side(one) == self.side(other) || self.heal_ms.is_none_or(|heal| at_ms >= heal)
+    }
+
+    pub fn round_trip_ms(&self, one: usize, other: usize) -> u64 {
+        let apart = self.servers[one].machine != self.servers[other].machine;
+        let table = self.round_trips_ms.as_ref().filter(|_| apart);
+        table.map_or(0, |table| table[self.site(one)][self.site(other)])
+    }
+
+    /// Those among `servers` that are honest, and that the partition lets the newcomer reach.
+    pub fn honest_in_reach(&self, arrival: &Arrival, servers: &[usize]) -> Vec<usize> {
+        let helps = |&server: &usize| {
+            self.is_honest(server) && self.connects(arrival.server, server, arrival.at_ms)
+        };
+        servers.iter().copied().filter(helps).collect()
+    }
+
+    /// What stage 1 would take if only round trips counted, through the best honest contact.
+    ///
+    /// TCP, TLS, the template and the join take one each. Witnesses are connected to meanwhile,
+    /// and asked once the template is there. Keys and the join's second copy are taken as free.
+    pub fn floor_ms(&self, arrival: &Arrival) -> Option<u64> {
+        let round_trip = |server| self.round_trip_ms(arrival.server, server);
+        let through = |contact| {
+            let witnesses = self.honest_in_reach(arrival, &arrival.witnesses).into_iter();
+            let mut heard: Vec<_> = (witnesses.filter(|&it| it != contact).map(round_trip))
+                .map(|witness| (3 * round_trip(contact)).max(2 * witness) + witness)
+                .collect();
+            heard.sort_unstable();
+            Some((4 * round_trip(contact)).max(*heard.get(arrival.threshold.checked_sub(1)?)?))
+        };
+        self.honest_in_reach(arrival, &arrival.contacts).into_iter().filter_map(through).min()
+    }
+
+    /// Residents time the arrival of one user's join in so many, which keeps their records small.
+    pub fn probe_stride(&self) -> usize {
+        self.users.len().div_ceil(200).max(1)
+    }
+}
