@@ -72,7 +72,10 @@ impl Cast {
     /// A host with a loopback address keeps to it, so that several fit on one machine.
     fn address(&self, server: usize, otherwise: &str, offset: u16) -> String {
         let (host, port) = &self.places[server];
-        let is_loopback = host.parse().is_ok_and(|address: IpAddr| address.is_loopback());
-        format!("{}:{}", if is_loopback { host } else { otherwise }, port + offset)
+        format!("{}:{}", if is_loopback(host) { host } else { otherwise }, port + offset)
     }
+}
+
+pub fn is_loopback(host: &str) -> bool {
+    host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
 }

@@ -42,7 +42,7 @@ impl Host<'_> {
         };
         let servers: Vec<_> = (0..schedule.servers.len()).filter(is_here).collect();
         let network = match self.yard.proxied {
-            true => Some(Network::start(cast).await?),
+            true => Some(Network::start(cast, &servers).await?),
             false => None,
         };
         eprintln!("starting {} servers", servers.len());
@@ -59,7 +59,7 @@ impl Host<'_> {
                     .upgrade()
                     .iter()
                     .flat_map(|it| it.values())
-                    .for_each(|it| drop(it.measure()));
+                    .for_each(|it| _ = it.measure());
             }
         });
         let observers = self.play(&fleet, clock, network.as_deref()).await;

@@ -84,9 +84,9 @@ fn play(args: &Args, hosts: Option<Vec<String>>, folder: &Path) -> Result<PathBu
             schedule.machines
         );
     }
-    let proxied =
-        hosts.is_none() && (schedule.round_trips_ms.is_some() || schedule.heal_ms.is_some());
     let hosts = hosts.unwrap_or_else(|| vec![own_loopback_address()]);
+    let is_rough = schedule.round_trips_ms.is_some() || schedule.heal_ms.is_some();
+    let proxied = is_rough && hosts.iter().all(|host| cast::is_loopback(host));
     let cast = Cast::new(schedule, &hosts, args.first_port)?;
 
     let roomstate = args.roomstate()?;

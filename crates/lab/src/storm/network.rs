@@ -37,17 +37,17 @@ pub struct Network {
 }
 
 impl Network {
-    /// Opens every server's proxy. If the schedule has a partition, it is in force.
-    pub async fn start(cast: &Cast) -> Result<Arc<Self>> {
+    /// Opens these servers' proxies. If the schedule has a partition, it is in force.
+    pub async fn start(cast: &Cast, local: &[usize]) -> Result<Arc<Self>> {
         let servers = 0..cast.schedule.servers.len();
         let network = Arc::new(Self {
             cast: cast.clone(),
             by_name: servers.clone().map(|server| (cast.name(server), server)).collect(),
             healed: AtomicBool::new(false),
             uplinks: (0..cast.schedule.machines).map(|_| Mutex::new(Instant::now())).collect(),
-            sent_bytes: servers.clone().map(|_| AtomicU64::new(0)).collect(),
+            sent_bytes: servers.map(|_| AtomicU64::new(0)).collect(),
         });
-        for server in servers {
+        for &server in local {
             let address = cast.proxy_address(server);
             let listener = TcpListener::bind(&address).await;
             let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
