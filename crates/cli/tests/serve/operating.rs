@@ -7,7 +7,7 @@ use roomstate_event::RoomVersion;
 use roomstate_lab::hostile;
 use serde_json::json;
 
-use crate::harness::{Node, room_path};
+use crate::harness::{Node, eventually, room_path};
 
 #[test]
 fn the_api_needs_a_token_off_loopback_and_checks_it_anywhere() {
@@ -92,4 +92,25 @@ fn overload_refuses_with_a_hint_and_loses_nothing() {
     assert!(refusals > 0);
     rooms.iter().for_each(|room| node.assert_resolves(&room.pdus));
     assert_eq!(node.get("/_roomstate/v1/rooms").json["rooms"][15]["waiting"], json!(0));
+}
+
+#[test]
+fn a_server_that_lost_its_key_with_its_data_waits_for_a_notary() {
+    let (node, peer) = (Node::new(), Node::new());
+    let mut node = node.with("--peer", &peer.name).started();
+    let peer = peer.with("--peer", &node.name).started();
+    eventually(|| node.get("/ready").status == 200);
+    let current = room_path(&node.create_room(json!({"creator": node.user("alice")})), "state");
+    let before = node.get(&current).json["state_hash"].clone();
+
+    node.kill();
+    fs::remove_dir_all(node.path("data")).unwrap();
+    node.start();
+    eventually(|| fs::read_to_string(node.path("log")).unwrap().contains("no longer know"));
+    node.get(&current).assert_error(503, "M_UNKNOWN");
+
+    node.kill();
+    let node = node.with("--notary", &peer.name).started();
+    eventually(|| node.get("/ready").status == 200);
+    assert_eq!(node.get(&current).json["state_hash"], before);
 }

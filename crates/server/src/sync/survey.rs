@@ -1,7 +1,7 @@
 //! Learning from the configured peers which rooms to hold. After a wipe, only they know.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant};
 
 use axum::extract::{Query, State};
@@ -122,8 +122,13 @@ async fn survey(
         page.version = *first_version.get_or_insert(page.version);
         let mut creates: Vec<_> = page.creates.iter().filter_map(|it| parse_create(it)).collect();
         creates.retain(|create| server.rooms.get(create.room_id()).is_none());
-        let new = creates.len();
+        let own =
+            |creates: &[Pdu]| creates.iter().filter(|it| it.origin() == server.name()).count();
+        let (new, own_listed) = (creates.len(), own(&creates));
         let signed = server.keep_signed(creates, peer).await;
+        if standing == Standing::Behind && own(&signed) < own_listed {
+            return Err(lost_own_key(peer));
+        }
         if signed.len() < new {
             // Its key may turn up, so the list is to be read again.
             (page.version, first_version) = (0, Some(0));
@@ -140,6 +145,19 @@ async fn survey(
         }
     }
     Err(ClientError::BadResponse("more rooms than this server may hold".into()))
+}
+
+/// Becoming ready without such a room would make its acknowledged events look lost.
+fn lost_own_key(peer: &str) -> ClientError {
+    static TOLD: Once = Once::new();
+    TOLD.call_once(|| {
+        tracing::error!(
+            peer,
+            "a room of ours was signed with a key that we no longer know: restore signing_key, \
+             pin the old key with `keys`, or name a notary that knows it"
+        );
+    });
+    ClientError::BadResponse("a room of ours under an unknown key".into())
 }
 
 fn parse_create(json: &RawValue) -> Option<Pdu> {
