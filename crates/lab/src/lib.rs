@@ -3,6 +3,8 @@
 //! Each subcommand of `roomstate-lab` is one module, with its `Args` and a `run` function.
 
 pub mod bench;
+#[cfg(target_os = "linux")]
+pub mod faults;
 pub mod generate;
 mod graph;
 pub mod hostile;

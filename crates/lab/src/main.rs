@@ -14,6 +14,9 @@ enum Command {
     Judge(roomstate_lab::judge::Args),
     /// Measure speed and memory against their targets.
     Bench(roomstate_lab::bench::Args),
+    /// Check every promise while real servers fail under load.
+    #[cfg(target_os = "linux")]
+    Faults(roomstate_lab::faults::Args),
     /// Have a real Synapse join rooms that live on roomstate servers.
     Interop(roomstate_lab::interop::Args),
     /// Measure gossip, healing and refilling between real servers.
@@ -29,6 +32,8 @@ fn main() -> ExitCode {
         Command::Generate(args) => roomstate_lab::generate::run(args),
         Command::Judge(args) => roomstate_lab::judge::run(args),
         Command::Bench(args) => roomstate_lab::bench::run(args),
+        #[cfg(target_os = "linux")]
+        Command::Faults(args) => roomstate_lab::faults::run(args),
         Command::Interop(args) => roomstate_lab::interop::run(args),
         Command::Spread(args) => roomstate_lab::spread::run(args),
         Command::Storm(args) => roomstate_lab::storm::run(*args),

@@ -4,6 +4,6 @@ mod network;
 mod process;
 mod resident;
 
-pub use network::{Network, Traffic};
+pub use network::{Fate, Hop, Network, Traffic};
 pub use process::{Process, call, eventually, free_port};
 pub use resident::{Resident, roomstate_binary};

@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -34,10 +34,36 @@ pub struct Traffic {
     pub received_bytes: u64,
 }
 
+/// Some bytes on their way between two servers.
+#[derive(Clone, Copy, Debug)]
+pub struct Hop<'a> {
+    /// The one that opened the connection.
+    pub caller: &'a str,
+    /// The one that sent them.
+    pub from: &'a str,
+    /// The one that they are for.
+    pub to: &'a str,
+}
+
+/// What becomes of bytes on their way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// They arrive.
+    Pass,
+    /// They take this much longer.
+    Delay(Duration),
+    /// They are lost, and so is all that follows them on that connection.
+    Drop,
+    /// The connection is closed.
+    Reset,
+}
+
+type Impairment = Box<dyn Fn(Hop) -> Fate + Send + Sync>;
 type RoundTrip = Box<dyn Fn(&str, &str) -> Duration + Send + Sync>;
 
 struct Shared {
     round_trip: RoundTrip,
+    impairment: OnceLock<Impairment>,
     state: Mutex<State>,
 }
 
@@ -53,7 +79,11 @@ impl Network {
     pub fn new(
         round_trip: impl Fn(&str, &str) -> Duration + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let shared = Arc::new(Shared { round_trip: Box::new(round_trip), state: Mutex::default() });
+        let shared = Arc::new(Shared {
+            round_trip: Box::new(round_trip),
+            impairment: OnceLock::new(),
+            state: Mutex::default(),
+        });
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         Ok(Self { runtime, shared })
@@ -76,6 +106,11 @@ impl Network {
     /// was used across the cut stays open and silent for good, as when a firewall has forgotten it.
     pub fn split<'a>(&self, side: impl IntoIterator<Item = &'a str>) {
         self.shared.state().apart = side.into_iter().map(Into::into).collect();
+    }
+
+    /// Lets `fate` decide on every read from now on. Only the first call counts.
+    pub fn impair(&self, fate: impl Fn(Hop) -> Fate + Send + Sync + 'static) {
+        self.shared.impairment.get_or_init(|| Box::new(fate));
     }
 
     /// What a server has on the wire.
@@ -113,9 +148,9 @@ impl Shared {
         };
         count(1);
         let ((caller_in, caller_out), (called_in, called_out)) = (caller.split(), called.split());
-        let _ = tokio::join!(
-            self.carry(caller_in, called_out, &from, &to),
-            self.carry(called_in, caller_out, &to, &from),
+        let _ = tokio::try_join!(
+            self.carry(caller_in, called_out, Hop { caller: &from, from: &from, to: &to }),
+            self.carry(called_in, caller_out, Hop { caller: &from, from: &to, to: &from }),
         );
         count(-1);
         Ok(())
@@ -125,9 +160,9 @@ impl Shared {
         &self,
         mut input: ReadHalf<'_>,
         mut output: WriteHalf<'_>,
-        from: &str,
-        to: &str,
+        hop: Hop<'_>,
     ) -> io::Result<()> {
+        let Hop { from, to, .. } = hop;
         let delay = (self.round_trip)(from, to) / 2;
         let (line, mut arriving) = mpsc::channel(IN_FLIGHT);
         let reading = async move {
@@ -141,6 +176,12 @@ impl Shared {
             let mut dead = false;
             while let Some((due, bytes)) = arriving.recv().await {
                 sleep_until(due).await;
+                match self.impairment.get().map_or(Fate::Pass, |fate| fate(hop)) {
+                    Fate::Pass => {}
+                    Fate::Delay(extra) => sleep_until(due + extra).await,
+                    Fate::Drop => dead = true,
+                    Fate::Reset => return Err(io::ErrorKind::ConnectionReset.into()),
+                }
                 dead = dead || !self.passes(from, to, bytes.len());
                 if !dead {
                     output.write_all(&bytes).await?;

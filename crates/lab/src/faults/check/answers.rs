@@ -1,0 +1,108 @@
+//! Whether each answer, taken by itself, is right.
+
+use std::collections::HashMap;
+
+use roomstate_event::EventId;
+
+use super::{Findings, Oracle, Promise, seconds};
+use crate::faults::record::{Asked, Call, Got, Micros, Place, Proof, Record};
+
+/// Every state is the offline one, and every certificate holds. So no state changes, either.
+pub fn are_right(record: &Record, calls: &[&Call], oracle: &mut Oracle, findings: &mut Findings) {
+    for (call, state) in calls.iter().filter_map(|call| Some((call, call.state()?))) {
+        let at = &state.at;
+        if let Proof::Failed(why) = &state.proof {
+            findings.blame(Promise::Certificates, call, format!("{at:?}: {why}"));
+        }
+        if matches!(call.asked, Asked::StateAt(event) if *at != Place::Before(event)) {
+            findings.blame(Promise::RightState, call, format!("{at:?} was not asked for"));
+        }
+        let Some(right) = oracle.right(at) else {
+            // A join's event is saved by the contact before it answers.
+            if call.asked != Asked::Join
+                && record.disk_lost(call.server, call.time.start, Micros::MAX)
+            {
+                findings.answers_unchecked += 1;
+            } else {
+                findings.blame(
+                    Promise::NothingLost,
+                    call,
+                    format!("{at:?} is resolved nowhere now"),
+                );
+            }
+            continue;
+        };
+        findings.answers_checked += 1;
+        let given = (state.accepted, state.state_hash.clone(), state.entries);
+        if given != right {
+            findings.blame(
+                Promise::RightState,
+                call,
+                format!("{at:?} is {right:?}, not {given:?}"),
+            );
+        }
+        for (event, seal) in &state.seals {
+            if oracle.seal(event).as_ref() != Some(seal) {
+                findings.blame(Promise::RightState, call, format!("a wrong seal for {event}"));
+            }
+        }
+    }
+}
+
+/// Nothing is resolved before all its ancestors were posted, and what is called missing is an ancestor.
+pub fn are_no_guesses(calls: &[&Call], oracle: &Oracle, findings: &mut Findings) {
+    let mut first_posted: HashMap<EventId, Micros> = HashMap::new();
+    for call in calls {
+        let Asked::Save(events) = &call.asked else { continue };
+        for event in events {
+            let time = first_posted.entry(*event).or_insert(Micros::MAX);
+            *time = call.time.start.min(*time);
+        }
+    }
+    let complete = oracle.greatest_below(|event| first_posted.get(event).copied().unwrap_or(0));
+    for call in calls {
+        match (&call.asked, &call.got) {
+            (_, Got::State(state)) => {
+                let positions = state.at.events().iter().filter_map(|event| oracle.position(event));
+                let complete = positions.map(|position| complete[position]).max().unwrap_or(0);
+                if call.time.end < complete {
+                    let (at, complete) = (&state.at, seconds(complete));
+                    let what = format!("{at:?} lacked an ancestor until {complete:.3} s");
+                    findings.blame(Promise::NoGuess, call, what);
+                }
+            }
+            (Asked::StateAt(event), Got::NotYetResolvable { missing, lacks_keys }) => {
+                let is_known = oracle.position(event).is_some();
+                if missing.is_empty() && !lacks_keys
+                    || is_known && !oracle.descends(&[*event], missing)
+                {
+                    findings.blame(
+                        Promise::NoGuess,
+                        call,
+                        format!("{event} waits for {missing:?}"),
+                    );
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Whatever is no answer is a refusal that the interface allows, and says when to try again.
+pub fn are_well_formed(calls: &[Call], findings: &mut Findings) {
+    for call in calls {
+        let what = match (&call.asked, &call.got) {
+            (_, Got::Nonsense(what)) => what.clone(),
+            (_, Got::Busy { retry_hint: false }) => "a refusal without Retry-After".into(),
+            (Asked::Save(events), Got::Saved { saved, refused }) if events != saved => {
+                format!("of {} good events, {} were saved: {refused:?}", events.len(), saved.len())
+            }
+            (Asked::Save(_), Got::Forbidden | Got::Unknown | Got::NoContact(_))
+            | (Asked::StateAt(_) | Asked::Current, Got::Forbidden | Got::NoContact(_)) => {
+                format!("{:?}", call.got)
+            }
+            _ => continue,
+        };
+        findings.blame(Promise::ClearRefusal, call, what);
+    }
+}

@@ -1,0 +1,100 @@
+//! Holds a record against the promises of `docs/promises.md`, and against an offline resolution.
+//!
+//! It knows the public interface and nothing of how a server works. `answers` judges each call by
+//! itself, and `memory` judges calls by what came before them.
+
+mod answers;
+mod memory;
+mod oracle;
+#[cfg(test)]
+mod tests;
+
+use std::fmt::Display;
+
+use serde::Serialize;
+
+use super::record::{Asked, Call, Got, Micros, Proof, Record};
+pub use oracle::Oracle;
+
+/// Of each kind of call made during the faults, at least one in this many must be answered.
+const LEAST_ANSWERED: usize = 10;
+
+/// The promises, numbered as in `docs/promises.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Promise {
+    RightState = 1,
+    NothingLost,
+    Certificates,
+    NoGuess,
+    ClearRefusal,
+    CatchesUpFirst,
+    Converges,
+    StaysUp,
+    /// No promise to users: a run in which little was answered has shown nothing.
+    EnoughAnswered,
+}
+
+/// What the checks have found.
+#[derive(Default)]
+pub struct Findings {
+    pub broken: Vec<(Promise, String)>,
+    pub events_lost: usize,
+    pub answers_checked: usize,
+    /// Answers about events that were never acknowledged, and then went down with a disk.
+    pub answers_unchecked: usize,
+}
+
+/// Checks a record. Its calls are in the order in which they ended.
+pub fn check(record: &Record, oracles: &mut [Oracle]) -> Findings {
+    let mut findings = Findings::default();
+    for (room, oracle) in oracles.iter_mut().enumerate() {
+        let calls: Vec<&Call> = record.calls.iter().filter(|call| call.room == room).collect();
+        answers::are_right(record, &calls, oracle, &mut findings);
+        answers::are_no_guesses(&calls, oracle, &mut findings);
+        memory::nothing_is_forgotten(record, &calls, oracle, &mut findings);
+        memory::catches_up_first(record, &calls, oracle, &mut findings);
+        memory::ends_whole(record, room, &calls, oracle, &mut findings);
+    }
+    answers::are_well_formed(&record.calls, &mut findings);
+    if let Some(Err(difference)) = &record.converged {
+        findings.add(Promise::Converges, difference);
+    }
+    record.crashes.iter().for_each(|crash| findings.add(Promise::StaysUp, crash));
+    enough_was_answered(record, &mut findings);
+    findings
+}
+
+fn enough_was_answered(record: &Record, findings: &mut Findings) {
+    let during = |call: &&Call| call.time.end <= record.healed;
+    let mut require = |what: &str, kind: fn(&Asked) -> bool, answered: fn(&Got) -> bool| {
+        let calls = record.calls.iter().filter(during).filter(|call| kind(&call.asked));
+        let (all, good) = (calls.clone().count(), calls.filter(|call| answered(&call.got)).count());
+        if good == 0 || good * LEAST_ANSWERED < all {
+            findings.add(Promise::EnoughAnswered, format!("only {good} of {all} {what}"));
+        }
+    };
+    let saved = |got: &Got| matches!(got, Got::Saved { .. });
+    let proven = |got: &Got| matches!(got, Got::State(state) if state.proof == Proof::Verified);
+    let resolved = |got: &Got| matches!(got, Got::State(_));
+    require("posts were acknowledged", |asked| matches!(asked, Asked::Save(_)), saved);
+    require("new events were acknowledged", |asked| *asked == Asked::Send, saved);
+    require("states were proven", |asked| matches!(asked, Asked::StateAt(_)), proven);
+    require("current states were given", |asked| *asked == Asked::Current, resolved);
+}
+
+impl Findings {
+    pub fn add(&mut self, promise: Promise, what: impl Display) {
+        self.broken.push((promise, what.to_string()));
+    }
+
+    fn blame(&mut self, promise: Promise, call: &Call, what: impl Display) {
+        let Call { server, room, time, .. } = call;
+        let (from, to) = (seconds(time.start), seconds(time.end));
+        self.add(promise, format!("server {server}, room {room}, {from:.3} to {to:.3} s: {what}"));
+    }
+}
+
+pub fn seconds(time: Micros) -> f64 {
+    time as f64 / 1e6
+}

@@ -1,0 +1,115 @@
+//! The offline resolution of one room, in one process and with nothing going wrong.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result};
+use roomstate_event::{EventId, Pdu};
+use roomstate_room::{Answer, MemoryLog, Room};
+
+use crate::faults::record::Place;
+
+pub struct Oracle {
+    room: Room<MemoryLog>,
+    right: HashMap<Place, Option<Right>>,
+}
+
+/// The one right answer at some place: the verdict, the state hash and the number of entries.
+pub type Right = (bool, String, u64);
+
+/// A set of a room's events, by position.
+pub type Events = Vec<bool>;
+
+impl Oracle {
+    /// Takes events in any order, and perhaps more than once.
+    pub fn new<'a>(events: impl Iterator<Item = &'a Pdu> + Clone) -> Result<Self> {
+        let is_first = |event: &&Pdu| event.is_create() && event.prev_events().is_empty();
+        let create =
+            events.clone().find(is_first).context("no server has the room's create event")?;
+        let mut room = Room::create(create.clone(), MemoryLog::default())?;
+        for event in events {
+            room.insert(event)?;
+        }
+        Ok(Self { room, right: HashMap::new() })
+    }
+
+    /// `None` if the events there, or their ancestors, exist nowhere.
+    pub fn right(&mut self, place: &Place) -> Option<Right> {
+        let room = &mut self.room;
+        let compute = || match place {
+            Place::Before(event) => match room.answer(event).ok()? {
+                Answer::Resolved(it) => {
+                    Some((it.verdict.is_ok(), it.state_hash.to_string(), it.entries))
+                }
+                _ => None,
+            },
+            Place::After(heads) => {
+                let state = room.state_after(heads).ok()?;
+                Some((true, room.state_hash(state).to_string(), room.entries(state)))
+            }
+        };
+        self.right.entry(place.clone()).or_insert_with(compute).clone()
+    }
+
+    pub fn seal(&mut self, event: &EventId) -> Option<String> {
+        match self.room.answer(event).ok()? {
+            Answer::Resolved(resolved) => Some(resolved.seal.to_string()),
+            _ => None,
+        }
+    }
+
+    pub fn heads(&self) -> Place {
+        let mut heads = self.room.heads();
+        heads.sort_unstable();
+        Place::After(heads)
+    }
+
+    /// Where an event is in an order that has ancestors first.
+    pub fn position(&self, event: &EventId) -> Option<usize> {
+        self.room.position(event)
+    }
+
+    pub fn knows_all(&self, events: &[EventId]) -> bool {
+        events.iter().all(|event| self.position(event).is_some())
+    }
+
+    /// An event's `prev_events` and `auth_events`.
+    pub fn parents(&self, event: &EventId) -> Vec<EventId> {
+        let parents = self.position(event).into_iter().flat_map(|it| self.room.parents_at(it));
+        parents.map(|parent| self.room.id_at(parent)).collect()
+    }
+
+    /// For each position, the greatest of `value` over that event and its ancestors.
+    pub fn greatest_below(&self, value: impl Fn(&EventId) -> u64) -> Vec<u64> {
+        let mut greatest = Vec::with_capacity(self.room.len());
+        for position in 0..self.room.len() {
+            let parents = self.room.parents_at(position).map(|parent| greatest[parent]);
+            greatest.push(parents.fold(value(&self.room.id_at(position)), u64::max));
+        }
+        greatest
+    }
+
+    /// These events and their ancestors.
+    pub fn past(&self, events: &[EventId]) -> Events {
+        self.past_from(0, events)
+    }
+
+    /// Whether each of `old` is one of `new`, or an ancestor of one.
+    pub fn descends(&self, new: &[EventId], old: &[EventId]) -> bool {
+        let old: Option<Vec<usize>> = old.iter().map(|event| self.position(event)).collect();
+        let Some(old) = old else { return false };
+        let past = self.past_from(old.iter().copied().min().unwrap_or(0), new);
+        old.iter().all(|&position| past[position])
+    }
+
+    fn past_from(&self, lowest: usize, events: &[EventId]) -> Events {
+        let mut past = vec![false; self.room.len()];
+        let mut stack: Vec<usize> =
+            events.iter().filter_map(|event| self.position(event)).collect();
+        while let Some(position) = stack.pop() {
+            if position >= lowest && !std::mem::replace(&mut past[position], true) {
+                stack.extend(self.room.parents_at(position));
+            }
+        }
+        past
+    }
+}

@@ -1,0 +1,154 @@
+//! Server processes on loopback, each on hardware that can fail and behind a proxy of its own.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
+
+use anyhow::{Context, Result};
+use roomstate_event::Keys;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::api::Api;
+use super::clients::THRESHOLD;
+use super::hardware::{self, Hardware};
+use super::weather::Weather;
+use crate::loopback::free_port;
+
+/// What a server exits with when its disk has failed.
+const DISK_FAILURE: i32 = 1;
+
+/// The servers of a run. Whoever does something to one holds its lock meanwhile.
+pub struct Federation {
+    pub machines: Vec<Mutex<Machine>>,
+    pub weather: Weather,
+}
+
+/// How many servers of each kind there are. They are numbered in this order.
+#[derive(Clone, Copy)]
+pub struct Cast {
+    pub residents: usize,
+    pub newcomers: usize,
+    pub liars: usize,
+}
+
+pub struct Machine {
+    pub hardware: Hardware,
+    /// Whether the server has a reason to stop by itself.
+    pub disk_is_bad: bool,
+    command: Command,
+    log: PathBuf,
+    child: Option<Child>,
+}
+
+impl Federation {
+    /// Starts residents that mirror each other, and newcomers that know nothing but witnesses.
+    pub fn start(
+        binary: &Path,
+        folder: &Path,
+        cast: Cast,
+        keys: &Keys,
+    ) -> Result<(Self, Vec<Api>)> {
+        let (library, keys_file) = (hardware::compile(folder)?, folder.join("keys.json"));
+        fs::write(&keys_file, keys.to_json())?;
+        let address = || Ok(format!("127.0.0.1:{}", free_port()?));
+        let count = cast.residents + cast.newcomers + cast.liars;
+        let names = (0..count).map(|_| address()).collect::<Result<Vec<_>>>()?;
+        let weather = Weather::new(&names)?;
+        let (mut machines, mut apis) = (Vec::new(), Vec::new());
+        for (number, name) in names.iter().enumerate() {
+            let (home, api) = (folder.join(format!("server-{number}")), address()?);
+            let hardware = Hardware::new(&home)?;
+            let mut command = Command::new(binary);
+            command.args([
+                "serve",
+                "--trial",
+                "--name",
+                name,
+                "--listen",
+                name,
+                "--api-listen",
+                &api,
+            ]);
+            command.arg("--data").arg(&hardware.data).arg("--keys").arg(&keys_file);
+            command.arg("--signing-key").arg(home.join("signing.key"));
+            for setting in cast.settings(number, &names).iter().chain([&weather.connect(name)?]) {
+                command.args(["--set", setting]);
+            }
+            hardware.install(&mut command, &library);
+            let log = home.join("log");
+            let mut machine = Machine { hardware, disk_is_bad: false, command, log, child: None };
+            machine.start()?;
+            machines.push(Mutex::new(machine));
+            apis.push(Api::new(name, &format!("http://{api}"), None));
+        }
+        Ok((Self { machines, weather }, apis))
+    }
+}
+
+impl Cast {
+    fn settings(self, number: usize, names: &[String]) -> Vec<String> {
+        let others = |list: &[String]| {
+            let others = list.iter().filter(|name| **name != names[number]);
+            others.cloned().collect::<Vec<_>>().join(",")
+        };
+        let (residents, liars) =
+            (&names[..self.residents], &names[self.residents + self.newcomers..]);
+        let mut settings = vec!["threads=2".to_owned()];
+        if (self.residents..self.residents + self.newcomers).contains(&number) {
+            settings.push(format!("federation.notaries={}", others(residents)));
+        } else {
+            settings.push(format!("peers={}", others(residents)));
+        }
+        // The others use the `history` basis for joins, and `checkpoint` for answers.
+        if number % 2 == 1 {
+            settings.push(format!("witnesses.servers={}", others(&[residents, liars].concat())));
+            settings.push(format!("witnesses.threshold={THRESHOLD}"));
+        }
+        settings
+    }
+}
+
+impl Machine {
+    /// Starts the process, and does not wait for it to listen.
+    pub fn start(&mut self) -> Result<()> {
+        let log = File::options().create(true).append(true).open(&self.log)?;
+        self.command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        self.child = Some(self.command.spawn().context("cannot start a server")?);
+        Ok(())
+    }
+
+    pub fn kill(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        let child = self.child.as_ref().context("the server is not running")?;
+        Ok(kill_process(Pid::from_child(child), signal)?)
+    }
+
+    /// Restarts a process that has ended, as a service manager would. Tells of an end without cause.
+    pub fn revive(&mut self) -> Result<Option<String>> {
+        let Some(Some(status)) = self.child.as_mut().map(Child::try_wait).transpose()? else {
+            return Ok(None);
+        };
+        self.start()?;
+        let excused = self.disk_is_bad && status.code() == Some(DISK_FAILURE);
+        Ok((!excused).then(|| format!("{status}: see {}", self.log.display())))
+    }
+
+    /// The panics in the log, of tasks too, which leave the process running.
+    pub fn panics(&self) -> Result<Vec<String>> {
+        let log = String::from_utf8_lossy(&fs::read(&self.log)?).into_owned();
+        Ok(log.lines().filter(|line| line.contains("panicked at")).map(Into::into).collect())
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
