@@ -83,11 +83,36 @@ fn a_list_must_be_exactly_the_citers() {
     let [invite, join] = rename.citers[..] else { panic!() };
     assert!(rename.refusal(&[]).contains(MISFIT));
     assert!(rename.refusal(&[invite]).contains(MISFIT));
+    // The rename cites the join too, and makes up its count, but is on the other fork.
+    assert!(rename.refusal(&[rename.parents[1]]).contains(MISFIT));
     assert!(rename.refusal(&[join]).contains("cites nothing in its list"));
     assert!(rename.refusal(&[invite, join, rename.join]).contains("its own citer"));
     let mut unasked = rename.draft.clone();
     unasked.transcript.citers.insert(Cited { after: join, event: invite }, Vec::new());
     assert_eq!(rename.check(&unasked), Err(Invalid::Surplus));
+}
+
+#[test]
+fn lists_and_their_events_come_in_order() {
+    let rename = Rename::new(40, false);
+    let mut reversed = rename.draft.clone();
+    reversed.transcript.citers.values_mut().for_each(|citers| citers.reverse());
+    assert!(rename.check(&reversed).unwrap_err().to_string().contains("not in order"));
+
+    // With an empty plan, which takes three bytes, the one list is the end of the certificate.
+    let mut draft = Draft { plan: Default::default(), ..rename.draft.clone() };
+    draft.transcript.citers.values_mut().for_each(Vec::clear);
+    let bytes = draft.sign(&rename.script.fixture.sender);
+    let body = &bytes[..bytes.len() - Draft::from_bytes(&bytes).unwrap().1.len() - 3];
+    draft.transcript.citers.clear();
+    let without = draft.sign(&rename.script.fixture.sender);
+    let (start, list) = body.split_at((0..).find(|&at| body[at] != without[at]).unwrap() + 1);
+    let refusal = |lists: &[&[u8]]| {
+        let bytes = [&start[..start.len() - 1], &lists.concat(), &[0; 3]].concat();
+        Draft::from_bytes(&bytes).unwrap_err().to_string()
+    };
+    assert!(refusal(&[&[2], list, list]).contains("not in order"));
+    assert!(refusal(&[&[1], &list[..list.len() - 1], &[0xff; 3], &[1]]).contains("its limit"));
 }
 
 #[test]

@@ -9,6 +9,7 @@ use roomstate_certificate::steps::{
 use roomstate_certificate::{
     At, Claim, Hash, Invalid, Kind, Link, MAX_HEADS, Record, Roots, Verifier,
 };
+use roomstate_event::codec::Write;
 use roomstate_event::{EventId, Pdu, RoomVersion, Template};
 use roomstate_lab::tamper::Forgery;
 use roomstate_resolve::{ClosureLeaf, state_hash, state_path};
@@ -190,4 +191,29 @@ fn there_is_a_limit_to_bytes() {
     let chunk = chunk::write(&Proof::default(), Contents::Events(events));
     let all: Range = "".parse().unwrap();
     refused!(chunk::check(&chunk, &draft.finding.room, hash, all), Invalid::Malformed(_));
+}
+
+#[test]
+fn every_list_is_refused_by_its_length_alone() {
+    const TOO_LONG: &str = "malformed: a list is longer than its limit";
+    let with_count = |bytes: &[u8], from_end: usize| {
+        let mut bytes = bytes[..bytes.len() - from_end].to_vec();
+        bytes.put_varint(MAX_NODES as u64 + 1);
+        bytes
+    };
+    let mut trap = Trap::new();
+    let mut draft = Draft { transcript: Default::default(), ..trap.draft(Vec::new()) };
+    let refusal = |draft: &Draft, from_end| {
+        let bytes = draft.sign(&trap.script.fixture.sender);
+        let signature = Draft::from_bytes(&bytes).unwrap().1.len();
+        Draft::from_bytes(&with_count(&bytes, signature + from_end)).unwrap_err().to_string()
+    };
+    // The last anchor's signatures, and then each of the seven lists of a certificate.
+    assert_eq!(refusal(&draft, 1), TOO_LONG);
+    draft.plan = Plan::default();
+    (1..=7).for_each(|from_end| assert_eq!(refusal(&draft, from_end), TOO_LONG));
+
+    let chunk = with_count(&chunk::write(&Proof::default(), Contents::Events(Vec::new())), 1);
+    let outcome = chunk::check(&chunk, &draft.finding.room, Hash::EMPTY, "".parse().unwrap());
+    assert_eq!(outcome.unwrap_err().to_string(), TOO_LONG);
 }

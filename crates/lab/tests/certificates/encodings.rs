@@ -11,7 +11,7 @@ use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_lab::hostile::signing_key;
 use roomstate_lab::liar::sign_anything;
 use roomstate_resolve::{state_hash, state_leaf, state_path};
-use roomstate_trie::{Proof, ProofError};
+use roomstate_trie::{Path, Proof, ProofError};
 use serde_json::json;
 
 use crate::fixture::{Fixture, draft, history};
@@ -263,4 +263,14 @@ fn a_chunk_holds_all_of_its_range_and_nothing_else() {
     alice.unsigned_copy().pack_body(&mut without);
     signed.splice(signed.len() - without.len().., with);
     refused!(chunk::check(&signed, &room, hash(only_alice), entry), Invalid::Malformed(_));
+}
+
+/// No true root has such leaves. A chunk may be checked under a root that a liar chose, though.
+#[test]
+fn a_leaf_must_lie_where_its_path_leads() {
+    let (left, right) = (Path::default(), Path::default().turned_right(0));
+    let leaf = Hash::leaf(&right, b"");
+    let root = Hash::branch(&[leaf, Hash::EMPTY]);
+    refused!(Proof(vec![Hash::EMPTY]).check(root, &left, &[(right, leaf)]), ProofError::OutOfPlace);
+    refused!(Proof(vec![root; Path::BITS + 1]).check(root, &left, &[]), ProofError::OutOfPlace);
 }

@@ -221,7 +221,7 @@ fn a_room_that_does_not_begin_with_a_create_event_of_its_version() {
     let at = At::Event(script.head);
     let honest = draft(&script.fixture.on_witnesses(&at, &at));
     let content = json!({"room_version": "10"}).to_string();
-    let no_create = Template { event_type: "m.room.name".into(), ..script::create(version, 0) };
+    let no_create = Template { event_type: POWER_LEVELS.into(), ..script::create(version, 0) };
     for template in [Template { content, ..script::create(version, 0) }, no_create] {
         let first = script::signed(&template, version);
         let mut lie = honest.clone();
@@ -274,4 +274,17 @@ fn a_junk_signature_does_not_spoil_honest_certificates() {
     {
         verify(&certificate, fixture.trust(&at)).unwrap();
     }
+}
+
+/// Signatures are checked whenever 8 MiB of what they sign has come.
+#[test]
+fn a_forgery_in_an_early_batch() {
+    let (mut script, leave) = forged_leave(RoomVersion::V12);
+    for _ in 0..200 {
+        script.add(script.state(BOB, POWER_LEVELS, "", json!({"events": {"x".repeat(60_000): 0}})));
+    }
+    let (forger, keys) =
+        (SigningKey::from_seed("a.test", "ed25519:1", [1; 32]), script.fixture.keys.clone());
+    let [on_history, ..] = offer(&mut script, &leave.sign(&forger), &keys);
+    refused!(on_history, Invalid::BadBatch);
 }

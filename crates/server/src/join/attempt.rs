@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roomstate_certificate::chunk::check_entry;
+use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{At, Basis, Conditional, Invalid, Policy, Signed, Trust, Verified};
 use roomstate_event::{EventId, Pdu, RoomVersion, Template, base64, json};
 use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
@@ -186,6 +187,10 @@ impl Attempt<'_> {
             .await
             .ok_or_else(|| Failure::UnknownKey(self.contact.into()))?;
         welcome.statement.check(&keyring.keys()).map_err(Invalid::from)?;
+        // Many steps could cost seconds, and most of a gigabyte, before any witness is heard.
+        if Draft::from_bytes(&welcome.certificate)?.0.plan.steps.len() > 1 {
+            return Err(Failure::Wrong("the certificate takes more than the one step to the join"));
+        }
         let conditional =
             Conditional::check(&welcome.certificate, Trust::new(&at, &keyring.keys()))?;
         if signature.server != self.contact
@@ -256,9 +261,6 @@ impl Attempt<'_> {
             else {
                 continue;
             };
-            if event.needs_whole() && !event.is_whole() {
-                return Err(Failure::Wrong("an entry that counts only whole is redacted"));
-            }
             events.extend(RawValue::from_string(event.to_json()));
         }
         let create = Pdu::parse(welcome.create.as_bytes(), join.version())
