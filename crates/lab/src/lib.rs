@@ -11,10 +11,11 @@ pub mod hostile;
 pub mod interop;
 pub mod judge;
 pub mod liar;
-pub mod loopback;
 pub mod misbehave;
 pub mod peers;
 pub mod reference;
 pub mod spread;
 pub mod storm;
 pub mod tamper;
+
+pub use roomstate_sandbox::loopback;

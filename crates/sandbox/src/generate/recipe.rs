@@ -90,3 +90,9 @@ impl Recipe {
         }
     }
 }
+
+/// Parses the value of a `--scale` option.
+pub fn parse_scale(text: &str) -> Result<f64, String> {
+    let scale = text.parse().ok().filter(|&scale: &f64| scale > 0.0 && scale <= 10.0);
+    scale.ok_or_else(|| "expected a number above 0 and at most 10".to_owned())
+}

@@ -1,19 +1,16 @@
-//! The command line, and the files that it writes.
+//! `roomstate-lab generate`: the sandbox's rooms and the hostile ones, as files.
 
-use std::fs::{self, File};
-use std::io::{BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use anyhow::Context;
 use clap::ValueEnum;
 use clap::builder::PossibleValue;
-use indicatif::ProgressBar;
-use rayon::prelude::*;
-use roomstate_event::{Pdu, RoomVersion};
+use roomstate_event::RoomVersion;
+pub use roomstate_sandbox::generate::*;
 
-use super::{Manifest, Recipe, Shape, stream};
 use crate::hostile;
 
 /// Arguments of `roomstate-lab generate`.
@@ -94,34 +91,4 @@ fn write_hostile_room(args: &Args) -> anyhow::Result<ExitCode> {
         println!("Wrote {room_id} to {}: {events} events", args.out.display());
     }
     Ok(ExitCode::SUCCESS)
-}
-
-/// Generates a room into `folder`.
-pub fn write_room(recipe: &Recipe, folder: &Path) -> anyhow::Result<Manifest> {
-    fs::create_dir_all(folder)?;
-    let mut events = BufWriter::with_capacity(1 << 20, File::create(folder.join("events.jsonl"))?);
-    let progress = ProgressBar::new(recipe.state_events as u64);
-    let (manifest, notes) = stream(recipe, |batch| {
-        progress.inc(batch.iter().filter(|event| event.state_key().is_some()).count() as u64);
-        for json in batch.par_iter().map(Pdu::to_json).collect::<Vec<_>>() {
-            writeln!(events, "{json}")?;
-        }
-        Ok(())
-    })?;
-    events.flush()?;
-    progress.finish_and_clear();
-    let mut notes_file = BufWriter::new(File::create(folder.join("notes.jsonl"))?);
-    for note in notes {
-        writeln!(notes_file, "{}", serde_json::to_string(&note)?)?;
-    }
-    notes_file.flush()?;
-    fs::write(folder.join("keys.json"), manifest.servers().keys().to_json())?;
-    fs::write(folder.join("manifest.json"), serde_json::to_string_pretty(&manifest)? + "\n")?;
-    Ok(manifest)
-}
-
-/// Parses the value of a `--scale` option.
-pub fn parse_scale(text: &str) -> Result<f64, String> {
-    let scale = text.parse().ok().filter(|&scale: &f64| scale > 0.0 && scale <= 10.0);
-    scale.ok_or_else(|| "expected a number above 0 and at most 10".to_owned())
 }

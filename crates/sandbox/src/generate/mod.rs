@@ -1,11 +1,11 @@
-//! `roomstate-lab generate`: seeded, validly signed rooms, up to the size of #open-harbor.
+//! Seeded, validly signed rooms, up to the size of #open-harbor.
 //!
 //! A [`Recipe`] says what the room is made of. `story` lays out its course, `life` decides who
 //! does what, `timeline` keeps the little state that this takes, `script` writes the events
 //! down, and `mint` hashes and signs them. None of it uses the resolver that it is there to test.
 
-mod command;
 mod content;
+mod files;
 mod life;
 mod manifest;
 mod mint;
@@ -19,10 +19,10 @@ use rayon::prelude::*;
 use roomstate_certificate::OriginNote;
 use roomstate_event::{EventId, Pdu};
 
-pub use command::{Args, parse_scale, run, write_room};
+pub use files::write_room;
 pub use manifest::{Manifest, Partition, Side};
 pub use population::Servers;
-pub use recipe::{Recipe, Shape};
+pub use recipe::{Recipe, Shape, parse_scale};
 
 /// A whole generated room, in memory.
 pub struct GeneratedRoom {
