@@ -7,6 +7,9 @@ use rand::seq::IteratorRandom;
 
 /// The same in a federation of any size, so connections and traffic are too.
 const MAX_CONTACTS: usize = 64;
+/// Contacts that once answered and no longer do may be the far side of a partition. Nobody on our
+/// side will name them again, so this many are kept for as long as it lasts.
+const MAX_LOST: usize = 16;
 const MAX_VISITS: usize = 8;
 /// Contacts that we compare with in turn, and open gossip links to.
 const PARTNERS: usize = 4;
@@ -53,6 +56,8 @@ struct Contact {
     pause: Duration,
     visited_at: Option<Instant>,
     visiting: bool,
+    /// When it stopped answering, if it ever did answer.
+    lost_at: Option<Instant>,
     /// It seems to have something that we lack.
     urgent: bool,
     partner_since: Option<Instant>,
@@ -66,8 +71,13 @@ impl Contacts {
             return;
         }
         if !self.has_room() {
-            let spare = |it: &Contact| it.partner_since.is_none() && !it.visiting;
-            let leaving = self.any(|it| spare(it) && it.is_failing()).or_else(|| self.any(spare));
+            let lost = self.0.iter().filter(|(_, it)| it.lost_at.is_some() && !it.visiting);
+            let lost_longest = lost.clone().min_by_key(|(_, it)| it.lost_at);
+            let spare = |it: &Contact| !it.is_partner() && !it.visiting && it.lost_at.is_none();
+            let leaving = match lost_longest {
+                Some((name, _)) if lost.count() > MAX_LOST => Some(name.clone()),
+                _ => self.any(|it| spare(it) && it.is_failing()).or_else(|| self.any(spare)),
+            };
             leaving.map(|name| self.0.remove(&name));
         }
         self.0.insert(name.to_owned(), Contact::default());
@@ -98,7 +108,7 @@ impl Contacts {
     }
 
     /// Whom to visit now. Urgent contacts always; in a `regular` round also the partner whose
-    /// turn it is and a stranger, who may be on the other side of a healed partition.
+    /// turn it is, a stranger, and now and then a lost contact, in case a partition has healed.
     pub fn due(&mut self, now: Instant, regular: bool, catching_up: bool) -> Vec<Visit> {
         let mut visits = Vec::new();
         let mut choose = |contacts: &mut Self, name: Option<String>| {
@@ -121,6 +131,9 @@ impl Contacts {
             for _ in 0..PARTNERS.saturating_sub(self.partners().len()).max(1) {
                 choose(self, self.any(|it| !it.is_partner() && it.is_due(now)));
             }
+            if rand::random_ratio(1, 4) {
+                choose(self, self.any(|it| it.lost_at.is_some() && it.is_due(now)));
+            }
         }
         visits
     }
@@ -135,6 +148,11 @@ impl Contacts {
             Outcome::Level { .. } | Outcome::Ahead => FIRST_PAUSE,
             Outcome::Unreachable => doubled.min(LONGEST_PAUSE_UNREACHABLE),
             Outcome::Absent | Outcome::Unhelpful => doubled.min(LONGEST_PAUSE),
+        };
+        let answered_before = contact.outcome.is_some() && !contact.is_failing();
+        contact.lost_at = match outcome {
+            Outcome::Unreachable => contact.lost_at.or(answered_before.then_some(now)),
+            _ => None,
         };
         contact.urgent |= outcome == Outcome::Ahead;
         (contact.cursor, contact.outcome) = (visit.cursor, Some(outcome));
@@ -264,15 +282,18 @@ mod tests {
     }
 
     #[test]
-    fn work_is_bounded_in_a_large_federation_and_a_long_partition_ends_promptly() {
-        let (mut contacts, start) = (Contacts::default(), Instant::now());
+    fn work_is_bounded_in_a_large_federation_and_the_far_side_of_a_partition_is_remembered() {
+        let (mut contacts, mut now) = (Contacts::default(), Instant::now());
         (0..4000).for_each(|number| contacts.add(&number.to_string()));
         assert_eq!(contacts.0.len(), MAX_CONTACTS);
         let near = |name: &str| name.ends_with(['0', '2', '4', '6', '8']);
         let mut round = |second: u64, healed: bool| {
-            let now = start + Duration::from_secs(second);
+            now += Duration::from_secs(1);
+            // Hearsay goes on, and only ever names servers on our side.
+            (0..4 * second.min(1))
+                .for_each(|_| contacts.add(&(2 * rand::random::<u16>() as u32).to_string()));
             let visits = contacts.due(now, true, false);
-            assert!(visits.len() <= 1 + PARTNERS);
+            assert!(visits.len() <= 2 + PARTNERS);
             for visit in visits {
                 let far = !near(&visit.name);
                 let outcome = if far && !healed { Unreachable } else { READY };
@@ -280,10 +301,13 @@ mod tests {
             }
             contacts.partners()
         };
-        for second in 0..1800 {
-            let partners = round(second, false);
-            assert!(partners.len() <= PARTNERS && partners.iter().all(|name| near(name)));
+        for _ in 0..100 {
+            round(0, true);
         }
-        assert!((1800..1860).any(|second| round(second, true).iter().any(|name| !near(name))));
+        for second in 1..1800 {
+            assert!(round(second, false).len() <= PARTNERS);
+        }
+        assert!(round(1800, false).iter().all(|name| near(name)));
+        assert!((1801..1920).any(|second| round(second, true).iter().any(|name| !near(name))));
     }
 }

@@ -31,6 +31,8 @@ const CHUNKS_IN_FLIGHT: usize = 8;
 const HELPERS: usize = 3;
 /// How long one job may keep the room from joins, unless a single event takes longer.
 const SLICE: Duration = Duration::from_millis(5);
+/// A room that is not caught up serves no joins, and saves on commits instead.
+const SLICE_WHILE_BEHIND: Duration = Duration::from_millis(100);
 /// After this long another peer may lead, so one that is slow on purpose does not set the pace.
 const TURN: Duration = Duration::from_secs(10);
 
@@ -270,7 +272,8 @@ fn insert_some(
     unusable: &mut HashSet<EventId>,
 ) -> Result<Option<usize>, JobError> {
     let (began, mut inserted) = (Instant::now(), 0);
-    while began.elapsed() < SLICE
+    let slice = if room.require_caught_up().is_ok() { SLICE } else { SLICE_WHILE_BEHIND };
+    while began.elapsed() < slice
         && let Some(event) = events.pop_front()
     {
         let mut cited = event.prev_events().iter().chain(event.auth_events());
