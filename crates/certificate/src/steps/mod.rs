@@ -32,4 +32,4 @@ pub const MAX_NAMED: usize = 1 << 20;
 /// How many trie nodes may be opened or made.
 pub const MAX_NODES: usize = 3_500_000;
 /// How often nodes and records may be read, in all.
-pub const MAX_READS: usize = 1 << 27;
+pub const MAX_READS: usize = 1 << 25;

@@ -124,8 +124,8 @@ fn nodes_come_once_and_in_order() {
     honest.transcript.nodes.insert(Hash::branch(&branch), TrieNode::Branch(branch));
     let with = honest.sign(&fixture.sender);
     let count = (0..).find(|&index| with[index] != without[index]).unwrap();
-    // The same branch again, by reference to its children. The records that follow do not matter.
-    let twice = [&with[..count], &[2], &with[count + 1..count + 68], &[0, 3, 2, 0]].concat();
+    // The same branch again, by reference to its children. The five lists that follow are empty.
+    let twice = [&with[..count], &[2], &with[count + 1..count + 68], &[0, 3, 2], &[0; 5]].concat();
     let outcome = Draft::from_bytes(&sign_anything(&twice, &fixture.sender)).map(drop);
     assert_eq!(outcome.unwrap_err().to_string(), "malformed: the trie nodes are not in order");
 }

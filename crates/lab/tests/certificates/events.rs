@@ -226,6 +226,8 @@ fn a_room_that_does_not_begin_with_a_create_event_of_its_version() {
         let first = script::signed(&template, version);
         let mut lie = honest.clone();
         (lie.finding.room, lie.finding.at) = (RoomRef::of(&first), At::Event(first.id()));
+        lie.transcript.events.insert(first.id(), first.unsigned_copy());
+        refused!(script.fixture.check(&lie), Invalid::Malformed(_));
         let certificate = history(&lie.finding, &[first], &[], &script.fixture.keys);
         refused!(
             verify(&certificate, script.fixture.trust(&lie.finding.at)),
