@@ -11,6 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roomstate_event::base64;
 use roomstate_federation::{ClientError, Lane, MatrixError, Signed, escape};
+use roomstate_room::Inserted;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::time::timeout;
@@ -73,7 +74,11 @@ impl Server {
 
     async fn ask_to_save<'peer>(&self, peer: &'peer Peer, body: Bytes) -> Option<&'peer Peer> {
         let mut attempt = Attempt { server: self, peer, start: Instant::now(), saved: None };
-        let response = self.client().post(&peer.name, PATH).bytes(body).send().await;
+        // With an empty disk we would ask only the configured peers for what waits there. What
+        // another server has resolved, it passes on by itself.
+        let must_resolve = !peer.configured && !self.settings().peers.is_empty();
+        let path = format!("{PATH}?must_resolve={must_resolve}");
+        let response = self.client().post(&peer.name, path).bytes(body).send().await;
         attempt.saved = Some(response.is_ok());
         response.inspect_err(|error| tracing::debug!(peer = peer.name, %error, "no copy")).ok()?;
         Some(peer)
@@ -124,9 +129,16 @@ pub(crate) fn routes() -> Router<AppState> {
     Router::new().route(PATH, post(save).get(hand_back))
 }
 
+#[derive(Deserialize)]
+struct Terms {
+    #[serde(default)]
+    must_resolve: bool,
+}
+
 /// Succeeds only if every event is durable here.
 async fn save(
     State(server): State<Arc<Server>>,
+    Query(Terms { must_resolve }): Query<Terms>,
     request: Signed,
 ) -> Result<&'static str, MatrixError> {
     let lines = request.body.split(|byte| *byte == b'\n');
@@ -136,7 +148,11 @@ async fn save(
         return Err(MatrixError::invalid_param("too many events"));
     }
     let outcomes = server.submit(Source::Pushed(request.origin), Priority::Live, events).await?;
-    outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?;
+    for outcome in outcomes {
+        if outcome?.inserted != Some(Inserted::Resolved) && must_resolve {
+            return Err(errors::unavailable("not all of these events were resolved here"));
+        }
+    }
     Ok("{}")
 }
 
@@ -157,8 +173,10 @@ async fn hand_back(
     request: Signed,
 ) -> Result<Json<Page>, MatrixError> {
     errors::blocking(move || {
-        let source = Source::Pushed(request.origin);
-        let names = server.parked.left_by(&source, base64::decode_array(&after), EVENTS_PER_PAGE);
+        // A configured peer may also have held the copies of our operator's events, and lost them.
+        let own = server.peers().is_configured(&request.origin).then_some(Source::Operator);
+        let sources: Vec<_> = own.into_iter().chain([Source::Pushed(request.origin)]).collect();
+        let names = server.parked.left_by(&sources, base64::decode_array(&after), EVENTS_PER_PAGE);
         let events = server.parked.read(&names)?;
         let events = events.iter().filter_map(|json| serde_json::from_slice(json).ok()).collect();
         let next = names.last().filter(|_| names.len() == EVENTS_PER_PAGE).map(base64::encode);

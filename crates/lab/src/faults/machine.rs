@@ -42,9 +42,10 @@ pub struct Machine {
 }
 
 impl Federation {
-    /// Starts residents that mirror each other, and newcomers that know nothing but witnesses.
+    /// Starts residents that mirror each other, newcomers that know nothing but witnesses, and
+    /// liars, which `roomstate-lab` plays. Those are trusted as far as the settings can trust.
     pub fn start(
-        binary: &Path,
+        [binary, lab]: [&Path; 2],
         folder: &Path,
         cast: Cast,
         keys: &Keys,
@@ -59,21 +60,20 @@ impl Federation {
         for (number, name) in names.iter().enumerate() {
             let (home, api) = (folder.join(format!("server-{number}")), address()?);
             let hardware = Hardware::new(&home)?;
-            let mut command = Command::new(binary);
-            command.args([
-                "serve",
-                "--trial",
-                "--name",
-                name,
-                "--listen",
-                name,
-                "--api-listen",
-                &api,
-            ]);
-            command.arg("--data").arg(&hardware.data).arg("--keys").arg(&keys_file);
-            command.arg("--signing-key").arg(home.join("signing.key"));
-            for setting in cast.settings(number, &names).iter().chain([&weather.connect(name)?]) {
-                command.args(["--set", setting]);
+            let is_liar = number >= cast.residents + cast.newcomers;
+            let mut command = Command::new(if is_liar { lab } else { binary });
+            command.args(if is_liar { &["misbehave", "--conduct", "lie"][..] } else { &["serve"] });
+            let own = [
+                format!("name={name}"),
+                format!("listen={name}"),
+                format!("api_listen={api}"),
+                format!("data={}", hardware.data.display()),
+                format!("keys={}", keys_file.display()),
+                format!("signing_key={}", home.join("signing.key").display()),
+                weather.connect(name)?,
+            ];
+            for setting in own.into_iter().chain(cast.settings(number, &names)) {
+                command.arg("--set").arg(setting);
             }
             hardware.install(&mut command, &library);
             let log = home.join("log");
@@ -94,15 +94,22 @@ impl Cast {
         };
         let (residents, liars) =
             (&names[..self.residents], &names[self.residents + self.newcomers..]);
-        let mut settings = vec!["threads=2".to_owned()];
+        let mut settings = [
+            "threads=2",
+            "federation.accept_self_signed=true",
+            "federation.allow_private_addresses=true",
+        ]
+        .map(String::from)
+        .to_vec();
+        let mirrors = others(&[residents, liars].concat());
         if (self.residents..self.residents + self.newcomers).contains(&number) {
             settings.push(format!("federation.notaries={}", others(residents)));
         } else {
-            settings.push(format!("peers={}", others(residents)));
+            settings.push(format!("peers={mirrors}"));
         }
         // The others use the `history` basis for joins, and `checkpoint` for answers.
         if number % 2 == 1 {
-            settings.push(format!("witnesses.servers={}", others(&[residents, liars].concat())));
+            settings.push(format!("witnesses.servers={mirrors}"));
             settings.push(format!("witnesses.threshold={THRESHOLD}"));
         }
         settings

@@ -46,11 +46,11 @@ use load::Load;
 use machine::{Cast, Federation};
 use nemesis::{Fault, Lane, Nemesis, within};
 use record::{Call, DiskLoss, Micros};
-pub use report::Report;
+use report::Report;
 use rooms::{MAIN, Rooms};
 
 /// The options of `roomstate-lab faults`.
-#[derive(clap::Parser)]
+#[derive(clap::Args)]
 pub struct Args {
     /// Decides the rooms, the load and the faults [default: a random one].
     #[arg(long)]
@@ -73,6 +73,9 @@ pub struct Args {
     /// Servers that join rooms during the run.
     #[arg(long, default_value_t = 4)]
     newcomers: u8,
+    /// Servers that lie as contacts, as witnesses and in disputes. Two would outvote the truth.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(..2))]
+    liars: u8,
     /// Only these faults [default: all].
     #[arg(long, value_delimiter = ',', value_name = "FAULTS")]
     only: Vec<Fault>,
@@ -125,7 +128,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 /// Makes one run, and checks it.
-pub fn trial(args: &Args) -> Result<Report> {
+fn trial(args: &Args) -> Result<Report> {
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let mut folder =
         tempfile::Builder::new().prefix(&format!("roomstate-faults-{seed}-")).tempdir()?;
@@ -163,10 +166,17 @@ pub fn trial(args: &Args) -> Result<Report> {
 fn assemble(args: &Args, folder: &Path, rooms: Rooms) -> Result<(Clients, Option<Federation>)> {
     let Elsewhere { resident, newcomer, token, may_lose_disk, .. } = &args.elsewhere;
     if resident.is_empty() {
-        let cast =
-            Cast { residents: args.residents.into(), newcomers: args.newcomers.into(), liars: 0 };
-        let (federation, mut apis) =
-            Federation::start(&roomstate_binary(&args.binary)?, folder, cast, &rooms.keys)?;
+        let cast = Cast {
+            residents: args.residents.into(),
+            newcomers: args.newcomers.into(),
+            liars: args.liars.into(),
+        };
+        let (federation, mut apis) = Federation::start(
+            [&roomstate_binary(&args.binary)?, &std::env::current_exe()?],
+            folder,
+            cast,
+            &rooms.keys,
+        )?;
         let liars = apis.split_off(cast.residents + cast.newcomers);
         return Ok((Clients::new(apis, cast.residents, liars, rooms)?, Some(federation)));
     }

@@ -180,11 +180,13 @@ impl Parked {
         Some((source, names))
     }
 
-    /// The names of one source's events that come after `after`.
-    pub fn left_by(&self, source: &Source, after: Option<Name>, limit: usize) -> Vec<Name> {
+    /// The names of some sources' events that come after `after`.
+    pub fn left_by(&self, sources: &[Source], after: Option<Name>, limit: usize) -> Vec<Name> {
         let index = self.index.lock();
-        let left =
-            index.entries.iter().filter(|(name, it)| Some(**name) > after && it.source == *source);
+        let left = index
+            .entries
+            .iter()
+            .filter(|(name, it)| Some(**name) > after && sources.contains(&it.source));
         left.map(|(name, _)| *name).take(limit).collect()
     }
 

@@ -1,6 +1,6 @@
 //! A room as a job sees it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
@@ -88,6 +88,13 @@ impl LiveRoom {
     pub(super) fn summary(&self) -> Summary {
         let (resolved, waiting) = (self.len(), self.waiting_len());
         Summary { loaded: true, standing: self.standing, resolved, waiting }
+    }
+
+    /// The waiting events that are not a stranger's. Peers share those, and a stranger's would
+    /// take up room on each of them without anybody's allowance being charged.
+    pub(crate) fn entrusted_waiting(&self) -> impl Iterator<Item = EventId> {
+        let strangers: HashSet<_> = self.strangers.values().flatten().map(|(id, _)| id).collect();
+        self.waiting().filter(move |id| !strangers.contains(id))
     }
 
     /// Inserts an event from a server that we have no reason to trust. `None` if it would have to

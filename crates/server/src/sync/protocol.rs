@@ -59,6 +59,8 @@ pub struct Heads {
     /// The size and digest of its log.
     #[serde(flatten)]
     pub log: Tally,
+    /// A digest of the waiting events that it keeps for its operator and its peers.
+    pub waiting: u32,
     /// Other servers that hold the room.
     pub contacts: Vec<String>,
 }
@@ -84,12 +86,20 @@ impl Default for Tally {
 impl LiveRoom {
     pub(super) fn tally(&mut self) -> Tally {
         for position in self.tally.length..self.len() {
-            let [a, b, c, d, ..] = *self.id_at(position).as_bytes();
-            self.tally.digest = self.tally.digest.wrapping_add(u32::from_le_bytes([a, b, c, d]));
+            self.tally.digest = add_to_digest(self.tally.digest, self.id_at(position));
         }
         self.tally.length = self.len();
         self.tally
     }
+
+    pub(super) fn waiting_digest(&self) -> u32 {
+        self.entrusted_waiting().fold(0, add_to_digest)
+    }
+}
+
+fn add_to_digest(digest: u32, id: EventId) -> u32 {
+    let [a, b, c, d, ..] = *id.as_bytes();
+    digest.wrapping_add(u32::from_le_bytes([a, b, c, d]))
 }
 
 /// One room on another roomstate server.
@@ -107,6 +117,11 @@ pub struct Remote<'a> {
 struct HeadsQuery {
     /// The end of the asker's log. If that is news, the asked will want to compare as well.
     newest: Option<EventId>,
+}
+
+#[derive(Deserialize)]
+struct WaitingQuery {
+    after: Option<EventId>,
 }
 
 #[derive(Deserialize)]
@@ -141,9 +156,15 @@ impl Remote<'_> {
         Ok(ids)
     }
 
-    /// The events that wait for ancestors there, and so are not in its log.
-    pub(super) async fn waiting(&self) -> Result<Vec<EventId>, ClientError> {
-        let request = self.server.client().get(self.name, path(self.room, "waiting"));
+    /// A page of the events that wait for ancestors there, and so are not in its log: those with
+    /// the least IDs after some ID. A page that is not full is the last.
+    pub(super) async fn waiting(
+        &self,
+        after: Option<EventId>,
+    ) -> Result<Vec<EventId>, ClientError> {
+        let query = after.map(|id| format!("?after={}", escape(&id.to_string())));
+        let path = path(self.room, "waiting") + &query.unwrap_or_default();
+        let request = self.server.client().get(self.name, path);
         Ok(unpack_ids(&request.send().await?.bytes().await?))
     }
 
@@ -183,6 +204,7 @@ async fn serve_heads(
     let room = server.room(&room_id).inspect_err(|_| server.room_mentioned_by(&origin))?;
     let circle = server.circle(&room);
     let contacts = circle.contacts.lock().answering(SHARED_CONTACTS);
+    let is_peer = server.peers().is_configured(&origin);
     let (heads, has_news) = room
         .run_for(&origin, Priority::Live, move |room| {
             let mut heads = room.heads();
@@ -190,7 +212,8 @@ async fn serve_heads(
             heads.truncate(MAX_HEADS);
             let caught_up = room.require_caught_up().is_ok();
             let has_news = query.newest.is_some_and(|id| room.position(&id).is_none());
-            Ok((Heads { heads, caught_up, log: room.tally(), contacts }, has_news))
+            let waiting = if is_peer { room.waiting_digest() } else { 0 };
+            Ok((Heads { heads, caught_up, log: room.tally(), waiting, contacts }, has_news))
         })
         .await?;
     circle.heard_from(&origin, has_news);
@@ -214,9 +237,17 @@ async fn serve_log(
 async fn serve_waiting(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
+    Query(WaitingQuery { after }): Query<WaitingQuery>,
     Signed { origin, .. }: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
-    let list = |room: &mut LiveRoom| Ok(pack_ids(room.waiting().take(MAX_LISTED_IDS)));
+    let list = move |room: &mut LiveRoom| {
+        let mut ids: Vec<_> = room.entrusted_waiting().filter(|id| Some(*id) > after).collect();
+        if ids.len() > MAX_LISTED_IDS {
+            ids.select_nth_unstable(MAX_LISTED_IDS);
+            ids.truncate(MAX_LISTED_IDS);
+        }
+        Ok(pack_ids(ids.into_iter()))
+    };
     server.room(&room_id)?.run_for(&origin, Priority::Live, list).await
 }
 

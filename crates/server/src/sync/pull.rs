@@ -19,7 +19,7 @@ use super::circle::{Circle, Lease};
 use super::contacts::{Cursor, Outcome, Visit};
 use super::protocol::{Heads, MAX_LISTED_IDS, Remote, SHARED_CONTACTS, Tally, class};
 use super::sources::{Chunk, Sources};
-use crate::{JobError, LiveRoom, Priority, Server, Source, Standing};
+use crate::{JobError, LiveRoom, Priority, Server, Source};
 
 /// Up to this many new positions are simply read. More take a search, and the room's one lease.
 const NEARBY: usize = 512;
@@ -123,22 +123,29 @@ struct Pull<'a> {
 }
 
 impl Pull<'_> {
-    /// An event is acknowledged even if it has to wait, so after a restart we also take those
-    /// that wait on our configured peers. They may be the copies of what our own disk has lost.
+    /// An event is acknowledged even if it has to wait, so configured peers share those as well.
+    /// Doing so only after a restart is not enough: the peer that has the last copy of what our
+    /// disk has lost may be out of reach just then.
     async fn run_and_reclaim(&mut self, server: &Arc<Server>) -> Result<(), Halt> {
         self.run().await?;
-        let (room, peer) = (&self.circle.room, self.leader.name);
-        if room.summary().standing != Standing::Behind || !server.peers().is_configured(peer) {
-            return Ok(());
-        }
-        let mut ids = self.leader.waiting().await?;
-        let keep_lacking = move |room: &mut LiveRoom| {
-            ids.retain(|id| room.position(id).is_none() && !room.is_waiting(id));
-            Ok(ids)
-        };
-        for ids in room.run(Priority::Live, keep_lacking).await?.chunks(MAX_EVENTS) {
-            let events = Vec::from(self.sources.clone().fetch(0, ids.to_vec()).await?.events);
-            server.submit(Source::Fetched(peer.into()), Priority::Bulk, events).await?;
+        let (room, peer, theirs) = (&self.circle.room, self.leader.name, self.theirs.waiting);
+        let differs = move |room: &mut LiveRoom| Ok(room.waiting_digest() != theirs);
+        let mut more = theirs != 0
+            && server.peers().is_configured(peer)
+            && room.run(Priority::Live, differs).await?;
+        let mut after = None;
+        while more {
+            let mut ids = self.leader.waiting(after).await?;
+            let last = ids.iter().max().copied();
+            (more, after) = (ids.len() == MAX_LISTED_IDS && last > after, last);
+            let keep_lacking = move |room: &mut LiveRoom| {
+                ids.retain(|id| room.position(id).is_none() && !room.is_waiting(id));
+                Ok(ids)
+            };
+            for ids in room.run(Priority::Live, keep_lacking).await?.chunks(MAX_EVENTS) {
+                let events = Vec::from(self.sources.clone().fetch(0, ids.to_vec()).await?.events);
+                server.submit(Source::Fetched(peer.into()), Priority::Bulk, events).await?;
+            }
         }
         Ok(())
     }

@@ -60,7 +60,10 @@ pub(super) async fn keep_surveying(server: Arc<Server>) {
             continue;
         };
         let version = seen.entry(peer.clone()).or_default();
-        if let Ok(page) = survey(&server, &peer, *version, Standing::Joining).await {
+        // A peer that was silent at the start, or has restarted since, may have copies for us.
+        if let Ok(page) = survey(&server, &peer, *version, Standing::Joining).await
+            && (page.version == *version || server.reclaim_copies(&peer).await.is_ok())
+        {
             *version = page.version;
         }
         sleep(RETRY).await;
