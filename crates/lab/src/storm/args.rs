@@ -11,6 +11,7 @@ use roomstate_server::join::Stage;
 use super::harborline::{Hardship, MIN_RESIDENTS, Weather};
 use super::records::Script;
 use crate::generate::parse_scale;
+use crate::loopback::roomstate_binary;
 
 /// Arguments of `roomstate-lab storm`.
 #[derive(Debug, clap::Args)]
@@ -113,10 +114,7 @@ impl Args {
     }
 
     pub(super) fn roomstate(&self) -> Result<PathBuf> {
-        let beside = || std::env::current_exe().map(|path| path.with_file_name("roomstate"));
-        let path = self.roomstate.clone().map_or_else(beside, Ok)?;
-        ensure!(path.is_file(), "{} is not there: build the whole workspace", path.display());
-        Ok(std::path::absolute(path)?)
+        Ok(std::path::absolute(roomstate_binary(&self.roomstate)?)?)
     }
 
     pub(super) fn hosts(&self) -> Result<Option<Vec<String>>> {

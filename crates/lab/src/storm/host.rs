@@ -5,7 +5,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use futures::future::join_all;
+use futures::future::{FutureExt, join_all, pending};
 use roomstate_server::join::Stage;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -120,15 +120,19 @@ impl Host<'_> {
                 None => drop(timeout(SETTLING, self.until_level(fleet)).await),
             }
         };
-        let mut observers: Vec<_> =
-            fleet.range(..schedule.residents).map(|(&server, _)| Observer::new(server)).collect();
+        let mut observers: Vec<_> = schedule
+            .honest_residents()
+            .filter(|it| fleet.contains_key(it))
+            .map(Observer::new)
+            .collect();
         let watching = observers.iter_mut().map(|it| {
             let api = &fleet[&it.server].api;
             it.watch(api, clock)
         });
         tokio::select! {
             () = playing => {}
-            _ = join_all(watching) => {}
+            // With no honest resident here, there is nothing to watch.
+            () = join_all(watching).then(|_| pending()) => {}
         }
         observers
     }
@@ -172,17 +176,9 @@ impl Host<'_> {
         join_all(endings).await.into_iter().for_each(|it| self.recorder.write(&Record::Ending(it)));
     }
 
-    /// A resident writes down the events that come from its own machine and from the next one.
-    /// So each is written twice, however many machines there are.
     async fn record_timeline(&self, fleet: &Fleet, observer: &Observer) {
-        let Yard { cast, stock, preamble, .. } = self.yard;
-        let (schedule, server) = (&cast.schedule, observer.server);
-        let own = schedule.servers[server].machine;
-        let is_near = |it: &usize| {
-            [own, (own + 1) % schedule.machines].contains(&schedule.servers[*it].machine)
-        };
-        let origins = (0..schedule.servers.len()).filter(is_near).map(|it| cast.name(it)).collect();
-        match observer.records(&fleet[&server].api, (cast, stock, preamble), &origins).await {
+        let (Yard { cast, stock, preamble, .. }, server) = (&self.yard, observer.server);
+        match observer.records(&fleet[&server].api, cast, stock, preamble).await {
             Ok(records) => records.iter().for_each(|record| self.recorder.write(record)),
             Err(error) => {
                 self.recorder.trouble(format!("server {server} exports nothing: {error:#}"))

@@ -63,18 +63,21 @@ impl Observer {
         }
     }
 
-    /// The resident's timeline, and those of its new events that come from `origins`.
+    /// The resident's timeline, and its share of the events that the storm has made.
     pub async fn records(
         &self,
         api: &Api,
-        (cast, stock, preamble): (&Cast, &Stock, &Preamble),
-        origins: &HashSet<String>,
+        cast: &Cast,
+        stock: &Stock,
+        preamble: &Preamble,
     ) -> Result<Vec<Record>> {
         let schedule = &cast.schedule;
         let probes = (0..schedule.users.len()).step_by(schedule.probe_stride());
         let probes: HashMap<_, _> = probes.map(|user| cast.user(user)).zip(0..).collect();
         let (probes_ms, mut descent) = (vec![None; probes.len()], Descent::new(preamble));
         let mut timeline = Timeline { server: self.server, probes_ms, merged_ms: None };
+        let origins: HashSet<_> = (0..schedule.servers.len()).map(|it| cast.name(it)).collect();
+        let scribes: Vec<_> = schedule.honest_residents().collect();
 
         let mut position = stock.events_at_start(cast, schedule.side(self.server));
         let (mut lines, mut records) = (api.export(position).await?, Vec::new());
@@ -89,12 +92,21 @@ impl Observer {
             if let Some(&probe) = probes.get(event.sender()) {
                 timeline.probes_ms[probe] = timeline.probes_ms[probe].or(seen_ms);
             }
-            if origins.contains(event.origin()) {
+            if origins.contains(event.origin()) && self.writes_down(&event.id(), &scribes) {
                 records.push(Record::Event(RawValue::from_string(event.to_json())?));
             }
             position += 1;
         }
         records.push(Record::Timeline(timeline));
         Ok(records)
+    }
+
+    /// Each event has two scribes, chosen by its ID, so that all hosts' records are small.
+    fn writes_down(&self, id: &EventId, scribes: &[usize]) -> bool {
+        let [a, b, c, ..] = *id.as_bytes();
+        let first = u32::from_be_bytes([0, a, b, c]) as usize;
+        [first, first + scribes.len() / 2]
+            .iter()
+            .any(|it| scribes[it % scribes.len()] == self.server)
     }
 }

@@ -95,7 +95,7 @@ impl Outcome {
         let lost = acknowledged.filter(|(_, id)| !oracle.holds(id)).count();
 
         let truth = oracle.current()?;
-        let residents = (0..schedule.residents).filter(|&it| schedule.is_honest(it));
+        let residents = schedule.honest_residents();
         let settled = joins.iter().filter(|it| it.resident_ms.is_some()).map(|it| it.server);
         let mut disagreeing: BTreeSet<_> = residents.chain(settled).collect();
         for Ending { server, state } in sorted.endings {
@@ -110,7 +110,6 @@ impl Outcome {
         sorted
             .troubles
             .extend(silent.map(|host| format!("the records of host {host} are not whole")));
-        sorted.timelines.retain(|&server, _| schedule.is_honest(server));
         sorted.usage.retain(|usage| schedule.is_honest(usage.server));
         Ok(Self {
             until: setup.until,

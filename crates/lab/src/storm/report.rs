@@ -164,6 +164,9 @@ impl Outcome {
             verified("  first contact honest and in reach", Some(1000.0), &|it| {
                 it.first_contact_in_reach
             }),
+            verified("  too few witnesses in reach besides the contact", None, &|it| {
+                it.floor_ms.is_none()
+            }),
             verified("  in the 30 s after the heal", Some(3000.0), &is_after),
             verified("    descends from both sides", Some(3000.0), &|it| {
                 is_after(it) && it.from_both_sides

@@ -119,6 +119,10 @@ impl Schedule {
         self.servers[server].conduct.is_none()
     }
 
+    pub fn honest_residents(&self) -> impl Iterator<Item = usize> {
+        (0..self.residents).filter(|&server| self.is_honest(server))
+    }
+
     /// Whether the partition lets one reach the other.
     pub fn connects(&self, one: usize, other: usize, at_ms: u64) -> bool {
         self.side(one) == self.side(other) || self.heal_ms.is_none_or(|heal| at_ms >= heal)

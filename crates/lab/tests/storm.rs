@@ -1,0 +1,62 @@
+//! A small storm with all its hardships. No figure is looked at, only whether promises are kept,
+//! and whether the report would have noticed if they were not.
+//!
+//! It needs `roomstate` beside `roomstate-lab`, as `cargo test --workspace` leaves it.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+const SMALL: &str = "--room-scale 0.001 --newcomers 12 --duration 8 --users-per-hour 10000";
+
+/// The exit code and the last line.
+fn storm(arguments: &str, folder: &Path) -> (Option<i32>, Value) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_roomstate-lab"));
+    let output = command.arg("storm").args(arguments.split(' ')).current_dir(folder).output();
+    let output = output.unwrap();
+    eprint!("{}", String::from_utf8_lossy(&output.stderr));
+    let last = String::from_utf8_lossy(&output.stdout).lines().last().map(serde_json::from_str);
+    (output.status.code(), last.expect("there is no report").unwrap())
+}
+
+/// The report on a copy of the records in which `spoil` has changed the first that it can.
+fn report_spoilt(folder: &Path, spoil: fn(&mut Value) -> Option<()>) -> Value {
+    let records = fs::read_to_string(folder.join("out/records-0.jsonl")).unwrap();
+    let mut records: Vec<Value> = records.lines().map(|it| it.parse().unwrap()).collect();
+    records.iter_mut().find_map(spoil).expect("there is no such record");
+    let lines: String = records.iter().map(|record| format!("{record}\n")).collect();
+    fs::write(folder.join("spoilt.jsonl"), lines).unwrap();
+    let (code, summary) = storm("--report spoilt.jsonl", folder);
+    assert_eq!(code, Some(1), "{summary}");
+    summary
+}
+
+fn set(record: &mut Value, pointer: &str, value: Value) -> Option<()> {
+    record.pointer_mut(pointer).map(|field| *field = value)
+}
+
+#[test]
+fn a_storm_keeps_every_promise_and_its_report_notices_each_broken_one() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (code, summary) =
+        storm(&format!("{SMALL} --until resident --patience 240 --data data --out out"), folder);
+    assert_eq!(code, Some(0), "{summary}");
+    assert_eq!((&summary["joins"], &summary["wrong"]), (&json!(12), &json!(0)));
+    assert_eq!(fs::read_dir(folder.join("data")).unwrap().count(), 0);
+
+    let wrong_hash = |it: &mut Value| set(it, "/join/answers/0/state_hash", json!("00"));
+    assert_eq!(report_spoilt(folder, wrong_hash)["wrong"], 1);
+    let never_resident = |it: &mut Value| {
+        it.pointer("/join/answers/0")?;
+        set(it, "/join/reached_ms/2", Value::Null)
+    };
+    assert_eq!(report_spoilt(folder, never_resident)["unfinished"], 1);
+    let vanished =
+        |it: &mut Value| set(it, "/user/acknowledged/1", json!(format!("${}", "A".repeat(43))));
+    assert_eq!(report_spoilt(folder, vanished)["lost"], 1);
+    let other_state = |it: &mut Value| set(it, "/ending/state/state_hash", json!("00"));
+    assert_eq!(report_spoilt(folder, other_state)["disagreeing"], 1);
+}

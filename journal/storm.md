@@ -1,0 +1,46 @@
+# The storm as an instrument
+
+The main figure is a p99 across up to 1,000 machines, so the harness has to be trusted before any gain
+is. These are its decisions. None of them was a contest between two built versions: where an option was
+dropped, it was on the arithmetic given here.
+
+**No machine tells another anything.** A coordinator would be cut off by the very partition that is being
+tested, and would add its own round trips to each time. So the schedule is a pure function of the
+arguments, each host drives only its own servers, and all judging happens afterwards. The price: hosts
+start by the clock, and all wait out the whole patience.
+
+**Residents have to be members.** A server may read a room only if it has a user in it, and the generated
+room knows nothing of the storm's host names. Listing everybody in `peers` would have exempted them from
+the limits on strangers. Instead, one join for each resident is signed offline, in a chain that starts
+before the partition, and one event on each side merges it. That also gives each side a single head,
+which makes "descends from both sides" exact. Liars begin their story at the first of those joins.
+
+**Prepared once, finished on each machine.** Importing checks 2 million signatures, which is minutes on one
+core. So the common history is imported once, and each host posts its side's backlog to a server that
+runs alone. Both steps use the build that is being measured, so `--roomstate` survives a change of the
+disk format.
+
+**Timing events without asking for them.** Polling a thousand residents for each event would be a load of
+its own. A room's count of resolved events is free to read, and `export?from=` (added for this) gives the
+order afterwards.
+
+**Who writes an event down.** At first, the resident on the machine that it came from. But a third of the
+users have one home, whose records would be 2 MB where others' are 10 kB. Now two residents are chosen by
+the event's ID.
+
+## First runs
+
+Commit 678a045 or the build just before it, seed 1, a room of 21,700 events, on a 32-core machine with a
+load average of 50 to 120 from other work. Times are p50 / p99 in ms; of 30 joins, the p99 is the worst.
+No run had a wrong answer, an unfinished join or a lost event.
+
+| `roomstate-lab storm` | Joins | Verified | The floor | Whole state |
+|---|---|---|---|---|
+| `--calm` | 30 | 21 / 58 | 0 | 117 / 642 |
+| no arguments | 29 | 484 / 2,224 | 300 / 920 | 922 / 2,434 |
+| `--residents 100` | 275, and 15 with no honest contact | 677 / 21,320 | 330 / 920 | 1,579 / 22,094 |
+
+The last p99 was a surprise. Three joins had exactly three honest witnesses on their side, and their only
+reachable contact was one of those. The sender never counts, so they waited for the heal. Popularity makes
+this likely, since the same few servers are in both lists. Drawing lists that avoid it would have made the
+figure look better and the scenario easier than it is stated, so they stay in, with a row of their own.
