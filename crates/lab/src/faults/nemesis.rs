@@ -29,6 +29,9 @@ const AUDITED: usize = 24;
 /// How long a fault waits for a server to come back. Only the end of a run insists on it.
 const RECOVERY: Duration = Duration::from_secs(10);
 
+/// How long after the end of the other faults the disk faults may still take.
+const REBUILDING: Micros = 120_000_000;
+
 /// Something that is done to the servers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -88,7 +91,7 @@ pub struct Nemesis<'a> {
     pub load: &'a Load<'a>,
     pub federation: &'a Federation,
     pub abuse: &'a Abuse<'a>,
-    /// The server that lost its disk last, until it has been seen ready.
+    /// The server that lost its disk last.
     pub rebuilding: Mutex<Option<usize>>,
 }
 
@@ -102,6 +105,13 @@ impl Nemesis<'_> {
             deck.shuffle(random);
             for &fault in deck.iter().take_while(|_| first || self.clients.now() < until) {
                 rest(100..700, random);
+                // A disk fault may have to wait for the other lanes to end, and the first ones do.
+                while fault.lane() == Lane::Disk && !self.is_rebuilt() {
+                    if self.clients.now() > until + if first { REBUILDING } else { 0 } {
+                        return Ok(());
+                    }
+                    rest(20..40, random);
+                }
                 let began = self.clients.now();
                 let servers = self.inject(fault, random)?;
                 self.note(fault, servers, began);
@@ -243,13 +253,11 @@ impl Nemesis<'_> {
         Ok(vec![victim])
     }
 
+    fn is_rebuilt(&self) -> bool {
+        locked(&self.rebuilding).is_none_or(|last| self.clients.servers[last].says_yes("/ready"))
+    }
+
     fn lose_disk(&self, fault: Fault, server: usize, random: &mut Random) -> Result<Vec<usize>> {
-        let mut rebuilding = locked(&self.rebuilding);
-        if rebuilding
-            .is_some_and(|last| !within(RECOVERY, || self.clients.servers[last].says_yes("/ready")))
-        {
-            return Ok(Vec::new());
-        }
         // Damage may come to light at any later time, so one server takes it all, and the others
         // can be held to what they said.
         let server = if fault == Fault::FlippedBits { self.clients.residents - 1 } else { server };
@@ -274,7 +282,7 @@ impl Nemesis<'_> {
         let now = self.clients.now();
         let time = now..if fault == Fault::FlippedBits { Micros::MAX } else { now };
         self.clients.record().disk_losses.push(DiskLoss { server, time });
-        *rebuilding = Some(server);
+        *locked(&self.rebuilding) = Some(server);
         if random.random_bool(0.3) {
             interrupt_recovery(&mut machine, random)?;
         }

@@ -16,6 +16,8 @@ use super::answer::{NotYetResolvable, Resolved, Wishes, not_yet_resolvable};
 use super::place::{Place, parse_event_id};
 use crate::{LiveRoom, Priority, Server, errors};
 
+/// How often an event is looked up while its ancestors keep arriving.
+const LOOKS: usize = 4;
 const MAX_MISSING: usize = 64;
 
 /// The current state, with the heads that it resolves
@@ -58,16 +60,20 @@ pub(super) async fn at_event(
     Query(wishes): Query<Wishes>,
 ) -> Result<Json<Resolved>, MatrixError> {
     let id = parse_event_id(&event_id)?;
-    let mut found = find(&server, &room_id, id).await?;
-    if found.is_err() && server.has_parked_due() {
+    for _ in 0..LOOKS {
+        let waits_for = match find(&server, &room_id, id).await? {
+            Ok(answer) => {
+                return answer.certified(&server, &server.room(&room_id)?, wishes).await.map(Json);
+            }
+            Err(waits_for) => waits_for,
+        };
+        if let Some(answer) = explain_wait(&server, room_id.clone(), id, waits_for).await? {
+            return Err(answer);
+        }
         // All that it lacks may have been acknowledged, and be on its way into the room.
         server.release_parked().await?;
-        found = find(&server, &room_id, id).await?;
     }
-    match found {
-        Ok(answer) => answer.certified(&server, &server.room(&room_id)?, wishes).await.map(Json),
-        Err(waits_for) => Err(explain_wait(&server, room_id, id, waits_for).await?),
-    }
+    Err(errors::unavailable("the event's ancestors are arriving"))
 }
 
 /// The answer, or else the events that the room lacks for it.
@@ -93,26 +99,42 @@ async fn find(server: &Server, room_id: &str, id: EventId) -> Result<Found, Matr
 }
 
 /// What the room lacks may be parked here. Then it is what *those* events lack that is missing.
+/// `None` if some of that has come meanwhile.
 async fn explain_wait(
     server: &Arc<Server>,
     room_id: String,
     id: EventId,
     waits_for: Vec<EventId>,
-) -> Result<MatrixError, MatrixError> {
-    let (room, parked) = (server.rooms.get(&room_id), server.clone());
-    let lacks = errors::blocking(move || Ok(parked.parked.lacks(&room_id, waits_for))).await?;
+) -> Result<Option<MatrixError>, MatrixError> {
+    let (parked, parked_for) = (server.clone(), room_id.clone());
+    let asked = waits_for.clone();
+    let lacks = errors::blocking(move || Ok(parked.parked.lacks(&parked_for, asked))).await?;
     let mut missing = lacks.events;
-    if let Some(room) = room {
+    if let Some(room) = server.rooms.get(&room_id) {
         let job = move |room: &mut LiveRoom| {
-            missing.retain(|id| room.position(id).is_none());
-            Ok(missing)
+            let has_come = |id: &EventId| room.position(id).is_some() || room.is_waiting(id);
+            if waits_for.iter().any(has_come) {
+                return Ok(None);
+            }
+            let mut absent = Vec::new();
+            for id in missing {
+                match room.answer(&id)? {
+                    Answer::Resolved(_) => {}
+                    Answer::Waiting { missing } => absent.extend(missing),
+                    Answer::Unknown => absent.push(id),
+                }
+            }
+            Ok(Some(absent))
         };
-        missing = room.run(Priority::Live, job).await?;
+        let Some(absent) = room.run(Priority::Live, job).await? else { return Ok(None) };
+        missing = absent;
     }
     missing.sort_unstable();
+    missing.dedup();
     missing.truncate(MAX_MISSING);
     let keys: Vec<_> = lacks.keys.into_iter().take(MAX_MISSING).collect();
-    Ok(not_yet_resolvable(&id, &missing, &keys))
+    let is_stale = missing.is_empty() && keys.is_empty() || server.has_parked_due();
+    Ok((!is_stale).then(|| not_yet_resolvable(&id, &missing, &keys)))
 }
 
 /// A certificate on the `history` basis

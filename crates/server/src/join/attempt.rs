@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ::base64::prelude::{BASE64_STANDARD, Engine};
 use roomstate_certificate::chunk::check_entry;
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{At, Basis, Conditional, Invalid, Policy, Signed, Trust, Verified};
@@ -288,11 +289,11 @@ impl Attempt<'_> {
             behind: proven.behind,
             passed_over: Vec::new(),
             certificate_bytes: proven.certificate_bytes,
-            certificate: on_witnesses.then(|| base64::encode(&welcome.certificate)),
+            certificate: on_witnesses.then(|| BASE64_STANDARD.encode(&welcome.certificate)),
             statements: proven
                 .statements
                 .iter()
-                .map(|signed| base64::encode(signed.to_bytes()))
+                .map(|signed| BASE64_STANDARD.encode(signed.to_bytes()))
                 .collect(),
             events,
             entries_fetched: 0,
