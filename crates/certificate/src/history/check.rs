@@ -7,12 +7,12 @@ use roomstate_event::{
     EventId, Keys, MAX_AUTH_EVENTS, MAX_PREV_EVENTS, Pdu, SignatureBatch, SignatureError,
     VerifyingKey,
 };
-use roomstate_resolve::{Edges, Event, Events, History, World, state_hash, state_path};
+use roomstate_resolve::{Edges, Event, Events, History, World};
 use roomstate_trie::Hash;
 use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 
-use super::{MAX_FRAME_BYTES, NOTED_PER_FRAME};
+use super::{MAX_FRAME_BYTES, NOTED_PER_FRAME, Noted};
 use crate::invalid::require;
 use crate::statement::Purpose;
 use crate::wire::Decoder;
@@ -22,6 +22,11 @@ use crate::{
 
 /// Signatures are checked together once the messages under them take this many bytes.
 const BATCH_BYTES: usize = 8 << 20;
+
+/// For how many events at a time what they will read is fetched.
+const LOOK_AHEAD: u64 = 64;
+/// What was read or made so few events ago is still in the cache.
+const CACHED_EVENTS: usize = 256;
 
 /// Takes the bytes after the prefix.
 pub struct HistoryCheck<'a> {
@@ -70,6 +75,11 @@ impl<'a> HistoryCheck<'a> {
             buffer.extend_from_slice(piece);
             let mut rest = &buffer[..];
             while let Some([frame, after]) = next_frame(rest)? {
+                if let Some(progress) = &self.progress
+                    && progress.events_left % LOOK_AHEAD == 1
+                {
+                    progress.look_ahead(after);
+                }
                 self.frame(frame)?;
                 self.digest.update(&rest[..rest.len() - after.len()]);
                 rest = after;
@@ -184,13 +194,36 @@ impl Progress {
                     .extend(room.version.room_id_is_create_id().then(|| Event::from_index(0)));
                 history
             }
-            first => room.check(&pdu).map(|()| first.insert(History::new(&pdu)))?,
+            first => room.check(&pdu).map(|()| first.insert(History::streamed(&pdu)))?,
         };
         require(history.find(&pdu.id()).is_none(), "an event is repeated")?;
         history.add(&pdu, &edges).map_err(|error| Invalid::Event(pdu.id(), error))?;
         // An event that cites nothing can still be rejected, and needs the room to say so.
         self.cited.push(self.cited.is_empty());
         self.note_authorship(&pdu, keys)
+    }
+
+    /// Fetches the parents of the events that follow the next one. Whatever is wrong with those
+    /// events is refused when their turn comes.
+    fn look_ahead(&self, mut rest: &[u8]) {
+        let Some(history) = &self.history else { return };
+        let mut parents = Vec::with_capacity(256);
+        for position in (history.len() + 1..).take(LOOK_AHEAD as usize) {
+            let Ok(Some([frame, after])) = next_frame(rest) else { break };
+            let input = &mut Reader::new(frame);
+            for _ in 0..2 {
+                for _ in 0..input.count(MAX_PREV_EVENTS).unwrap_or(0) {
+                    let back = input.varint().map_or(0, |back| back as usize);
+                    if (CACHED_EVENTS..=position).contains(&back) {
+                        parents.push(Event::from_index(position - back));
+                    }
+                }
+            }
+            rest = after;
+        }
+        parents.sort_unstable();
+        parents.dedup();
+        history.prefetch(&parents);
     }
 
     fn parents(&mut self, input: &mut Reader, max: usize) -> Result<Events, DecodeError> {
@@ -248,10 +281,12 @@ impl Progress {
             return Err(DecodeError("there are no events").into());
         };
         let origin = self.origins.get(&note.signature.server).copied();
+        let mut events = Vec::new();
         for _ in 0..note.events_left.min(NOTED_PER_FRAME as u64) {
-            let id = match usize::try_from(input.varint()?).unwrap_or(usize::MAX) {
+            let noted = match usize::try_from(input.varint()?).unwrap_or(usize::MAX) {
                 0 => Some(EventId::from_bytes(input.array()?))
-                    .filter(|id| history.find(id).is_none()),
+                    .filter(|id| history.find(id).is_none())
+                    .map(Noted::Other),
                 leap => {
                     let position = if leap % 2 == 1 {
                         note.last.checked_add(leap / 2)
@@ -260,17 +295,25 @@ impl Progress {
                     };
                     position.filter(|&position| position < history.len()).map(|position| {
                         note.last = position;
-                        if Some(self.owed[position]) == origin {
-                            self.owed[position] = 0;
-                        }
-                        history.id(Event::from_index(position))
+                        Noted::At(position)
                     })
                 }
             };
-            let id = id.ok_or(DecodeError("an origin note names an event wrongly"))?;
-            note.running_hash = OriginNote::extend(note.running_hash, &id);
-            note.events_left -= 1;
+            events.push(noted.ok_or(DecodeError("an origin note names an event wrongly"))?);
         }
+        // An origin's events lie far apart. Fetched before any is hashed, their reads overlap.
+        let cover = |noted| match noted {
+            Noted::Other(id) => id,
+            Noted::At(position) => {
+                if Some(self.owed[position]) == origin {
+                    self.owed[position] = 0;
+                }
+                history.id(Event::from_index(position))
+            }
+        };
+        let ids: Vec<_> = events.into_iter().map(cover).collect();
+        note.running_hash = ids.iter().fold(note.running_hash, OriginNote::extend);
+        note.events_left -= ids.len() as u64;
         if let Some(note) = self.note.take_if(|note| note.events_left == 0) {
             note.signature.check(keys, Purpose::OriginNote, note.running_hash)?;
         }
@@ -312,10 +355,7 @@ fn check_finding(
             (true, state)
         }
     };
-    let hash = state_hash(history.entries(state).map(|(key, event)| {
-        let (event_type, state_key) = history.names().name(key);
-        (state_path(event_type, state_key), history.id(event))
-    }));
+    let hash = history.state_hash(state);
     let holds = (accepted, hash, state.entries())
         == (claimed.accepted, claimed.state_hash, claimed.entries);
     if holds { Ok(()) } else { Err(Invalid::WrongAnswer) }

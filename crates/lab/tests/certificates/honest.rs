@@ -3,6 +3,8 @@
 use rayon::prelude::*;
 use roomstate_certificate::chunk::{self, Range};
 use roomstate_certificate::{At, Trust, Verifier, verify};
+use roomstate_event::RoomVersion;
+use roomstate_lab::generate::{Recipe, Shape, generate};
 
 use crate::fixture::Fixture;
 
@@ -93,4 +95,16 @@ fn entries_and_chunks_give_exactly_the_state() {
             );
         }
     });
+}
+
+/// Large enough for the verifier to read ahead, to forget states, and to hash the state in parts.
+#[test]
+fn the_history_of_a_large_room_passes() {
+    let room = generate(&Recipe::new(Shape::Harbor, RoomVersion::V12, 0.02, 7)).unwrap();
+    let mut fixture = Fixture::of(room.events, room.servers.keys());
+    let at = At::heads(fixture.room.heads());
+    let certificate = fixture.on_history(&at, room.notes, false);
+    let finding = verify(&certificate, fixture.trust(&at)).unwrap().finding;
+    assert!(finding.entries > 10_000);
+    assert_eq!(finding, fixture.room.finding(&at).unwrap());
 }

@@ -18,7 +18,11 @@ pub struct Arrays {
     /// Node 0 is all zeros. As a leaf it holds zeros, and above that it points to itself.
     nodes: Vec<Node>,
     free: Vec<u32>,
-    /// How many nodes were in use after the last collection.
+    /// The nodes made since the last collection.
+    young: Vec<u32>,
+    /// By node, whether it has survived a collection.
+    is_old: Vec<bool>,
+    /// How many nodes were in use after the last full collection.
     survivors: usize,
 }
 
@@ -33,7 +37,13 @@ struct Node([u32; WIDTH]);
 
 impl Default for Arrays {
     fn default() -> Self {
-        Self { nodes: vec![Node([0; WIDTH])], free: Vec::new(), survivors: 0 }
+        Self {
+            nodes: vec![Node([0; WIDTH])],
+            free: Vec::new(),
+            young: Vec::new(),
+            is_old: Vec::new(),
+            survivors: 0,
+        }
     }
 }
 
@@ -73,33 +83,48 @@ impl Arrays {
 
     /// Whether enough has been made since the last collection to pay for another.
     pub fn wants_collecting(&self) -> bool {
-        self.free.len() < 64 && self.nodes.len() > 4096 + self.survivors * 2
+        self.young.len() > 4096 + self.survivors * 3 / 2
     }
 
-    /// Frees every node that none of `live` uses. All other arrays become invalid.
+    /// Frees nodes that none of `live` uses. All other arrays become invalid.
+    ///
+    /// Most nodes are soon replaced, and an old one never points to a young one. So this usually
+    /// looks at the young alone, and what it frees is used again while it is still in the cache.
     pub fn collect(&mut self, live: impl IntoIterator<Item = Array>) {
-        let mut used = vec![false; self.nodes.len()];
-        used[0] = true;
-        // Level by level and without branches, so that the processor overlaps the reads.
+        let is_full = self.used() - self.young.len() > 4096 + self.survivors * 3 / 2;
+        if is_full {
+            self.is_old.clear();
+            self.free.clear();
+            self.young = (1..self.nodes.len() as u32).rev().collect();
+        }
+        self.is_old.resize(self.nodes.len(), false);
+        self.mark(live);
+        self.young.retain(|&node| !self.is_old[node as usize]);
+        self.free.append(&mut self.young);
+        if is_full {
+            self.survivors = self.used();
+        }
+    }
+
+    fn used(&self) -> usize {
+        self.nodes.len() - self.free.len()
+    }
+
+    /// Level by level and without branches, so that the processor overlaps the reads.
+    fn mark(&mut self, live: impl IntoIterator<Item = Array>) {
+        let is_old = &mut self.is_old;
+        is_old[0] = true;
         let mut level = Vec::from_iter(live.into_iter().map(|array| array.0));
-        level.retain(|&root| !std::mem::replace(&mut used[root as usize], true));
+        level.retain(|&root| !std::mem::replace(&mut is_old[root as usize], true));
         for _ in 0..TOP_SHIFT / BITS {
             let (mut below, mut found) = (vec![0; level.len() * WIDTH + 1], 0);
             for &child in level.iter().flat_map(|&node| &self.nodes[node as usize].0) {
                 below[found] = child;
-                found += usize::from(!std::mem::replace(&mut used[child as usize], true));
+                found += usize::from(!std::mem::replace(&mut is_old[child as usize], true));
             }
             below.truncate(found);
             level = below;
         }
-        self.free.resize(used.len() + 1, 0);
-        let mut found = 0;
-        for (node, used) in used.into_iter().enumerate().rev() {
-            self.free[found] = node as u32;
-            found += usize::from(!used);
-        }
-        self.free.truncate(found);
-        self.survivors = self.nodes.len() - self.free.len();
     }
 
     fn set_below<T>(
@@ -130,11 +155,12 @@ impl Arrays {
     }
 
     fn add(&mut self, node: Node) -> u32 {
-        let Some(place) = self.free.pop() else {
+        let place = self.free.pop().unwrap_or_else(|| {
             self.nodes.push(node);
-            return self.nodes.len() as u32 - 1;
-        };
+            self.nodes.len() as u32 - 1
+        });
         self.nodes[place as usize] = node;
+        self.young.push(place);
         place
     }
 

@@ -69,6 +69,11 @@ impl Row {
         }
     }
 
+    /// Reads fields far enough apart to bring the whole row into the cache.
+    pub fn touch(&self) -> u32 {
+        self.gist.sender().index() as u32 ^ self.timestamp as u32 ^ u32::from(self.marks)
+    }
+
     /// Returns whether the mark is new.
     fn mark(&mut self, mark: u8) -> bool {
         let is_new = self.marks & mark == 0;

@@ -1,10 +1,12 @@
 //! The [`World`] that holds a whole room: every event, and the state at each.
 //!
-//! Nothing here is hashed. A server commits to these states in Merkle tries of its own, and the
+//! No step here hashes anything. A server commits to these states in Merkle tries of its own, and the
 //! verifier of a whole history needs no tries at all.
 
 mod arrays;
 mod events;
+mod hashing;
+mod prefetch;
 mod reading;
 mod recall;
 mod reuse;
@@ -43,6 +45,7 @@ pub struct History {
     reuse: Option<Reuse>,
     /// How many states may be ready to read before some are forgotten.
     live_limit: usize,
+    is_streamed: bool,
     conflicts_met: u64,
 }
 
@@ -99,8 +102,14 @@ impl History {
             arrays: Arrays::default(),
             reuse: Some(Reuse::default()),
             live_limit: 2 * RECENT_STATES.start(),
+            is_streamed: false,
             conflicts_met: 0,
         }
+    }
+
+    /// The same, for one pass that asks nothing until its end. It keeps few states ready to read.
+    pub fn streamed(create: &Pdu) -> Self {
+        Self { is_streamed: true, ..Self::new(create) }
     }
 
     /// Switches the reuse of work between merges on or off. It changes no result.
@@ -148,15 +157,19 @@ impl History {
     /// Frees memory if that is due, which makes every [`Snapshot`] invalid. [`Self::add`] does
     /// this by itself; whoever only reads should call it now and then.
     pub fn tidy(&mut self) {
-        if self.states.live().len() > self.live_limit {
+        let is_crowded = self.states.live().len() > self.live_limit;
+        if is_crowded {
             let heads = self.events.heads().iter().rev().take(PINNED_HEADS);
             let heads =
                 heads.map(|&head| self.events.row(head)).flat_map(|row| [row.before, row.after]);
-            let recent = (self.len() / 64).clamp(*RECENT_STATES.start(), *RECENT_STATES.end());
+            let (least, most) = RECENT_STATES.into_inner();
+            let recent =
+                if self.is_streamed { least } else { (self.len() / 64).clamp(least, most) };
             self.states.forget(recent, heads.chain(self.reuse.iter().flat_map(Reuse::states)));
-            self.live_limit = self.states.live().len() + recent;
+            self.live_limit =
+                self.states.live().len() + if self.is_streamed { 4 * recent } else { recent };
         }
-        if self.arrays.wants_collecting() {
+        if self.arrays.wants_collecting() || (is_crowded && self.is_streamed) {
             self.arrays.collect(self.states.live().flat_map(|state| [state.entries, state.counts]));
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use roomstate_certificate::{At, Finding, OriginNote, Trust, Verifier};
 use roomstate_event::{Keys, Pdu};
-use roomstate_resolve::{History, World, state_hash, state_path};
+use roomstate_resolve::{History, World};
 use roomstate_room::{Hash, Room};
 use roomstate_store::FileLog;
 
@@ -147,7 +147,7 @@ impl Recomputation {
             lines.iter().map(|line| harbor.parse(line)).collect::<Result<_>>()
         })?;
         timed(&mut self.verifying, || events.iter().try_for_each(|pdu| pdu.verify(&harbor.keys)))?;
-        let history = self.history.get_or_insert_with(|| History::new(&events[0]));
+        let history = self.history.get_or_insert_with(|| History::streamed(&events[0]));
         timed(&mut self.resolving, || {
             for event in &events {
                 let edges = history.find_edges(event).map_err(|id| anyhow!("{id} is missing"))?;
@@ -163,10 +163,7 @@ impl Recomputation {
         let heads = heads.collect::<Result<Vec<_>>>()?;
         Ok(timed(&mut self.resolving, || {
             let Ok(state) = history.state_after(&heads);
-            state_hash(history.entries(state).map(|(key, event)| {
-                let (event_type, state_key) = history.names().name(key);
-                (state_path(event_type, state_key), history.id(event))
-            }))
+            history.state_hash(state)
         }))
     }
 
