@@ -105,6 +105,7 @@ impl<'a> HistoryCheck<'a> {
                 SignatureError::Missing { server },
             ));
         }
+        drop(progress.owed);
         check_finding(history, &progress.finding, progress.cited)?;
         Ok(Verified {
             finding: progress.finding,

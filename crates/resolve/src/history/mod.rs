@@ -107,7 +107,8 @@ impl History {
         }
     }
 
-    /// The same, for one pass that asks nothing until its end. It keeps few states ready to read.
+    /// The same, for one pass that asks nothing until its end. It keeps few states ready to read,
+    /// and nothing that makes [saving](Self::saved) quick.
     pub fn streamed(create: &Pdu) -> Self {
         Self { is_streamed: true, ..Self::new(create) }
     }
@@ -139,8 +140,10 @@ impl History {
         self.events.index();
         let Ok(after) = apply(self, before, key.map(|key| (key, Some(event))));
         self.events.set_after(event, after.id);
-        self.states.claim(before.id, event);
-        self.states.claim(after.id, event);
+        if !self.is_streamed {
+            self.states.claim(before.id, event);
+            self.states.claim(after.id, event);
+        }
         Ok(event)
     }
 

@@ -38,6 +38,8 @@ pub struct Moment {
 pub struct States {
     rows: Vec<Row>,
     changes: Vec<Change>,
+    /// By state, the first event that had it before or after it, as far as any were claimed.
+    owners: Vec<Option<Event>>,
     live: HashMap<StateId, Live>,
     clock: u64,
 }
@@ -47,8 +49,6 @@ struct Row {
     base: StateId,
     /// Its changes end here, and start where those of the previous row end.
     changes_end: u32,
-    /// The first event that had this state before or after it.
-    owner: Option<Event>,
 }
 
 #[derive(Debug)]
@@ -90,14 +90,20 @@ impl Snapshot {
 
 impl Default for States {
     fn default() -> Self {
-        Self { rows: vec![Row::default()], changes: Vec::new(), live: HashMap::new(), clock: 0 }
+        Self {
+            rows: vec![Row::default()],
+            changes: Vec::new(),
+            owners: Vec::new(),
+            live: HashMap::new(),
+            clock: 0,
+        }
     }
 }
 
 impl States {
     pub fn add(&mut self, base: StateId, changes: impl IntoIterator<Item = Change>) -> StateId {
         self.changes.extend(changes);
-        self.rows.push(Row { base, changes_end: self.changes.len() as u32, owner: None });
+        self.rows.push(Row { base, changes_end: self.changes.len() as u32 });
         StateId(self.rows.len() as u32 - 1)
     }
 
@@ -116,11 +122,12 @@ impl States {
     }
 
     pub fn owner(&self, state: StateId) -> Option<Event> {
-        self.rows[state.0 as usize].owner
+        *self.owners.get(state.0 as usize)?
     }
 
     pub fn claim(&mut self, state: StateId, event: Event) {
-        self.rows[state.0 as usize].owner.get_or_insert(event);
+        self.owners.resize(self.rows.len(), None);
+        self.owners[state.0 as usize].get_or_insert(event);
     }
 
     /// The state, if it is ready to read.
