@@ -10,7 +10,7 @@ use tokio::sync::{oneshot, watch};
 
 use super::queue::Queue;
 use super::{Context, LiveRoom, Priority, worker};
-use crate::{JobError, Peers, errors};
+use crate::{JobError, Peers, errors, unhurried};
 
 /// A room that the server holds. Cheap to clone.
 #[derive(Clone)]
@@ -98,6 +98,11 @@ impl RoomHandle {
         *self.0.summary.borrow()
     }
 
+    /// Whether the room is new here, so that nobody waits for anything that it does.
+    pub(crate) fn is_joining(&self) -> bool {
+        self.summary().standing == Standing::Joining
+    }
+
     /// Wakes whenever the [`summary`](Self::summary) changes.
     pub fn watch(&self) -> watch::Receiver<Summary> {
         self.0.summary.subscribe()
@@ -147,7 +152,10 @@ impl RoomHandle {
         };
         if !had_worker {
             let shared = self.0.clone();
-            tokio::task::spawn_blocking(move || worker::work(&shared));
+            let joining = self.is_joining();
+            tokio::task::spawn_blocking(move || {
+                unhurried::run_if(joining, || worker::work(&shared))
+            });
         }
         receiver.await.map_err(|_| errors::unavailable("the room is being recovered or closed"))?
     }

@@ -10,7 +10,7 @@ use roomstate_federation::{ClientError, KeyName};
 use tokio::time::{Instant, sleep};
 
 use super::protocol::Remote;
-use crate::{RoomHandle, Server, errors};
+use crate::{RoomHandle, Server, errors, unhurried};
 
 /// For all of one chunk, however many requests it takes.
 const LEADER_PATIENCE: Duration = Duration::from_secs(15);
@@ -105,7 +105,7 @@ impl Sources {
             wanted.drain(..last.map_or(wanted.len(), |last| last + 1));
             received.extend(events);
         }
-        let checked = self.server.keep_signed(received, name).await;
+        let checked = self.server.keep_signed(received, name, self.room.is_joining()).await;
         copies.extend(checked.into_iter().map(|event| (event.id(), event)));
         Ok(())
     }
@@ -114,7 +114,12 @@ impl Sources {
 impl Server {
     /// Keeps the events that count: validly signed, and whole where they have to be. Unknown keys
     /// are sought first, beginning with the notary-signed ones that the events' `carrier` holds.
-    pub async fn keep_signed(&self, mut events: Vec<Pdu>, carrier: &str) -> Vec<Pdu> {
+    pub async fn keep_signed(
+        &self,
+        mut events: Vec<Pdu>,
+        carrier: &str,
+        unhurried: bool,
+    ) -> Vec<Pdu> {
         if events.is_empty() {
             return events;
         }
@@ -130,7 +135,7 @@ impl Server {
             drop(turn);
             Ok(events)
         };
-        errors::blocking(check).await.unwrap_or_default()
+        errors::blocking(move || unhurried::run_if(unhurried, check)).await.unwrap_or_default()
     }
 
     /// A copy of the keys that the events need, so that the keyring is not held while they are

@@ -128,7 +128,7 @@ async fn survey(
         let own =
             |creates: &[Pdu]| creates.iter().filter(|it| it.origin() == server.name()).count();
         let (new, own_listed) = (creates.len(), own(&creates));
-        let signed = server.keep_signed(creates, peer).await;
+        let signed = server.keep_signed(creates, peer, false).await;
         if standing == Standing::Behind && own(&signed) < own_listed {
             return Err(lost_own_key(peer));
         }
