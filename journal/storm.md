@@ -44,3 +44,11 @@ The last p99 was a surprise. Three joins had exactly three honest witnesses on t
 reachable contact was one of those. The sender never counts, so they waited for the heal. Popularity makes
 this likely, since the same few servers are in both lists. Drawing lists that avoid it would have made the
 figure look better and the scenario easier than it is stated, so they stay in, with a row of their own.
+
+**Ten hosts on loopback**, with a room of 65,000 events, `--duration 30 --patience 40 --until resident`,
+and the dev profile. In the first run only 1 of 29 newcomers was a resident in time, and the storm
+exited with 1. The same command again, with logs, had all 29 there in 13 s / 23 s. The machine's load
+average was between 90 and 150 around the first, and newcomers were still working at its end (11 s of CPU
+each, against 8 s for all of it in the second). Starvation is the likely cause, but the first run kept no
+logs, so that is not shown. The second run's logs do show a pull standing still for 10 s before the heal,
+which fits a newcomer that cannot get the far side's keys.

@@ -135,7 +135,7 @@ impl Outcome {
         let wrong = (self.joins.iter())
             .filter_map(|it| Some(format!("the join of server {}: {}", it.server, it.wrong?)));
         let unfinished = self.joins.iter().filter(|it| self.is_unfinished(it)).map(|it| {
-            let error = it.error.as_deref().unwrap_or("no error");
+            let error = it.error.as_deref().unwrap_or("--patience has run out");
             format!("the join of server {} at {} ms is unfinished: {error}", it.server, it.at_ms)
         });
         let disagreeing = self.disagreeing.iter().map(|it| format!("server {it} disagrees"));
