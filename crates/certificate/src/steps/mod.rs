@@ -18,7 +18,7 @@ pub use contents::{Case, Draft};
 pub use fraud::{Accusation, Conviction, check_fraud, prove_fraud};
 pub use transcript::{Source, Transcript, TrieLeaf, TrieNode};
 
-/// The size of the largest certificate of steps. A merge of 50,000 conflicts takes a tenth of it.
+/// The size of the largest certificate of steps. A merge of 50,000 conflicts takes half of it.
 pub const MAX_BYTES: usize = 256 << 20;
 
 // Bytes alone bound neither memory nor time: a node can take three of them, and a step of a few
@@ -26,7 +26,7 @@ pub const MAX_BYTES: usize = 256 << 20;
 // would, and then makes no certificate.
 
 /// How many events, records, lists of citers, steps or trail entries there may be, each.
-pub const MAX_EVENTS: usize = 1 << 18;
+pub const MAX_EVENTS: usize = 1 << 19;
 /// How many events may be named, by anchors, records or leaves.
 pub const MAX_NAMED: usize = 1 << 20;
 /// How many trie nodes may be opened or made.

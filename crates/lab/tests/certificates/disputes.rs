@@ -72,13 +72,14 @@ fn at_every_event(rooms: u64, check: impl Fn(&mut Fixture, &mut ChaCha8Rng, Even
 }
 
 /// Every field of a record, made wrong.
-const LIES: [fn(&mut Record); 13] = [
+const LIES: [fn(&mut Record); 14] = [
     |record| record.accepted ^= true,
     |record| record.before.state = JUNK,
     |record| record.before.closure = JUNK,
     |record| record.before.entries += 1,
     |record| record.key = Some(("m.room.power_levels".into(), "a lie".into())),
     |record| record.height += 1,
+    |record| record.prev.push(Link { id: record.id, seal: JUNK }),
     |record| record.depth = u32::MAX,
     |record| record.power_levels = Some(Link { id: record.id, seal: JUNK }),
     |record| record.prev.insert(0, Link { id: EventId::from_bytes(JUNK.0), seal: JUNK }),

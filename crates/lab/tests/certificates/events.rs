@@ -138,7 +138,10 @@ fn a_note_that_covers_too_much() {
     for note in [extended, by_impostor, OriginNote::new(head, vec![leave.id()], &alice)] {
         refused!(check(note), Invalid::Signature(SignatureError::Bad { .. }));
     }
-    refused!(check(OriginNote::new(create, Vec::new(), &alice)), Invalid::Malformed(_));
+    // A note on nothing, with an empty frame for its events.
+    let empty = OriginNote::new(create, Vec::new(), &alice);
+    let certificate = [history(&finding, &fixture.pdus, &[empty], &keys), vec![0]].concat();
+    refused!(verify(&certificate, Trust::new(&at, &keys)), Invalid::Malformed(_));
 }
 
 /// In room version 10, redaction takes away the power that an invitation needs.
