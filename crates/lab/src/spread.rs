@@ -1,6 +1,6 @@
 //! `roomstate-lab spread`: how events get around real servers, in calm and after faults.
 //!
-//! Each server is told of its two neighbours in a ring, and has to find the others by itself.
+//! Each server is told of its two neighbours in a ring and of two notaries, and has to find the others by itself.
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, BufWriter, Write};
@@ -100,7 +100,9 @@ impl<'a> Federation<'a> {
             let [left, right] =
                 [names.len() - 1, 1].map(|step| &names[(index + step) % names.len()]);
             let keys = format!("keys={}", args.room.join("keys.json").display());
-            let settings = [keys, format!("peers={left},{right}"), network.connect(name)?];
+            let notaries = format!("federation.notaries={},{}", names[1], names[names.len() - 1]);
+            let settings =
+                [keys, notaries, format!("peers={left},{right}"), network.connect(name)?];
             let key = SigningKey::from_seed(name, "lab", random.random());
             let rooms = Resident::folder_of(folder, name).join("rooms");
             fs::create_dir_all(&rooms)?;
