@@ -1,6 +1,7 @@
 //! The `roomstate` command: one module for each subcommand, and [`input`], [`files`], [`place`],
 //! [`entries`], [`progress`] and [`output`] for what they share.
 
+mod demo;
 mod entries;
 mod files;
 mod import;
@@ -24,6 +25,8 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "roomstate", version, after_help = EXIT_CODES)]
 enum Command {
+    /// Watch a small federation split, heal and take in a newcomer. Start here.
+    Demo(demo::Args),
     /// Give the verdict and state at events of a room, or its current state.
     Resolve(resolve::Args),
     /// Make a certificate for the state at an event.
@@ -56,6 +59,7 @@ const NOT_YET_RESOLVABLE: u8 = 3;
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
+        Command::Demo(args) => demo::run(args),
         Command::Resolve(args) => resolve::run(args),
         Command::Prove(args) => prove::run(args),
         Command::Verify(args) => verify::run(args),

@@ -16,6 +16,7 @@ use super::api::Api;
 use super::cast::Cast;
 use super::process::Process;
 use super::stock::{Preamble, Stock};
+use crate::loopback::copy_folder;
 use crate::misbehave::Conduct;
 
 const STARTING_TIMEOUT: Duration = Duration::from_secs(600);
@@ -183,21 +184,4 @@ pub async fn until_ready(process: &Process) -> Result<()> {
         Ok(())
     };
     timeout(STARTING_TIMEOUT, waiting).await.context("it is not ready in time")?
-}
-
-fn copy_folder(from: &Path, to: &Path) -> Result<()> {
-    fs::create_dir_all(to)?;
-    for entry in fs::read_dir(from).with_context(|| format!("cannot read {}", from.display()))? {
-        let entry = entry?;
-        let target = to.join(entry.file_name());
-        if entry.path().is_dir() {
-            copy_folder(&entry.path(), &target)?;
-        } else {
-            fs::copy(entry.path(), &target)
-                .with_context(|| format!("cannot write {}", target.display()))?;
-            // Or the server's first fsync would pay for it, in the middle of the storm.
-            fs::File::open(&target)?.sync_all()?;
-        }
-    }
-    Ok(())
 }

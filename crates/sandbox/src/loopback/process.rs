@@ -1,6 +1,6 @@
 //! Child processes on loopback, and plain HTTP to them.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -24,6 +24,11 @@ impl Process {
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let program = command.get_program().display().to_string();
         Ok(Self(command.spawn().with_context(|| format!("cannot run {program}"))?))
+    }
+
+    /// Whether it has ended by itself.
+    pub fn has_ended(&mut self) -> bool {
+        !matches!(self.0.try_wait(), Ok(None))
     }
 }
 
@@ -74,4 +79,22 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Result<T>) -> Resu
             last => return last.with_context(|| format!("waiting until {what}")),
         }
     }
+}
+
+/// Copies a data folder, for another server to start from.
+pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from).with_context(|| format!("cannot read {}", from.display()))? {
+        let entry = entry?;
+        let target = to.join(entry.file_name());
+        if entry.path().is_dir() {
+            copy_folder(&entry.path(), &target)?;
+        } else {
+            fs::copy(entry.path(), &target)
+                .with_context(|| format!("cannot write {}", target.display()))?;
+            // Or the server's first fsync would pay for it, in the middle of a measurement.
+            File::open(&target)?.sync_all()?;
+        }
+    }
+    Ok(())
 }

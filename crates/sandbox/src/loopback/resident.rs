@@ -65,8 +65,24 @@ impl Resident {
 
     fn launch(&mut self) -> Result<()> {
         let log = self.folder.with_added_extension("log");
-        self.process = Some(Process::start(&mut self.command, &log)?);
-        eventually("roomstate starts", || self.text("GET", "/health", "")).map(drop)
+        let mut process = Process::start(&mut self.command, &log)?;
+        let is_up = eventually("roomstate starts", || match process.has_ended() {
+            true => Ok(false),
+            false => self.text("GET", "/health", "").map(|_| true),
+        })?;
+        ensure!(is_up, "the server has ended at once: {}", fs::read_to_string(log)?.trim());
+        self.process = Some(process);
+        Ok(())
+    }
+
+    /// Hands over the process. The server then ends when that is dropped.
+    pub fn detach(&mut self) -> Option<Process> {
+        self.process.take()
+    }
+
+    /// The URL of its local API.
+    pub fn api(&self) -> &str {
+        &self.api
     }
 
     /// Its server name.

@@ -1,0 +1,58 @@
+//! A contact whose answer is tampered with on its way out.
+//!
+//! The server inside is the ordinary, honest one. It keeps to itself, so the join that it is sent
+//! ends with it.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use axum::body::to_bytes;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use roomstate_certificate::Hash;
+use roomstate_certificate::steps::{Draft, MAX_BYTES};
+use roomstate_event::SigningKey;
+use roomstate_sandbox::loopback::{Embedded, eventually};
+use roomstate_server::Server;
+use roomstate_server::join::protocol::Welcome;
+
+use super::stage::{Stage, free_name};
+
+/// Starts a server that holds the room, and tells newcomers that its state hash is `claimed`.
+pub fn start(stage: &Stage, claimed: Hash) -> Result<Embedded> {
+    let name = free_name()?;
+    let forger = Embedded::start(&name, &stage.furnish(&name)?, &[], |server, routes| {
+        routes.route_layer(from_fn_with_state((server.clone(), claimed), intercept))
+    })?;
+    eventually("the forger is ready", || {
+        ensure!(forger.server().is_ready(), "it is still reading its disk");
+        Ok(())
+    })?;
+    Ok(forger)
+}
+
+async fn intercept(
+    State((server, claimed)): State<(Arc<Server>, Hash)>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let is_join = request.uri().path().ends_with("/join");
+    let honest = next.run(request).await;
+    if !is_join || !honest.status().is_success() {
+        return honest;
+    }
+    let welcome = to_bytes(honest.into_body(), MAX_BYTES).await.unwrap_or_default();
+    let forged = tamper(&welcome, claimed, server.signing_key());
+    forged.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR).into_response()
+}
+
+/// It is signed again, so that only checking the computation shows it up.
+fn tamper(welcome: &[u8], claimed: Hash, key: &SigningKey) -> Result<Vec<u8>> {
+    let mut welcome = Welcome::from_bytes(welcome)?;
+    let (mut certificate, _) = Draft::from_bytes(&welcome.certificate)?;
+    certificate.finding.state_hash = claimed;
+    welcome.certificate = certificate.sign(key);
+    Ok(welcome.to_bytes())
+}

@@ -1,0 +1,286 @@
+//! `roomstate demo`: a federation on this machine splits, heals and takes in a newcomer.
+//!
+//! The scenes are here. [`stage`] owns the processes and files, [`history`] is the generated room,
+//! [`forger`] tampers with an answer, and [`screen`] is how it all looks.
+
+mod forger;
+mod history;
+mod screen;
+mod stage;
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use roomstate_certificate::{At, Finding, Hash, Invalid, Policy, Signed, Trust, verify};
+use roomstate_event::{EventId, Keys, RoomVersion, base64};
+use roomstate_sandbox::generate::{Recipe, Shape, parse_scale};
+use roomstate_sandbox::loopback::{Resident, eventually};
+use roomstate_server::join::{JoinStatus, Stage as JoinStage};
+use serde::Deserialize;
+use serde_json::json;
+
+use self::history::History;
+use self::screen::{Scene, count, span};
+use self::stage::Stage;
+use crate::output::tell;
+
+/// How many of the newcomer's witnesses must agree. All residents are, but its contact never counts.
+const THRESHOLD: usize = 2;
+/// One check is too short to time alone, so the median of this many is shown.
+const CHECKS: usize = 21;
+
+#[derive(clap::Args)]
+#[command(after_help = "Everything runs on loopback and in a temporary folder, and is gone \
+                        afterwards. The exit code is 1 if anything is off.")]
+pub struct Args {
+    /// The room's size. At 1 it has 600,000 members and 2.2 million events, and the demo takes
+    /// minutes, about 5 GB of memory and 7 GB of disk.
+    #[arg(long, default_value_t = 0.02, value_parser = parse_scale)]
+    scale: f64,
+    /// 10, 11 or 12.
+    #[arg(long, default_value = "12")]
+    room_version: RoomVersion,
+    /// The same seed gives the same room.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Leave the servers running until Ctrl-C, and print some things to try.
+    #[arg(long)]
+    keep: bool,
+}
+
+struct Demo {
+    stage: Stage,
+    history: History,
+    /// A and B are on one side of the split, and C and D on the other.
+    residents: Vec<Resident>,
+}
+
+/// A server's current state.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+struct Current {
+    heads: Vec<EventId>,
+    state_hash: String,
+    entries: u64,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    Ok(play(&args).map_or_else(
+        |error| {
+            tell(format_args!("something is off: {error:#}"));
+            ExitCode::FAILURE
+        },
+        |()| ExitCode::SUCCESS,
+    ))
+}
+
+fn play(args: &Args) -> Result<()> {
+    let began = Instant::now();
+    let mut demo = Demo::begin(args)?;
+    let apart = demo.split()?;
+    let healed = demo.heal(&apart)?;
+    let newcomer = demo.stage.start_newcomer(&demo.residents)?;
+    demo.refuse_a_forgery(&newcomer)?;
+    let joined = demo.join(&newcomer)?;
+    demo.compare_costs(&newcomer, &joined, &healed)?;
+    screen::conclude(began.elapsed());
+    if !args.keep {
+        screen::hint("Next: --keep leaves it running for curl, and --scale 0.2 makes it larger.");
+        return Ok(());
+    }
+    demo.suggest(&newcomer, &joined);
+    loop {
+        std::thread::park();
+    }
+}
+
+impl Demo {
+    fn begin(args: &Args) -> Result<Self> {
+        let stage = Stage::new()?;
+        let scene = Scene::open("Four servers share a generated room");
+        let recipe = Recipe::new(Shape::Harbor, args.room_version, args.scale, args.seed);
+        let history = History::generate(&recipe, &stage)?;
+        let (events, manifest) = (count(history.common_events()), &history.manifest);
+        let (users, servers) = (count(manifest.users), count(manifest.servers));
+        scene.say(format!("{events} signed events, from {users} users of {servers} homeservers"));
+        let demo = Self { residents: stage.start_residents()?, stage, history };
+        scene.state("A B C D", &demo.agreed(&demo.residents, demo.history.common_events())?);
+        Ok(demo)
+    }
+
+    fn split(&self) -> Result<[Current; 2]> {
+        let scene = Scene::open("The network splits, and the sides conflict");
+        let (west, east) = self.residents.split_at(2);
+        self.stage.network.split(west.iter().map(Resident::name));
+        let new_events = self.history.sides.each_ref().map(|side| side.lines().count());
+        let [a, b] = new_events.map(count);
+        scene.say(format!("{a} events against {b}: joins, bans and changes of power"));
+        let live_apart = |side: usize, servers: &[Resident], label| {
+            servers[0].text("POST", "/_roomstate/v1/import", &self.history.sides[side])?;
+            let current = self.agreed(servers, self.history.common_events() + new_events[side])?;
+            scene.state(label, &current);
+            anyhow::Ok(current)
+        };
+        let apart = [live_apart(0, west, "A B")?, live_apart(1, east, "    C D")?];
+        ensure!(apart[0].state_hash != apart[1].state_hash, "the sides do not differ");
+        Ok(apart)
+    }
+
+    fn heal(&self, apart: &[Current; 2]) -> Result<Current> {
+        let scene = Scene::open("It heals, and each server resolves the conflict by itself");
+        self.stage.network.split([]);
+        let healed = self.agreed(&self.residents, self.history.all_events())?;
+        let mut heads = apart.iter().flat_map(|side| &side.heads);
+        ensure!(heads.all(|head| healed.heads.contains(head)), "a side's events are lost");
+        for (resident, label) in self.residents.iter().zip(["A", "  B", "    C", "      D"]) {
+            scene.state(label, &self.current(resident)?);
+        }
+        Ok(healed)
+    }
+
+    fn refuse_a_forgery(&self, newcomer: &Resident) -> Result<()> {
+        let scene = Scene::open("A newcomer asks a forger to let it in");
+        let claimed = Hash::of(&[b"a state in which nobody was banned"]);
+        let forger = forger::start(&self.stage, claimed)?;
+        scene.hash("forger", &claimed.to_string(), "put into a real certificate, and signed");
+        let answer = self.ask_to_join(newcomer, forger.server().name(), JoinStage::Verified);
+        let error = answer.err().context("the newcomer has accepted a forgery")?;
+        let reason = Invalid::WrongAnswer.to_string();
+        ensure!(
+            error.to_string().contains(&reason),
+            error.context("the join has failed otherwise")
+        );
+        scene.refusal(&reason);
+        Ok(())
+    }
+
+    fn join(&self, newcomer: &Resident) -> Result<JoinStatus> {
+        let scene = Scene::open("It asks A instead, and takes nothing on A's word");
+        let reach = |stage| self.ask_to_join(newcomer, self.residents[0].name(), stage);
+        let show = |label, status: &JoinStatus, what: String| {
+            let after = span(Duration::from_millis(status.elapsed_ms));
+            scene.hash(label, &status.state_hash, format!("{after:>7}  {what}"));
+        };
+        let verified = reach(JoinStage::Verified)?;
+        let (bytes, witnesses) = (count(verified.certificate_bytes), verified.witnesses.len());
+        show("verified", &verified, format!("{bytes} bytes of proof, {witnesses} witnesses"));
+        let whole = reach(JoinStage::WholeState)?;
+        ensure!(whole.entries_fetched == verified.entries, "the newcomer lacks entries");
+        show("whole state", &whole, format!("{} entries, each proven", count(whole.entries)));
+        let resident = reach(JoinStage::Resident)?;
+        let events = count(resident.events_fetched);
+        show("resident", &resident, format!("{events} events, all recomputed"));
+        Ok(verified)
+    }
+
+    /// Both are done again here, in one process, and must give what the servers have said.
+    fn compare_costs(
+        &mut self,
+        newcomer: &Resident,
+        joined: &JoinStatus,
+        healed: &Current,
+    ) -> Result<()> {
+        let scene = Scene::open("What it costs to know the state at that join");
+        let keys = newcomer.text("GET", "/_roomstate/v1/keys", "")?;
+        let keys = Keys::from_json(keys.as_bytes())?;
+        let path = self.path(&format!("export?from={}", self.history.all_events()));
+        let join = self.residents[0].text("GET", &path, "")?;
+        let mut recomputed = self.history.recompute(&join, &keys)?;
+        let finding = recomputed.room.finding(&At::Event(joined.event_id))?;
+        let (time, cores) = (recomputed.time, recomputed.threads);
+        let how = format!("{:>7}  on {cores} cores, trusting nobody", span(time));
+        scene.hash("recomputing", &finding.state_hash.to_string(), how);
+
+        let (checked, check_time) = self.check(joined, &keys)?;
+        let ratio = count(time.div_duration_f64(check_time) as u64);
+        let how =
+            format!("{:>7}  {ratio}× faster, trusting {THRESHOLD} witnesses", span(check_time));
+        scene.hash("checking", &checked.state_hash.to_string(), how);
+
+        ensure!(checked == finding, "the certificate proves another state");
+        ensure!(joined.state_hash == finding.state_hash.to_string(), "the newcomer is wrong");
+        let merged = recomputed.room.finding(&At::heads(healed.heads.iter().copied()))?;
+        ensure!(healed.state_hash == merged.state_hash.to_string(), "the residents are wrong");
+        Ok(())
+    }
+
+    /// What the newcomer's certificate proves, and how long it takes to find that out.
+    fn check(&self, joined: &JoinStatus, keys: &Keys) -> Result<(Finding, Duration)> {
+        let decode = |text: &String| base64::decode(text).context("the evidence is not base64");
+        let certificate = decode(joined.certificate.as_ref().context("no witness has vouched")?)?;
+        let statements = joined.statements.iter().map(|it| Ok(Signed::from_bytes(&decode(it)?)?));
+        let witnesses = self.residents.iter().map(|resident| resident.name().to_owned());
+        let at = At::Event(joined.event_id);
+        let trust = Trust {
+            policy: Some(&Policy::new(witnesses, THRESHOLD).map_err(anyhow::Error::msg)?),
+            statements: &statements.collect::<Result<Vec<_>>>()?,
+            ..Trust::new(&at, keys)
+        };
+        let mut runs = Vec::new();
+        for _ in 0..CHECKS {
+            let began = Instant::now();
+            runs.push((verify(&certificate, trust)?.finding, began.elapsed()));
+        }
+        runs.sort_by_key(|(_, time)| *time);
+        Ok(runs.swap_remove(CHECKS / 2))
+    }
+
+    fn suggest(&self, newcomer: &Resident, joined: &JoinStatus) {
+        let (first, last) = (&self.residents[0], &self.residents[3]);
+        let url = |server: &Resident, rest: &str| format!("'{}{}'", server.api(), self.path(rest));
+        let (id, program) = (joined.event_id, self.stage.program.display());
+        let join = json!({"user_id": first.user("you"), "membership": "join"});
+        screen::suggest("D's current state", format!("curl {}", url(last, "state?inline=false")));
+        screen::suggest(
+            "join as a user of A, and then ask D again",
+            format!("curl {} -d '{join}'", url(first, "membership")),
+        );
+        screen::suggest(
+            "one entry with its proof, from the newcomer",
+            format!("curl {}", url(newcomer, "entry?type=m.room.name&inline=false")),
+        );
+        let keys = self.stage.path("newcomer-keys.json").display().to_string();
+        screen::suggest(
+            "check the whole history yourself, with no witnesses",
+            format!(
+                "curl -so '{keys}' {}/_roomstate/v1/keys && curl -s {} | '{program}' verify - --keys '{keys}' --at '{id}'",
+                newcomer.api(),
+                url(last, &format!("history?at={id}")),
+            ),
+        );
+        screen::hint(&format!("In a browser: {}. Ctrl-C ends it all.", first.api()));
+    }
+
+    /// Waits until the servers hold that many events. They must then have one state.
+    fn agreed(&self, servers: &[Resident], events: usize) -> Result<Current> {
+        let mut states = Vec::new();
+        for server in servers {
+            states.push(eventually("a server has all events", || {
+                let rooms = server.text("GET", "/_roomstate/v1/rooms", "")?;
+                let held =
+                    &serde_json::from_str::<serde_json::Value>(&rooms)?["rooms"][0]["resolved"];
+                ensure!(*held == events, "{} has {held} of {events}", server.name());
+                self.current(server)
+            })?);
+        }
+        states.dedup();
+        ensure!(states.len() == 1, "servers with the same events disagree: {states:?}");
+        Ok(states.remove(0))
+    }
+
+    fn current(&self, server: &Resident) -> Result<Current> {
+        Ok(serde_json::from_value(server.current(&self.history.manifest.room_id)?)?)
+    }
+
+    fn ask_to_join(&self, newcomer: &Resident, via: &str, until: JoinStage) -> Result<JoinStatus> {
+        let request = json!({"user": newcomer.user("new"), "via": [via], "until": until});
+        let lines = newcomer.text("POST", &self.path("join"), &request.to_string())?;
+        let status: JoinStatus = serde_json::from_str(lines.lines().last().unwrap_or_default())?;
+        ensure!(status.stage == until && status.error.is_none(), "the join stops: {status:?}");
+        Ok(status)
+    }
+
+    fn path(&self, rest: &str) -> String {
+        format!("/_roomstate/v1/rooms/{}/{rest}", self.history.manifest.room_id)
+    }
+}
