@@ -66,7 +66,7 @@ fn it_can_be_kept_running_for_its_suggestions_until_it_is_interrupted() {
                 .is_err()
         );
     }
-    let expected = ["state_hash", "event_id", "Open Harbor", "verified on the `history` basis"];
+    let expected = ["state_hash", "event_id", "m.room.name", "verified on the `history` basis"];
     for (output, expected) in outputs.iter().zip(expected) {
         assert!(String::from_utf8_lossy(&output.stdout).contains(expected), "{output:?}");
     }
