@@ -76,7 +76,7 @@ A throwaway script put a switch on 162 checks: each `require`, each clause of a 
 limit in the verifier, the fraud checker, the chunk checker and the dispute. One build then ran the
 tests once for each switch, which takes seconds where a build for each takes a minute.
 
-Eleven removals failed no test at first: three limits on lists, two checks on a trie proof, two on
+Eleven removals were seen to fail no test: three limits on lists, two checks on a trie proof, two on
 the room's create event, a bad signature in an early batch, an empty note, a record that names the
 wrong parents, and the filter on fetched statements. The first ten now have tests. The last only
 saves checking signatures that would fail, and stays. Beware a failing baseline: one run "caught"
@@ -84,7 +84,8 @@ every mutant, because a test was broken. The script now includes a run with noth
 
 ## Fuzzing
 
-The three targets of `fuzz/`, for seven minutes on six cores of a busy machine, found nothing:
+The three targets of `fuzz/`, for seven minutes on six cores of a busy machine, found nothing. That
+was before certificates had lists of citers.
 
 | Target | Inputs | Edges covered |
 |---|---|---|
