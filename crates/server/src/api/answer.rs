@@ -12,6 +12,7 @@ use serde_json::json;
 use utoipa::{IntoParams, ToSchema};
 
 use super::place::{link, parse_event_ids};
+use crate::join::Followed;
 use crate::{JobError, LiveRoom, RoomHandle, Server};
 
 /// A state. Given its event or its heads, it never changes.
@@ -51,6 +52,10 @@ pub(super) struct Resolved {
     checkpoint: Option<Checkpoint>,
     /// The path that streams a certificate on the `history` basis, which trusts no server.
     history: String,
+    /// Only from a newcomer, which has not computed this but verified a resident's answer: how many
+    /// of its witnesses' newest 1,024 events `heads` do not lead to.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    behind: Option<usize>,
 }
 
 /// The event is saved, and has no state yet.
@@ -100,8 +105,28 @@ impl Resolved {
             basis: None,
             checkpoint: None,
             history,
+            behind: None,
             at,
         })
+    }
+
+    /// The answer of a newcomer. Its `history` link works once it is a resident.
+    pub fn followed(Followed { finding, certificate, behind }: Followed, wishes: Wishes) -> Self {
+        Self {
+            event_id: None,
+            heads: Some(finding.at.events().into()),
+            status: None,
+            reason: None,
+            state_hash: finding.state_hash.to_string(),
+            entries: finding.entries,
+            seal: None,
+            certificate: (wishes.inline != Some(false)).then(|| padded_base64(&certificate)),
+            basis: Some("witnesses"),
+            checkpoint: None,
+            history: link(&finding.room.room_id, "history", &finding.at),
+            behind: Some(behind),
+            at: finding.at,
+        }
     }
 
     /// Adds the inline certificate.

@@ -21,6 +21,9 @@ const LOOKS: usize = 4;
 const MAX_MISSING: usize = 64;
 
 /// The current state, with the heads that it resolves
+///
+/// A server that has joined the room and is no resident yet gives a resident's, once its own
+/// witnesses have vouched for it.
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/state",
@@ -37,6 +40,11 @@ pub(super) async fn current(
     Query(place): Query<Place>,
     Query(wishes): Query<Wishes>,
 ) -> Result<Json<Resolved>, MatrixError> {
+    if (&place.at, &place.heads) == (&None, &None)
+        && let Some(followed) = server.follow(&room_id).await?
+    {
+        return Ok(Json(Resolved::followed(followed, wishes)));
+    }
     let room = server.room(&room_id)?;
     let job = move |room: &mut LiveRoom| place.find(room).and_then(|at| Resolved::new(room, at));
     let answer = room.run(Priority::Live, job).await?;

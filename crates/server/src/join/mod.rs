@@ -3,8 +3,11 @@
 //! 1. [`race`] and [`attempt`]: a contact saves the join, and the state hash at it is verified.
 //! 2. [`whole_state`]: every entry comes from many residents, checked against that hash.
 //! 3. [`settle`]: all history is fetched and recomputed, and must give the same hash.
+//!
+//! Until then, [`follow`] gives the current state.
 
 mod attempt;
+mod follow;
 mod history;
 pub mod protocol;
 mod race;
@@ -15,6 +18,7 @@ mod whole_state;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roomstate_certificate::{Conviction, Finding, RoomRef, Signed};
@@ -22,11 +26,12 @@ use roomstate_event::{Pdu, RoomVersion, base64, server_of};
 use roomstate_federation::{MatrixError, ServerName};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
+pub(crate) use self::follow::Followed;
 pub use self::status::{JoinRequest, JoinStatus, Stage};
 pub(crate) use self::whole_state::StateFile;
-use crate::{Server, errors};
+use crate::{Server, errors, folder};
 
 /// Joins that have passed stage 1, by room ID.
 const SHELF: &str = "joins";
@@ -34,6 +39,9 @@ const MAX_CONTACTS: usize = 16;
 const MAX_JOINS: usize = 1024;
 /// Chunks of state that may be waiting to be made, for all newcomers together.
 const MAX_UPLOADS: usize = 32;
+/// Stage 3 begins beside stage 2 once that has taken this long, or got nothing for a `STALL`.
+const HEAD_START: Duration = Duration::from_secs(120);
+const STALL: Duration = Duration::from_secs(10);
 
 /// This server's joins, under way or done.
 pub(crate) struct Joins {
@@ -139,20 +147,22 @@ impl Server {
     }
 
     /// A fraud proof overrules any number of signatures, also those that a join has relied on.
+    ///
+    /// Mostly it refutes an earlier seal, and not the very statement of stage 1. One convicted
+    /// witness may have been right there, so it takes all of them to leave the join with no basis.
     pub(crate) async fn reconsider_joins(&self, conviction: &Conviction) {
         for join in self.joins.all() {
-            let anchor = join
-                .saved()
-                .and_then(|saved| Signed::from_bytes(&base64::decode(&saved.anchor?)?).ok());
-            if anchor.is_some_and(|anchor| conviction.statements() == [anchor.statement]) {
-                join.contradict(
-                    self,
-                    format!(
-                        "the fraud proof against {} refutes what stage 1 rested on",
-                        conviction.server()
-                    ),
-                )
-                .await;
+            let Some(Saved { status, anchor: Some(anchor), .. }) = join.saved() else { continue };
+            let anchor = base64::decode(&anchor).and_then(|it| Signed::from_bytes(&it).ok());
+            let finding = if anchor.is_some_and(|it| conviction.statements() == [it.statement]) {
+                format!("the fraud proof against {} refutes stage 1", conviction.server())
+            } else if status.witnesses.iter().all(|name| self.witnessing.convictions.names(name)) {
+                "there is a fraud proof against every witness of stage 1".into()
+            } else {
+                continue;
+            };
+            if status.stage < Stage::Resident && status.error.is_none() {
+                join.contradict(self, finding).await;
             }
         }
     }
@@ -252,15 +262,41 @@ impl Join {
             let verified =
                 saved.parse().ok_or_else(|| MatrixError::internal("the saved join is unusable"))?;
             self.wanted(Stage::WholeState).await?;
-            let state = whole_state::fetch(&server, &self, &verified).await?;
-            *self.state.lock() = Some(state);
-            self.reach(&server, Stage::WholeState).await?;
-            self.wanted(Stage::Resident).await?;
-            settle::run(&server, &self, &verified).await
+            let stage_2 = async {
+                let state = whole_state::fetch(&server, &self, &verified).await?;
+                *self.state.lock() = Some(state);
+                self.reach(&server, Stage::WholeState).await?;
+                std::future::pending().await
+            };
+            let stage_3 = async {
+                self.give_stage_2_a_head_start().await;
+                self.wanted(Stage::Resident).await?;
+                settle::run(&server, &self, &verified).await
+            };
+            tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
+            *self.state.lock() = None;
+            let path = server.folder().state_file(&self.room_id);
+            errors::blocking(move || folder::remove_database(&path).map_err(errors::unavailable))
+                .await
         };
         if let Err(error) = later_stages.await {
             tracing::error!(room = self.room_id, %error, "the join cannot go on; a restart takes it up again");
             self.update(|saved| saved.status.error = Some(error.message));
+        }
+    }
+
+    /// Only liars have the chunks of a false state. If stage 3 waited for all of stage 2, they
+    /// could keep it from ever showing them up.
+    async fn give_stage_2_a_head_start(&self) {
+        let (mut progress, end) = (self.progress.subscribe(), Instant::now() + HEAD_START);
+        let (mut fetched, mut stalled_at) = (0, Instant::now() + STALL);
+        while let Some(status) = self.status().filter(|status| status.stage < Stage::WholeState) {
+            if status.entries_fetched > fetched {
+                (fetched, stalled_at) = (status.entries_fetched, Instant::now() + STALL);
+            }
+            if timeout_at(stalled_at.min(end), progress.changed()).await.is_err() {
+                return;
+            }
         }
     }
 

@@ -5,6 +5,8 @@
 //! gets its turn when that one fails, or takes longer than an honest one should.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -38,6 +40,8 @@ struct Race<'a> {
     attempts: Vec<Attempt<'a>>,
     turn: Semaphore,
     deadline: Instant,
+    /// Whether any contact has given a template.
+    has_offer: AtomicBool,
     /// By contact, its last failure.
     failures: Mutex<Vec<Option<Failure>>>,
 }
@@ -67,6 +71,7 @@ pub(super) async fn run(
         attempts: contacts.iter().map(|name| attempt(name.as_str())).collect(),
         turn: Semaphore::new(1),
         deadline: began + DEADLINE,
+        has_offer: AtomicBool::new(false),
         failures: Mutex::new(vec![None; contacts.len()]),
     };
     let best = race.best().await;
@@ -91,6 +96,10 @@ impl Race<'_> {
                 None => running.next().await,
             };
             match next {
+                // Refusals are free, so they must not cut off a contact that is at work.
+                None if best.is_none() && !running.is_empty() && self.has_offer.load(Relaxed) => {
+                    cutoff = None;
+                }
                 None => return best,
                 Some(Some(saved)) if saved.status.behind < Some(STALE) => return Some(saved),
                 Some(Some(saved)) => {
@@ -101,10 +110,7 @@ impl Race<'_> {
                     );
                     best = best.into_iter().chain([saved]).min_by_key(|saved| saved.status.behind);
                 }
-                Some(None)
-                    if 2 * self.refusals().len() > self.attempts.len()
-                        && self.turn.available_permits() > 0 =>
-                {
+                Some(None) if 2 * self.refusals().len() > self.attempts.len() => {
                     cutoff.get_or_insert(Instant::now() + DEADLINE_AFTER_REFUSAL);
                 }
                 Some(None) => {}
@@ -130,6 +136,7 @@ impl Race<'_> {
     async fn try_once(&self, attempt: &Attempt<'_>) -> Result<Saved, Failure> {
         let asked = Instant::now();
         let join = attempt.signed_template().await?;
+        self.has_offer.store(true, Relaxed);
         let margin = if attempt.policy.is_some() { HEDGE_MARGIN } else { HISTORY_HEDGE_MARGIN };
         let patience = asked.elapsed() + margin;
         let turn = self.turn.acquire().await;

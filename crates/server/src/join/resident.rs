@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use axum::routing::{get, put};
+use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use bytes::Bytes;
 use roomstate_certificate::chunk::Range;
@@ -15,12 +15,13 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{KeyName, MatrixError, Signed};
 use serde::Deserialize;
 
-use super::protocol::{MAX_RESIDENTS, Welcome, first_entries};
+use super::protocol::{MAX_RESIDENTS, Welcome, first_entries, read_statements};
 use crate::{AppState, JobError, LiveRoom, Priority, Server, errors};
 
 pub(crate) fn routes() -> Router<AppState> {
     Router::new()
         .route("/_roomstate/v1/rooms/{room_id}/join", put(serve_join))
+        .route("/_roomstate/v1/rooms/{room_id}/certificate", post(serve_certificate))
         .route("/_roomstate/v1/rooms/{room_id}/signers", get(serve_signers))
         .route("/_roomstate/v1/rooms/{room_id}/state/{event_id}/history", get(serve_history))
         .route("/_roomstate/v1/rooms/{room_id}/state/{event_id}/chunk", get(serve_chunk))
@@ -66,6 +67,28 @@ impl LiveRoom {
         }
         Ok(Welcome { certificate, statement: statement.sign(key), entries, create, residents })
     }
+}
+
+/// Staples the statements that a newcomer has gathered to a certificate, if we say the same.
+async fn serve_certificate(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    request: Signed,
+) -> Result<Vec<u8>, MatrixError> {
+    let statements = read_statements(&request.body).map_err(MatrixError::invalid_param)?;
+    let first = statements.first().ok_or_else(|| MatrixError::invalid_param("no statement"))?;
+    let (room, at) = (server.room(&room_id)?, first.statement.claim.at());
+    room.run_for(&request.origin, Priority::Live, |_| Ok(())).await?;
+    let (ours, _) = server.statement_when_resolved(&room, at.clone()).await?;
+    if statements.iter().any(|signed| signed.statement != ours) {
+        return Err(MatrixError::invalid_param("those statements are wrong"));
+    }
+    let signatures = statements.into_iter().map(|signed| signed.signature).collect();
+    let (anchors, keys) = (vec![Anchor { claim: ours.claim, signatures }], server.keys_snapshot());
+    let prove = move |room: &mut LiveRoom| {
+        Ok(room.prove_steps(Kind::Witnesses, &at, anchors, &keys, server.signing_key())?)
+    };
+    room.run(Priority::Live, prove).await
 }
 
 /// The names of the keys that a `history` certificate may need. The keys themselves must come

@@ -11,7 +11,7 @@ use roomstate_federation::MatrixError;
 use tokio::time::sleep;
 
 use super::{Join, Stage, Verified, attempt};
-use crate::{LiveRoom, Priority, Server, Source, Standing, errors, folder};
+use crate::{LiveRoom, Priority, Server, Source, Standing};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_secs(2);
@@ -58,10 +58,7 @@ pub(super) async fn run(
         .await;
         return Ok(());
     }
-    join.reach(server, Stage::Resident).await?;
-    *join.state.lock() = None;
-    let path = server.folder().state_file(&join.room_id);
-    errors::blocking(move || folder::remove_database(&path).map_err(errors::unavailable)).await
+    join.reach(server, Stage::Resident).await
 }
 
 /// A copy of the create event with a good signature. Stage 1 has checked only its ID.

@@ -1,0 +1,140 @@
+//! The current state of a room that we have joined and do not hold yet.
+//!
+//! A resident names its heads, our own witnesses say what those resolve to, and the resident makes
+//! a certificate of their statements. We sign nothing, since we have computed nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use roomstate_certificate::steps::Draft;
+use roomstate_certificate::{At, Finding, Policy, Trust, verify};
+use roomstate_event::EventId;
+use roomstate_federation::MatrixError;
+use tokio::time::{Instant, timeout_at};
+
+use super::attempt::Failure;
+use super::{Saved, Stage, protocol};
+use crate::sync::{Heads, room_path};
+use crate::witness::Panel;
+use crate::{Server, Standing, errors};
+
+const RESIDENTS_AT_ONCE: usize = 3;
+const PATIENCE_WITH_EACH: Duration = Duration::from_secs(4);
+const DEADLINE: Duration = Duration::from_secs(10);
+/// How long the other residents get, once one has proven heads that the witnesses are ahead of.
+const SEARCH_FOR_FRESHER: Duration = Duration::from_millis(500);
+const MAX_HEADS_BYTES: usize = 16 << 10;
+const MAX_CERTIFICATE_BYTES: usize = 256 << 10;
+
+/// A resident's current state, verified on the `witnesses` basis.
+pub(crate) struct Followed {
+    pub finding: Finding,
+    pub certificate: Vec<u8>,
+    /// How many of the witnesses' newest events the heads do not lead to.
+    pub behind: usize,
+}
+
+struct Follower<'a> {
+    server: &'a Arc<Server>,
+    room_id: &'a str,
+    create: EventId,
+    policy: Policy,
+}
+
+impl Server {
+    /// The current state by way of certificates, or `None` if this server is no newcomer there.
+    pub(crate) async fn follow(
+        self: &Arc<Self>,
+        room_id: &str,
+    ) -> Result<Option<Followed>, MatrixError> {
+        let is_held =
+            self.rooms.get(room_id).is_some_and(|it| it.summary().standing == Standing::Current);
+        let saved = self.joins.get(room_id).ok().filter(|_| !is_held).and_then(|it| it.saved());
+        let Some(saved) = saved.filter(|saved| saved.status.stage < Stage::Resident) else {
+            return Ok(None);
+        };
+        let mut residents = saved.residents.clone();
+        residents.reverse();
+        residents.retain(|name| !self.witnessing.convictions.names(name));
+        let followed = Follower::new(self, room_id, &saved)?.freshest(residents).await;
+        let failure = || errors::unavailable("no resident's heads could be verified just now");
+        followed.map(Some).ok_or_else(failure)
+    }
+}
+
+impl<'a> Follower<'a> {
+    fn new(server: &'a Arc<Server>, room_id: &'a str, saved: &Saved) -> Result<Self, MatrixError> {
+        let not_yet = |why| errors::unavailable(format!("this server is no resident yet, {why}"));
+        if saved.status.error.is_some() {
+            return Err(not_yet("and its join has gone wrong"));
+        }
+        let policy = server.settings().witnesses.policy().map_err(MatrixError::internal)?;
+        let policy = policy.ok_or_else(|| not_yet("and has no witnesses to ask"))?;
+        let verified = saved.parse().ok_or_else(|| not_yet("and its saved join is unusable"))?;
+        Ok(Self { server, room_id, create: verified.create.id(), policy })
+    }
+
+    async fn freshest(&self, residents: Vec<String>) -> Option<Followed> {
+        let ask = |resident: String| async move {
+            let deadline = Instant::now() + PATIENCE_WITH_EACH;
+            let outcome = timeout_at(deadline, self.through(&resident, deadline)).await.ok()?;
+            outcome.inspect_err(|failure| tracing::debug!(resident, %failure, "not followed")).ok()
+        };
+        let mut answers = stream::iter(residents).map(ask).buffer_unordered(RESIDENTS_AT_ONCE);
+        let (mut best, mut cutoff) = (None::<Followed>, Instant::now() + DEADLINE);
+        while best.as_ref().is_none_or(|best| best.behind > 0)
+            && let Ok(Some(answer)) = timeout_at(cutoff, answers.next()).await
+        {
+            if answer.is_some() {
+                cutoff = cutoff.min(Instant::now() + SEARCH_FOR_FRESHER);
+            }
+            best = best.into_iter().chain(answer).min_by_key(|followed| followed.behind);
+        }
+        best
+    }
+
+    async fn through(&self, resident: &str, deadline: Instant) -> Result<Followed, Failure> {
+        let Self { server, room_id, policy, .. } = self;
+        let request = server.client().get(resident, room_path(room_id, "heads"));
+        let heads: Heads = request.max_response_bytes(MAX_HEADS_BYTES).send().await?.json().await?;
+        if !heads.caught_up || heads.heads.is_empty() {
+            return Err(Failure::Wrong("it is catching up itself"));
+        }
+        let at = At::heads(heads.heads);
+        let mut panel = Panel::ask(server, policy, room_id, &at, resident, deadline);
+        let statement = loop {
+            if !panel.hear_another().await {
+                return Err(Failure::Unvouched);
+            }
+            let mut statements = panel.heard.iter().map(|word| &word.signed.statement);
+            if let Some(upheld) = statements.find(|statement| panel.upholds(statement)) {
+                break upheld.clone();
+            }
+        };
+        let body = protocol::write_statements(panel.agreeing(&statement).map(|word| &word.signed));
+        let request = server.client().post(resident, room_path(room_id, "certificate")).bytes(body);
+        let certificate =
+            request.max_response_bytes(MAX_CERTIFICATE_BYTES).send().await?.bytes().await?;
+        server.keyring().get_acquainted(resident).await;
+        let finding = self.check(&certificate, &at)?;
+        // The largest, so that too few liars to fake a state cannot hide how stale it is either.
+        let behind = panel.agreeing(&statement).map(|word| word.behind).max().unwrap_or_default();
+        Ok(Followed { finding, certificate: certificate.into(), behind })
+    }
+
+    fn check(&self, certificate: &[u8], at: &At) -> Result<Finding, Failure> {
+        if !Draft::from_bytes(certificate)?.0.plan.steps.is_empty() {
+            return Err(Failure::Wrong("the certificate takes steps, and needs none"));
+        }
+        let (keys, convictions) =
+            (self.server.keyring().keys(), self.server.witnessing.convictions.all());
+        let trust = Trust {
+            create: Some(self.create),
+            policy: Some(&self.policy),
+            convictions: &convictions,
+            ..Trust::new(at, &keys)
+        };
+        Ok(verify(certificate, trust)?.finding)
+    }
+}
