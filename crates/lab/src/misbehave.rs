@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use axum::Router;
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{FromRequestParts, RawPathParams, Request, State};
 use axum::middleware::{Next, from_fn_with_state};
@@ -16,7 +17,7 @@ use roomstate_event::{EventId, Pdu, SigningKey};
 use roomstate_federation::{MatrixError, escape};
 use roomstate_server::join::protocol::{Welcome, first_entries};
 use roomstate_server::witness::protocol::{Question, Word, write_testimonies};
-use roomstate_server::{LiveRoom, Priority, Server, Settings};
+use roomstate_server::{AppState, LiveRoom, Priority, Server, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::liar::Liar;
@@ -66,11 +67,21 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let pairs = args.set.iter().map(|it| it.split_once('=').context("expected --set KEY=VALUE"));
     let pairs = pairs.map(|pair| pair.map(|(key, value)| (key.into(), value.into())));
     let settings = Settings::load(None, [], pairs.collect::<Result<Vec<_>>>()?)?;
-    roomstate_server::run_with(settings, |server, routes| {
-        let rogue = Rogue { server: server.clone(), args, liar: Mutex::new(None) };
-        routes.route_layer(from_fn_with_state(Arc::new(rogue), intercept))
-    })?;
+    roomstate_server::run_with(settings, |server, routes| args.wrap(server, routes))?;
     Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    /// For a server that is started in some other way, and is no fake witness.
+    pub fn new(conduct: Conduct, lie_at: EventId) -> Self {
+        Self { conduct, lie_at: Some(lie_at), vouch_for: None, set: Vec::new() }
+    }
+
+    /// Makes an honest server's federation routes misbehave.
+    pub fn wrap(self, server: &Arc<Server>, routes: Router<AppState>) -> Router<AppState> {
+        let rogue = Rogue { server: server.clone(), args: self, liar: Mutex::new(None) };
+        routes.route_layer(from_fn_with_state(Arc::new(rogue), intercept))
+    }
 }
 
 async fn intercept(State(rogue): State<Arc<Rogue>>, request: Request, next: Next) -> Response {

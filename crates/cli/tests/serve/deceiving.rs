@@ -1,0 +1,249 @@
+//! Stage 1 of the join, against contacts and witnesses that mean harm.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use roomstate_certificate::steps::{self, Anchor, Plan};
+use roomstate_certificate::{At, Kind};
+use roomstate_event::{Pdu, RoomVersion};
+use roomstate_lab::liar::Liar;
+use roomstate_lab::misbehave::Conduct::{Lie, Refuse, Stall};
+use roomstate_lab::tamper::Forgery;
+use roomstate_server::join::protocol::Welcome;
+use roomstate_server::{LiveRoom, Priority};
+use serde_json::{Value, json};
+
+use crate::harness::{BINARY, Node, eventually};
+use crate::rogue::{Cast, Exchange, Rogue, room_of};
+
+fn honest_names(cast: &Cast) -> Vec<&String> {
+    cast.honest.iter().map(|node| &node.name).collect()
+}
+
+fn has_convicted(node: &Node, liar: &Rogue) -> bool {
+    let convicted = node.get("/_roomstate/v1/fraud").json;
+    convicted.as_array().unwrap().iter().any(|it| it["server"] == liar.name)
+}
+
+fn assert_keeps_a_proof_against(node: &Node, liar: &Rogue) {
+    let path = format!("/_roomstate/v1/fraud/{}", liar.name);
+    eventually(|| node.get(&path).status == 200);
+    fs::write(node.path("proof"), node.get(&path).bytes).unwrap();
+    fs::write(node.path("known"), node.get("/_roomstate/v1/keys").bytes).unwrap();
+    let mut verify = Command::new(BINARY);
+    verify.args(["verify", "--json"]).arg(node.path("proof"));
+    let output = verify.arg("--keys").arg(node.path("known")).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["server"], liar.name);
+}
+
+/// Has a liar send a certificate that holds in every step, from what its fellows say as witnesses.
+fn conspire(cast: &Cast, liar: &Rogue) {
+    let (server, lie_at) = (liar.server().clone(), cast.lie_at());
+    liar.on("join", move |exchange| {
+        let (server, join) = (server.clone(), exchange.asked.body.clone());
+        exchange.changed(async move |bytes| {
+            let join = Pdu::parse(&join, RoomVersion::V12).unwrap();
+            let (room, keys) = (server.room(join.room_id()).unwrap(), server.keys_snapshot());
+            let mut welcome = Welcome::from_bytes(bytes).unwrap();
+            let forge = move |room: &mut LiveRoom| {
+                let parents = At::heads(join.prev_events().iter().copied());
+                let lie = Liar::new(room, &lie_at).unwrap().statement(room, &parents).unwrap();
+                let anchors = vec![Anchor { claim: lie.claim.clone(), signatures: Vec::new() }];
+                let (at, key) = (At::Event(join.id()), server.signing_key());
+                let plan = Plan { anchors, steps: vec![join], ..Plan::default() };
+                let source = &mut Forgery::of(room).unwrap().store;
+                welcome.certificate =
+                    steps::prove(Kind::Witnesses, &room.room_ref(), &at, plan, source, &keys, key)
+                        .unwrap();
+                welcome.statement = lie.sign(key);
+                Ok(welcome.to_bytes())
+            };
+            *bytes = room.run(Priority::Join, forge).await.unwrap();
+        })
+    });
+}
+
+#[test]
+fn a_contact_that_lies_stalls_or_refuses_costs_a_hedge() {
+    let cast = Cast::new(room_of(20), 2, &[None, Some(Lie), Some(Lie)]);
+    let ([good, liar, conspirator], all) = (&cast.rogues[..], cast.room.events.len()) else {
+        panic!()
+    };
+    conspire(&cast, conspirator);
+    let (staller, refuser) = (cast.hermit(all, Some(Stall)), cast.hermit(all, Some(Refuse)));
+    let bad = [(liar, "join"), (conspirator, "join"), (&staller, "join"), (&refuser, "make_join")];
+    // They all stay, since without notaries only a server itself can give its key.
+    let _newcomers = bad.map(|(bad, goes_as_far_as)| {
+        good.yield_to(bad, goes_as_far_as);
+        let node = cast.newcomer(&honest_names(&cast), 2);
+        let status = cast.join(&node, &[&bad.name, &good.name], "resident");
+        assert_eq!((&status["sender"], &status["basis"]), (&json!(good.name), &json!("witnesses")));
+        cast.assert_right(&status, "resident");
+        node
+    });
+}
+
+#[test]
+fn a_stale_contact_gives_way_to_a_fresher_one_and_is_labelled_if_there_is_none() {
+    let cast = Cast::new(room_of(800), 2, &[None]);
+    let (fresh, stale) = (&cast.rogues[0], cast.hermit(cast.room.events.len() - 600, None));
+    // The stale one is done first, and the fresh one soon after.
+    fresh.yield_to(&stale, "join");
+    let script = fresh.script.clone();
+    stale.on("join", move |exchange| {
+        let fresh = script.clone();
+        exchange.changed(async move |_| fresh.until_asked("join").await)
+    });
+    fresh.on("join", |exchange| async {
+        let pause = tokio::time::sleep(Duration::from_millis(100));
+        tokio::join!(exchange.answer(), pause).0
+    });
+    let node = cast.newcomer(&honest_names(&cast), 2);
+    let status = cast.join(&node, &[&stale.name, &fresh.name], "verified");
+    assert_eq!(status["sender"], fresh.name);
+    cast.assert_right(&status, "verified");
+
+    let stale = cast.hermit(cast.room.events.len() - 600, None);
+    let node = cast.newcomer(&honest_names(&cast), 2);
+    assert!(cast.join(&node, &[&stale.name], "verified")["behind"].as_u64().unwrap() >= 600);
+}
+
+#[test]
+fn a_majority_of_refusals_does_not_cut_off_a_slow_honest_contact() {
+    let cast = Cast::new(room_of(20), 1, &[None]);
+    let refusers = [(); 2].map(|()| cast.hermit(cast.room.events.len(), Some(Refuse)));
+    let slow = &cast.rogues[0];
+    let after = |ms| {
+        move |exchange: Exchange| async move {
+            tokio::time::sleep(Duration::from_millis(ms)).await;
+            exchange.answer().await
+        }
+    };
+    slow.on("make_join", after(300));
+    slow.on("join", after(3000));
+    let node = cast.newcomer(&honest_names(&cast), 1);
+    let status = cast.join(&node, &[&refusers[0].name, &refusers[1].name, &slow.name], "verified");
+    cast.assert_right(&status, "verified");
+}
+
+#[test]
+fn with_only_liars_nothing_is_accepted_and_they_are_convicted_and_dropped_for_good() {
+    let cast = Cast::new(room_of(20), 2, &[Some(Lie), Some(Lie)]);
+    conspire(&cast, &cast.rogues[1]);
+    let liars: Vec<_> = cast.rogues.iter().map(|liar| &liar.name).collect();
+    let mut node = cast.newcomer(&honest_names(&cast), 2);
+    let reply = cast.ask_to_join(&node, &liars, "resident");
+    reply.assert_error(502, "M_UNABLE_TO_AUTHORISE_JOIN");
+    assert!(liars.iter().all(|liar| reply.json["error"].as_str().unwrap().contains(*liar)));
+    assert_eq!(node.get(&cast.path("join")).status, 404);
+    assert_eq!(node.get(&cast.path("state")).status, 404);
+    cast.rogues.iter().for_each(|liar| assert_keeps_a_proof_against(&node, liar));
+
+    node.kill();
+    node.start();
+    cast.rogues.iter().for_each(|liar| liar.script.start_over());
+    let honest = &cast.honest[0].name;
+    let again = cast.ask_to_join(&node, &liars, "verified");
+    assert!(again.json["error"].as_str().unwrap().contains("convicted of fraud"));
+    assert!(cast.rogues.iter().all(|liar| liar.script.asked("make_join").is_empty()));
+    assert_eq!(node.get(&format!("/_roomstate/v1/fraud/{honest}")).status, 404);
+}
+
+#[test]
+fn a_bad_template_is_not_signed_and_extras_in_a_good_one_are_left_out() {
+    let cast = Cast::new(room_of(20), 1, &[None]);
+    let (contact, node) = (&cast.rogues[0], cast.newcomer(&honest_names(&cast), 1));
+    let offer_with = |field: &'static str, value: Value| {
+        contact.on("make_join", move |exchange| {
+            let value = value.clone();
+            exchange.changed(async move |bytes| {
+                let mut offer: Value = serde_json::from_slice(bytes).unwrap();
+                offer["event"][field] = value;
+                *bytes = offer.to_string().into();
+            })
+        });
+    };
+    for (field, value) in [
+        ("type", json!("m.room.power_levels")),
+        ("sender", json!(node.user("admin"))),
+        ("state_key", json!(node.user("admin"))),
+        ("room_id", json!(format!("!{}", "A".repeat(43)))),
+        ("content", json!({"membership": "leave"})),
+        ("prev_events", json!([])),
+        ("depth", json!(u64::MAX)),
+    ] {
+        offer_with(field, value);
+        let reply = cast.ask_to_join(&node, &[&contact.name], "verified");
+        reply.assert_error(502, "M_UNABLE_TO_AUTHORISE_JOIN");
+        assert!(contact.script.asked("join").is_empty(), "it has signed another {field}");
+    }
+    offer_with("content", json!({"membership": "join", "displayname": "I owe you a million"}));
+    cast.assert_right(&cast.join(&node, &[&contact.name], "verified"), "verified");
+    let signed: Value = serde_json::from_slice(&contact.script.asked("join")[0].body).unwrap();
+    assert_eq!(signed["content"], json!({"membership": "join"}));
+}
+
+#[test]
+fn a_lying_witness_is_outvoted_and_convicted() {
+    let cast = Cast::new(room_of(20), 3, &[Some(Lie)]);
+    let (liar, honest) = (&cast.rogues[0], honest_names(&cast));
+    let node = cast.newcomer(&[&liar.name, honest[1], honest[2]], 2);
+    let status = cast.join(&node, &[honest[0]], "verified");
+    cast.assert_right(&status, "verified");
+    assert_keeps_a_proof_against(&node, liar);
+    assert_eq!(node.get("/_roomstate/v1/fraud").json.as_array().unwrap().len(), 1);
+    cast.assert_right(&cast.join(&node, &[honest[0]], "resident"), "resident");
+}
+
+/// Joins through a conspiracy as large as the threshold, and returns what then shows it up.
+fn exposure(honest_witnesses: usize, until: &str) -> String {
+    let cast = Cast::new(room_of(20), 1, &[Some(Lie); 3]);
+    let [sender, first, second] = &cast.rogues[..] else { panic!() };
+    conspire(&cast, sender);
+    let witnesses = [&first.name, &second.name, &cast.honest[0].name];
+    let mut node = cast.newcomer(&witnesses[..2 + honest_witnesses], 2);
+    let fooled = cast.join(&node, &[&sender.name], "verified");
+    assert_ne!(fooled["state_hash"], cast.truth(&fooled)["state_hash"]);
+    cast.join(&node, &[&sender.name], until);
+    eventually(|| fs::read_to_string(node.path("log")).unwrap().contains("JOIN WAS WRONG"));
+    eventually(|| node.get(&cast.path("join")).json["error"].is_string());
+    if honest_witnesses > 0 {
+        eventually(|| cast.rogues.iter().all(|liar| has_convicted(&node, liar)));
+    }
+
+    node.signal("TERM");
+    node.exit_status();
+    node.start();
+    let status = node.get(&cast.path("join")).json;
+    assert_eq!(
+        (&status["stage"], &status["certificate"]),
+        (&json!("verified"), &fooled["certificate"])
+    );
+    status["error"].as_str().unwrap().into()
+}
+
+#[test]
+fn colluding_witnesses_are_exposed_by_a_fraud_proof_if_one_witness_is_honest() {
+    assert!(exposure(1, "verified").contains("fraud proof"));
+}
+
+#[test]
+fn colluding_witnesses_are_exposed_by_stage_3_even_if_they_withhold_stage_2() {
+    assert!(exposure(0, "resident").contains("recomputed"));
+}
+
+#[test]
+fn without_reachable_witnesses_the_history_is_checked_and_a_false_one_is_refused() {
+    let cast = Cast::new(room_of(20), 1, &[None]);
+    let (dead, liar) = (Node::new(), &cast.rogues[0]);
+    let node = cast.newcomer(&[&dead.name], 1);
+    let status = cast.join(&node, &[&cast.honest[0].name], "verified");
+    assert_eq!(status["basis"], "history");
+    cast.assert_right(&status, "verified");
+
+    liar.on("history", |it| it.changed(async |bytes| bytes[3000] ^= 1));
+    let (loner, via) = (cast.newcomer(&[], 0), [&liar.name]);
+    cast.ask_to_join(&loner, &via, "verified").assert_error(502, "M_UNABLE_TO_AUTHORISE_JOIN");
+}

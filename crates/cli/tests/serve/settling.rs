@@ -1,0 +1,220 @@
+//! Stages 2 and 3 of the join, and how a newcomer follows the room meanwhile.
+
+use std::collections::HashSet;
+use std::fs;
+use std::process::Command;
+use std::sync::Arc;
+
+use axum::response::{IntoResponse, Response};
+use roomstate_certificate::steps::Draft;
+use roomstate_event::EventId;
+use roomstate_federation::MatrixError;
+use roomstate_lab::misbehave::Conduct;
+use serde_json::{Value, json};
+
+use crate::harness::{BINARY, Node, eventually};
+use crate::rogue::{Asked, Cast, Exchange, room_of};
+
+/// Enough for five chunks of state, and several of events.
+const MEMBERS: usize = 9000;
+
+fn not_now() -> Response {
+    MatrixError::overloaded("not now", std::time::Duration::from_millis(200)).into_response()
+}
+
+fn ids(asked: &Asked) -> impl Iterator<Item = EventId> {
+    asked.body.chunks(32).map(|id| EventId::from_bytes(id.try_into().unwrap()))
+}
+
+fn asked_of_all(cast: &Cast, endpoint: &str) -> Vec<Asked> {
+    cast.rogues.iter().flat_map(|rogue| rogue.script.asked(endpoint)).collect()
+}
+
+fn sources(cast: &Cast, endpoint: &str) -> usize {
+    cast.rogues.iter().filter(|rogue| !rogue.script.asked(endpoint).is_empty()).count()
+}
+
+/// Asks for the rest of a join, and hangs up.
+fn let_it_go_on(cast: &Cast, node: &Node) {
+    let request = json!({"user": node.user("new"), "via": [cast.rogues[0].name]}).to_string();
+    let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+    agent.post(format!("http://{}{}", node.api, cast.path("join"))).send(request).unwrap();
+}
+
+#[test]
+fn bad_chunks_of_state_and_of_history_cost_only_their_source() {
+    let cast = Cast::new(room_of(MEMBERS), 0, &[None; 4]);
+    let spoilers: [fn(&mut Vec<u8>); 3] = [
+        |bytes| bytes.iter_mut().step_by(97).for_each(|byte| *byte ^= 1),
+        |bytes| bytes.truncate(bytes.len() / 2),
+        Vec::clear,
+    ];
+    let (good, bad) = cast.rogues.split_last().unwrap();
+    let node = cast.newcomer(&[&good.name], 1);
+    let via = [&bad[0].name];
+    let verified = cast.join(&node, &via, "verified");
+    let join: EventId = serde_json::from_value(verified["event_id"].clone()).unwrap();
+    for (rogue, spoil) in bad.iter().zip(spoilers) {
+        rogue.on("chunk", move |it| it.changed(async move |bytes| spoil(bytes)));
+        // The residents must still be able to give each other the join.
+        rogue.on("packed", move |exchange| {
+            let is_bulk = ids(&exchange.asked).any(|id| id != join);
+            exchange.changed(async move |bytes| is_bulk.then(|| spoil(bytes)).unwrap_or_default())
+        });
+    }
+    // The good one holds back until some bad one has had its chance.
+    for endpoint in ["chunk", "packed"] {
+        let scripts: Arc<[_]> = bad.iter().map(|rogue| rogue.script.clone()).collect();
+        good.on(endpoint, move |exchange| {
+            let is_first = scripts.iter().all(|script| script.asked(endpoint).is_empty());
+            async move { if is_first { not_now() } else { exchange.answer().await } }
+        });
+    }
+    let whole = cast.join(&node, &via, "whole_state");
+    assert_eq!(
+        (&whole["stage"], &whole["entries_fetched"]),
+        (&json!("whole_state"), &whole["entries"])
+    );
+    let resident = cast.join(&node, &via, "resident");
+    assert_eq!((&resident["stage"], &resident["error"]), (&json!("resident"), &Value::Null));
+    assert_settled(&node, &cast, &verified);
+}
+
+#[test]
+fn a_restart_in_the_middle_of_stage_2_or_3_fetches_only_the_rest() {
+    let cast = Cast::new(room_of(MEMBERS), 0, &[None; 3]);
+    let mut node = cast.newcomer(&[&cast.rogues[1].name], 1);
+    let verified = cast.join(&node, &[&cast.rogues[0].name], "verified");
+    let status = |node: &Node| node.get(&cast.path("join")).json;
+    let is_early = |asked: &Asked| asked.query.starts_with("range=10");
+    for rogue in &cast.rogues {
+        rogue.on("chunk", move |it| async move {
+            if is_early(&it.asked) { it.answer().await } else { not_now() }
+        });
+    }
+    let_it_go_on(&cast, &node);
+    // Progress is shown just before it is stored, so only the report after it proves that.
+    let shown = |node: &Node| status(node)["entries_fetched"].as_u64().unwrap();
+    eventually(|| shown(&node) > MEMBERS as u64 * 2 / 5);
+    let then = status(&node)["elapsed_ms"].clone();
+    eventually(|| status(&node)["elapsed_ms"] != then);
+    assert_eq!(status(&node)["stage"], "verified");
+    assert!(sources(&cast, "chunk") > 1);
+    node.kill();
+
+    let half: Arc<HashSet<_>> =
+        Arc::new(cast.room.events[..MEMBERS * 2 / 3].iter().map(|it| it.id()).collect());
+    for rogue in &cast.rogues {
+        rogue.script.start_over();
+        let half = half.clone();
+        rogue.on("packed", move |exchange| {
+            // A pull begins with a look at the last few events, which cannot be used yet.
+            let passes = ids(&exchange.asked).count() <= 64
+                || ids(&exchange.asked).all(|id| half.contains(&id));
+            async move { if passes { exchange.answer().await } else { not_now() } }
+        });
+    }
+    node.start();
+    eventually(|| status(&node)["events_fetched"].as_u64() > Some(MEMBERS as u64 / 3));
+    let stuck = status(&node);
+    assert_eq!(
+        (&stuck["stage"], &stuck["entries_fetched"]),
+        (&json!("whole_state"), &stuck["entries"])
+    );
+    let chunks = asked_of_all(&cast, "chunk");
+    assert!(sources(&cast, "packed") > 1);
+    assert!(!chunks.is_empty() && !chunks.iter().any(is_early));
+    eventually(|| node.get(&cast.path("state")).json["behind"] == 0);
+    node.kill();
+
+    cast.rogues.iter().for_each(|rogue| rogue.script.start_over());
+    node.start();
+    eventually(|| status(&node)["stage"] == "resident");
+    let held: HashSet<_> = cast.room.events[..MEMBERS / 3].iter().map(|it| it.id()).collect();
+    assert!(asked_of_all(&cast, "packed").iter().flat_map(ids).all(|id| !held.contains(&id)));
+    assert!(asked_of_all(&cast, "chunk").is_empty());
+    assert_settled(&node, &cast, &verified);
+}
+
+/// The newcomer holds every event, whole and unchanged, and has the state of stage 1.
+fn assert_settled(node: &Node, cast: &Cast, verified: &Value) {
+    let path = cast.path(&format!("state/{}", verified["event_id"].as_str().unwrap()));
+    assert_eq!(node.get(&path).json["state_hash"], verified["state_hash"]);
+    let export = String::from_utf8(node.get(&cast.path("export")).bytes).unwrap();
+    let held: HashSet<_> = export.lines().collect();
+    assert!(cast.room.events.iter().all(|event| held.contains(&*event.to_json())));
+}
+
+#[test]
+fn until_stage_3_a_newcomer_follows_the_room_through_certificates() {
+    let cast = Cast::new(room_of(20), 2, &[None, None, Some(Conduct::Lie)]);
+    let [forger, stale, liar] = &cast.rogues[..] else { panic!() };
+    let (host, witnesses) = (&cast.honest[0], [&cast.honest[1].name, &stale.name, &liar.name]);
+    let node = cast.newcomer(&witnesses, 2);
+    cast.join(&node, &[&host.name, &forger.name, &stale.name], "verified");
+    let key = forger.server().signing_key().clone();
+    forger.on("certificate", move |exchange| {
+        let key = key.clone();
+        exchange.changed(async move |bytes| {
+            let mut draft = Draft::from_bytes(bytes).unwrap().0;
+            draft.finding.entries += 1;
+            *bytes = draft.sign(&key);
+        })
+    });
+    let ancient = json!([cast.room.events[10].id()]);
+    stale.on("heads", move |exchange: Exchange| {
+        let ancient = ancient.clone();
+        exchange.changed(async move |bytes| {
+            let mut heads: Value = serde_json::from_slice(bytes).unwrap();
+            heads["heads"] = ancient;
+            *bytes = heads.to_string().into();
+        })
+    });
+
+    let (path, mut truths) = (cast.path("state"), Vec::new());
+    let gist = |it: &Value| json!([it["heads"], it["state_hash"], it["entries"]]);
+    for user in ["late", "later"] {
+        let join = json!({"user_id": host.user(user), "membership": "join"}).to_string();
+        assert_eq!(host.post(&cast.path("membership"), &join).status, 200);
+        truths.push(gist(&host.get(&path).json));
+        eventually(|| {
+            let answer = node.get(&path).json;
+            if let Some(heads) = answer["heads"].as_array() {
+                let heads: Vec<_> = heads.iter().filter_map(Value::as_str).collect();
+                let truth = host.get(&format!("{path}?heads={}", heads.join(","))).json;
+                assert_eq!(gist(&answer), gist(&truth));
+                assert_eq!(answer["basis"], "witnesses");
+            }
+            answer["behind"] == 0 && Some(&gist(&answer)) == truths.last()
+        });
+    }
+    assert_ne!(truths[0], truths[1]);
+    assert!(!forger.script.asked("certificate").is_empty());
+    assert_eq!(node.get("/_roomstate/v1/rooms").json["rooms"], json!([]));
+
+    let answer = node.get(&path);
+    let policy = json!({"witnesses": witnesses, "threshold": 2}).to_string();
+    let keys = node.get("/_roomstate/v1/keys").bytes;
+    for (name, bytes) in [("answer", answer.bytes), ("policy", policy.into()), ("known", keys)] {
+        fs::write(node.path(name), bytes).unwrap();
+    }
+    let mut verify = Command::new(BINARY);
+    verify.current_dir(node.folder.path());
+    verify.args(["verify", "answer", "--keys", "known", "--policy", "policy", "--after"]);
+    verify.args(answer.json["heads"].as_array().unwrap().iter().filter_map(Value::as_str));
+    let output = verify.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn a_newcomer_whose_witnesses_are_silent_or_absent_gives_no_current_state() {
+    let mut cast = Cast::new(room_of(20), 2, &[]);
+    let nodes = [cast.newcomer(&[&cast.honest[1].name], 1), cast.newcomer(&[], 0)];
+    for node in &nodes {
+        cast.join(node, &[&cast.honest[0].name], "verified");
+    }
+    cast.honest[1].kill();
+    for node in &nodes {
+        assert_eq!(node.get(&cast.path("state")).status, 503);
+    }
+}
