@@ -29,13 +29,16 @@ use crate::output::tell;
 const THRESHOLD: usize = 2;
 /// One check is too short to time alone, so the median of this many is shown.
 const CHECKS: usize = 21;
+/// Only so that a broken join fails and does not hang.
+const PATIENCE: Duration = Duration::from_secs(60);
+const PATIENCE_PER_EVENT: Duration = Duration::from_millis(1);
 
 #[derive(clap::Args)]
 #[command(after_help = "Everything runs on loopback and in a temporary folder, and is gone \
                         afterwards. The exit code is 1 if anything is off.")]
 pub struct Args {
     /// The room's size. At 1 it has 600,000 members and 2.2 million events, and the demo takes
-    /// minutes, about 5 GB of memory and 7 GB of disk.
+    /// minutes, and gigabytes of memory and disk.
     #[arg(long, default_value_t = 0.02, value_parser = parse_scale)]
     scale: f64,
     /// 10, 11 or 12.
@@ -170,6 +173,11 @@ impl Demo {
         let resident = reach(JoinStage::Resident)?;
         let events = count(resident.events_fetched);
         show("resident", &resident, format!("{events} events, all recomputed"));
+        let at_join = self.path(&format!("state/{}?inline=false", verified.event_id));
+        for resident in &self.residents {
+            let answer = eventually("the join has spread", || resident.text("GET", &at_join, ""))?;
+            ensure!(answer.contains(&verified.state_hash), "a resident disagrees: {answer}");
+        }
         Ok(verified)
     }
 
@@ -274,7 +282,9 @@ impl Demo {
 
     fn ask_to_join(&self, newcomer: &Resident, via: &str, until: JoinStage) -> Result<JoinStatus> {
         let request = json!({"user": newcomer.user("new"), "via": [via], "until": until});
-        let lines = newcomer.text("POST", &self.path("join"), &request.to_string())?;
+        let patience = PATIENCE + PATIENCE_PER_EVENT * self.history.common_events() as u32;
+        let lines =
+            newcomer.text_within(patience, "POST", &self.path("join"), &request.to_string())?;
         let status: JoinStatus = serde_json::from_str(lines.lines().last().unwrap_or_default())?;
         ensure!(status.stage == until && status.error.is_none(), "the join stops: {status:?}");
         Ok(status)

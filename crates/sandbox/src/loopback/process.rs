@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
 /// Only so that a broken step fails and does not hang.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub(super) const PATIENCE: Duration = Duration::from_secs(120);
 
 /// A child that is killed when this is dropped.
 pub struct Process(Child);
@@ -49,17 +49,18 @@ pub fn free_port() -> Result<u16> {
 /// A request with a JSON answer. Any status but 200 is an error.
 pub fn call(method: &str, url: &str, token: Option<&str>, body: Option<&Value>) -> Result<Value> {
     let body = body.map(Value::to_string).unwrap_or_default();
-    Ok(serde_json::from_str(&call_with_text(method, url, token, &body)?)?)
+    Ok(serde_json::from_str(&call_with_text(PATIENCE, method, url, token, &body)?)?)
 }
 
 pub(super) fn call_with_text(
+    patience: Duration,
     method: &str,
     url: &str,
     token: Option<&str>,
     body: &str,
 ) -> Result<String> {
     let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
-    let agent = config.timeout_global(Some(PATIENCE)).build().new_agent();
+    let agent = config.timeout_global(Some(patience)).build().new_agent();
     let mut request = ureq::http::Request::builder().method(method).uri(url);
     if let Some(token) = token {
         request = request.header("Authorization", format!("Bearer {token}"));

@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use roomstate_event::{Pdu, RoomVersion, SigningKey};
 use roomstate_room::{MemoryLog, Room};
 use serde_json::{Value, json};
 
-use super::process::{Process, call, call_with_text, eventually, free_port};
+use super::process::{PATIENCE, Process, call, call_with_text, eventually, free_port};
 
 /// The `roomstate` program: the one chosen, or else the one beside this program.
 pub fn roomstate_binary(chosen: &Option<PathBuf>) -> Result<PathBuf> {
@@ -97,7 +98,18 @@ impl Resident {
 
     /// A request to the local API, which must succeed.
     pub fn text(&self, method: &str, path: &str, body: &str) -> Result<String> {
-        call_with_text(method, &format!("{}{path}", self.api), None, body)
+        self.text_within(PATIENCE, method, path, body)
+    }
+
+    /// The same, for a request that may take very long.
+    pub fn text_within(
+        &self,
+        patience: Duration,
+        method: &str,
+        path: &str,
+        body: &str,
+    ) -> Result<String> {
+        call_with_text(patience, method, &format!("{}{path}", self.api), None, body)
     }
 
     /// Posts to `/_roomstate/v1/rooms` and below, for as long as the server asks us to retry.
