@@ -59,7 +59,11 @@ fn bad_chunks_of_state_and_of_history_cost_only_their_source() {
         // The residents must still be able to give each other the join.
         rogue.on("packed", move |exchange| {
             let is_bulk = ids(&exchange.asked).any(|id| id != join);
-            exchange.changed(async move |bytes| is_bulk.then(|| spoil(bytes)).unwrap_or_default())
+            exchange.changed(async move |bytes| {
+                if is_bulk {
+                    spoil(bytes)
+                }
+            })
         });
     }
     // The good one holds back until some bad one has had its chance.
