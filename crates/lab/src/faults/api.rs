@@ -19,8 +19,8 @@ pub struct Api {
 /// A response whose body is still to be read.
 pub struct Reply {
     pub status: u16,
-    retry_hint: bool,
-    pub body: ureq::BodyReader<'static>,
+    pub retry_hint: bool,
+    pub body: Box<dyn Read>,
 }
 
 impl Api {
@@ -44,7 +44,7 @@ impl Api {
         Ok(Reply {
             status: response.status().as_u16(),
             retry_hint: response.headers().contains_key("retry-after"),
-            body: response.into_body().into_reader(),
+            body: Box::new(response.into_body().into_reader()),
         })
     }
 
@@ -87,7 +87,7 @@ impl Reply {
         Ok(bytes)
     }
 
-    fn json(self) -> Result<Value, Got> {
+    pub fn json(self) -> Result<Value, Got> {
         let status = self.status;
         let bytes = self.bytes()?;
         serde_json::from_slice(&bytes)

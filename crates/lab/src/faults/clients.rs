@@ -95,12 +95,7 @@ impl Clients {
         let body: String = events.iter().map(|event| event.to_json() + "\n").collect();
         let asked = Asked::Save(events.iter().map(|event| event.id()).collect());
         let got = self.call(server, room, asked, |api| {
-            let json = api.json("/_roomstate/v1/events", Some(&body), PATIENCE)?;
-            let refused = json["refused"].as_array().ok_or_else(|| nonsense(&json))?;
-            Ok(Got::Saved {
-                saved: serde_json::from_value(json["saved"].clone()).map_err(nonsense)?,
-                refused: refused.iter().map(Value::to_string).collect(),
-            })
+            acknowledgement(&api.json("/_roomstate/v1/events", Some(&body), PATIENCE)?)
         });
         matches!(got, Got::Saved { .. })
     }
@@ -180,10 +175,20 @@ impl Clients {
         got
     }
 
-    fn note(&self, server: usize, room: usize, began: Micros, asked: Asked, got: Got) {
+    /// Adds a call that has just ended to the record.
+    pub fn note(&self, server: usize, room: usize, began: Micros, asked: Asked, got: Got) {
         let mut record = self.record();
         record.calls.push(Call { server, room, time: began..self.now(), asked, got });
     }
+}
+
+/// Reads the answer to a post of events.
+pub fn acknowledgement(json: &Value) -> Result<Got, Got> {
+    let refused = json["refused"].as_array().ok_or_else(|| nonsense(json))?;
+    Ok(Got::Saved {
+        saved: serde_json::from_value(json["saved"].clone()).map_err(nonsense)?,
+        refused: refused.iter().map(Value::to_string).collect(),
+    })
 }
 
 /// A thread that panics fails the run anyway, so a poisoned lock needs no care.

@@ -88,6 +88,11 @@ impl<'a> Load<'a> {
         self.abandoned.store(true, Ordering::Relaxed);
     }
 
+    /// Leaves the posting of the main room to the caller.
+    pub fn take_main_room(&self) {
+        locked(&self.unposted).retain(|due| due.room != MAIN);
+    }
+
     /// Takes a join that has not begun, so that a fault can begin it and strike.
     pub fn take_join(&self) -> Option<(usize, usize)> {
         locked(&self.unjoined).pop()

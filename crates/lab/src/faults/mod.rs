@@ -17,6 +17,7 @@ mod hardware;
 mod load;
 mod machine;
 mod nemesis;
+mod overload;
 mod record;
 mod report;
 mod rooms;
@@ -82,6 +83,9 @@ pub struct Args {
     /// No fault but one partition, which lasts for all the --seconds.
     #[arg(long, conflicts_with = "only")]
     long_partition: bool,
+    /// No fault but ten times the load that one server can take. Give it a --scale of 0.1.
+    #[arg(long, conflicts_with_all = ["only", "long_partition"])]
+    overload: bool,
     /// The `roomstate` program [default: the one beside this program].
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
@@ -216,10 +220,19 @@ fn drive(
             }
             Ok(())
         });
+        if args.overload {
+            load.take_main_room();
+        }
         let running = load.start(scope, random);
         let outcome = match &nemesis {
+            _ if args.overload => {
+                overload::run(clients).map(|it| clients.record().overload = Some(it))
+            }
             Some(nemesis) => inject(args, nemesis, random),
-            None => Ok(sleep(length)),
+            None => {
+                sleep(length);
+                Ok(())
+            }
         };
         load.heal();
         let healed = clients.now();

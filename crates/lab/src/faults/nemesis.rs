@@ -47,6 +47,8 @@ pub enum Fault {
     PowerCut,
     /// Some sectors of those writes are lost.
     TornTail,
+    /// All servers lose power at once, so no copy can cover for a write that was not durable.
+    Blackout,
     FullDisk,
     FailedFsync,
     SkewedClock,
@@ -159,6 +161,7 @@ impl Nemesis<'_> {
             Fault::OneWayPartition => Trouble::NoCalls,
             Fault::Delay => Trouble::Slow(Duration::from_millis(random.random_range(20..1500))),
             Fault::Loss => Trouble::Lossy(random.random_range(0.01..0.3)),
+            Fault::Blackout => return self.black_out(random),
             Fault::KillMidJoin => return self.kill_mid_join(resident, random),
             _ if fault.lane() == Lane::Disk => return self.lose_disk(fault, resident, random),
             _ if fault.lane() == Lane::Abuse => {
@@ -235,6 +238,21 @@ impl Nemesis<'_> {
         }
         rest(0..500, random);
         self.bring_back(server, &mut machine, random)
+    }
+
+    fn black_out(&self, random: &mut Random) -> Result<Vec<usize>> {
+        let servers: Vec<_> = (0..self.federation.machines.len()).collect();
+        let mut machines = servers.iter().map(|&it| self.take(it)).collect::<Result<Vec<_>>>()?;
+        machines.iter().try_for_each(|it| it.hardware.set(Switch::FsyncMs, 100))?;
+        rest(500..1000, random);
+        machines.iter().try_for_each(|it| it.signal(Signal::STOP))?;
+        for machine in &mut machines {
+            machine.kill();
+            machine.hardware.set(Switch::FsyncMs, 0)?;
+            machine.hardware.cut_power(1.0, random)?;
+            machine.start()?;
+        }
+        Ok(servers)
     }
 
     fn kill_mid_join(&self, contact: usize, random: &mut Random) -> Result<Vec<usize>> {

@@ -11,6 +11,7 @@ use roomstate_event::EventId;
 use serde::Serialize;
 
 use super::nemesis::Fault;
+use super::overload::Figures;
 
 pub type Micros = u64;
 
@@ -24,6 +25,7 @@ pub struct Record {
     pub disk_losses: Vec<DiskLoss>,
     /// Panics, and ends of a process that no fault explains.
     pub crashes: Vec<String>,
+    pub overload: Option<Figures>,
     /// When the last fault was over.
     pub healed: Micros,
     /// When the servers were seen to agree after that, or what they still differed in.

@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use super::check::{Findings, Promise, seconds};
 use super::nemesis::Fault;
+use super::overload::Figures;
 use super::record::{Asked, Call, Got, Proof, Record};
 
 /// How many breaches of one promise are spelled out.
@@ -32,6 +33,8 @@ pub struct Report {
     not_yet_resolvable: usize,
     joins: usize,
     converged_seconds: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    overload: Option<Figures>,
     broken: BTreeMap<Promise, Breaches>,
     /// Where the record and the servers' files were kept.
     pub kept: Option<PathBuf>,
@@ -74,6 +77,7 @@ impl Report {
             not_yet_resolvable: count(|got| matches!(got, Got::NotYetResolvable { .. })),
             joins: joins.map(|call| (call.server, call.room)).collect::<HashSet<_>>().len(),
             converged_seconds: converged.map(|time| seconds(time - record.healed)),
+            overload: record.overload.clone(),
             broken,
             kept: None,
         }
@@ -106,6 +110,7 @@ impl Display for Report {
         writeln!(f, "  {} events acknowledged, {} lost", self.acknowledged, self.lost)?;
         write!(f, "  {} states checked, {} wrong, ", self.answers_checked, self.wrong)?;
         writeln!(f, "{} certificates verified, {} joins", self.certificates_verified, self.joins)?;
+        self.overload.iter().try_for_each(|figures| writeln!(f, "  {figures}"))?;
         if let Some(time) = self.converged_seconds {
             writeln!(f, "  the servers agreed {time:.1} s after the last fault")?;
         }

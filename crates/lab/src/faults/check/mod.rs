@@ -61,7 +61,11 @@ pub fn check(record: &Record, oracles: &mut [Oracle]) -> Findings {
         findings.add(Promise::Converges, difference);
     }
     record.crashes.iter().for_each(|crash| findings.add(Promise::StaysUp, crash));
-    enough_was_answered(record, &mut findings);
+    match &record.overload {
+        Some(figures) if figures.are_good() => {}
+        Some(figures) => findings.add(Promise::ClearRefusal, figures),
+        None => enough_was_answered(record, &mut findings),
+    }
     findings
 }
 

@@ -1,1 +1,164 @@
-//! Tests.
+//! The checker passes an honest record, and notices each way of spoiling it.
+
+use roomstate_event::{EventId, Pdu};
+
+use super::{Oracle, Promise, check};
+use crate::faults::record::*;
+use crate::hostile;
+
+/// Three servers that are given one room and asked about it, one call after the other.
+struct Story {
+    events: Vec<Pdu>,
+    oracle: Oracle,
+    record: Record,
+}
+
+impl Story {
+    fn new() -> Self {
+        let events = hostile::room_of(1).pdus;
+        let oracle = Oracle::new(events.iter()).unwrap();
+        let record =
+            Record { residents: 3, healed: 1000, converged: Some(Ok(1000)), ..Record::default() };
+        let mut story = Self { events, oracle, record };
+        let ids: Vec<_> = story.events.iter().map(Pdu::id).collect();
+        story.call(
+            0,
+            Asked::Save(ids.clone()),
+            Got::Saved { saved: ids.clone(), refused: Vec::new() },
+        );
+        story.call(0, Asked::Send, Got::Saved { saved: Vec::new(), refused: Vec::new() });
+        story.answer(0, Place::Before(story.last()));
+        for server in 0..3 {
+            story.answer(server, story.oracle.heads());
+            story.record.holdings.push(Holding {
+                server,
+                room: 0,
+                events: ids.clone(),
+                damaged: Vec::new(),
+            });
+        }
+        story
+    }
+
+    fn last(&self) -> EventId {
+        self.events[self.events.len() - 1].id()
+    }
+
+    fn now(&self) -> Micros {
+        10 * self.record.calls.len() as Micros
+    }
+
+    fn call(&mut self, server: usize, asked: Asked, got: Got) {
+        let time = self.now() + 1..self.now() + 5;
+        self.record.calls.push(Call { server, room: 0, time, asked, got });
+    }
+
+    /// Adds the right answer, which the caller may spoil.
+    fn answer(&mut self, server: usize, at: Place) -> &mut State {
+        let (accepted, state_hash, entries) = self.oracle.right(&at).unwrap();
+        let asked =
+            if let Place::Before(event) = at { Asked::StateAt(event) } else { Asked::Current };
+        let state =
+            State { at, accepted, state_hash, entries, seals: Vec::new(), proof: Proof::Verified };
+        self.call(server, asked, Got::State(Box::new(state)));
+        match &mut self.record.calls.last_mut().unwrap().got {
+            Got::State(state) => state,
+            _ => unreachable!(),
+        }
+    }
+
+    fn answer_at_last(&mut self) -> &mut State {
+        self.answer(1, Place::Before(self.last()))
+    }
+
+    fn fall_behind(&mut self) {
+        self.answer(0, Place::After(vec![self.events[0].id()]));
+        self.answer(0, self.oracle.heads());
+    }
+
+    fn lose_disk(&mut self) {
+        self.record.disk_losses.push(DiskLoss { server: 0, time: self.now()..self.now() });
+    }
+
+    fn waits(&mut self, server: usize, event: usize, missing: &[usize]) {
+        let missing = missing.iter().map(|&number| self.events[number].id()).collect();
+        let got = Got::NotYetResolvable { missing, lacks_keys: false };
+        self.call(server, Asked::StateAt(self.events[event].id()), got);
+    }
+}
+
+#[track_caller]
+fn expect(broken: &[Promise], spoil: impl FnOnce(&mut Story)) {
+    let mut story = Story::new();
+    spoil(&mut story);
+    let found = check(&story.record, &mut [story.oracle]).broken;
+    let mut promises: Vec<_> = found.iter().map(|(promise, _)| *promise).collect();
+    promises.dedup();
+    assert_eq!(promises, broken, "{found:?}");
+}
+
+#[test]
+fn what_faults_may_cost_is_no_breach() {
+    expect(&[], |_| {});
+    expect(&[], |it| it.call(0, Asked::Current, Got::Busy { retry_hint: true }));
+    expect(&[], |it| it.call(0, Asked::Current, Got::Silence));
+    expect(&[], |it| it.call(1, Asked::StateAt(it.last()), Got::Unknown));
+    expect(&[], |it| it.waits(1, 2, &[0]));
+}
+
+#[test]
+fn wrong_answers_and_bad_certificates_are_noticed() {
+    expect(&[Promise::RightState], |it| it.answer_at_last().state_hash.insert(0, '0'));
+    expect(&[Promise::RightState], |it| it.answer_at_last().accepted ^= true);
+    expect(&[Promise::RightState], |it| it.answer_at_last().entries += 1);
+    expect(&[Promise::RightState], |it| {
+        let seal = (it.last(), "00".into());
+        it.answer_at_last().seals.push(seal);
+    });
+    expect(&[Promise::RightState], |it| it.record.holdings[1].damaged.push("{".into()));
+    expect(&[Promise::Certificates], |it| it.answer_at_last().proof = Proof::Failed("no".into()));
+}
+
+#[test]
+fn forgetting_is_noticed() {
+    expect(&[Promise::NothingLost], |it| {
+        it.call(0, Asked::StateAt(it.events[3].id()), Got::Unknown)
+    });
+    expect(&[Promise::NothingLost], |it| it.waits(0, 2, &[0]));
+    expect(&[Promise::NothingLost], Story::fall_behind);
+    expect(&[Promise::NothingLost], |it| {
+        it.record.holdings.iter_mut().for_each(|it| _ = it.events.pop())
+    });
+}
+
+#[test]
+fn guesses_are_noticed() {
+    expect(&[Promise::NoGuess], |it| it.record.calls[0].time = 500..505);
+    expect(&[Promise::NoGuess], |it| it.waits(1, 2, &[]));
+    expect(&[Promise::NoGuess], |it| it.waits(1, 2, &[9]));
+}
+
+#[test]
+fn answering_from_an_empty_disk_is_noticed() {
+    expect(&[Promise::CatchesUpFirst], |it| {
+        it.lose_disk();
+        it.fall_behind();
+    });
+    expect(&[Promise::CatchesUpFirst], |it| {
+        it.lose_disk();
+        it.call(0, Asked::StateAt(it.events[0].id()), Got::Unknown);
+    });
+}
+
+#[test]
+fn bad_refusals_disagreement_and_silence_are_noticed() {
+    expect(&[Promise::ClearRefusal], |it| {
+        it.call(0, Asked::Current, Got::Busy { retry_hint: false })
+    });
+    expect(&[Promise::ClearRefusal], |it| it.call(0, Asked::Current, Got::Nonsense("500".into())));
+    expect(&[Promise::Converges], |it| it.record.converged = Some(Err("other heads".into())));
+    expect(&[Promise::StaysUp], |it| it.record.crashes.push("panicked".into()));
+    expect(&[Promise::EnoughAnswered], |it| {
+        (0..20).for_each(|_| it.call(0, Asked::Send, Got::Silence))
+    });
+}

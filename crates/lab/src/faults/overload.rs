@@ -1,0 +1,215 @@
+//! Ten times the load that one server can take.
+//!
+//! Requests arrive on a schedule whether or not earlier ones were answered, and their clients hang
+//! up after a while and heed no retry hint. Only what is answered in time counts as useful.
+
+use std::collections::VecDeque;
+use std::fmt::{self, Display};
+use std::io::{self, Cursor};
+use std::ops::Range;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use roomstate_event::Pdu;
+use serde::Serialize;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, interval, timeout};
+
+use super::answer::Answer;
+use super::api::{Reply, room_path};
+use super::clients::{Clients, PATIENCE, acknowledgement, locked};
+use super::nemesis::within;
+use super::record::{Asked, Got, Proof};
+use super::rooms::MAIN;
+
+const SERVER: usize = 0;
+const HANG_UP_AFTER: Duration = Duration::from_secs(2);
+const PHASE: Duration = Duration::from_secs(5);
+const EVENTS_PER_POST: usize = 20;
+/// Every third request is a post, and the others ask for a state with its certificate.
+const POST_EVERY: usize = 3;
+/// About as many as one address has ports for. Past this, fewer requests are offered.
+const MOST_OPEN: usize = 20_000;
+const LEAST_SHARE_OF_PEAK: f64 = 0.8;
+const LEAST_SHARE_AFTERWARDS: f64 = 0.95;
+const MOST_GROWTH_MIB: f64 = 256.0;
+
+/// Requests a second, and the server's peak memory.
+#[derive(Clone, Debug, Serialize)]
+pub struct Figures {
+    peak: f64,
+    offered: f64,
+    useful: f64,
+    /// The share that was answered of a light load, soon after.
+    afterwards: f64,
+    mib_before: f64,
+    mib_after: f64,
+}
+
+struct Overload<'a> {
+    clients: &'a Clients,
+    events: &'a [Pdu],
+    unposted: Mutex<VecDeque<Range<usize>>>,
+    idle: Mutex<Vec<BufReader<TcpStream>>>,
+}
+
+/// Loads half of the main room, and offers the rest and queries faster and faster.
+pub fn run(clients: &Clients) -> Result<Figures> {
+    let events = &clients.rooms[MAIN].events;
+    let post_all = |events: Vec<&Pdu>| {
+        let saved = |batch| within(10 * PATIENCE, || clients.save(SERVER, MAIN, batch));
+        events.chunks(1000).all(saved).then_some(()).context("the server takes no events")
+    };
+    let half = events.len() / 2;
+    post_all(events[..half].iter().collect())?;
+    let batches = (half..events.len()).step_by(EVENTS_PER_POST);
+    let unposted = batches.map(|start| start..events.len().min(start + EVENTS_PER_POST)).collect();
+    let overload =
+        Overload { clients, events, unposted: Mutex::new(unposted), idle: Mutex::default() };
+    let mut descriptors = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    descriptors.current = descriptors.maximum;
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, descriptors)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let figures = runtime.block_on(overload.measure());
+    post_all(locked(&overload.unposted).drain(..).flat_map(|batch| &events[batch]).collect())?;
+    figures
+}
+
+impl Overload<'_> {
+    async fn measure(&self) -> Result<Figures> {
+        let mut peak = 0.0_f64;
+        for at_once in [8, 32, 128] {
+            peak = peak.max(self.offer(f64::INFINITY, at_once, PHASE).await.1);
+        }
+        ensure!(peak > 0.0, "the server answers nothing");
+        let mib_before = self.peak_mib()?;
+        let (offered, useful) = self.offer(10.0 * peak, MOST_OPEN, 4 * PHASE).await;
+        locked(&self.idle).clear();
+        self.offer(peak / 4.0, MOST_OPEN, PHASE).await;
+        let (light, answered) = self.offer(peak / 4.0, MOST_OPEN, PHASE).await;
+        let afterwards = answered / light;
+        Ok(Figures { peak, offered, useful, afterwards, mib_before, mib_after: self.peak_mib()? })
+    }
+
+    /// Gives the rates at which requests were offered, and answered in time.
+    async fn offer(&self, rate: f64, at_once: usize, length: Duration) -> (f64, f64) {
+        let (began, mut ticks) = (Instant::now(), interval(Duration::from_millis(2)));
+        let (mut open, mut offered, mut useful) = (FuturesUnordered::new(), 0, 0);
+        while began.elapsed() < length {
+            while open.len() < at_once && (offered as f64) < rate * began.elapsed().as_secs_f64() {
+                open.push(self.request(offered));
+                offered += 1;
+            }
+            tokio::select! {
+                Some(answered) = open.next() => useful += u32::from(answered),
+                _ = ticks.tick() => {}
+            }
+        }
+        // The last answers belong to no phase, but to the record.
+        while open.next().await.is_some() {}
+        (offered as f64 / length.as_secs_f64(), f64::from(useful) / length.as_secs_f64())
+    }
+
+    async fn request(&self, number: usize) -> bool {
+        let began = self.clients.now();
+        let batch =
+            number.is_multiple_of(POST_EVERY).then(|| locked(&self.unposted).pop_front()).flatten();
+        let (asked, request) = self.compose(number, batch.clone());
+        let reply = timeout(HANG_UP_AFTER, self.exchange(request)).await;
+        let json =
+            reply.ok().and_then(Result::ok).ok_or(Got::Silence).and_then(|it| it.ok()?.json());
+        let (Ok(got) | Err(got)) = json.and_then(|json| match asked {
+            Asked::Save(_) => acknowledgement(&json),
+            _ => Ok(Got::State(Box::new(Answer::read(&json)?.state(Proof::Unseen)))),
+        });
+        let answered = matches!(got, Got::Saved { .. } | Got::State(_));
+        if let Some(batch) = batch.filter(|_| !answered) {
+            locked(&self.unposted).push_front(batch);
+        }
+        self.clients.note(SERVER, MAIN, began, asked, got);
+        answered
+    }
+
+    /// When no new events are left to post, old ones are posted again, so that the mix stays.
+    fn compose(&self, number: usize, batch: Option<Range<usize>>) -> (Asked, String) {
+        let half = self.events.len() / 2;
+        let old = half - (half as f64).powf(rand::random()) as usize;
+        if !number.is_multiple_of(POST_EVERY) {
+            let event = self.events[old].id();
+            let path = room_path(&self.clients.rooms[MAIN].id, &format!("state/{event}"));
+            return (Asked::StateAt(event), format!("GET {path} HTTP/1.1\r\nHost: x\r\n\r\n"));
+        }
+        let events = &self.events[batch.unwrap_or(old.saturating_sub(EVENTS_PER_POST)..old + 1)];
+        let body: String = events.iter().map(|event| event.to_json() + "\n").collect();
+        let head = "POST /_roomstate/v1/events HTTP/1.1\r\nHost: x\r\nContent-Length";
+        let asked = Asked::Save(events.iter().map(Pdu::id).collect());
+        (asked, format!("{head}: {}\r\n\r\n{body}", body.len()))
+    }
+
+    async fn exchange(&self, request: String) -> io::Result<Reply> {
+        let address = self.clients.servers[SERVER].url.trim_start_matches("http://");
+        let idle = locked(&self.idle).pop();
+        let mut stream = match idle {
+            Some(stream) => stream,
+            None => BufReader::with_capacity(1024, TcpStream::connect(address).await?),
+        };
+        // A reset frees the port at once.
+        stream.get_ref().set_zero_linger()?;
+        stream.write_all(request.as_bytes()).await?;
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            if stream.read_line(&mut head).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        let number_after =
+            |text: &str| head.split_once(text)?.1.split_whitespace().next()?.parse().ok();
+        let numbers: Option<(usize, usize)> =
+            number_after("HTTP/1.1").zip(number_after("content-length:"));
+        let (status, length) = numbers.ok_or(io::ErrorKind::InvalidData)?;
+        let mut body = vec![0; length];
+        stream.read_exact(&mut body).await?;
+        if !head.contains("connection: close") {
+            locked(&self.idle).push(stream);
+        }
+        let retry_hint = head.contains("retry-after:");
+        Ok(Reply { status: status as u16, retry_hint, body: Box::new(Cursor::new(body)) })
+    }
+
+    fn peak_mib(&self) -> Result<f64> {
+        let reply = self.clients.servers[SERVER].open("/metrics", None, PATIENCE);
+        let text = String::from_utf8(reply.and_then(Reply::bytes).ok().context("no metrics")?)?;
+        let bytes =
+            text.lines().find_map(|line| line.strip_prefix("roomstate_peak_resident_bytes "));
+        Ok(bytes.context("no metric of memory")?.parse::<f64>()? / f64::from(1 << 20))
+    }
+}
+
+impl Figures {
+    /// Whether the server stayed useful and small, and recovered.
+    pub fn are_good(&self) -> bool {
+        self.useful >= LEAST_SHARE_OF_PEAK * self.peak
+            && self.afterwards >= LEAST_SHARE_AFTERWARDS
+            && self.mib_after <= self.mib_before + MOST_GROWTH_MIB
+    }
+}
+
+impl Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { peak, offered, useful, afterwards, mib_before, mib_after } = self;
+        write!(
+            f,
+            "at most {peak:.0} requests a second; of {offered:.0} offered, {useful:.0} were useful "
+        )?;
+        write!(
+            f,
+            "({:.0}% of that peak); {mib_before:.0} to {mib_after:.0} MiB; ",
+            100.0 * useful / peak
+        )?;
+        write!(f, "afterwards {:.1}% answered", 100.0 * afterwards)
+    }
+}
