@@ -184,3 +184,51 @@ fn a_whole_copy_replaces_a_redacted_one() {
     nodes[0].save(std::slice::from_ref(&message));
     eventually(|| is_whole(copy_on(&nodes[1])));
 }
+
+/// Whether a server has an event, resolved or not.
+fn knows(node: &Node, event: &Pdu) -> bool {
+    [200, 409].contains(&node.state_at(event).status)
+}
+
+#[test]
+fn a_lost_copy_of_a_waiting_event_is_made_again_when_its_holder_comes_back_in_reach() {
+    let room = hostile::room(13, RoomVersion::V12);
+    let network = Network::new(|_, _| Duration::ZERO).unwrap();
+    let nodes = federation(3, &room.keys, |_, _| true);
+    let mut nodes = start(nodes.into_iter().map(|node| through(&network, node)));
+    nodes[0].save(&room.pdus[..1]);
+    assert_converge(&nodes, &room.pdus[..1]);
+    let (waiting, parked) = (&room.pdus[9], &hostile::room(14, RoomVersion::V12).pdus[9]);
+    network.split([nodes[2].name.as_str()]);
+    eventually(|| nodes[0].try_save([waiting, parked]).unwrap().status == 200);
+
+    // The copies go, and their server catches up with the one that never had them.
+    nodes[1].kill();
+    fs::remove_dir_all(nodes[1].path("data")).unwrap();
+    network.split([nodes[0].name.as_str()]);
+    nodes[1].start();
+    nodes[1].wait_until_ready();
+    network.split([]);
+    eventually(|| knows(&nodes[1], waiting) && knows(&nodes[1], parked));
+}
+
+#[test]
+fn a_wiped_server_does_not_deny_a_room_whose_creator_is_out_of_reach() {
+    let mut nodes = start(federation(3, &Keys::default(), |_, _| true));
+    let room_id = nodes[0].create_room(json!({"creator": nodes[0].user("ada")}));
+    let current = room_path(&room_id, "state");
+    eventually(|| nodes.iter().all(|node| node.get(&current).status == 200));
+    nodes[0].kill();
+    nodes[1].kill();
+    fs::remove_dir_all(nodes[1].path("data/rooms")).unwrap();
+    fs::remove_file(nodes[1].path("data/server.db")).unwrap();
+    let _ = fs::remove_file(nodes[1].path("data/server.db-wal"));
+    nodes[1].start();
+    eventually(|| {
+        assert_eq!(nodes[1].get(&current).status, 503);
+        fs::read_to_string(nodes[1].path("log")).unwrap().contains("a key that we cannot get")
+    });
+    nodes[0].start();
+    nodes[1].wait_until_ready();
+    eventually(|| nodes[1].get(&current).status == 200);
+}

@@ -106,7 +106,9 @@ fn a_server_that_lost_its_key_with_its_data_waits_for_a_notary() {
     node.kill();
     fs::remove_dir_all(node.path("data")).unwrap();
     node.start();
-    eventually(|| fs::read_to_string(node.path("log")).unwrap().contains("no longer know"));
+    eventually(|| {
+        fs::read_to_string(node.path("log")).unwrap().contains("a key that we cannot get")
+    });
     node.get(&current).assert_error(503, "M_UNKNOWN");
 
     node.kill();

@@ -137,11 +137,11 @@ impl Clients {
     }
 
     /// Has a newcomer join a room. Its outcome is a state only if it has become a resident.
-    pub fn join(&self, server: usize, room: usize, via: &[&str]) -> Got {
+    pub fn join(&self, server: usize, room: usize, via: &[&str], patience: Duration) -> Got {
         let request = json!({"user": format!("@new:{}", self.servers[server].name), "via": via});
         let (path, began) = (room_path(&self.rooms[room].id, "join"), self.now());
         self.call(server, room, Asked::Join, |api| {
-            let reply = api.open(&path, Some(&request.to_string()), 3 * PATIENCE)?.ok()?;
+            let reply = api.open(&path, Some(&request.to_string()), patience)?.ok()?;
             for line in BufReader::new(reply.body).lines() {
                 let line = line.map_err(|_| Got::Silence)?;
                 let json: Value = serde_json::from_str(&line).map_err(nonsense)?;

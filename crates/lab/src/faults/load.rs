@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use roomstate_event::EventId;
 use serde_json::{Value, json};
 
-use super::clients::{Clients, Wanted, locked};
+use super::clients::{Clients, PATIENCE, Wanted, locked};
 use super::record::{Asked, Call, Got};
 use super::rooms::{Due, MAIN, schedule};
 
@@ -230,7 +230,7 @@ impl<'a> Load<'a> {
                 0..0,
                 self.clients.liars.iter().map(String::as_str).filter(|_| random.random()),
             );
-            match self.clients.join(server, room, &via) {
+            match self.clients.join(server, room, &via, 3 * PATIENCE) {
                 // The main room's own story may close it.
                 Got::Forbidden if room == MAIN => return,
                 Got::State(_) => return,

@@ -261,7 +261,8 @@ impl Nemesis<'_> {
         let mut machine = self.take(victim)?;
         thread::scope(|scope| {
             scope.spawn(|| {
-                self.clients.join(newcomer, room, &[&self.clients.servers[contact].name])
+                let via = [&*self.clients.servers[contact].name];
+                self.clients.join(newcomer, room, &via, Duration::from_secs(1))
             });
             let longest = 8 << random.random_range(0..6);
             rest(2..longest, random);

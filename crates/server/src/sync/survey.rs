@@ -116,7 +116,7 @@ async fn survey(
     seen: u64,
     standing: Standing,
 ) -> Result<Page, ClientError> {
-    let (mut after, mut first_version) = (String::new(), None);
+    let (mut after, mut first_version, mut complete) = (String::new(), None, true);
     for _ in 0..=server.settings().limits.rooms / ROOMS_PER_PAGE + 1 {
         let request =
             server.client().get(peer, format!("{PATH}?seen={seen}&after={}", escape(&after)));
@@ -125,14 +125,10 @@ async fn survey(
         page.version = *first_version.get_or_insert(page.version);
         let mut creates: Vec<_> = page.creates.iter().filter_map(|it| parse_create(it)).collect();
         creates.retain(|create| server.rooms.get(create.room_id()).is_none());
-        let own =
-            |creates: &[Pdu]| creates.iter().filter(|it| it.origin() == server.name()).count();
-        let (new, own_listed) = (creates.len(), own(&creates));
+        let new = creates.len();
         let signed = server.keep_signed(creates, peer, false).await;
-        if standing == Standing::Behind && own(&signed) < own_listed {
-            return Err(lost_own_key(peer));
-        }
         if signed.len() < new {
+            complete = false;
             // Its key may turn up, so the list is to be read again.
             (page.version, first_version) = (0, Some(0));
         }
@@ -144,6 +140,7 @@ async fn survey(
         }
         match page.next.take() {
             Some(next) => after = next,
+            None if !complete && standing == Standing::Behind => return Err(lacks_key(peer)),
             None => return Ok(page),
         }
     }
@@ -151,16 +148,16 @@ async fn survey(
 }
 
 /// Becoming ready without such a room would make its acknowledged events look lost.
-fn lost_own_key(peer: &str) -> ClientError {
+fn lacks_key(peer: &str) -> ClientError {
     static TOLD: Once = Once::new();
     TOLD.call_once(|| {
         tracing::error!(
             peer,
-            "a room of ours was signed with a key that we no longer know: restore signing_key, \
-             pin the old key with `keys`, or name a notary that knows it"
+            "a peer's room was created under a key that we cannot get. If it was ours, restore \
+             signing_key. If its server stays away, pin it with `keys`, or name a notary that knows it"
         );
     });
-    ClientError::BadResponse("a room of ours under an unknown key".into())
+    ClientError::BadResponse("a room under an unknown key".into())
 }
 
 fn parse_create(json: &RawValue) -> Option<Pdu> {
