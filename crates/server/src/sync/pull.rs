@@ -31,8 +31,6 @@ const CHUNKS_IN_FLIGHT: usize = 8;
 const HELPERS: usize = 3;
 /// How long one job may keep the room from joins, unless a single event takes longer.
 const SLICE: Duration = Duration::from_millis(5);
-/// A room that is not caught up serves no joins, and saves on commits instead.
-const SLICE_WHILE_BEHIND: Duration = Duration::from_millis(100);
 /// After this long another peer may lead, so one that is slow on purpose does not set the pace.
 const TURN: Duration = Duration::from_secs(10);
 
@@ -279,8 +277,7 @@ fn insert_some(
     unusable: &mut HashSet<EventId>,
 ) -> Result<Option<usize>, JobError> {
     let (began, mut inserted) = (Instant::now(), 0);
-    let slice = if room.require_caught_up().is_ok() { SLICE } else { SLICE_WHILE_BEHIND };
-    while began.elapsed() < slice
+    while began.elapsed() < SLICE
         && let Some(event) = events.pop_front()
     {
         let mut cited = event.prev_events().iter().chain(event.auth_events());
