@@ -34,17 +34,21 @@ impl Server {
             return Ok(());
         }
         let (start, limit) = (Instant::now(), self.settings().limits.copy_timeout_ms);
-        let placing = self.place_copies(events.join(&b'\n').into());
+        let peers = self.peers_to_show(events).await;
+        let advice = match peers.len() < self.settings().copies {
+            true => ": too few may see these events, so list more `peers` or lower `copies`",
+            false => "",
+        };
+        let placing = self.place_copies(peers, events.join(&b'\n').into());
         if timeout(Duration::from_millis(limit), placing).await == Ok(true) {
             self.metrics().copy_seconds.observe(start.elapsed().as_secs_f64());
             return Ok(());
         }
         self.metrics().copy_failures.inc();
-        Err(errors::overloaded("too few other servers have saved a copy"))
+        Err(errors::overloaded(format!("too few other servers have saved a copy{advice}")))
     }
 
-    async fn place_copies(&self, body: Bytes) -> bool {
-        let peers = self.peers().ranked();
+    async fn place_copies(&self, peers: Vec<Peer>, body: Bytes) -> bool {
         let mut copies_needed = self.settings().copies;
         // Where there is another machine, a copy on this one is no answer to losing this one.
         let mut elsewhere_needed = peers.iter().any(|peer| peer.elsewhere);

@@ -10,6 +10,7 @@ use roomstate_event::{Pdu, SigningKey};
 use roomstate_federation::{Client, ClientSettings, Identity, Keyring, Listener, MatrixError};
 use tokio::sync::{Semaphore, SetOnce};
 
+use crate::audience::Audiences;
 use crate::folder::Folder;
 use crate::intake::{Allowance, Intake, Parked};
 use crate::metrics::Metrics;
@@ -28,6 +29,7 @@ pub struct Server {
     pub(crate) history_streams: Arc<Semaphore>,
     pub(crate) rooms: Rooms,
     pub(crate) parked: Parked,
+    pub(crate) audiences: Audiences,
     pub(crate) intake: Intake,
     pub(crate) sync: sync::Syncing,
     pub(crate) matrix: matrix::Matrix,
@@ -75,6 +77,7 @@ impl Server {
             rooms: Rooms::find(context.clone())?,
             parked: Parked::load(context.clone())?,
             intake: Intake::new(settings),
+            audiences: Audiences::default(),
             sync: sync::Syncing::new(settings),
             matrix: matrix::Matrix::default(),
             joins: join::Joins::default(),

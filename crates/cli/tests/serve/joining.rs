@@ -193,3 +193,22 @@ fn the_command_checks_the_whole_history_when_it_has_no_witnesses() {
     assert_eq!(statuses[statuses.len() - 1]["stage"], "resident");
     federation.assert_right(&statuses[0]);
 }
+
+#[test]
+fn a_server_met_in_one_room_gets_no_copies_of_a_private_other() {
+    let federation = Federation::new(1, "12");
+    let (resident, node) = (&federation.residents[0], Node::new().started());
+    last_status(&federation.join(&node, &[&resident.name], "resident"));
+    let create = |join_rule| {
+        let request = json!({"creator": node.user("alice"), "join_rule": join_rule});
+        node.post("/_roomstate/v1/rooms", &request.to_string())
+    };
+    let parked = |count| {
+        let metrics = String::from_utf8(resident.get("/metrics").bytes).unwrap();
+        metrics.contains(&format!("parked_events {count}\n"))
+    };
+    create("invite").assert_error(429, "M_LIMIT_EXCEEDED");
+    assert!(parked(0));
+    assert_eq!(create("public").status, 200);
+    assert!(parked(5));
+}

@@ -59,6 +59,13 @@ impl LiveRoom {
         self.check_acl_in(state, server)
     }
 
+    /// Whether anyone may join.
+    pub(crate) fn is_public(&mut self) -> Result<bool, JobError> {
+        let state = self.present_state()?;
+        let rules = self.setting(state, "m.room.join_rules")?;
+        Ok(rules.is_some_and(|it| json::get(it.content(), "join_rule") == Some(r#""public""#)))
+    }
+
     /// The copy of an event that an admitted server gets. A message from while it was not in the
     /// room is redacted, if the room's history visibility says so. State is needed to resolve.
     pub fn event_for(&mut self, server: &str, id: &EventId) -> Result<Option<Pdu>, JobError> {
