@@ -12,6 +12,7 @@ mod gossip;
 mod keyring;
 mod listener;
 mod name;
+mod quic;
 mod signed;
 mod tls;
 

@@ -14,6 +14,8 @@ use axum::extract::ConnectInfo;
 use axum::http::{Request, StatusCode};
 use axum::response::IntoResponse;
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, Incoming, SizeHint};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -69,6 +71,7 @@ impl Default for Limits {
 /// A bound port.
 pub struct Listener {
     socket: TcpListener,
+    quic: Option<quinn::Endpoint>,
     tls: Option<Identity>,
     limits: Limits,
 }
@@ -79,7 +82,14 @@ impl Listener {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        Ok(Self { socket: socket.listen(BACKLOG)?, tls, limits })
+        Ok(Self { socket: socket.listen(BACKLOG)?, quic: None, tls, limits })
+    }
+
+    /// Also accepts QUIC, on the UDP port of the same number. It needs the TLS identity.
+    pub fn add_quic(&mut self) -> io::Result<()> {
+        let identity = self.tls.as_ref().ok_or(io::ErrorKind::Unsupported)?;
+        self.quic = Some(crate::quic::listen(self.local_addr()?, identity)?);
+        Ok(())
     }
 
     /// The bound address, which tells the port if 0 was asked for.
@@ -99,6 +109,9 @@ impl Listener {
             crowded: Notify::new(),
             stopping: CancellationToken::new(),
         });
+        if let Some(endpoint) = self.quic {
+            tokio::spawn(shared.clone().accept_quic(endpoint));
+        }
         let accepting = async {
             loop {
                 let Ok(Ok(place)) =
@@ -176,6 +189,43 @@ struct Shared {
 }
 
 impl Shared {
+    /// Past the limit a caller is refused, and its attempt over TCP goes on.
+    async fn accept_quic(self: Arc<Self>, endpoint: quinn::Endpoint) {
+        let places = Arc::new(Semaphore::new(self.limits.connections));
+        while let Some(Some(caller)) = self.stopping.run_until_cancelled(endpoint.accept()).await {
+            // Forged addresses can take half of the places. The rest cost a round trip of proof.
+            let crowded = places.available_permits() < self.limits.connections / 2;
+            match places.clone().try_acquire_owned() {
+                Err(_) => caller.refuse(),
+                Ok(_) if crowded && !caller.remote_address_validated() => drop(caller.retry()),
+                Ok(place) => {
+                    let shared = self.clone();
+                    tokio::spawn(async move {
+                        shared.greet_quic(caller).await;
+                        drop(place);
+                    });
+                }
+            }
+        }
+    }
+
+    async fn greet_quic(&self, caller: quinn::Incoming) {
+        let Ok(Ok(connection)) = timeout(self.limits.header_timeout, caller).await else { return };
+        let mut exchanges = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                stream = connection.accept_bi() => {
+                    let Ok((output, input)) = stream else { return };
+                    let stream = tokio::io::join(input, output);
+                    exchanges.push(self.converse(stream, connection.remote_address()));
+                }
+                Some(()) = exchanges.next() => {}
+                () = self.stopping.cancelled(), if exchanges.is_empty() => return,
+                () = sleep(self.limits.header_timeout), if exchanges.is_empty() => return,
+            }
+        }
+    }
+
     async fn greet(&self, stream: TcpStream, peer: SocketAddr) {
         let _ = stream.set_nodelay(true);
         let Some(tls) = &self.tls else { return self.converse(stream, peer).await };

@@ -245,3 +245,46 @@ async fn slow_clients_lose_their_place() {
     }
     assert_eq!(replies, ["", "", "HTTP/1.1 408", "HTTP/1.1 200", "HTTP/1.1 200"]);
 }
+
+#[tokio::test]
+async fn the_join_lane_takes_quic_or_tcp_whichever_answers_and_a_proxy_rules_out_quic() {
+    let identity = Identity::self_signed("127.0.0.1").unwrap();
+    let any_port = ([127, 0, 0, 1], 0).into();
+    let mut listener = Listener::bind(any_port, Some(identity), Limits::default()).unwrap();
+    listener.add_quic().unwrap();
+    let name = listener.local_addr().unwrap().to_string();
+    let version = async |request: Request| format!("{:?}", request.version()).repeat(10_000);
+    tokio::spawn(listener.serve(Router::new().route("/", get(version)), pending()));
+
+    // A name whose TCP port never gets to a handshake, and whose UDP port leads to the listener.
+    let silent = TcpListener::bind(any_port).await.unwrap();
+    let udp_only = silent.local_addr().unwrap();
+    let (relay, target) =
+        (tokio::net::UdpSocket::bind(udp_only).await.unwrap(), name.parse().unwrap());
+    tokio::spawn(async move {
+        let (mut packet, mut caller) = ([0; 2048], target);
+        while let Ok((length, from)) = relay.recv_from(&mut packet).await {
+            caller = if from == target { caller } else { from };
+            let _ = relay
+                .send_to(&packet[..length], if from == target { caller } else { target })
+                .await;
+        }
+    });
+    let ask = async |client: &Client, server: &str| {
+        client.get(server, "/").lane(Lane::Join).send().await.unwrap().bytes().await.unwrap()
+    };
+    let quic = ClientSettings { quic: true, ..trial() };
+    let (client, udp_only) =
+        (Client::new(key_of("a.example", 1), &quic).unwrap(), udp_only.to_string());
+    for reply in join_all((0..100).map(|_| ask(&client, &udp_only))).await {
+        assert_eq!(reply, "HTTP/1.1".repeat(10_000));
+    }
+    assert_eq!(client.connections(), 1);
+
+    let (caller, tcp_only) = (node(2, &[], quic.clone()), node(3, &[], trial()));
+    caller.client.post(&tcp_only.name, "/echo").lane(Lane::Join).send().await.unwrap();
+
+    let (url, _targets) = proxy().await;
+    let proxied = Client::new(key_of("a.example", 1), &ClientSettings { proxy: Some(url), ..quic });
+    assert_eq!(ask(&proxied.unwrap(), &name).await, "HTTP/2.0".repeat(10_000));
+}

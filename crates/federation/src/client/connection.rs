@@ -1,4 +1,4 @@
-//! One connection: TCP, TLS, and the HTTP version that the peer chose.
+//! One connection: TCP, TLS and the HTTP version that the peer chose, or else QUIC.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use tokio_rustls::TlsConnector;
 
 use super::dial::{Dialer, Proxy};
 use super::{ClientError, ClientSettings, Lane};
-use crate::{ServerName, tls};
+use crate::{ServerName, quic, tls};
 
 /// While requests are open, silence for this long is met with a ping. If that goes unanswered
 /// too, the connection is dropped, so that no request waits behind TCP's own long back-off.
@@ -44,6 +44,7 @@ pub(super) struct Connector {
     dialer: Dialer,
     any_version: TlsConnector,
     http1_only: TlsConnector,
+    quic: Option<quic::Caller>,
 }
 
 impl Connector {
@@ -61,16 +62,37 @@ impl Connector {
             TlsConnector::from(Arc::new(config))
         };
         let allow_private_addresses = settings.allow_private_addresses;
+        let quic = (settings.quic && proxy.is_none()).then(|| quic::Caller::new(config.clone()));
         Ok(Self {
+            quic: quic.transpose()?,
             dialer: Dialer { allow_private_addresses, proxy: proxy.transpose()? },
             any_version: offering(&[tls::HTTP2, tls::HTTP1]),
             http1_only: offering(&[tls::HTTP1]),
         })
     }
 
-    /// Costs two round trips: the first request leaves with the end of the TLS handshake.
     /// A connection in no lane is meant to be upgraded, which takes HTTP/1.1.
     pub async fn connect(
+        &self,
+        endpoint: &Endpoint,
+        lane: Option<Lane>,
+    ) -> Result<Connection, ClientError> {
+        // Where UDP is blocked or the peer has no QUIC, nothing is lost. Only TCP's failure counts.
+        tokio::select! {
+            Some(connection) = self.connect_quic(endpoint), if lane == Some(Lane::Join) => Ok(connection),
+            connected = self.connect_tcp(endpoint, lane) => connected,
+        }
+    }
+
+    async fn connect_quic(&self, endpoint: &Endpoint) -> Option<Connection> {
+        let (caller, name) = (self.quic.as_ref()?, ServerName::parse(&endpoint.authority)?);
+        let address = *self.dialer.addresses(&endpoint.host, endpoint.port).await.ok()?.first()?;
+        let sender = Sender::Quic(caller.call(address, name.bare_host()).await.ok()?);
+        Some(Connection { sender, authority: endpoint.authority.clone() })
+    }
+
+    /// Costs two round trips: the first request leaves with the end of the TLS handshake.
+    async fn connect_tcp(
         &self,
         endpoint: &Endpoint,
         lane: Option<Lane>,
@@ -110,19 +132,25 @@ pub(super) struct Connection {
 enum Sender {
     Http1(http1::SendRequest<Full<Bytes>>),
     Http2(http2::SendRequest<Full<Bytes>>),
+    Quic(quinn::Connection),
 }
 
 impl Connection {
     /// Another handle to this connection, if it carries many requests at once.
     pub fn share(&self) -> Option<Self> {
-        let Sender::Http2(sender) = &self.sender else { return None };
-        Some(Self { sender: Sender::Http2(sender.clone()), authority: self.authority.clone() })
+        let sender = match &self.sender {
+            Sender::Http1(_) => return None,
+            Sender::Http2(sender) => Sender::Http2(sender.clone()),
+            Sender::Quic(connection) => Sender::Quic(connection.clone()),
+        };
+        Some(Self { sender, authority: self.authority.clone() })
     }
 
     pub fn is_closed(&self) -> bool {
         match &self.sender {
             Sender::Http1(sender) => sender.is_closed(),
             Sender::Http2(sender) => sender.is_closed(),
+            Sender::Quic(connection) => connection.close_reason().is_some(),
         }
     }
 
@@ -130,7 +158,7 @@ impl Connection {
     pub fn is_free(&self) -> bool {
         match &self.sender {
             Sender::Http1(sender) => sender.is_ready(),
-            Sender::Http2(sender) => !sender.is_closed(),
+            Sender::Http2(_) | Sender::Quic(_) => !self.is_closed(),
         }
     }
 
@@ -139,9 +167,17 @@ impl Connection {
         &mut self,
         mut request: hyper::Request<Full<Bytes>>,
     ) -> Result<hyper::Response<Incoming>, ClientError> {
+        let host = self.authority.parse().map_err(|_| ClientError::BadName)?;
         match &mut self.sender {
+            Sender::Quic(connection) => {
+                let (output, input) = connection.open_bi().await.map_err(std::io::Error::from)?;
+                let (mut sender, driver) =
+                    http1::handshake(TokioIo::new(tokio::io::join(input, output))).await?;
+                tokio::spawn(driver);
+                request.headers_mut().insert(header::HOST, host);
+                Ok(sender.send_request(request).await?)
+            }
             Sender::Http1(sender) => {
-                let host = self.authority.parse().map_err(|_| ClientError::BadName)?;
                 request.headers_mut().insert(header::HOST, host);
                 sender.ready().await?;
                 Ok(sender.send_request(request).await?)

@@ -1,5 +1,5 @@
-//! The one place where this program opens an outbound socket, so the one place that has to
-//! refuse private addresses and obey the proxy.
+//! The one place that chooses outbound addresses and opens TCP connections, so the one place that
+//! has to refuse private addresses and obey the proxy.
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -26,10 +26,10 @@ pub(super) struct Dialer {
 impl Dialer {
     /// Connects to the very addresses that were checked, so a second DNS answer changes nothing.
     pub async fn dial(&self, host: &str, port: u16) -> Result<TcpStream, ClientError> {
-        let mut attempts: FuturesUnordered<_> = lookup_host((host, port))
+        let mut attempts: FuturesUnordered<_> = self
+            .addresses(host, port)
             .await?
-            .filter(|address| self.allow_private_addresses || is_public(address.ip()))
-            .take(MAX_ADDRESSES)
+            .into_iter()
             .zip(0..)
             .map(|(address, rank)| self.dial_address(address, HEAD_START * rank))
             .collect();
@@ -41,6 +41,13 @@ impl Dialer {
             }
         }
         Err(failure)
+    }
+
+    /// The first few of a host's addresses that we may connect to.
+    pub async fn addresses(&self, host: &str, port: u16) -> std::io::Result<Vec<SocketAddr>> {
+        let allowed =
+            |address: &SocketAddr| self.allow_private_addresses || is_public(address.ip());
+        Ok(lookup_host((host, port)).await?.filter(allowed).take(MAX_ADDRESSES).collect())
     }
 
     async fn dial_address(

@@ -31,11 +31,15 @@ pub struct ClientSettings {
     pub allow_private_addresses: bool,
     /// `http://[user:password@]host:port` of a proxy that carries every outbound connection.
     pub proxy: Option<String>,
+    /// Try QUIC in [`Lane::Join`]. A proxy carries only TCP, so with one this has no effect.
+    pub quic: bool,
 }
 
 /// Each lane has its own connection to a peer, so that a join never waits behind a download.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
+    /// The first requests to a server, when a join waits for them. QUIC races TCP to connect.
+    Join,
     /// Small requests that somebody is waiting for.
     Interactive,
     /// Large transfers.

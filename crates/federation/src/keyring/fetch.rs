@@ -59,7 +59,7 @@ impl Keyring {
     /// opens a connection either way.
     pub async fn get_acquainted(&self, server: &str) {
         if self.keys().knows(server) {
-            self.0.client.preconnect(server, Lane::Interactive);
+            self.0.client.preconnect(server, Lane::Join);
         } else {
             self.fetch_directly(server, "").await;
         }
@@ -133,7 +133,7 @@ impl Keyring {
     }
 
     async fn fetch_task(self, server: String, key_id: String) {
-        let request = self.0.client.get(&server, OWN_KEYS_PATH);
+        let request = self.0.client.get(&server, OWN_KEYS_PATH).lane(Lane::Join);
         let request = request.timeout(DIRECT_TIMEOUT).max_response_bytes(MAX_DOCUMENT_BYTES);
         match async { request.send().await?.bytes().await }.await {
             Ok(body) => {

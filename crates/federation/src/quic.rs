@@ -1,0 +1,87 @@
+//! QUIC for the requests of a join. Its handshake takes one round trip, where TCP and TLS take two.
+//!
+//! It uses the listener's port number and certificate. Each request is one HTTP/1.1 exchange on a
+//! stream of its own, so the same router answers it. This is not HTTP/3.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quinn::congestion::CubicConfig;
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn::{ClientConfig, Connection, Endpoint, ServerConfig, TransportConfig, VarInt};
+
+use crate::Identity;
+
+const PROTOCOL: &[u8] = b"roomstate/1";
+/// A lost first packet is sent again after three times this, which is past the longest round trip.
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// Packets are paced to spread the window over a round trip. So that an answer of some tens of
+/// kilobytes leaves at once, the window has to be several times as large.
+const INITIAL_WINDOW_BYTES: u64 = 256 << 10;
+/// Nothing tells us that a peer was killed, except that it stops answering these pings.
+const PING_AFTER: Duration = Duration::from_secs(1);
+const SILENCE_MS: u32 = 4000;
+const MAX_STREAMS: u32 = 32;
+const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
+
+/// Accepts connections on a UDP port.
+pub(crate) fn listen(address: SocketAddr, identity: &Identity) -> io::Result<Endpoint> {
+    let mut tls = rustls::ServerConfig::clone(&identity.0);
+    tls.alpn_protocols = vec![PROTOCOL.to_vec()];
+    let tls = QuicServerConfig::try_from(tls).map_err(io::Error::other)?;
+    let mut config = ServerConfig::with_crypto(Arc::new(tls));
+    config.transport_config(Arc::new(transport(MAX_STREAMS))).max_incoming(1024);
+    Endpoint::server(config, address)
+}
+
+/// Opens connections, from one socket for each address family.
+pub(crate) struct Caller {
+    config: ClientConfig,
+    sockets: Mutex<[Option<Endpoint>; 2]>,
+}
+
+impl Caller {
+    pub fn new(mut tls: rustls::ClientConfig) -> io::Result<Self> {
+        tls.alpn_protocols = vec![PROTOCOL.to_vec()];
+        let tls = QuicClientConfig::try_from(tls).map_err(io::Error::other)?;
+        let (mut config, mut transport) = (ClientConfig::new(Arc::new(tls)), transport(0));
+        transport.keep_alive_interval(Some(PING_AFTER));
+        config.transport_config(Arc::new(transport));
+        Ok(Self { config, sockets: Mutex::default() })
+    }
+
+    pub async fn call(&self, address: SocketAddr, host: &str) -> io::Result<Connection> {
+        let connecting = self.socket_for(address)?.connect_with(self.config.clone(), address, host);
+        Ok(connecting.map_err(io::Error::other)?.await?)
+    }
+
+    fn socket_for(&self, address: SocketAddr) -> io::Result<Endpoint> {
+        let socket = &mut self.sockets.lock()[usize::from(address.is_ipv6())];
+        if let Some(socket) = socket {
+            return Ok(socket.clone());
+        }
+        let any: SocketAddr = match address {
+            SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+            SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
+        };
+        Ok(socket.insert(Endpoint::client(any)?).clone())
+    }
+}
+
+fn transport(inbound_streams: u32) -> TransportConfig {
+    let (mut transport, mut congestion) = (TransportConfig::default(), CubicConfig::default());
+    congestion.initial_window(INITIAL_WINDOW_BYTES);
+    transport
+        .congestion_controller_factory(Arc::new(congestion))
+        .initial_rtt(INITIAL_ROUND_TRIP)
+        .max_idle_timeout(Some(VarInt::from_u32(SILENCE_MS).into()))
+        .max_concurrent_bidi_streams(inbound_streams.into())
+        .max_concurrent_uni_streams(0u32.into())
+        .receive_window(RECEIVE_WINDOW_BYTES.into())
+        .datagram_receive_buffer_size(None)
+        .mtu_discovery_config(None);
+    transport
+}
