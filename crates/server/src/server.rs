@@ -116,7 +116,12 @@ impl Server {
             Listener::bind(address, tls, limits)
                 .with_context(|| format!("cannot listen on {address}"))
         };
-        let outside = bind(settings.listen, Some(tls_identity(settings)?))?;
+        let mut outside = bind(settings.listen, Some(tls_identity(settings)?))?;
+        if settings.federation.quic
+            && let Err(error) = outside.add_quic()
+        {
+            tracing::warn!(%error, "cannot listen for QUIC; joins will come over TCP");
+        }
         let local = bind(settings.api_listen, None)?;
         let (listen, api_listen) = (outside.local_addr()?, local.local_addr()?);
         tracing::info!(name = settings.name, %listen, %api_listen, "listening");
@@ -284,6 +289,7 @@ fn client_settings(Settings { federation, .. }: &Settings) -> ClientSettings {
         ca_file: federation.ca_file.clone(),
         allow_private_addresses: federation.allow_private_addresses,
         proxy: federation.proxy.clone(),
+        quic: federation.quic,
     }
 }
 

@@ -47,7 +47,7 @@ pub struct Settings {
 }
 
 /// The `[federation]` table.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct FederationSettings {
     /// A PEM certificate chain. Without one, the server signs its own.
@@ -62,6 +62,8 @@ pub struct FederationSettings {
     pub allow_private_addresses: bool,
     /// An HTTP proxy for every outbound connection.
     pub proxy: Option<String>,
+    /// Whether joins may use QUIC, on the UDP port of the same number as `listen`.
+    pub quic: bool,
     /// Servers that are trusted to vouch for other servers' keys.
     pub notaries: Vec<String>,
 }
@@ -223,6 +225,21 @@ impl Default for Settings {
             witnesses: WitnessSettings::default(),
             limits: Limits::default(),
             log: LogSettings::default(),
+        }
+    }
+}
+
+impl Default for FederationSettings {
+    fn default() -> Self {
+        Self {
+            tls_certificate: None,
+            tls_key: None,
+            ca_file: None,
+            accept_self_signed: false,
+            allow_private_addresses: false,
+            proxy: None,
+            quic: true,
+            notaries: Vec::new(),
         }
     }
 }

@@ -163,7 +163,7 @@ fn liar(events: &[Pdu], deliver: fn(Pdu) -> Option<Pdu>, asked: Arc<Mutex<usize>
     let log: Arc<[Pdu]> = events.into();
     let heads = json!({
         "heads": [log.last().unwrap().id()], "caught_up": true, "contacts": [],
-        "epoch": 1, "length": log.len(), "digest": 0,
+        "epoch": 1, "length": log.len(), "digest": 0, "waiting": 0,
     });
     let create: Value = serde_json::from_str(&log[0].to_json()).unwrap();
     let rooms = json!({"creates": [create], "next": null, "version": 0, "surveyed": true});

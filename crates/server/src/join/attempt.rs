@@ -8,7 +8,7 @@ use roomstate_certificate::chunk::check_entry;
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{At, Basis, Conditional, Invalid, Policy, Signed, Trust, Verified};
 use roomstate_event::{EventId, Pdu, RoomVersion, Template, base64, json};
-use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
+use roomstate_federation::{ClientError, Lane, MatrixError, escape, now_ms};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::time::Instant;
@@ -117,7 +117,8 @@ impl Attempt<'_> {
             escape(self.room_id),
             escape(self.user)
         );
-        let request = self.server.client().get(self.contact, path).timeout(REQUEST_TIMEOUT);
+        let request =
+            self.server.client().get(self.contact, path).lane(Lane::Join).timeout(REQUEST_TIMEOUT);
         let Offer { room_version, event } =
             request.max_response_bytes(MAX_TEMPLATE_BYTES).send().await?.json().await?;
         let version = RoomVersion::ALL.into_iter().find(|version| version.as_str() == room_version);
@@ -323,8 +324,11 @@ impl Attempt<'_> {
 
 /// Hands a signed join to a resident.
 pub(super) async fn send(server: &Server, resident: &str, join: &Pdu) -> Result<Welcome, Failure> {
-    let request =
-        server.client().put(resident, room_path(join.room_id(), "join")).bytes(join.to_json());
+    let request = server
+        .client()
+        .put(resident, room_path(join.room_id(), "join"))
+        .lane(Lane::Join)
+        .bytes(join.to_json());
     let request = request.timeout(REQUEST_TIMEOUT).max_response_bytes(MAX_WELCOME_BYTES);
     Ok(Welcome::from_bytes(&request.send().await?.bytes().await?)?)
 }

@@ -24,36 +24,37 @@ pub(super) struct At {
 pub(super) async fn state_ids(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
-    Query(At { event_id }): Query<At>,
-    Signed { origin, .. }: Signed,
+    Query(at): Query<At>,
+    request: Signed,
 ) -> Result<Response, MatrixError> {
-    let (room, turn) = (server.room(&room_id)?, large_turn(&server)?);
-    let (state, chain) =
-        room.run_for(&origin, Priority::Bulk, move |it| whole(it, &event_id)).await?;
-    let pieces = vec![
-        Piece::text(r#"{"pdu_ids":["#),
-        Piece::Ids(state),
-        Piece::text(r#"],"auth_chain_ids":["#),
-        Piece::Ids(chain),
-        Piece::text("]}"),
-    ];
-    Ok(reply::stream(room, pieces, Some(turn)))
+    list(&server, &room_id, at, &request.origin, ["pdu_ids", "auth_chain_ids"], Piece::Ids).await
 }
 
 pub(super) async fn state(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
-    Query(At { event_id }): Query<At>,
-    Signed { origin, .. }: Signed,
+    Query(at): Query<At>,
+    request: Signed,
 ) -> Result<Response, MatrixError> {
-    let (room, turn) = (server.room(&room_id)?, large_turn(&server)?);
+    list(&server, &room_id, at, &request.origin, ["pdus", "auth_chain"], Piece::Events).await
+}
+
+async fn list(
+    server: &Server,
+    room_id: &str,
+    At { event_id }: At,
+    reader: &str,
+    [state_field, chain_field]: [&str; 2],
+    form: fn(Ids) -> Piece,
+) -> Result<Response, MatrixError> {
+    let (room, turn) = (server.room(room_id)?, large_turn(server)?);
     let (state, chain) =
-        room.run_for(&origin, Priority::Bulk, move |it| whole(it, &event_id)).await?;
+        room.run_for(reader, Priority::Bulk, move |it| whole(it, &event_id)).await?;
     let pieces = vec![
-        Piece::text(r#"{"pdus":["#),
-        Piece::Events(state),
-        Piece::text(r#"],"auth_chain":["#),
-        Piece::Events(chain),
+        Piece::text(format!(r#"{{"{state_field}":["#)),
+        form(state),
+        Piece::text(format!(r#"],"{chain_field}":["#)),
+        form(chain),
         Piece::text("]}"),
     ];
     Ok(reply::stream(room, pieces, Some(turn)))

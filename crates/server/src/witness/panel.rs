@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Policy, Statement};
-use roomstate_federation::ClientError;
+use roomstate_federation::{ClientError, Lane};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -82,7 +82,11 @@ impl Panel {
 
 async fn keep_asking(server: Arc<Server>, witness: String, path: String, at: At) -> Option<Word> {
     loop {
-        let request = server.client().post(&witness, &path).json(&Question::from(at.clone()));
+        let request = server
+            .client()
+            .post(&witness, &path)
+            .lane(Lane::Join)
+            .json(&Question::from(at.clone()));
         let bytes =
             match async { request.max_response_bytes(MAX_WORD_BYTES).send().await?.bytes().await }
                 .await
