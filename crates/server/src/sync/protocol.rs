@@ -60,6 +60,7 @@ pub struct Heads {
     #[serde(flatten)]
     pub log: Tally,
     /// A digest of the waiting events that it keeps for its operator and its peers.
+    #[serde(default)]
     pub waiting: u32,
     /// Other servers that hold the room.
     pub contacts: Vec<String>,
