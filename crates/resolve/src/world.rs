@@ -67,13 +67,14 @@ pub trait World {
     /// Says that `event` is about to be read, and is most likely in the closure of `state`.
     fn expect_in(&mut self, _state: Self::State, _event: Event) {}
 
-    /// False only if the auth chain of `event` holds nothing but events of its own key, *settings*
-    /// (create, power levels, join rules) and their auth chains.
+    /// False only if the auth chain of `event` holds no event of another key for which
+    /// [`may_underlie_settings`](Self::may_underlie_settings) has been false in this merge.
     ///
-    /// This and the next shorten the walk for the conflicted subgraph, and change no result.
-    fn may_involve_others(&mut self, event: Event) -> Result<bool, Self::Error>;
+    /// The two shorten the walk for the conflicted subgraph, and change no result.
+    fn may_involve_others(&self, event: Event) -> bool;
 
-    /// False only if `event` is no setting, and in the auth chain of none in the state's closure.
+    /// False only if `event` is no *setting* (create, power levels, join rules), and in the auth
+    /// chain of none in the state's closure.
     fn may_underlie_settings(
         &mut self,
         state: Self::State,

@@ -1,7 +1,7 @@
-//! The proof that an event is in the auth chain of no setting.
+//! The proof of all that has an event in its auth chain, when no setting does.
 //!
-//! When an old membership is in conflict, v2.1 asks whether the power levels descend from it.
-//! Looking down from them means opening every power-levels event since. Looking up from the
+//! When an old membership is in conflict, v2.1 asks which events descend from it. Looking down
+//! means opening every power-levels event since, and whole chains of renames. Looking up from the
 //! membership usually means a few invites, and the closure's counts show that none was left out.
 
 use hashbrown::HashMap;
@@ -35,6 +35,7 @@ impl Partial<'_> {
             let citers = citers.iter().map(|id| self.number(id));
             let listed: Vec<_> = [event].into_iter().chain(citers).collect();
             self.check_nothing_else_cites(state, &listed)?;
+            self.listed.extend(&listed[1..]);
         }
         self.cleared.insert(cited, citers.is_some());
         Ok(citers.is_some())

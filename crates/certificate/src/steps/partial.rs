@@ -3,7 +3,7 @@
 //! A seal becomes known in four ways only: from an anchor, from the record of a known seal, from a
 //! leaf under a known closure root, or from a step.
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{
     Edges, Event, Facts, Link, Record, Roots, apply, closure_path, resolve, step,
@@ -28,6 +28,8 @@ pub(super) struct Partial<'a> {
     pub owners: HashMap<Roots, EventId>,
     /// What has been asked of [`Self::is_clear_of_settings`], with the answers.
     pub cleared: HashMap<Cited, bool>,
+    /// The events in the lists of citers behind those answers. No others descend from what is clear.
+    pub listed: HashSet<Event>,
 }
 
 /// What is known of one event.
@@ -65,6 +67,7 @@ impl<'a> Partial<'a> {
             resolutions: HashMap::new(),
             owners: HashMap::new(),
             cleared: HashMap::new(),
+            listed: HashSet::new(),
         };
         world.take_body(&create)?;
         Ok(world)

@@ -3,8 +3,7 @@
 use hashbrown::HashMap;
 use roomstate_event::{EventId, RoomVersion};
 use roomstate_resolve::{
-    Change, ClosureLeaf, Event, Events, Facts, Link, Roots, SETTINGS, World, closure_path,
-    state_path,
+    Change, ClosureLeaf, Event, Events, Facts, Link, Roots, World, closure_path, state_path,
 };
 use roomstate_rules::{Gist, Key};
 use roomstate_trie::{Hash, Node, Nodes, Path, diff, get, update};
@@ -149,8 +148,8 @@ impl World for Partial<'_> {
         self.events[event.index()].closure = Some(state.closure);
     }
 
-    fn may_involve_others(&mut self, event: Event) -> Result<bool, Invalid> {
-        Ok(!self.key(event)?.is_some_and(|key| SETTINGS.contains(&key)))
+    fn may_involve_others(&self, event: Event) -> bool {
+        self.listed.contains(&event)
     }
 
     fn may_underlie_settings(&mut self, state: Roots, event: Event) -> Result<bool, Invalid> {

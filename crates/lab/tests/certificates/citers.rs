@@ -10,7 +10,8 @@ use crate::script::{ALICE, BOB, MEMBER, POWER_LEVELS, Script};
 const CAROL: &str = "@carol:b.test";
 const MISFIT: &str = "a list of citers holds a setting, or does not fit the closure";
 
-/// Bob joins and invites Carol, who joins. Much later he renames himself, as Alice sets a topic.
+/// Bob joins and invites Carol, who joins. After many power levels and renames of
+/// Alice's, he renames himself, as Alice sets a topic.
 struct Rename {
     script: Script,
     join: EventId,
@@ -35,6 +36,7 @@ impl Rename {
         citers.extend(one_by_carol.then(|| set_levels(&mut script, CAROL)));
         for _ in 0..power_levels {
             set_levels(&mut script, ALICE);
+            script.join(ALICE);
         }
         let topic = script.state(ALICE, "m.room.topic", "", json!({}));
         let rename = script.join(BOB);

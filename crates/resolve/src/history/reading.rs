@@ -83,8 +83,8 @@ impl World for History {
         })
     }
 
-    fn may_involve_others(&mut self, event: Event) -> Result<bool, Infallible> {
-        Ok(self.events.involves_others(event))
+    fn may_involve_others(&self, event: Event) -> bool {
+        self.events.involves_others(event)
     }
 
     fn may_underlie_settings(&mut self, _: Snapshot, event: Event) -> Result<bool, Infallible> {

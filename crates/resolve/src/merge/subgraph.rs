@@ -96,15 +96,17 @@ impl Subgraph {
     ) -> Result<bool, W::Error> {
         let floors = self.floors.get_or_insert_with(|| Floors::of(&self.ends));
         let height = world.facts(event)?.height;
-        if height <= floors.of_all || world.may_involve_others(event)? {
-            return Ok(height > floors.of_all);
+        if height <= floors.of_all {
+            return Ok(false);
         }
         let under_settings = match floors.under_settings {
             Some(floor) => floor,
             None => *floors.under_settings.insert(floor_under_settings(world, state, &self.ends)?),
         };
         let of_own_key = world.key(event)?.and_then(|key| floors.by_key.get(&key));
-        Ok(height > under_settings || of_own_key.is_some_and(|&floor| height > floor))
+        Ok(height > under_settings
+            || world.may_involve_others(event)
+            || of_own_key.is_some_and(|&floor| height > floor))
     }
 }
 

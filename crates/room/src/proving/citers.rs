@@ -8,6 +8,8 @@ use roomstate_rules::Key;
 
 /// A citer takes about as many bytes as this many records of the walk.
 const RECORDS_PER_CITER: u32 = 4;
+/// So few are listed anyway: the walk may also go down some busy member's long chain.
+const ALWAYS_LISTED: u32 = 16;
 /// A room has no index of citers, so they are found by a scan. This bounds it for one certificate.
 const MAX_SCANNED: usize = 1 << 27;
 
@@ -19,7 +21,7 @@ pub struct Search {
 
 impl Search {
     /// The citers of an event, theirs and so on. `None` if a setting is among them, or if the
-    /// walk down from the power levels is shorter.
+    /// walk is likely to be shorter.
     pub fn citers(&mut self, history: &mut History, cited: Cited) -> Option<Vec<EventId>> {
         let (owner, event) = (history.find(&cited.after)?, history.find(&cited.event)?);
         history.tidy();
@@ -27,6 +29,7 @@ impl Search {
         let power_levels = history.get(state, Key::POWER_LEVELS)?;
         let [Ok(top), Ok(bottom)] = [power_levels, event].map(|event| history.facts(event));
         let most = top.height.saturating_sub(bottom.height) / RECORDS_PER_CITER;
+        let most = most.max(ALWAYS_LISTED);
 
         let (mut found, mut listed) = (Vec::new(), HashSet::<_>::from([event]));
         let mut unfound = citations(history, state, event)?;
