@@ -49,7 +49,7 @@ same CPU time (17.2 and 16.9 s). After a restart those rooms take 68 MiB, so the
 
 707 MiB of disk. 572 MiB of memory when ready and 613 at the peak of loading; 657 after an old state and a whole
 history had been served. **The 5 s restart was not met on the busy machine**: 7.3 and 8.4 s to ready (7.1 s of CPU) at
-load 85, and 21 s once, with the file out of the page cache. SQLite's scan is 0.4 s of that. The rest is
+load 85, and once 21 s (9.2 s of CPU; the cause of the wait was not found). SQLite's scan is 0.4 s of that. The rest is
 `Room::restore` and hashing the newest state's tries, with no function above 9% in the profile.
 
 ## Copies

@@ -247,7 +247,7 @@ async fn serve_waiting(
             ids.select_nth_unstable(MAX_LISTED_IDS);
             ids.truncate(MAX_LISTED_IDS);
         }
-        Ok(pack_ids(ids.into_iter()))
+        Ok(pack_ids(ids))
     };
     server.room(&room_id)?.run_for(&origin, Priority::Live, list).await
 }
