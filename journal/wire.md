@@ -20,7 +20,25 @@ believes the notary's signature, not the sender. It helps only if the two share 
 
 The client is written on hyper's connections, not on reqwest, for three things: connecting ahead of a request, one
 connection attempt shared by all who wait, and a second connection for bulk, so that a join never queues in TCP
-behind a chunk. QUIC would save one of the three round trips. It was not built.
+behind a chunk.
+
+## QUIC
+
+Stage 1 was four round trips over TCP, so 920 ms at the longest distance before any work. QUIC joins the two handshakes.
+Measured once, through a UDP relay that added 200 ms and was not kept either:
+
+| Answer | Cold | On an open connection |
+|---|---|---|
+| 100 bytes | **412 ms**, against 611 over TCP | 202 ms |
+| 30 KB | 421 ms | 220 ms |
+| 100 KB | 478 ms | 272 ms |
+
+The rest is pacing, which spreads a window over a round trip; that is why the initial window is 256 KiB. It is far above
+what the RFC advises, and has not been tried on a lossy or narrow link. A certificate chain of over about 3 KB should
+cost the round trip again, since a server may send only three times what an unproven address has sent.
+
+Only the join's requests use it. A killed peer resets a TCP connection at once, but leaves a QUIC one silent for 4 s,
+which copies and comparisons should not have to wait out. `federation.quic = false` gives the other side of the comparison.
 
 ## Gossip on the federation port
 
@@ -31,7 +49,7 @@ measured, led to an HTTP upgrade on the federation port instead:
   who is asking. "Only servers in the room" needs a check for each link, and so a mesh for each room.
 - The upgrade is a signed request over TLS, so both ends know each other's server name. No second identity, no Noise
   handshake, no address to learn or to forge.
-- One function opens every socket. The proxy and the refusal of private addresses then cover gossip for free.
+- One function opens every TCP connection. The proxy and the refusal of private addresses then cover gossip for free.
 
 The price is connections for each room and not for each peer, hence `limits.gossip_rooms`.
 
