@@ -73,9 +73,16 @@ fn take_holdings(clients: &Clients) -> Result<(), String> {
         holdings.extend(holders(clients, room).filter_map(|it| export(clients, it, room, &known)));
     }
     let held: HashSet<&EventId> = holdings.iter().flat_map(|holding| &holding.events).collect();
+    // Rejected events are in nobody's heads, and must get everywhere too.
+    let expected: usize = (0..clients.rooms.len()).map(|room| holders(clients, room).len()).sum();
+    let differ = |pair: &[Holding]| {
+        pair[0].room == pair[1].room && pair[0].events.len() != pair[1].events.len()
+    };
+    let is_uneven = holdings.len() < expected || holdings.windows(2).any(differ);
     let mut record = clients.record();
     let lacking = record.calls.iter().flat_map(|call| call.saved()).filter(|id| !held.contains(id));
     let outcome = match lacking.count() {
+        0 if is_uneven => Err("the servers' exports differ".into()),
         0 => Ok(()),
         count => Err(format!("{count} acknowledged events are resolved nowhere")),
     };

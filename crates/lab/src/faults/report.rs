@@ -101,7 +101,9 @@ impl Display for Report {
             self.faults.values().sum::<usize>(),
             self.seconds
         )?;
-        writeln!(f, "  {}", kinds.collect::<Vec<_>>().join(", "))?;
+        if !self.faults.is_empty() {
+            writeln!(f, "  {}", kinds.collect::<Vec<_>>().join(", "))?;
+        }
         writeln!(
             f,
             "  {} calls, {} refused, {} unanswered",

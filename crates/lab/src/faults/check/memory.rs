@@ -109,12 +109,7 @@ fn common_past(
     but: usize,
     time: Micros,
 ) -> Option<Events> {
-    let past = |server: usize| {
-        let is_current = |call: &&&Call| call.asked == Asked::Current && call.state().is_some();
-        let last =
-            calls.iter().filter(is_current).rfind(|it| it.server == server && it.time.end < time);
-        last.map(|call| oracle.past(heads(call)))
-    };
+    let past = |server| Some(oracle.past(heads(last_current_state(calls, server, time)?)));
     let pasts: Option<Vec<Events>> =
         (0..record.residents).filter(|it| *it != but).map(past).collect();
     let both = |a: Events, b: Events| a.into_iter().zip(b).map(|(a, b)| a && b).collect();
@@ -147,14 +142,18 @@ pub fn ends_whole(
         if let Some(line) = holding.damaged.first() {
             findings.add(Promise::RightState, format!("server {} exports {line}", holding.server));
         }
-        let last =
-            calls.iter().rfind(|it| it.server == holding.server && it.asked == Asked::Current);
+        let last = last_current_state(calls, holding.server, Micros::MAX);
         if let (Some(last), Some(Ok(_))) = (last, &record.converged)
             && Place::After(heads(last).to_vec()) != oracle.heads()
         {
             findings.blame(Promise::Converges, last, "these are not the heads of all the events");
         }
     }
+}
+
+fn last_current_state<'a>(calls: &[&'a Call], server: usize, before: Micros) -> Option<&'a Call> {
+    let is_current = |call: &&Call| call.asked == Asked::Current && call.state().is_some();
+    calls.iter().copied().filter(is_current).rfind(|it| it.server == server && it.time.end < before)
 }
 
 fn heads(call: &Call) -> &[EventId] {
