@@ -83,10 +83,10 @@ pub fn count(number: impl ToString) -> String {
     digits
 }
 
-/// With two or three significant digits.
+/// No more precise than a join's status, unless it is under a millisecond.
 pub fn span(time: Duration) -> String {
     match time.as_secs_f64() * 1000.0 {
-        ms @ ..10.0 => format!("{ms:.2} ms"),
+        ms @ ..1.0 => format!("{ms:.2} ms"),
         ms @ ..1000.0 => format!("{ms:.0} ms"),
         ms => format!("{:.1} s", ms / 1000.0),
     }
