@@ -7,10 +7,10 @@ use ::base64::prelude::{BASE64_STANDARD, Engine};
 use roomstate_certificate::chunk::check_entry;
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{At, Basis, Conditional, Invalid, Policy, Signed, Trust, Verified};
-use roomstate_event::{EventId, Pdu, RoomVersion, Template, base64, json};
-use roomstate_federation::{ClientError, Lane, MatrixError, escape, now_ms};
-use serde::Deserialize;
+use roomstate_event::{Pdu, base64};
+use roomstate_federation::{ClientError, Lane, MatrixError};
 use serde_json::value::RawValue;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::protocol::{Welcome, first_entries};
@@ -19,22 +19,22 @@ use crate::Server;
 use crate::sync::room_path;
 use crate::witness::Panel;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long witnesses are waited for, in one attempt.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(6);
 /// If too few witnesses have vouched by now, the whole history is checked instead.
 const HISTORY_AFTER: Duration = Duration::from_secs(15);
-const MAX_TEMPLATE_BYTES: usize = 128 << 10;
 const MAX_WELCOME_BYTES: usize = 2 << 20;
 
-/// Who is joining what, through whom.
-pub(super) struct Attempt<'a> {
+/// Who is joining what.
+pub(super) struct Joiner<'a> {
     pub server: &'a Arc<Server>,
     pub room_id: &'a str,
     pub user: &'a str,
-    pub contact: &'a str,
     pub policy: Option<&'a Policy>,
     pub began: Instant,
+    /// Each history that is being checked takes hundreds of megabytes.
+    pub histories: Semaphore,
 }
 
 /// Why an attempt failed.
@@ -54,25 +54,6 @@ pub(super) enum Failure {
     Unvouched,
     #[error("a signing key of {0} cannot be found")]
     UnknownKey(String),
-}
-
-#[derive(Deserialize)]
-struct Offer {
-    room_version: String,
-    event: Offered,
-}
-
-#[derive(Deserialize)]
-struct Offered {
-    room_id: String,
-    sender: String,
-    #[serde(rename = "type")]
-    event_type: String,
-    state_key: String,
-    content: Box<RawValue>,
-    prev_events: Vec<EventId>,
-    auth_events: Vec<EventId>,
-    depth: u64,
 }
 
 /// What a basis has established.
@@ -108,76 +89,43 @@ impl Failure {
     }
 }
 
-impl Attempt<'_> {
-    /// Our join, signed. Of the contact's template it takes only the place in the history.
-    pub async fn signed_template(&self) -> Result<Pdu, Failure> {
-        self.require_unconvicted()?;
-        let path = format!(
-            "/_matrix/federation/v1/make_join/{}/{}?ver=10&ver=11&ver=12",
-            escape(self.room_id),
-            escape(self.user)
-        );
-        let request =
-            self.server.client().get(self.contact, path).lane(Lane::Join).timeout(REQUEST_TIMEOUT);
-        let Offer { room_version, event } =
-            request.max_response_bytes(MAX_TEMPLATE_BYTES).send().await?.json().await?;
-        let version = RoomVersion::ALL.into_iter().find(|version| version.as_str() == room_version);
-        let version = version.ok_or(Failure::Wrong("the room version is not supported"))?;
-        let content = json::canonical(event.content.get().as_bytes()).unwrap_or_default();
-        let is_ours = (&*event.room_id, &*event.sender, &*event.state_key)
-            == (self.room_id, self.user, self.user);
-        if !is_ours
-            || event.event_type != "m.room.member"
-            || json::get(&content, "membership") != Some(r#""join""#)
-            || event.prev_events.is_empty()
-        {
-            return Err(Failure::Wrong("the template is not this user's join of this room"));
-        }
-        let template = Template {
-            room_id: event.room_id,
-            sender: event.sender,
-            event_type: event.event_type,
-            state_key: Some(event.state_key),
-            content: r#"{"membership":"join"}"#.into(),
-            prev_events: event.prev_events,
-            auth_events: event.auth_events,
-            depth: event.depth,
-            origin_server_ts: now_ms(),
-        };
-        let join = template
-            .build(version)
-            .map_err(|_| Failure::Wrong("the template makes no valid event"))?;
-        Ok(join.sign(self.server.signing_key()))
+impl Joiner<'_> {
+    /// Opens a connection and finds the server's keys, while other things are on their way.
+    pub fn get_acquainted(&self, name: &str) {
+        let (keyring, name) = (self.server.keyring().clone(), name.to_owned());
+        self.server.spawn(async move { keyring.get_acquainted(&name).await });
     }
 
     /// Has the contact save `join`, and verifies the state before it.
-    pub async fn verify(&self, join: Pdu) -> Result<Saved, Failure> {
+    pub async fn verify(&self, contact: &str, join: Pdu) -> Result<Saved, Failure> {
         // The parents are known already, so the witnesses work while the contact does.
         let (parents, deadline) =
             (At::heads(join.prev_events().iter().copied()), Instant::now() + WITNESS_TIMEOUT);
         let panel = self.policy.map(|policy| {
-            Panel::ask(self.server, policy, self.room_id, &parents, self.contact, deadline)
+            Panel::ask(self.server, policy, self.room_id, &parents, contact, deadline)
         });
-        let welcome = send(self.server, self.contact, &join).await?;
+        let welcome = send(self.server, contact, &join).await?;
         let proven = match panel {
-            Some(panel) => self.on_witnesses(&join, &welcome, panel).await,
+            Some(panel) => self.on_witnesses(contact, &join, &welcome, panel).await,
             None => Err(Failure::Unvouched),
         };
         let proven = match proven {
             Err(Failure::Unvouched)
                 if self.policy.is_none() || self.began.elapsed() > HISTORY_AFTER =>
             {
+                let _turn = self.histories.acquire().await;
                 let (verified, certificate_bytes) =
-                    history::verify(self.server, self.contact, &join).await?;
+                    history::verify(self.server, contact, &join).await?;
                 Proven { verified, certificate_bytes, statements: Vec::new(), behind: None }
             }
             other => other?,
         };
-        self.conclude(join, welcome, proven)
+        self.conclude(contact, join, welcome, proven)
     }
 
     async fn on_witnesses(
         &self,
+        contact: &str,
         join: &Pdu,
         welcome: &Welcome,
         mut panel: Panel,
@@ -185,9 +133,9 @@ impl Attempt<'_> {
         let (keyring, at) = (self.server.keyring(), At::Event(join.id()));
         let Signed { statement, signature } = &welcome.statement;
         keyring
-            .obtain_one(self.contact, &signature.key_id)
+            .obtain_one(contact, &signature.key_id)
             .await
-            .ok_or_else(|| Failure::UnknownKey(self.contact.into()))?;
+            .ok_or_else(|| Failure::UnknownKey(contact.into()))?;
         welcome.statement.check(&keyring.keys()).map_err(Invalid::from)?;
         // Many steps could cost seconds, and most of a gigabyte, before any witness is heard.
         if Draft::from_bytes(&welcome.certificate)?.0.plan.steps.len() > 1 {
@@ -195,14 +143,14 @@ impl Attempt<'_> {
         }
         let conditional =
             Conditional::check(&welcome.certificate, Trust::new(&at, &keyring.keys()))?;
-        if signature.server != self.contact
-            || conditional.sender() != self.contact
+        if signature.server != contact
+            || conditional.sender() != contact
             || !conditional.statements().eq([statement.clone()])
         {
             return Err(Failure::Wrong("the certificate does not start from its own statement"));
         }
         let outcome = loop {
-            self.require_unconvicted()?;
+            self.require_unconvicted(contact)?;
             if panel.upholds(statement) {
                 let statements: Vec<_> =
                     panel.agreeing(statement).map(|word| word.signed.clone()).collect();
@@ -247,7 +195,13 @@ impl Attempt<'_> {
     }
 
     /// Checks the rest of the welcome against the verified state hash.
-    fn conclude(&self, join: Pdu, welcome: Welcome, proven: Proven) -> Result<Saved, Failure> {
+    fn conclude(
+        &self,
+        contact: &str,
+        join: Pdu,
+        welcome: Welcome,
+        proven: Proven,
+    ) -> Result<Saved, Failure> {
         let Verified { finding, basis, .. } = proven.verified;
         if (&*finding.room.room_id, finding.room.version) != (self.room_id, join.version()) {
             return Err(Invalid::OtherRoom(finding.room.create).into());
@@ -286,7 +240,7 @@ impl Attempt<'_> {
             } else {
                 Vec::new()
             },
-            sender: self.contact.into(),
+            sender: contact.into(),
             behind: proven.behind,
             passed_over: Vec::new(),
             certificate_bytes: proven.certificate_bytes,
@@ -313,8 +267,8 @@ impl Attempt<'_> {
         })
     }
 
-    fn require_unconvicted(&self) -> Result<(), Failure> {
-        if self.server.witnessing.convictions.names(self.contact) {
+    pub fn require_unconvicted(&self, contact: &str) -> Result<(), Failure> {
+        if self.server.witnessing.convictions.names(contact) {
             Err(Failure::Convicted)
         } else {
             Ok(())

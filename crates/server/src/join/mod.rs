@@ -9,6 +9,7 @@
 mod attempt;
 mod follow;
 mod history;
+pub(crate) mod offer;
 pub mod protocol;
 mod race;
 pub(crate) mod resident;

@@ -4,46 +4,73 @@
 //! Only one at a time is then sent a join, since each template makes an event of its own. The next
 //! gets its turn when that one fails, or takes longer than an honest one should.
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
-use roomstate_federation::MatrixError;
+use futures::{FutureExt, StreamExt};
+use roomstate_event::Pdu;
+use roomstate_federation::{MatrixError, ServerName};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::attempt::{Attempt, Failure};
+use super::attempt::{Failure, Joiner};
+use super::offer::{self, Offer};
 use super::{JoinRequest, Saved};
 use crate::Server;
 
-/// No new attempt starts after this long.
+/// No contact is asked again after this long.
 const DEADLINE: Duration = Duration::from_secs(30);
 /// Once most contacts have said that the user may not join, the others get only this long.
 const DEADLINE_AFTER_REFUSAL: Duration = Duration::from_secs(2);
-/// A turn lasts as long as the template took to come, and this much more.
-const HEDGE_MARGIN: Duration = Duration::from_millis(400);
+/// A turn lasts half as long as the template took, which is a round trip or more, and this much.
+const HEDGE_MARGIN: Duration = Duration::from_millis(250);
 /// The same, when a whole history has to be streamed.
 const HISTORY_HEDGE_MARGIN: Duration = Duration::from_secs(15);
+const HISTORIES_AT_ONCE: usize = 2;
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-/// A sender that lacks this many of the witnesses' newest events is stale, and a fresher one is
-/// sought for a short while.
+/// A sender that lacks this many of the witnesses' newest events is stale.
 const STALE: usize = 512;
-const SEARCH_FOR_FRESHER: Duration = Duration::from_millis(800);
+/// A stale answer is held back until the join is this old, in case a fresher contact answers.
+const WAIT_FOR_OFFERS: Duration = Duration::from_millis(850);
+/// It is held back this long if one has answered, and claims to be fresher.
+const WAIT_FOR_FRESHER: Duration = Duration::from_millis(600);
+
+/// A signed join that a contact could be sent.
+struct Lead {
+    contact: String,
+    join: Pdu,
+    /// How many events the contact claims to have. `None` for a join on settled parents.
+    events: Option<usize>,
+    /// How long its turn lasts.
+    patience: Duration,
+}
+
+#[expect(clippy::large_enum_variant, reason = "a join has a handful")]
+enum News {
+    Offered(String, Duration, Result<Offer, Failure>),
+    Attempted(Lead, Result<Box<Saved>, Failure>),
+}
 
 struct Race<'a> {
-    attempts: Vec<Attempt<'a>>,
-    turn: Semaphore,
-    deadline: Instant,
-    /// Whether any contact has given a template.
-    has_offer: AtomicBool,
-    /// By contact, its last failure.
-    failures: Mutex<Vec<Option<Failure>>>,
+    joiner: &'a Joiner<'a>,
+    /// Those that the user named.
+    contacts: BTreeSet<&'a str>,
+    running: FuturesUnordered<BoxFuture<'a, News>>,
+    leads: VecDeque<Lead>,
+    /// The claimed events of each attempt that is under way.
+    attempts: Vec<Option<usize>>,
+    next_turn: Instant,
+    /// By contact, its last failure and the pause before it is asked again.
+    failures: BTreeMap<String, (Failure, Duration)>,
+    referred: bool,
+    stale: Option<Saved>,
+    /// When to make do with what there is.
+    cutoff: Option<Instant>,
 }
 
 pub(super) async fn run(
@@ -52,124 +79,180 @@ pub(super) async fn run(
     user: &str,
     request: &JoinRequest,
 ) -> Result<Saved, MatrixError> {
-    let (policy, began) =
-        (server.settings().witnesses.policy().map_err(MatrixError::internal)?, Instant::now());
-    let mut contacts: Vec<&String> = Vec::new();
-    request
-        .via
-        .iter()
-        .for_each(|name| contacts.extend((!contacts.contains(&name)).then_some(name)));
-    // This opens the connections too, while the templates are on their way.
-    for name in policy.iter().flat_map(|policy| policy.witnesses()).chain(contacts.iter().copied())
-    {
-        let (keyring, name) = (server.keyring().clone(), name.clone());
-        server.spawn(async move { keyring.get_acquainted(&name).await });
-    }
-    let attempt =
-        |contact| Attempt { server, room_id, user, contact, policy: policy.as_ref(), began };
-    let race = Race {
-        attempts: contacts.iter().map(|name| attempt(name.as_str())).collect(),
-        turn: Semaphore::new(1),
-        deadline: began + DEADLINE,
-        has_offer: AtomicBool::new(false),
-        failures: Mutex::new(vec![None; contacts.len()]),
+    let policy = server.settings().witnesses.policy().map_err(MatrixError::internal)?;
+    let histories = Semaphore::new(HISTORIES_AT_ONCE);
+    let joiner =
+        Joiner { server, room_id, user, policy: policy.as_ref(), began: Instant::now(), histories };
+    let mut race = Race {
+        joiner: &joiner,
+        contacts: request.via.iter().map(String::as_str).collect(),
+        running: FuturesUnordered::new(),
+        leads: VecDeque::new(),
+        attempts: Vec::new(),
+        next_turn: joiner.began,
+        failures: BTreeMap::new(),
+        referred: false,
+        stale: None,
+        cutoff: None,
     };
-    let best = race.best().await;
-    let passed_over = race.passed_over();
-    let Some(mut saved) = best else { return Err(race.explain(&passed_over)) };
+    race.contacts.clone().into_iter().for_each(|contact| race.ask(contact.into(), Duration::ZERO));
+    let witnesses = policy.iter().flat_map(|policy| policy.witnesses());
+    witnesses.clone().for_each(|witness| joiner.get_acquainted(witness));
+
+    let Some(mut saved) = race.best().await else { return Err(race.explain()) };
     saved.until = request.until;
-    saved.status.passed_over = passed_over;
-    saved
-        .residents
-        .extend(policy.iter().flat_map(|policy| policy.witnesses()).chain(contacts).cloned());
+    saved.status.passed_over = race.passed_over();
+    saved.residents.extend(witnesses.chain(&request.via).cloned());
     Ok(saved)
 }
 
 impl Race<'_> {
-    async fn best(&self) -> Option<Saved> {
-        let mut running: FuturesUnordered<_> =
-            (0..self.attempts.len()).map(|index| self.keep_trying(index)).collect();
-        let (mut best, mut cutoff) = (None::<Saved>, None);
-        loop {
-            let next = match cutoff {
-                Some(cutoff) => timeout_at(cutoff, running.next()).await.unwrap_or(None),
-                None => running.next().await,
-            };
-            match next {
-                // Refusals are free, so they must not cut off a contact that is at work.
-                None if best.is_none() && !running.is_empty() && self.has_offer.load(Relaxed) => {
-                    cutoff = None;
-                }
-                None => return best,
-                Some(Some(saved)) if saved.status.behind < Some(STALE) => return Some(saved),
-                Some(Some(saved)) => {
-                    cutoff = Some(
-                        cutoff
-                            .filter(|_| best.is_some())
-                            .unwrap_or(Instant::now() + SEARCH_FOR_FRESHER),
-                    );
-                    best = best.into_iter().chain([saved]).min_by_key(|saved| saved.status.behind);
-                }
-                Some(None) if 2 * self.refusals().len() > self.attempts.len() => {
-                    cutoff.get_or_insert(Instant::now() + DEADLINE_AFTER_REFUSAL);
-                }
-                Some(None) => {}
+    async fn best(&mut self) -> Option<Saved> {
+        while !self.running.is_empty() || !self.leads.is_empty() {
+            if self.attempts.is_empty() || Instant::now() >= self.next_turn {
+                self.take_turn();
+            }
+            let cutoff = self.cutoff.filter(|_| self.stale.is_some() || self.attempts.is_empty());
+            tokio::select! {
+                biased;
+                Some(news) = self.running.next() => match news {
+                    News::Offered(contact, took, Ok(offer)) => self.consider(contact, took, offer),
+                    News::Offered(contact, _, Err(failure)) => self.fail(contact, failure),
+                    News::Attempted(Lead { contact, events, .. }, outcome) => {
+                        self.attempts.iter().position(|it| *it == events).map(|at| self.attempts.swap_remove(at));
+                        self.next_turn = Instant::now();
+                        match outcome {
+                            Ok(saved) if saved.status.behind < Some(STALE) => return Some(*saved),
+                            Ok(saved) => self.hold_back(*saved, events),
+                            // The contact's other join decides whether it is asked again.
+                            Err(_) if events.is_none() => {}
+                            Err(failure) => self.fail(contact, failure),
+                        }
+                    }
+                },
+                () = sleep_until(cutoff.unwrap_or(self.next_turn)), if cutoff.is_some() => break,
+                () = sleep_until(self.next_turn), if !self.leads.is_empty() => {}
             }
         }
+        self.stale.take()
     }
 
-    async fn keep_trying(&self, index: usize) -> Option<Saved> {
-        let mut pause = FIRST_PAUSE;
-        loop {
-            let failure = match self.try_once(&self.attempts[index]).await {
-                Ok(saved) => return Some(saved),
-                Err(failure) => failure,
+    fn ask(&mut self, contact: String, after: Duration) {
+        let joiner = self.joiner;
+        joiner.get_acquainted(&contact);
+        let asking = async move {
+            if !after.is_zero() {
+                sleep(after).await;
+            }
+            let asked = Instant::now();
+            let offer = offer::fetch(joiner, &contact).await;
+            News::Offered(contact, asked.elapsed(), offer)
+        };
+        self.running.push(asking.boxed());
+    }
+
+    fn consider(&mut self, contact: String, took: Duration, offer: Offer) {
+        let Some(policy) = self.joiner.policy else {
+            let patience = took + HISTORY_HEDGE_MARGIN;
+            return self.leads.push_back(Lead {
+                contact,
+                join: offer.join,
+                events: Some(offer.events),
+                patience,
+            });
+        };
+        // A witness does not count for its own certificate, and may be one that is needed. Through
+        // any other resident, it does count.
+        if policy.witnesses().contains(&contact) && !std::mem::replace(&mut self.referred, true) {
+            let is_new = |name: &String| {
+                ServerName::parse(name).is_some()
+                    && !policy.witnesses().contains(name)
+                    && !self.contacts.contains(&**name)
+                    && name != self.joiner.server.name()
             };
-            let wait = failure.retry_after().map(|hint| hint.max(pause).min(LONGEST_PAUSE));
-            self.failures.lock()[index] = Some(failure);
-            let wait = wait.filter(|&wait| Instant::now() + wait < self.deadline)?;
-            sleep(wait.mul_f64(rand::random_range(0.75..1.25))).await;
-            pause *= 2;
+            let referrals: Vec<_> =
+                offer.residents.into_iter().filter(is_new).take(offer::REFERRALS).collect();
+            referrals.into_iter().for_each(|name| self.ask(name, Duration::ZERO));
         }
+        // A contact that has just caught up on many events is likely to be ahead of the witnesses.
+        let patience = took / 2 + HEDGE_MARGIN;
+        let first_turn = if offer.settled.is_some() { patience / 2 } else { patience };
+        self.leads.push_back(Lead {
+            contact: contact.clone(),
+            join: offer.join,
+            events: Some(offer.events),
+            patience: first_turn,
+        });
+        self.leads.extend(offer.settled.map(|join| Lead { contact, join, events: None, patience }));
     }
 
-    async fn try_once(&self, attempt: &Attempt<'_>) -> Result<Saved, Failure> {
-        let asked = Instant::now();
-        let join = attempt.signed_template().await?;
-        self.has_offer.store(true, Relaxed);
-        let margin = if attempt.policy.is_some() { HEDGE_MARGIN } else { HISTORY_HEDGE_MARGIN };
-        let patience = asked.elapsed() + margin;
-        let turn = self.turn.acquire().await;
-        let mut verifying = std::pin::pin!(attempt.verify(join));
-        if let Ok(outcome) = timeout(patience, &mut verifying).await {
-            return outcome;
+    fn take_turn(&mut self) {
+        let Some(lead) = self.leads.pop_front() else { return };
+        let joiner = self.joiner;
+        self.next_turn = Instant::now() + lead.patience;
+        self.attempts.push(lead.events);
+        let attempt = async move {
+            let outcome = joiner.verify(&lead.contact, lead.join.clone()).await;
+            News::Attempted(lead, outcome.map(Box::new))
+        };
+        self.running.push(attempt.boxed());
+    }
+
+    /// Keeps a stale answer, for want of a fresher one.
+    fn hold_back(&mut self, saved: Saved, events: Option<usize>) {
+        let is_fresher =
+            |claimed: Option<usize>| claimed >= events.map(|it| it.saturating_add(STALE));
+        self.leads.retain(|lead| is_fresher(lead.events));
+        if self.stale.is_none() {
+            let in_sight = events.is_some()
+                && (!self.leads.is_empty() || self.attempts.iter().any(|it| is_fresher(*it)));
+            let wait = if in_sight { WAIT_FOR_FRESHER } else { Duration::ZERO };
+            self.cutoff = Some((Instant::now() + wait).max(self.joiner.began + WAIT_FOR_OFFERS));
         }
-        drop(turn);
-        verifying.await
+        self.stale =
+            self.stale.take().into_iter().chain([saved]).min_by_key(|saved| saved.status.behind);
+    }
+
+    fn fail(&mut self, contact: String, failure: Failure) {
+        let pause = self
+            .failures
+            .get(&contact)
+            .map_or(FIRST_PAUSE, |(_, pause)| (*pause * 2).min(LONGEST_PAUSE));
+        let wait = failure.retry_after().map(|hint| hint.clamp(pause, LONGEST_PAUSE));
+        match wait {
+            Some(wait) if self.joiner.began.elapsed() + wait < DEADLINE => {
+                self.ask(contact.clone(), wait.mul_f64(rand::random_range(0.75..1.25)))
+            }
+            Some(_) => {}
+            None => self.leads.retain(|lead| lead.contact != contact),
+        }
+        self.failures.insert(contact, (failure, pause));
+        if 2 * self.refusals().count() > self.contacts.len() {
+            self.cutoff.get_or_insert(Instant::now() + DEADLINE_AFTER_REFUSAL);
+        }
     }
 
     fn passed_over(&self) -> Vec<String> {
-        let failures = self.failures.lock();
-        let failed = self
-            .attempts
+        self.failures
             .iter()
-            .zip(&*failures)
-            .filter_map(|(attempt, failure)| Some((attempt.contact, failure.as_ref()?)));
-        failed.map(|(contact, failure)| format!("{contact}: {failure}")).collect()
+            .map(|(contact, (failure, _))| format!("{contact}: {failure}"))
+            .collect()
     }
 
-    /// The errors of the contacts that have said no, and not merely "not now".
-    fn refusals(&self) -> Vec<MatrixError> {
-        self.failures.lock().iter().flatten().filter_map(Failure::refusal).cloned().collect()
+    /// The errors of the user's contacts that have said no, and not merely "not now".
+    fn refusals(&self) -> impl Iterator<Item = &MatrixError> {
+        self.contacts.iter().filter_map(|contact| self.failures.get(*contact)?.0.refusal())
     }
 
     /// Matrix's own error if contacts gave one, with what became of each contact.
-    fn explain(&self, passed_over: &[String]) -> MatrixError {
-        let summary =
-            format!("no contact gave a join that could be verified ({})", passed_over.join("; "));
-        match self.refusals().into_iter().min_by_key(|error| error.status != StatusCode::FORBIDDEN)
-        {
-            Some(mut error) => {
+    fn explain(&self) -> MatrixError {
+        let summary = format!(
+            "no contact gave a join that could be verified ({})",
+            self.passed_over().join("; ")
+        );
+        match self.refusals().min_by_key(|error| error.status != StatusCode::FORBIDDEN) {
+            Some(refusal) => {
+                let mut error = refusal.clone();
                 error.message = summary;
                 error
             }

@@ -16,6 +16,7 @@ use serde_json::Value;
 use super::reply::{self, Piece, events_json, large_turn};
 use super::state::{self, PartialState};
 use super::{outbox, repeated};
+use crate::join::offer::REFERRALS;
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
 
 const MEMBER: &str = "m.room.member";
@@ -28,12 +29,13 @@ impl LiveRoom {
         }
         self.require_caught_up()?;
         self.check_acl(origin)?;
-        self.draft(Draft {
-            sender: user.into(),
-            event_type: MEMBER.into(),
-            state_key: Some(user.into()),
-            content: r#"{"membership":"join"}"#.into(),
-        })
+        self.draft(join_of(user))
+    }
+
+    /// The same on the parents from before a backlog, while witnesses may still lack that.
+    fn settled_template(&mut self, fresh: &Pdu) -> Option<Pdu> {
+        let parents = self.settled_parents().filter(|parents| parents != fresh.prev_events())?;
+        self.draft_on(parents, join_of(fresh.sender())).ok()
     }
 
     /// Refuses a join that would wait, that would be rejected, or whose user has been banned
@@ -102,7 +104,7 @@ pub(super) async fn make_join(
     State(server): State<Arc<Server>>,
     Path((room_id, user)): Path<(String, String)>,
     Query(query): Query<Vec<(String, String)>>,
-    Signed { origin, .. }: Signed,
+    Signed { origin, is_roomstate, .. }: Signed,
 ) -> Result<Json<Value>, MatrixError> {
     let room = server.room(&room_id)?;
     let version = room.version().as_str();
@@ -112,11 +114,34 @@ pub(super) async fn make_join(
         return Err(MatrixError::new(StatusCode::BAD_REQUEST, errcode, message)
             .with("room_version", version));
     }
-    let template = room.run(Priority::Join, move |room| room.join_template(&origin, &user)).await?;
+    let make = move |room: &mut LiveRoom| {
+        let template = room.join_template(&origin, &user)?;
+        Ok((room.settled_template(&template), template, room.len()))
+    };
+    let (settled, template, events) = room.run(Priority::Join, make).await?;
+    let mut answer = serde_json::json!({"room_version": version, "event": unhashed(&template)?});
+    if is_roomstate {
+        answer["settled_event"] = settled.as_ref().map(unhashed).transpose()?.into();
+        answer["events"] = events.into();
+        answer["residents"] = server.circle(&room).residents(REFERRALS).into();
+    }
+    Ok(Json(answer))
+}
+
+fn join_of(user: &str) -> Draft {
+    Draft {
+        sender: user.into(),
+        event_type: MEMBER.into(),
+        state_key: Some(user.into()),
+        content: r#"{"membership":"join"}"#.into(),
+    }
+}
+
+fn unhashed(template: &Pdu) -> Result<Value, MatrixError> {
     let mut event: serde_json::Map<_, _> =
         serde_json::from_str(&template.to_json()).map_err(MatrixError::internal)?;
     event.retain(|field, _| field != "hashes" && field != "signatures");
-    Ok(Json(serde_json::json!({"room_version": version, "event": event})))
+    Ok(event.into())
 }
 
 #[derive(Deserialize)]

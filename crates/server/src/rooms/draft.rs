@@ -1,6 +1,7 @@
 //! New events: which parents they get, and what authorises them.
 
 use std::collections::HashSet;
+use std::time::{Duration, Instant};
 
 use roomstate_event::{EventId, Keys, MAX_PREV_EVENTS, Pdu, SigningKey, Template};
 use roomstate_federation::{MatrixError, now_ms};
@@ -11,6 +12,8 @@ use crate::JobError;
 
 /// How far back to look from a soft-failed head for good events that only it leads to.
 const MAX_RESCUE_STEPS: usize = 256;
+/// How long a backlog takes to reach nearly all servers once a partition has healed.
+const SETTLING: Duration = Duration::from_secs(20);
 const MAX_DEPTH: u64 = (1 << 53) - 1;
 
 /// What the author of a new event chooses. The room supplies the rest.
@@ -38,12 +41,36 @@ pub(super) struct Parents {
     last_own: Option<EventId>,
     /// The last choice, and the number of resolved events when it was made.
     chosen: Option<(usize, Vec<EventId>)>,
+    /// The choice before the last backlog, and when that began.
+    settled: Option<(Instant, Vec<EventId>)>,
 }
 
 impl LiveRoom {
     /// The unsigned event for a draft, on top of the room's heads, or 403 if it would be rejected.
     pub fn draft(&mut self, draft: Draft) -> Result<Pdu, JobError> {
-        let prev_events = self.choose_parents()?;
+        let parents = self.choose_parents()?;
+        self.draft_on(parents, draft)
+    }
+
+    /// Remembers the parents of the moment, before many events come at once.
+    pub(crate) fn expect_backlog(&mut self) {
+        if self.settled_parents().is_none() {
+            self.parents.settled = self.choose_parents().ok().map(|it| (Instant::now(), it));
+        }
+    }
+
+    /// The parents from before a backlog that is so recent that other servers may still lack it.
+    pub(crate) fn settled_parents(&self) -> Option<Vec<EventId>> {
+        let recent = self.parents.settled.as_ref().filter(|(since, _)| since.elapsed() < SETTLING);
+        recent.map(|(_, parents)| parents.clone())
+    }
+
+    /// Like [`draft`](Self::draft), on these parents.
+    pub(crate) fn draft_on(
+        &mut self,
+        prev_events: Vec<EventId>,
+        draft: Draft,
+    ) -> Result<Pdu, JobError> {
         let state = self.state_after(&prev_events)?;
         let mut depth = 0;
         for parent in &prev_events {

@@ -95,7 +95,7 @@ impl Circle {
         }
     }
 
-    pub(super) fn heard_from(&self, name: &str, has_news: bool) {
+    pub(crate) fn heard_from(&self, name: &str, has_news: bool) {
         self.introduce(name);
         self.contacts.lock().heard_from(name, has_news);
         if has_news {

@@ -158,6 +158,11 @@ impl Pull<'_> {
             return Ok(());
         }
         self.lease = Some(self.circle.take_lease().ok_or(Halt::Later)?);
+        let warn = |room: &mut LiveRoom| {
+            room.expect_backlog();
+            Ok(())
+        };
+        self.circle.room.run(Priority::Live, warn).await?;
         let mut from = self.find_start().await?;
         // Samples can miss a lone event, so look further back until nothing is lacking.
         let mut step_back = MAX_EVENTS;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::routing::post;
 use roomstate_certificate::{At, Statement};
 use roomstate_federation::{MatrixError, read_body};
@@ -23,6 +23,8 @@ use crate::{AppState, JobError, LiveRoom, Priority, RoomHandle, Server, errors};
 
 /// How long a question waits for events that are still on their way here.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Events that gossip has not brought by then are pulled from the server that the asker names.
+const GOSSIP: Duration = Duration::from_millis(300);
 const MAX_WAITING_QUESTIONS: usize = 2048;
 /// Heads further back than this many events can make the conflict most of the room. Anybody may
 /// ask, so only one such question is taken at a time, last in the queue, and with a rest after it.
@@ -37,6 +39,12 @@ pub(crate) struct Witnessing {
     ancient: Arc<Semaphore>,
     disputes: Arc<Semaphore>,
     pub convictions: Convictions,
+}
+
+#[derive(serde::Deserialize)]
+struct Hint {
+    /// A server that has the events.
+    via: Option<String>,
 }
 
 enum Readiness {
@@ -68,6 +76,7 @@ pub(crate) fn routes() -> Router<AppState> {
 async fn serve_statement(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
+    Query(hint): Query<Hint>,
     body: Body,
 ) -> Result<Vec<u8>, MatrixError> {
     let _turn = server
@@ -77,8 +86,20 @@ async fn serve_statement(
         .map_err(|_| errors::overloaded("too many questions are waiting"))?;
     let body = read_body(body, MAX_QUESTION_BYTES).await?;
     let question: Question = serde_json::from_slice(&body).map_err(MatrixError::bad_json)?;
-    let (statement, behind) =
-        server.statement_when_resolved(&server.room(&room_id)?, question.into()).await?;
+    let room = server.room(&room_id)?;
+    let mut answering = std::pin::pin!(server.statement_when_resolved(&room, question.into()));
+    let (statement, behind) = match timeout(GOSSIP, &mut answering).await {
+        Ok(answer) => answer?,
+        Err(_) => {
+            // Whoever is in the room can have us compare heads with it anyway.
+            if let Some(via) = hint.via
+                && room.run_for(&via, Priority::Live, |_| Ok(())).await.is_ok()
+            {
+                server.circle(&room).heard_from(&via, true);
+            }
+            answering.await?
+        }
+    };
     Ok(Word { signed: statement.sign(server.signing_key()), behind }.to_bytes())
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Policy, Statement};
-use roomstate_federation::{ClientError, Lane};
+use roomstate_federation::{ClientError, Lane, escape};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -43,7 +43,7 @@ impl Panel {
             let asking = keep_asking(
                 server.clone(),
                 witness.clone(),
-                room_path(room_id, "statement"),
+                room_path(room_id, &format!("statement?via={}", escape(sender))),
                 at.clone(),
             );
             asked.spawn(async move { timeout_at(deadline, asking).await.ok().flatten() });

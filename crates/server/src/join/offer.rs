@@ -1,0 +1,95 @@
+//! A contact's answer to `make_join`, and the join that we make of it.
+
+use roomstate_event::{EventId, Pdu, RoomVersion, Template, json};
+use roomstate_federation::{Lane, escape, now_ms};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use super::attempt::{Failure, Joiner, REQUEST_TIMEOUT};
+
+/// How many other residents a contact names, and how many of those are tried.
+pub(crate) const REFERRALS: usize = 3;
+const MAX_BYTES: usize = 128 << 10;
+
+/// What a contact offers.
+pub(super) struct Offer {
+    /// Our join on its newest events, signed.
+    pub join: Pdu,
+    /// Our join on what it had before it caught up on many events, if it has just done that.
+    pub settled: Option<Pdu>,
+    /// How many events it claims to have.
+    pub events: usize,
+    /// Others that it says hold the room.
+    pub residents: Vec<String>,
+}
+
+/// The last three fields are roomstate's own.
+#[derive(Deserialize)]
+struct Answer {
+    room_version: String,
+    event: Offered,
+    settled_event: Option<Offered>,
+    #[serde(default)]
+    events: usize,
+    #[serde(default)]
+    residents: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct Offered {
+    room_id: String,
+    sender: String,
+    #[serde(rename = "type")]
+    event_type: String,
+    state_key: String,
+    content: Box<RawValue>,
+    prev_events: Vec<EventId>,
+    auth_events: Vec<EventId>,
+    depth: u64,
+}
+
+pub(super) async fn fetch(joiner: &Joiner<'_>, contact: &str) -> Result<Offer, Failure> {
+    joiner.require_unconvicted(contact)?;
+    let (room_id, user) = (escape(joiner.room_id), escape(joiner.user));
+    let path = format!("/_matrix/federation/v1/make_join/{room_id}/{user}?ver=10&ver=11&ver=12");
+    let request = joiner.server.client().get(contact, path).lane(Lane::Join).timeout(REQUEST_TIMEOUT);
+    let answer: Answer = request.max_response_bytes(MAX_BYTES).send().await?.json().await?;
+    let version =
+        RoomVersion::ALL.into_iter().find(|version| version.as_str() == answer.room_version);
+    let version = version.ok_or(Failure::Wrong("the room version is not supported"))?;
+    Ok(Offer {
+        join: answer.event.sign(joiner, version)?,
+        settled: answer.settled_event.map(|event| event.sign(joiner, version)).transpose()?,
+        events: answer.events,
+        residents: answer.residents,
+    })
+}
+
+impl Offered {
+    /// Our join, signed. Of the template it takes only the place in the history.
+    fn sign(self, joiner: &Joiner, version: RoomVersion) -> Result<Pdu, Failure> {
+        let content = json::canonical(self.content.get().as_bytes()).unwrap_or_default();
+        let is_ours = (&*self.room_id, &*self.sender, &*self.state_key)
+            == (joiner.room_id, joiner.user, joiner.user);
+        let is_join = self.event_type == "m.room.member"
+            && json::get(&content, "membership") == Some(r#""join""#);
+        if !is_ours || !is_join || self.prev_events.is_empty() {
+            return Err(Failure::Wrong("the template is not this user's join of this room"));
+        }
+        let template = Template {
+            room_id: self.room_id,
+            sender: self.sender,
+            event_type: self.event_type,
+            state_key: Some(self.state_key),
+            content: r#"{"membership":"join"}"#.into(),
+            prev_events: self.prev_events,
+            auth_events: self.auth_events,
+            depth: self.depth,
+            origin_server_ts: now_ms(),
+        };
+        let join = template
+            .build(version)
+            .map_err(|_| Failure::Wrong("the template makes no valid event"))?;
+        Ok(join.sign(joiner.server.signing_key()))
+    }
+}
