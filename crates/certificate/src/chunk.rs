@@ -3,6 +3,8 @@
 //! A chunk holds exactly the entries of one [`Range`] of paths, and can be checked alone. The proof
 //! that one entry is present or absent is the chunk of the range that only its path is in.
 
+use std::sync::Arc;
+
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{state_leaf, state_path};
@@ -17,7 +19,7 @@ pub const MAX_ENTRIES: usize = 8192;
 /// So must one whose chunk would be larger than this.
 pub const MAX_BYTES: usize = 4 << 20;
 /// How many entries the ranges of [`Range::cover`] have at most, on average.
-const USUAL_ENTRIES: u64 = 4096;
+const USUAL_ENTRIES: u64 = 1024;
 
 /// The paths that begin with the same bits. As text, those bits: `1011`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -30,8 +32,8 @@ pub struct Range {
 /// What a prover finds at the end of its way into a range.
 #[derive(Clone, Debug)]
 pub enum Contents {
-    /// The range's events, in the order of their paths.
-    Events(Vec<Pdu>),
+    /// The range's events, [packed](pack).
+    Events(Arc<[u8]>),
     /// The way ends early, at the one leaf of a larger range, which is outside this one.
     Outsider(Path, EventId),
 }
@@ -95,21 +97,29 @@ impl std::str::FromStr for Range {
     }
 }
 
-/// Encodes a chunk. Signatures are left out, since the state hash does not cover them.
+/// Encodes a chunk.
 pub fn write(proof: &Proof, contents: Contents) -> Vec<u8> {
     let mut out = Encoder::after(Kind::Chunk.prefix());
     out.list(&proof.0, |out, sibling| out.hash(&sibling.0));
     out.out.push(matches!(contents, Contents::Outsider(..)).into());
     match contents {
-        Contents::Events(events) => {
-            out.list(events, |out, pdu| out.event(&pdu.retain_signatures(|_, _| false)))
-        }
+        Contents::Events(packed) => out.out.extend_from_slice(&packed),
         Contents::Outsider(path, id) => {
             out.hash(&path.0);
             out.hash(id.as_bytes());
         }
     }
     out.out
+}
+
+/// Encodes a range's events, which are in the order of their paths. Signatures are left out, since
+/// the state hash does not cover them.
+///
+/// The bytes fit behind any proof: references count backwards, and no event cites a trie node.
+pub fn pack(events: Vec<Pdu>) -> Arc<[u8]> {
+    let mut out = Encoder::after(Vec::new());
+    out.list(events, |out, pdu| out.event(&pdu.retain_signatures(|_, _| false)));
+    out.out.into()
 }
 
 /// The events of exactly the entries in `range`, of the state with this hash. Some may be

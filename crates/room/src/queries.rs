@@ -150,6 +150,11 @@ impl<L: Log> Room<L> {
         self.dag.history.parents(Event::from_index(position)).map(Event::index)
     }
 
+    /// The positions of the `prev_events` alone.
+    pub fn prev_events_at(&self, position: usize) -> impl Iterator<Item = usize> + use<L> {
+        self.dag.history.edges(Event::from_index(position)).prev.into_iter().map(Event::index)
+    }
+
     pub(crate) fn resolved(&self, id: &EventId) -> Result<Event, RoomError> {
         self.dag.history.find(id).ok_or(RoomError::Unresolved(*id))
     }
@@ -257,7 +262,15 @@ impl<L: Log> Room<L> {
     pub fn has_joined_member(&mut self, state: StateId, server: &str) -> bool {
         let (state, dag) = (self.snapshot(state), &mut self.dag);
         let users = dag.servers.users(dag.history.names()).get(server);
-        users.is_some_and(|users| any_joined(&dag.history, state, users))
+        users.is_some_and(|users| joins(&dag.history, state, users).next().is_some())
+    }
+
+    /// The membership events of the users of `server` that are joined.
+    pub fn joins_of(&mut self, state: StateId, server: &str) -> Vec<EventId> {
+        let (state, dag) = (self.snapshot(state), &mut self.dag);
+        let users =
+            dag.servers.users(dag.history.names()).get(server).map_or(&[][..], Vec::as_slice);
+        joins(&dag.history, state, users).map(|event| dag.history.id(event)).collect()
     }
 
     /// Whether any event names a user of `server`.
@@ -269,7 +282,8 @@ impl<L: Log> Room<L> {
     pub fn joined_servers(&mut self, state: StateId) -> Vec<String> {
         let (state, dag) = (self.snapshot(state), &mut self.dag);
         let servers = dag.servers.users(dag.history.names()).iter();
-        let joined = servers.filter(|(_, users)| any_joined(&dag.history, state, users));
+        let joined =
+            servers.filter(|(_, users)| joins(&dag.history, state, users).next().is_some());
         let mut joined: Vec<_> = joined.map(|(server, _)| server.clone()).collect();
         joined.sort_unstable();
         joined
@@ -297,7 +311,7 @@ impl<L: Log> Room<L> {
     }
 }
 
-fn any_joined(history: &History, state: Snapshot, users: &[Key]) -> bool {
-    let mut memberships = users.iter().filter_map(|&user| history.get(state, user));
-    memberships.any(|event| history.gist_at(event).membership() == Some(Membership::Join))
+fn joins(history: &History, state: Snapshot, users: &[Key]) -> impl Iterator<Item = Event> {
+    let memberships = users.iter().filter_map(move |&user| history.get(state, user));
+    memberships.filter(|&event| history.gist_at(event).membership() == Some(Membership::Join))
 }

@@ -14,6 +14,7 @@ use roomstate_trie::Hash;
 use crate::commitments::Commitments;
 use crate::entry::{self, Entry};
 use crate::log::Log;
+use crate::proving::PackedSubtrees;
 use crate::servers::Servers;
 use crate::waiting::Waiting;
 
@@ -39,6 +40,7 @@ pub(crate) struct Dag {
     pub commitments: Commitments,
     pub waiting: Waiting,
     pub servers: Servers,
+    pub packed: PackedSubtrees,
 }
 
 /// What became of an event.
@@ -167,6 +169,7 @@ impl<L: Log> Room<L> {
 
     fn keep_better_copy(&mut self, event: Event, pdu: &Pdu) -> Result<(), RoomError> {
         if pdu.is_whole() && self.dag.redacted.remove(&event) {
+            self.dag.packed = PackedSubtrees::default();
             let entry = self.read_entry(event)?;
             entry::write_resolved(&mut self.buffer, &entry, pdu);
             self.dag.places[event.index()] = self.log.append(&self.buffer)?;
@@ -206,6 +209,7 @@ impl Dag {
             commitments: Commitments::default(),
             waiting: Waiting::default(),
             servers: Servers::default(),
+            packed: PackedSubtrees::default(),
         }
     }
 

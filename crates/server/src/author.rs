@@ -146,6 +146,9 @@ fn first_drafts(NewRoom { creator, version, join_rule, name, .. }: &NewRoom) -> 
 fn already_sent(room: &mut LiveRoom, draft: &Draft) -> Result<Option<Pdu>, JobError> {
     let Some(state_key) = &draft.state_key else { return Ok(None) };
     let parents = room.choose_parents()?;
+    if room.deferred_heads().next().is_some() {
+        return Ok(None);
+    }
     let state = room.state_after(&parents)?;
     let Some(id) = room.get(state, &draft.event_type, state_key) else { return Ok(None) };
     let content = json::canonical(draft.content.as_bytes()).map_err(MatrixError::bad_json)?;

@@ -188,7 +188,7 @@ fn there_is_a_limit_to_bytes() {
     let path = |pdu: &Pdu| state_path(TOPIC, pdu.state_key().unwrap());
     events.sort_by_key(path);
     let hash = state_hash(events.iter().map(|pdu| (path(pdu), pdu.id())));
-    let chunk = chunk::write(&Proof::default(), Contents::Events(events));
+    let chunk = chunk::write(&Proof::default(), Contents::Events(chunk::pack(events)));
     let all: Range = "".parse().unwrap();
     refused!(chunk::check(&chunk, &draft.finding.room, hash, all), Invalid::Malformed(_));
 }
@@ -213,7 +213,8 @@ fn every_list_is_refused_by_its_length_alone() {
     draft.plan = Plan::default();
     (1..=7).for_each(|from_end| assert_eq!(refusal(&draft, from_end), TOO_LONG));
 
-    let chunk = with_count(&chunk::write(&Proof::default(), Contents::Events(Vec::new())), 1);
+    let chunk =
+        with_count(&chunk::write(&Proof::default(), Contents::Events(chunk::pack(Vec::new()))), 1);
     let outcome = chunk::check(&chunk, &draft.finding.room, Hash::EMPTY, "".parse().unwrap());
     assert_eq!(outcome.unwrap_err().to_string(), TOO_LONG);
 }

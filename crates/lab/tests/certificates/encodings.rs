@@ -226,11 +226,13 @@ fn a_chunk_holds_all_of_its_range_and_nothing_else() {
     let [others, members] = ["0", "1"].map(|bits| bits.parse::<Range>().unwrap());
     let only_alice = std::slice::from_ref(&alice);
     let entry = Range::entry(MEMBER, ALICE);
-    assert!(check(Contents::Events(vec![alice.clone()]), hash(only_alice), entry).is_ok());
+    assert!(
+        check(Contents::Events(chunk::pack(vec![alice.clone()])), hash(only_alice), entry).is_ok()
+    );
 
     // Alice is absent, or is Bob, or has company.
     refused!(
-        check(Contents::Events(Vec::new()), hash(only_alice), entry),
+        check(Contents::Events(chunk::pack(Vec::new())), hash(only_alice), entry),
         Invalid::Proof(ProofError::OtherRoot)
     );
     refused!(
@@ -238,26 +240,35 @@ fn a_chunk_holds_all_of_its_range_and_nothing_else() {
         Invalid::Malformed(_)
     );
     refused!(
-        check(Contents::Events(vec![alice.clone()]), hash(only_alice), Range::entry(MEMBER, BOB)),
+        check(
+            Contents::Events(chunk::pack(vec![alice.clone()])),
+            hash(only_alice),
+            Range::entry(MEMBER, BOB)
+        ),
         Invalid::Malformed(_)
     );
     let mut both = vec![alice.clone(), bob];
     both.sort_by_key(path);
-    refused!(check(Contents::Events(both.clone()), hash(&both), members), Invalid::Malformed(_));
+    refused!(
+        check(Contents::Events(chunk::pack(both.clone())), hash(&both), members),
+        Invalid::Malformed(_)
+    );
     let message = fixture.pdus[6].clone();
     refused!(
-        check(Contents::Events(vec![message.clone()]), hash(&[message]), others),
+        check(Contents::Events(chunk::pack(vec![message.clone()])), hash(&[message]), others),
         Invalid::Malformed(_)
     );
 
     // A way down that goes on past the range, to an empty part of it.
     let leaf = state_leaf(&path(&alice), &alice.id());
     let root = Hash::branch(&[Hash::branch(&[Hash::EMPTY, leaf]), Hash::EMPTY]);
-    let too_deep = chunk::write(&Proof(vec![Hash::EMPTY, leaf]), Contents::Events(Vec::new()));
+    let too_deep =
+        chunk::write(&Proof(vec![Hash::EMPTY, leaf]), Contents::Events(chunk::pack(Vec::new())));
     refused!(chunk::check(&too_deep, &room, root, others), Invalid::Malformed(_));
 
     // The state hash does not cover signatures, so nobody could check one.
-    let mut signed = chunk::write(&Proof::default(), Contents::Events(vec![alice.clone()]));
+    let mut signed =
+        chunk::write(&Proof::default(), Contents::Events(chunk::pack(vec![alice.clone()])));
     let [mut with, mut without] = [Vec::new(), Vec::new()];
     alice.pack_body(&mut with);
     alice.unsigned_copy().pack_body(&mut without);

@@ -164,7 +164,7 @@ fn a_redacted_copy_where_the_whole_one_is_needed() {
     let levels = &script.fixture.pdus[2];
     let hash = state_hash([(state_path(POWER_LEVELS, ""), levels.id())]);
     let check = |copy: Pdu| {
-        let chunk = chunk::write(&Proof::default(), Contents::Events(vec![copy]));
+        let chunk = chunk::write(&Proof::default(), Contents::Events(chunk::pack(vec![copy])));
         chunk::check(&chunk, &script.fixture.room.room_ref(), hash, Range::entry(POWER_LEVELS, ""))
     };
     assert!(check(levels.clone()).is_ok());

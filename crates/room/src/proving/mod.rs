@@ -4,6 +4,7 @@ mod citers;
 mod dispute;
 mod history;
 mod oracle;
+mod packed;
 mod plan;
 mod suspects;
 
@@ -13,11 +14,12 @@ use roomstate_certificate::chunk::{self, Contents, Range};
 use roomstate_certificate::steps::{self, Anchor};
 use roomstate_certificate::{At, Claim, Finding, Invalid, Kind, MAX_HEADS, RoomRef, Statement};
 use roomstate_event::codec::DecodeError;
-use roomstate_event::{EventId, Keys, SigningKey};
+use roomstate_event::{EventId, Keys, Pdu, SigningKey};
 use roomstate_resolve::{Event, Record, Roots, StateId};
-use roomstate_trie::{Nodes, leaves, subtree};
+use roomstate_trie::{Node, Nodes, leaves, subtree};
 
 use self::oracle::Oracle;
+pub(crate) use self::packed::PackedSubtrees;
 use crate::commitments::Trie;
 use crate::{Log, Room, RoomError};
 
@@ -100,28 +102,24 @@ impl<L: Log> Room<L> {
         let (mut trie, root) =
             dag.commitments.open(&mut dag.history, &dag.seals, state, Trie::State);
         let Ok((node, proof)) = subtree(&mut trie, root, range.path(), range.depth());
-        let Ok(found) = leaves(&mut trie, node, proof.0.len(), chunk::MAX_ENTRIES + 1);
-        let outsider =
-            found.first().map(|&leaf| trie.path(leaf)).filter(|path| !range.contains(path));
-        if let Some(path) = outsider {
-            return Ok(Some(chunk::write(
-                &proof,
-                Contents::Outsider(path, self.id_at(found[0] as usize)),
-            )));
+        if let Ok(Node::Leaf(leaf)) = trie.open(node, proof.0.len())
+            && !range.contains(&trie.path(leaf))
+        {
+            let outsider = Contents::Outsider(trie.path(leaf), self.id_at(leaf as usize));
+            return Ok(Some(chunk::write(&proof, outsider)));
         }
-        if found.len() > chunk::MAX_ENTRIES {
-            return Ok(None);
-        }
-        let (mut events, mut content_bytes) = (Vec::with_capacity(found.len()), 0);
-        for leaf in found {
-            let pdu = self.event_at(leaf as usize)?;
-            content_bytes += pdu.content().len();
-            events.push(pdu);
-            if content_bytes > chunk::MAX_BYTES {
-                return Ok(None);
+        let hash = trie.hash(node);
+        let packed = match dag.packed.get(&hash) {
+            Some(packed) => packed,
+            None => {
+                let Ok(found) = leaves(&mut trie, node, proof.0.len(), chunk::MAX_ENTRIES + 1);
+                let Some(events) = self.read_chunk(found)? else { return Ok(None) };
+                let packed = chunk::pack(events);
+                self.dag.packed.insert(hash, packed.clone());
+                packed
             }
-        }
-        Ok(Some(chunk::write(&proof, Contents::Events(events)))
+        };
+        Ok(Some(chunk::write(&proof, Contents::Events(packed)))
             .filter(|bytes| bytes.len() <= chunk::MAX_BYTES))
     }
 
@@ -134,6 +132,23 @@ impl<L: Log> Room<L> {
     ) -> Result<Vec<u8>, RoomError> {
         let proof = self.chunk(state, Range::entry(event_type, state_key))?;
         Ok(proof.ok_or(DecodeError("one event does not fit in a chunk"))?)
+    }
+
+    /// The events of some leaves, unless they are sure to be too much for one chunk.
+    fn read_chunk(&mut self, leaves: Vec<u32>) -> Result<Option<Vec<Pdu>>, RoomError> {
+        if leaves.len() > chunk::MAX_ENTRIES {
+            return Ok(None);
+        }
+        let (mut events, mut content_bytes) = (Vec::with_capacity(leaves.len()), 0);
+        for leaf in leaves {
+            let pdu = self.event_at(leaf as usize)?;
+            content_bytes += pdu.content().len();
+            events.push(pdu);
+            if content_bytes > chunk::MAX_BYTES {
+                return Ok(None);
+            }
+        }
+        Ok(Some(events))
     }
 
     fn events_at(&self, at: &At) -> Result<Vec<Event>, RoomError> {

@@ -178,7 +178,9 @@ impl Server {
     ) -> Result<Option<OwnedSemaphorePermit>, MatrixError> {
         Ok(match priority {
             Priority::Join => None,
-            Priority::Bulk => self.intake.bulk.clone().acquire_owned().await.ok(),
+            Priority::Backlog | Priority::Bulk => {
+                self.intake.bulk.clone().acquire_owned().await.ok()
+            }
             Priority::Live => {
                 let permits = weight.min(self.settings().limits.intake_events as usize) as u32;
                 let permit = self.intake.live.clone().try_acquire_many_owned(permits);

@@ -52,7 +52,8 @@ pub(super) async fn fetch(joiner: &Joiner<'_>, contact: &str) -> Result<Offer, F
     joiner.require_unconvicted(contact)?;
     let (room_id, user) = (escape(joiner.room_id), escape(joiner.user));
     let path = format!("/_matrix/federation/v1/make_join/{room_id}/{user}?ver=10&ver=11&ver=12");
-    let request = joiner.server.client().get(contact, path).lane(Lane::Join).timeout(REQUEST_TIMEOUT);
+    let request =
+        joiner.server.client().get(contact, path).lane(Lane::Join).timeout(REQUEST_TIMEOUT);
     let answer: Answer = request.max_response_bytes(MAX_BYTES).send().await?.json().await?;
     let version =
         RoomVersion::ALL.into_iter().find(|version| version.as_str() == answer.room_version);

@@ -11,8 +11,8 @@ use axum::http::StatusCode;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use roomstate_certificate::Finding;
 use roomstate_certificate::chunk::{self, Range};
+use roomstate_certificate::{Finding, Hash};
 use roomstate_event::Pdu;
 use roomstate_federation::{ClientError, Lane, MatrixError, escape};
 use roomstate_store::{Database, is_damage};
@@ -20,13 +20,13 @@ use tokio::time::{Instant, sleep};
 
 use super::{Join, Verified, attempt};
 use crate::sync::room_path;
-use crate::{Server, errors, folder};
+use crate::{Server, errors, folder, unhurried};
 
 /// Chunks by their range. Each is checked again whenever it is read.
 const SHELF: &str = "chunks";
-const SOURCES_AT_ONCE: usize = 6;
+const SOURCES_AT_ONCE: usize = 8;
 /// Requests in flight to each source, to keep a long line full.
-const REQUESTS_PER_SOURCE: usize = 3;
+const REQUESTS_PER_SOURCE: usize = 4;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a source that lacks the join is left alone, while gossip brings it.
 const PAUSE: Duration = Duration::from_millis(500);
@@ -78,8 +78,8 @@ pub(super) async fn fetch(
             slots.extend(all_slots().filter(|name| !server.witnessing.convictions.names(name)));
         }
         while running.len() < SOURCES_AT_ONCE * REQUESTS_PER_SOURCE
-            && !slots.is_empty()
-            && let Some(range) = wanted.pop_front()
+            && let Some(source) = slots.front()
+            && let Some(range) = take_for(source, &mut wanted)
         {
             running.extend(slots.pop_front().map(|source| download.request(source, range)));
         }
@@ -113,6 +113,14 @@ pub(super) async fn fetch(
     Ok(download.file.clone())
 }
 
+/// A range for `source`: one of its own eighth of the state while there are any. All newcomers
+/// ask it for the same eighth first, so it packs those ranges once.
+fn take_for(source: &str, wanted: &mut VecDeque<Range>) -> Option<Range> {
+    let eighth = |first_byte: u8| first_byte >> 4 & 7;
+    let own = eighth(Hash::of(&[source.as_bytes()]).0[0]);
+    wanted.remove(wanted.iter().position(|range| eighth(range.path().0[0]) == own).unwrap_or(0))
+}
+
 impl<'a> Download<'a> {
     async fn request(
         &self,
@@ -127,7 +135,8 @@ impl<'a> Download<'a> {
         let outcome = match async { request.send().await?.bytes().await }.await {
             Ok(bytes) => {
                 let file = self.file.clone();
-                errors::blocking(move || file.add(range, &bytes).map_err(errors::unavailable)).await
+                let add = move || file.add(range, &bytes).map_err(errors::unavailable);
+                errors::blocking(move || unhurried::run_if(true, add)).await
             }
             Err(ClientError::Refused(error)) => {
                 Ok(Err(self.consider_refusal(source, &error).await))

@@ -44,13 +44,30 @@ impl LiveRoom {
         }
         let state = self.present_state()?;
         self.check_acl_in(state, server)?;
-        if !self.has_joined_member(state, server) && self.visibility(state)? != "world_readable" {
+        if !self.has_joined_member(state, server)
+            && self.visibility(state)? != "world_readable"
+            && !self.has_joined_lately(state, server)?
+        {
             // Its join may be among the events that we still lack.
             self.require_caught_up()?;
             return Err(MatrixError::forbidden("your server is not in this room").into());
         }
         self.matrix.admitted.0.insert(server.to_owned());
         Ok(())
+    }
+
+    /// Whether a strand that is yet to be merged has a join from `server` that `present` would allow.
+    fn has_joined_lately(&mut self, present: StateId, server: &str) -> Result<bool, JobError> {
+        for head in Vec::from_iter(self.deferred_heads()) {
+            let state = self.state_after(&[head])?;
+            for id in self.joins_of(state, server) {
+                let join = self.held(&id)?;
+                if self.check_against(present, &join).is_ok() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Refuses a server that the room's ACL bans.

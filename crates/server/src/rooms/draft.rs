@@ -3,17 +3,22 @@
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
-use roomstate_event::{EventId, Keys, MAX_PREV_EVENTS, Pdu, SigningKey, Template};
+use roomstate_event::{EventId, Keys, MAX_PREV_EVENTS, Pdu, SigningKey, Template, server_of};
 use roomstate_federation::{MatrixError, now_ms};
 use roomstate_room::StateId;
 
 use super::LiveRoom;
+use super::strands::{self, Strand};
 use crate::JobError;
 
 /// How far back to look from a soft-failed head for good events that only it leads to.
 const MAX_RESCUE_STEPS: usize = 256;
 /// How long a backlog takes to reach nearly all servers once a partition has healed.
 const SETTLING: Duration = Duration::from_secs(20);
+/// How long stragglers are left to gather, so that one merge takes in many.
+const STRAGGLING: Duration = Duration::from_secs(10);
+/// A backlog of which nothing has come for this long has stalled, and is not waited for.
+const BACKLOG_SILENCE: Duration = Duration::from_secs(3);
 const MAX_DEPTH: u64 = (1 << 53) - 1;
 
 /// What the author of a new event chooses. The room supplies the rest.
@@ -43,13 +48,68 @@ pub(super) struct Parents {
     chosen: Option<(usize, Vec<EventId>)>,
     /// The choice before the last backlog, and when that began.
     settled: Option<(Instant, Vec<EventId>)>,
+    /// The heads that the last choice left out for being far from the others.
+    deferred: Vec<(EventId, Strand)>,
+    /// When part of a backlog last came, unless that was its end.
+    backlog_at: Option<Instant>,
+    /// When a draft last took in the deferred heads.
+    merged_at: Option<Instant>,
+}
+
+impl Parents {
+    fn is_amid_backlog(&self) -> bool {
+        is_within(self.backlog_at, BACKLOG_SILENCE)
+    }
+
+    /// Whether the next event should take in the deferred heads.
+    fn is_merge_due(&self) -> bool {
+        let has_rival = self.deferred.iter().any(|(_, strand)| *strand == Strand::Rival);
+        let backlog_began = self.settled.as_ref().map(|(since, _)| *since);
+        let stragglers_are_due = !is_within(backlog_began.max(self.merged_at), STRAGGLING);
+        !self.is_amid_backlog() && (has_rival || stragglers_are_due)
+    }
+}
+
+fn is_within(since: Option<Instant>, span: Duration) -> bool {
+    since.is_some_and(|since| since.elapsed() < span)
 }
 
 impl LiveRoom {
     /// The unsigned event for a draft, on top of the room's heads, or 403 if it would be rejected.
     pub fn draft(&mut self, draft: Draft) -> Result<Pdu, JobError> {
         let parents = self.choose_parents()?;
+        if !self.parents.deferred.is_empty() && self.parents.is_merge_due() {
+            return self.draft_on_all(draft);
+        }
+        match self.draft_on(parents, draft.clone()) {
+            // What allows the event may be on a strand that was left for later.
+            Err(_) if self.is_ours(&draft.sender) && !self.parents.deferred.is_empty() => {
+                self.draft_on_all(draft)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// The heads that new events leave for later, because merging them costs every server dearly.
+    pub(crate) fn deferred_heads(&self) -> impl Iterator<Item = EventId> {
+        self.parents.deferred.iter().map(|(head, _)| *head)
+    }
+
+    fn draft_on_all(&mut self, draft: Draft) -> Result<Pdu, JobError> {
+        self.parents.merged_at = Some(Instant::now());
+        let heads = self.choose_parents()?.into_iter().chain(self.deferred_heads()).collect();
+        let parents = self.choose_among(heads)?;
         self.draft_on(parents, draft)
+    }
+
+    fn is_ours(&self, user: &str) -> bool {
+        server_of(user) == Some(&self.context.settings.name)
+    }
+
+    /// Says that part of a backlog has come, and whether more will. Half a strand is not merged.
+    pub(crate) fn note_backlog(&mut self, more: bool) {
+        self.parents.backlog_at = more.then(Instant::now);
+        self.parents.chosen.take_if(|_| !more);
     }
 
     /// Remembers the parents of the moment, before many events come at once.
@@ -57,6 +117,7 @@ impl LiveRoom {
         if self.settled_parents().is_none() {
             self.parents.settled = self.choose_parents().ok().map(|it| (Instant::now(), it));
         }
+        self.note_backlog(true);
     }
 
     /// The parents from before a backlog that is so recent that other servers may still lack it.
@@ -108,8 +169,8 @@ impl LiveRoom {
         Ok(event)
     }
 
-    /// The parents for a new event: every head that is not soft-failed, so that forks close with
-    /// the next event and no server has to send one just to merge.
+    /// The parents for a new event: every head of the main strand that is not soft-failed, so that
+    /// forks close with the next event and no server has to send one just to merge.
     pub fn choose_parents(&mut self) -> Result<Vec<EventId>, JobError> {
         self.require_caught_up()?;
         if let Some((length, chosen)) = &self.parents.chosen
@@ -125,20 +186,43 @@ impl LiveRoom {
         if heads.is_empty() {
             heads.extend(all.iter().copied());
         }
-        let mut chosen = self.at_most_twenty(heads);
-        if chosen.len() > 1 {
-            chosen = self.without_soft_failures(chosen, &all)?;
-        }
+        let heads = self.defer_far_heads(heads);
+        let chosen = self.choose_among(heads)?;
         self.parents.chosen = Some((self.len(), chosen.clone()));
         Ok(chosen)
     }
 
+    fn choose_among(&mut self, heads: Vec<EventId>) -> Result<Vec<EventId>, JobError> {
+        let chosen = self.at_most(MAX_PREV_EVENTS, heads);
+        if chosen.len() == 1 {
+            return Ok(chosen);
+        }
+        let all = self.heads().into_iter().collect();
+        self.without_soft_failures(chosen, &all)
+    }
+
+    /// The heads of the main strand. The others are noted as deferred.
+    fn defer_far_heads(&mut self, heads: Vec<EventId>) -> Vec<EventId> {
+        let heads = self.at_most(strands::MAX_HEADS, heads);
+        let positions =
+            |ids: &[EventId]| Vec::from_iter(ids.iter().filter_map(|it| self.position(it)));
+        let followed = self.parents.chosen.as_ref().filter(|_| self.parents.is_amid_backlog());
+        let followed = followed.map(|(_, chosen)| chosen.clone()).unwrap_or_default();
+        let strands = strands::classify(&positions(&heads), &positions(&followed), |it| {
+            self.prev_events_at(it)
+        });
+        let (main, deferred): (Vec<_>, _) =
+            heads.into_iter().zip(strands).partition(|(_, it)| *it == Strand::Main);
+        self.parents.deferred = deferred;
+        if main.is_empty() { followed } else { main.into_iter().map(|(head, _)| head).collect() }
+    }
+
     /// Of too many heads: our own first, since our users' memberships are there, then the newest
     /// and the oldest by turns, so that a flood of either kind cannot keep the others unmerged.
-    fn at_most_twenty(&self, mut heads: Vec<EventId>) -> Vec<EventId> {
+    fn at_most(&self, limit: usize, mut heads: Vec<EventId>) -> Vec<EventId> {
         heads.sort_by_cached_key(|head| self.position(head));
         heads.dedup();
-        if heads.len() <= MAX_PREV_EVENTS {
+        if heads.len() <= limit {
             return heads;
         }
         let mut chosen = Vec::new();
@@ -146,7 +230,7 @@ impl LiveRoom {
             chosen.push(heads.remove(index));
         }
         let by_turns = heads.iter().rev().zip(&heads).flat_map(|(newer, older)| [*newer, *older]);
-        chosen.extend(by_turns.take(MAX_PREV_EVENTS - chosen.len()));
+        chosen.extend(by_turns.take(limit - chosen.len()));
         chosen
     }
 

@@ -9,6 +9,7 @@ mod handle;
 mod live;
 mod preload;
 mod queue;
+mod strands;
 mod worker;
 
 use std::collections::{BTreeMap, HashSet};

@@ -12,13 +12,15 @@ pub enum Priority {
     Join,
     /// New events, and questions with short answers.
     Live,
-    /// Transfers and catching up.
+    /// The events that a heal or a restart has left a resident to catch up on.
+    Backlog,
+    /// Transfers of a whole state or history.
     Bulk,
 }
 
 /// One lane for each priority, each with its own bound, so that bulk work cannot crowd out joins.
 pub(super) struct Queue<T> {
-    lanes: [Lane<T>; 3],
+    lanes: [Lane<T>; 4],
     pushed: u64,
     popped: u64,
 }
@@ -62,7 +64,7 @@ impl<T> Queue<T> {
     }
 
     fn next(&self) -> Option<Priority> {
-        let mut fronts = [Priority::Join, Priority::Live, Priority::Bulk]
+        let mut fronts = [Priority::Join, Priority::Live, Priority::Backlog, Priority::Bulk]
             .into_iter()
             .filter_map(|it| Some((self.lanes[it as usize].entries.front()?.ticket, it)));
         let oldest_first = (self.popped + 1).is_multiple_of(TURNS_BETWEEN_OLDEST);

@@ -37,6 +37,8 @@ pub(crate) struct Syncing {
     circles: Mutex<HashMap<String, Arc<Circle>>>,
     visits: Semaphore,
     uploads: Semaphore,
+    /// The same for backlogs, which whole histories must not crowd out.
+    backlogs: Semaphore,
     /// Threads that may check pulled events' signatures.
     checking: Arc<Semaphore>,
     /// Tells this run of the server from others.
@@ -52,6 +54,7 @@ impl Syncing {
             circles: Mutex::default(),
             visits: Semaphore::new(MAX_VISITS),
             uploads: Semaphore::new(MAX_UPLOADS),
+            backlogs: Semaphore::new(MAX_UPLOADS),
             checking: Arc::new(Semaphore::new(settings.thread_count())),
             epoch: rand::random(),
             mentioned_by: Mutex::default(),

@@ -30,6 +30,8 @@ const FULL_CHUNK_BYTES: usize = 2 << 20;
 const HEADS_TIMEOUT: Duration = Duration::from_secs(5);
 /// Requests for no more than this many events or IDs belong to the live traffic.
 const SMALL: usize = 128;
+/// So many of the newest events may be somebody's backlog.
+const RECENT: usize = 100_000;
 
 pub(super) fn routes() -> Router<AppState> {
     Router::new()
@@ -191,9 +193,21 @@ impl Remote<'_> {
     }
 }
 
-/// Large transfers have their own connection, and the last place in the room's queue.
+/// Large transfers have their own connection, and a late place in the room's queue.
 pub(super) fn class(items: usize) -> (Lane, Priority) {
-    if items <= SMALL { (Lane::Interactive, Priority::Live) } else { (Lane::Bulk, Priority::Bulk) }
+    if items <= SMALL {
+        (Lane::Interactive, Priority::Live)
+    } else {
+        (Lane::Bulk, Priority::Backlog)
+    }
+}
+
+/// Whoever reads from far back is becoming a resident, and must not hold up a heal.
+fn upload_priority(room: &RoomHandle, items: usize, first_position: usize) -> Priority {
+    match class(items).1 {
+        Priority::Backlog if first_position + RECENT < room.summary().resolved => Priority::Bulk,
+        priority => priority,
+    }
 }
 
 async fn serve_heads(
@@ -231,8 +245,9 @@ async fn serve_log(
         let positions = (from..to.min(room.len())).step_by(step.get()).take(MAX_LISTED_IDS);
         Ok(pack_ids(positions.map(|position| room.id_at(position))))
     };
-    let priority = class(to.saturating_sub(from).div_ceil(step.get())).1;
-    server.room(&room_id)?.run_for(&origin, priority, list).await
+    let room = server.room(&room_id)?;
+    let priority = upload_priority(&room, to.saturating_sub(from).div_ceil(step.get()), from);
+    room.run_for(&origin, priority, list).await
 }
 
 async fn serve_waiting(
@@ -261,8 +276,16 @@ async fn serve_packed(
         return Err(MatrixError::invalid_param(format!("ask for at most {MAX_EVENTS} events")));
     }
     let (room, ids, reader) = (server.room(&room_id)?, unpack_ids(&body), origin.clone());
-    let priority = class(ids.len()).1;
+    let mut priority = class(ids.len()).1;
+    if let (Priority::Backlog, Some(&first)) = (priority, ids.first()) {
+        let position =
+            room.run_for(&origin, Priority::Live, move |it| Ok(it.position(&first))).await?;
+        priority = upload_priority(&room, ids.len(), position.unwrap_or(0));
+    }
     let _turn = match priority {
+        Priority::Backlog => {
+            Some(server.sync.backlogs.try_acquire().map_err(|_| overloaded("too many transfers"))?)
+        }
         Priority::Bulk => {
             Some(server.sync.uploads.try_acquire().map_err(|_| overloaded("too many transfers"))?)
         }

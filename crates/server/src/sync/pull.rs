@@ -30,7 +30,7 @@ const SAMPLES: usize = 128;
 const CHUNKS_IN_FLIGHT: usize = 8;
 const HELPERS: usize = 3;
 /// How long one job may keep the room from joins, unless a single event takes longer.
-const SLICE: Duration = Duration::from_millis(5);
+const SLICE: Duration = Duration::from_millis(10);
 /// After this long another peer may lead, so one that is slow on purpose does not set the pace.
 const TURN: Duration = Duration::from_secs(10);
 
@@ -79,6 +79,13 @@ pub(super) async fn visit(
             Outcome::Unhelpful
         }
     };
+    if pull.lease.is_some() && outcome != Outcome::Ahead {
+        let end = |room: &mut LiveRoom| {
+            room.note_backlog(false);
+            Ok(())
+        };
+        let _ = circle.room.run(Priority::Live, end).await;
+    }
     let far_ahead = pull.inserted > NEARBY;
     if far_ahead {
         let (events, took_ms) = (pull.inserted, pull.began.elapsed().as_millis() as u64);
@@ -251,7 +258,11 @@ impl Pull<'_> {
             let inserted_before = self.inserted;
             while !events.is_empty() {
                 let (priority, mut skipped) = (class(events.len()).1, std::mem::take(unusable));
+                let is_backlog = self.lease.is_some();
                 let job = move |room: &mut LiveRoom| {
+                    if is_backlog {
+                        room.note_backlog(true);
+                    }
                     Ok((insert_some(room, &mut events, &mut skipped)?, events, skipped))
                 };
                 let inserted;

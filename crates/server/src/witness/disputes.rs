@@ -21,7 +21,7 @@ const SHELF: &str = "fraud";
 /// counts, but only for as long as the server runs.
 const MAX_STORED_BYTES: usize = 64 << 20;
 const MAX_CONVICTIONS: usize = 4096;
-const MAX_PROOF_BYTES: usize = 64 << 20;
+const MAX_PROOF_BYTES: usize = roomstate_certificate::steps::MAX_BYTES;
 const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
 const DISPUTE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -57,16 +57,23 @@ impl Convictions {
     }
 
     /// Adds one. Returns whether its proof, of this size, should be stored.
-    fn add(&self, conviction: Conviction, bytes: usize) -> bool {
+    fn add(&self, conviction: Conviction, bytes: usize, witnesses: &[String]) -> bool {
         let mut docket = self.0.write();
         if docket.convictions.contains(&conviction) {
             return false;
         }
         let is_first = docket.convictions.iter().all(|known| known.server() != conviction.server());
         let convictions = Arc::make_mut(&mut docket.convictions);
-        convictions.drain(..(convictions.len() + 1).saturating_sub(MAX_CONVICTIONS));
+        // Our own witnesses are few, and their convictions are the ones that must not be lost.
+        let is_witness = |it: &Conviction| witnesses.iter().any(|name| name == it.server());
+        if convictions.len() >= MAX_CONVICTIONS {
+            convictions.remove(
+                convictions.iter().position(|it| !is_witness(it)).unwrap_or(MAX_CONVICTIONS - 1),
+            );
+        }
+        let matters = is_witness(&conviction);
         convictions.push(conviction);
-        let store = is_first && docket.stored_bytes + bytes <= MAX_STORED_BYTES;
+        let store = is_first && (matters || docket.stored_bytes + bytes <= MAX_STORED_BYTES);
         docket.stored_bytes += if store { bytes } else { 0 };
         store
     }
@@ -182,7 +189,7 @@ impl Server {
         let (conviction, proof) = errors::blocking(move || {
             let conviction = check_fraud(&proof, &server.keys_snapshot()).map_err(MatrixError::invalid_param)?;
             let liar = conviction.server();
-            if server.witnessing.convictions.add(conviction.clone(), proof.len()) {
+            if server.witnessing.convictions.add(conviction.clone(), proof.len(), &server.settings().witnesses.servers) {
                 server.records().transact(|records| records.put(SHELF, liar.as_bytes(), &proof))?;
                 tracing::warn!(server = liar, event = %conviction.event(), "convicted of fraud; the proof is kept");
             }
