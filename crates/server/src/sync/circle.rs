@@ -24,7 +24,8 @@ const GLANCE: Duration = Duration::from_millis(100);
 /// How many of the server's peers a room begins with.
 const FIRST_CONTACTS: usize = 16;
 /// A transfer that makes no progress for this long no longer keeps others from starting.
-const LEASE: Duration = Duration::from_secs(2);
+/// Its first chunk takes a dozen round trips to come.
+const LEASE: Duration = Duration::from_secs(5);
 const MAX_UNSPREAD_EVENTS: usize = 4096;
 
 /// The servers that one room exchanges events with.

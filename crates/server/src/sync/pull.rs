@@ -25,14 +25,16 @@ use crate::{JobError, LiveRoom, Priority, Server, Source};
 const NEARBY: usize = 512;
 /// Where to begin in the log of a peer that we have not read before, from its end.
 const TAIL: usize = 64;
-const SAMPLES: usize = 128;
+/// One round of so many samples finds the start in a log of millions, as nearly as is worth it.
+const SAMPLES: usize = 1024;
+const NEAR_ENOUGH: usize = 4096;
 /// Enough to keep the line full at a round trip of 230 ms.
 const CHUNKS_IN_FLIGHT: usize = 8;
 const HELPERS: usize = 3;
 /// How long one job may keep the room from joins, unless a single event takes longer.
 const SLICE: Duration = Duration::from_millis(10);
 /// After this long another peer may lead, so one that is slow on purpose does not set the pace.
-const TURN: Duration = Duration::from_secs(10);
+const TURN: Duration = Duration::from_secs(20);
 
 /// Compares with a peer, pulls, and moves the visit's cursor. Also says if the peer was far ahead.
 pub(super) async fn visit(
@@ -197,7 +199,7 @@ impl Pull<'_> {
     /// Narrows down, by evenly spaced samples, where the leader's log turns into news.
     async fn find_start(&self) -> Result<usize, Halt> {
         let mut part = 0..self.theirs.log.length;
-        while part.len() > NEARBY {
+        while part.len() > NEAR_ENOUGH {
             let step = part.len().div_ceil(SAMPLES);
             let samples = self.leader.log(part.clone(), step).await?;
             let count_known = move |room: &mut LiveRoom| {
