@@ -2,6 +2,7 @@
 //!
 //! Underneath it is honest: it keeps up with its rooms, and its local API tells the truth.
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::process::ExitCode;
 use std::sync::Arc;
 
@@ -58,8 +59,8 @@ pub enum Conduct {
 struct Rogue {
     server: Arc<Server>,
     args: Args,
-    /// It lies about one room.
-    liar: Mutex<Option<Liar>>,
+    /// The story that it tells of each room, by its create event.
+    liars: Mutex<HashMap<EventId, Liar>>,
 }
 
 /// Runs the subcommand.
@@ -79,7 +80,7 @@ impl Args {
 
     /// Makes an honest server's federation routes misbehave.
     pub fn wrap(self, server: &Arc<Server>, routes: Router<AppState>) -> Router<AppState> {
-        let rogue = Rogue { server: server.clone(), args: self, liar: Mutex::new(None) };
+        let rogue = Rogue { server: server.clone(), args: self, liars: Mutex::default() };
         routes.route_layer(from_fn_with_state(Arc::new(rogue), intercept))
     }
 }
@@ -144,10 +145,10 @@ impl Rogue {
         asked: &[u8],
         truth: &[u8],
     ) -> Result<Vec<u8>> {
-        let (mut liar, key) = (self.liar.lock(), self.server.signing_key());
-        let liar = match &mut *liar {
-            Some(liar) => liar,
-            none => {
+        let (mut liars, key) = (self.liars.lock(), self.server.signing_key());
+        let liar = match liars.entry(room.create_id()) {
+            Entry::Occupied(liar) => liar.into_mut(),
+            Entry::Vacant(none) => {
                 let first = self.args.lie_at.unwrap_or_else(|| room.id_at(room.len() - 1));
                 none.insert(Liar::new(room, &first)?)
             }

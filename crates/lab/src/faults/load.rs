@@ -217,11 +217,18 @@ impl<'a> Load<'a> {
     }
 
     fn join(&self, server: usize, room: usize, random: &mut impl Rng) {
-        let (due, pair) = (self.length.mul_f64(random.random()), (server, room));
+        // Beside an honest contact a liar is seldom chosen, and once convicted it never is. So
+        // each newcomer's first join goes to the liar alone.
+        let is_first = room == self.clients.rooms.len() - 1;
+        let share = if is_first { 0.05 } else { random.random_range(0.1..1.0) };
+        let (due, pair) = (self.length.mul_f64(share), (server, room));
         while self.elapsed() < due && !self.is_healed() && locked(&self.unjoined).contains(&pair) {
             sleep(Duration::from_millis(200));
         }
         locked(&self.unjoined).retain(|other| *other != pair);
+        for liar in self.clients.liars.iter().filter(|_| is_first) {
+            self.clients.join(server, room, &[liar], PATIENCE);
+        }
         while self.goes_on() {
             let residents = &self.clients.servers[..self.clients.residents];
             let mut via: Vec<&str> =
