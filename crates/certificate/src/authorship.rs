@@ -19,7 +19,7 @@ pub fn check_bare(pdu: &Pdu) -> Result<(), DecodeError> {
     require(bare(pdu).is_whole() == pdu.is_whole(), "an event is whole, and need not be")
 }
 
-/// The same, with one signature under a known key from each required signer but `noted`.
+/// The same, with one signature from each required signer but `noted`.
 pub fn attested(pdu: &Pdu, keys: &Keys, noted: Option<&str>) -> Pdu {
     let signers = pdu.required_signers().filter(|server| Some(&**server) != noted);
     let chosen: SmallVec<[_; 2]> =
@@ -28,7 +28,8 @@ pub fn attested(pdu: &Pdu, keys: &Keys, noted: Option<&str>) -> Pdu {
 }
 
 /// The names of a good signature by `server`, on an event that was admitted. That took one, but
-/// another beside it may be junk under a key that became known only later.
+/// another beside it may be junk under a key that became known only later. If no known
+/// key serves, the prover has lost the one that did, which the verifier may well have.
 fn good_signature<'a>(pdu: &'a Pdu, server: &str, keys: &Keys) -> Option<(&'a str, &'a str)> {
     let by_server = || pdu.signatures().filter(|signature| signature.server == server);
     let is_alone = by_server().count() == 1;
@@ -36,7 +37,8 @@ fn good_signature<'a>(pdu: &'a Pdu, server: &str, keys: &Keys) -> Option<(&'a st
         keys.get(server, signature.key_id)
             .is_some_and(|key| is_alone || key.verify(&pdu.signed_bytes(), signature.bytes))
     });
-    good.map(|signature| (signature.server, signature.key_id))
+    let unknown = || by_server().find(|signature| keys.get(server, signature.key_id).is_none());
+    good.or_else(unknown).map(|signature| (signature.server, signature.key_id))
 }
 
 /// Gives `check` the key and signature of each required signer. The origin's may be absent, which
@@ -88,4 +90,27 @@ pub fn check_singly(pdu: &Pdu, keys: &Keys) -> Result<(), Invalid> {
 fn trimmed(pdu: &Pdu, keep: impl FnMut(&str, &str) -> bool) -> Pdu {
     let copy = if pdu.needs_whole() { pdu.clone() } else { pdu.redacted() };
     copy.retain_signatures(keep)
+}
+
+#[cfg(test)]
+mod tests {
+    use roomstate_event::{RoomVersion, SigningKey, Template};
+
+    use super::*;
+
+    #[test]
+    fn a_prover_that_has_lost_a_key_still_passes_its_signature_on() {
+        let key = SigningKey::from_seed("a.test", "ed25519:1", [1; 32]);
+        let template = Template {
+            room_id: "!room:a.test".into(),
+            sender: "@ada:a.test".into(),
+            event_type: "m.room.message".into(),
+            content: "{}".into(),
+            ..Template::default()
+        };
+        let event = template.build(RoomVersion::V11).unwrap().sign(&key);
+        let mut keys = Keys::default();
+        keys.insert(key.server(), key.key_id(), key.verifying_key());
+        assert_eq!(check_singly(&attested(&event, &Keys::default(), None), &keys), Ok(()));
+    }
 }
