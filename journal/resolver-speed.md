@@ -59,3 +59,11 @@ Still open:
 What is left is spread thin: SHA-256 12%, unpacking and reading JSON about 25%, the rest cache misses and page
 faults. Going much below means storing the columns or the tries instead of rebuilding them, and the room already
 takes 707 MiB of its 1 GiB of disk.
+
+## The peak that came back
+
+Taking the room in peaked at 662 to 679 MiB at `dc2ab10`, and at 740 at `9cbaeaf`. I blamed the new generational
+collection of arrays and made it run three times as often: 756 and 726 MiB, so that guess was wrong and the change
+was dropped. The same build took 682 MiB with `MALLOC_MMAP_THRESHOLD_=262144`, and the old binary 704 without.
+Without the setting, 133 MiB lay in the `brk` heap. This is the effect that [import.md](import.md) describes.
+Columns that grow in fixed blocks instead of doubling should end it. That is not built.
