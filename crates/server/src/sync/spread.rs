@@ -6,6 +6,7 @@
 //!
 //! A server's first event takes its notary-signed key along, or every resident would fetch it.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -137,14 +138,14 @@ async fn validate(
     Rumour { from, data }: Rumour,
 ) -> Result<Validation, MatrixError> {
     let circle = server.circle(&room);
-    if circle.is_transferring() {
+    let handle = room.clone();
+    let read = errors::blocking(move || Ok(read_message(&data, &handle))).await?;
+    let Some((documents, events)) = read else { return Ok(Validation::Reject) };
+    if circle.is_transferring() && (room.is_joining() || !have_parents(&room, &events).await?) {
         // These events would only wait. The pull that follows this one brings them.
         circle.heard_from(&from, true);
         return Ok(Validation::Ignore);
     }
-    let handle = room.clone();
-    let read = errors::blocking(move || Ok(read_message(&data, &handle))).await?;
-    let Some((documents, events)) = read else { return Ok(Validation::Reject) };
     for document in &documents {
         server.keyring().offer(document).await;
     }
@@ -168,6 +169,16 @@ async fn validate(
         circle.heard_from(&from, true);
     }
     Ok(Validation::Ignore)
+}
+
+/// Whether the events could resolve at once. Amid a backlog, those of our own side can, and
+/// newcomers are waiting for us to vouch for them.
+async fn have_parents(room: &RoomHandle, events: &[Pdu]) -> Result<bool, MatrixError> {
+    let own: HashSet<_> = events.iter().map(Pdu::id).collect();
+    let parents = events.iter().flat_map(Pdu::prev_events).filter(|id| !own.contains(id));
+    let parents: Vec<_> = parents.copied().collect();
+    room.run(Priority::Live, move |room| Ok(parents.iter().all(|id| room.position(id).is_some())))
+        .await
 }
 
 /// Waits until the events have resolved.
