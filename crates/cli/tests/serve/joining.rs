@@ -212,3 +212,17 @@ fn a_server_met_in_one_room_gets_no_copies_of_a_private_other() {
     assert_eq!(create("public").status, 200);
     assert!(parked(5));
 }
+
+#[test]
+fn a_contact_that_is_a_needed_witness_refers_the_newcomer_to_another_resident() {
+    let federation = Federation::new(3, "12");
+    let [contact, witness, other] = [0, 1, 2].map(|index| &*federation.residents[index].name);
+    let node = Node::new().with("--witness", contact).with("--witness", witness);
+    let status = last_status(&federation.join(
+        &node.with("--threshold", "2").started(),
+        &[contact],
+        "verified",
+    ));
+    assert_eq!((&status["basis"], &status["sender"]), (&json!("witnesses"), &json!(other)));
+    assert!(status["witnesses"].as_array().unwrap().contains(&json!(contact)));
+}

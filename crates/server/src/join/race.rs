@@ -163,7 +163,7 @@ impl Race<'_> {
         };
         // A witness does not count for its own certificate, and may be one that is needed. Through
         // any other resident, it does count.
-        if policy.witnesses().contains(&contact) && !std::mem::replace(&mut self.referred, true) {
+        if policy.witnesses().contains(&contact) && !self.referred {
             let is_new = |name: &String| {
                 ServerName::parse(name).is_some()
                     && !policy.witnesses().contains(name)
@@ -172,6 +172,7 @@ impl Race<'_> {
             };
             let referrals: Vec<_> =
                 offer.residents.into_iter().filter(is_new).take(offer::REFERRALS).collect();
+            self.referred = !referrals.is_empty();
             referrals.into_iter().for_each(|name| self.ask(name, Duration::ZERO));
         }
         // A contact that has just caught up on many events is likely to be ahead of the witnesses.
