@@ -39,7 +39,7 @@ sets of keys. What remains is 0.19 s for each hostile invite, from a user who ma
 
 ## What Synapse does that the specification does not say
 
-Beyond the design's list. Each has a line in `crates/rules/tests/cases/`.
+These came as surprises. Each has a line in `crates/rules/tests/cases/`.
 
 - Without power levels, state events need level 50, not 0.
 - Power levels under a state key other than `""` are checked for shape, but never against a predecessor.

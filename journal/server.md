@@ -78,7 +78,7 @@ account of events that wait inside a room is in memory, so each restart grants i
 
 ## Origin notes need no recovery
 
-The design had a server recover its notes from peers after a wipe. But a note says only "these events are mine", and two
+The first plan had a server recover its notes from peers after a wipe. But a note says only "these events are mine", and two
 notes that differ convict nobody. So the server's own note is computed from its events in the room, once it has caught up,
 and is never stored. Other servers' notes are kept as positions, about 3 bytes an event in place of 32. They are fetched
 after a history has been asked for, 32 a minute at most, and not gossiped: 4,000 origins' notes would be most of the

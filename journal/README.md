@@ -1,0 +1,35 @@
+# Journal
+
+Why roomstate is as it is: each entry has a problem, what was tried, the figures, and the wrong guesses.
+Entries are not kept up to date. [docs/](../docs) says how things are now.
+
+## Events and rules
+
+- [event-form.md](event-form.md): how an event is read, held and packed, with exactly one encoding.
+- [signatures.md](signatures.md): checking signatures as libsodium does, singly and in batches.
+- [rules.md](rules.md): reading each event once into 24 bytes, so that the rules never touch a string.
+- [import.md](import.md): reading 1.6 GB of events, in any order, in little memory.
+
+## Resolving
+
+- [states.md](states.md): how states are held, and how merges reuse work.
+- [resolver-speed.md](resolver-speed.md): making it fast. It waits for memory, not for SHA-256.
+- [reference.md](reference.md): testing the incremental resolver against a plain one.
+- [judge.md](judge.md): a real Synapse as the judge of what is right, and what it found.
+- [generator.md](generator.md): making two million events that are accepted, without a resolver.
+
+## Certificates
+
+- [certificates-of-steps.md](certificates-of-steps.md): why the prover is the verifier with a recorder attached.
+- [history-basis.md](history-basis.md): the check that trusts nobody, and why it misses its target for time.
+- [checkpoint-size.md](checkpoint-size.md): keeping `checkpoint` certificates from growing with the room's age.
+- [attacking-the-certificates.md](attacking-the-certificates.md): what an adversary's reading, lying provers and fuzzing found.
+
+## Servers
+
+- [store.md](store.md): SQLite or redb, and how many files.
+- [server.md](server.md): rooms, acknowledgements, copies and overload.
+- [wire.md](wire.md): counting round trips, QUIC, how keys travel and where gossip runs.
+- [spread.md](spread.md): gossip, healing a partition and refilling a disk.
+- [join-under-attack.md](join-under-attack.md): three holes in the verified join, and their fixes.
+- [storm.md](storm.md): the join storm as an instrument, and why its figures can be trusted.
