@@ -157,7 +157,8 @@ fn an_event_that_could_not_be_added_fails_the_batch() {
     assert!(!batch.verify());
 }
 
-/// ed25519-speccheck's twelve edge cases, if they have been put beside the repository.
+/// The twelve edge cases of novifinancial/ed25519-speccheck, if its `cases.json` has been put beside
+/// the repository.
 #[test]
 fn edge_cases_of_ed25519() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");

@@ -1,4 +1,5 @@
-//! The state resolution vectors of the ruma project, if they are in `../shared/vectors`.
+//! The state resolution vectors of the ruma project (ruma/ruma at 0908aaa9). They are not ours, so
+//! they run only if its `fixtures` and `snapshots` are in `../shared/vectors/ruma-state-res`.
 //!
 //! Their events have made-up IDs, so each is rebuilt as a real event first.
 
