@@ -39,7 +39,7 @@ pub use identity::load_or_create_key;
 pub use intake::{Arrival, Incoming, Outcomes, Saved, Source};
 pub use notes::keep_note;
 pub use peers::{Peer, Peers};
-pub use process::{run, run_with};
+pub use process::{run, run_with, termination};
 pub use records::Records;
 pub use rooms::{Draft, LiveRoom, Priority, RoomHandle, Standing, Summary, preload};
 pub use server::{AppState, Server};

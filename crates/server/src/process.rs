@@ -52,8 +52,9 @@ pub fn run_with(
 }
 
 fn start_logging(settings: &LogSettings) -> Result<()> {
-    // The gossip library announces itself once for every room. Naming it in the settings undoes this.
-    let levels = format!("libp2p=warn,{}", settings.level);
+    // The gossip library announces itself for every room, and warns of every message that a slow
+    // neighbour misses, which pulling makes up for. Naming it in the settings undoes this.
+    let levels = format!("libp2p=error,{}", settings.level);
     let levels: Targets = levels.parse().context("cannot use log.level")?;
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false);
     let lines = match settings.json {
@@ -65,8 +66,9 @@ fn start_logging(settings: &LogSettings) -> Result<()> {
     Ok(())
 }
 
+/// From this call on, SIGINT and SIGTERM end the future and not the process.
 #[cfg(unix)]
-fn termination() -> io::Result<impl Future<Output = ()>> {
+pub fn termination() -> io::Result<impl Future<Output = ()>> {
     use tokio::signal::unix::{SignalKind, signal};
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
@@ -78,8 +80,9 @@ fn termination() -> io::Result<impl Future<Output = ()>> {
     })
 }
 
+/// Ends at Ctrl-C.
 #[cfg(not(unix))]
-fn termination() -> io::Result<impl Future<Output = ()>> {
+pub fn termination() -> io::Result<impl Future<Output = ()>> {
     Ok(async { drop(tokio::signal::ctrl_c().await) })
 }
 

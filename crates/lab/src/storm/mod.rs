@@ -28,7 +28,6 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::args::Args;
 use self::cast::Cast;
@@ -73,7 +72,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 /// Plays this host's share, and returns its file of records.
 fn play(args: &Args, hosts: Option<Vec<String>>, folder: &Path) -> Result<PathBuf> {
     let runtime = tokio::runtime::Runtime::new()?;
-    let interrupted = runtime.block_on(async { interruption() })?;
+    let interrupted = runtime.block_on(async { roomstate_server::termination() })?;
     let script = args.script(hosts.as_ref().map(Vec::len))?;
     let schedule = script.schedule()?;
     if let Some((hosts, index)) = hosts.as_ref().zip(args.host_index) {
@@ -164,19 +163,6 @@ fn print_plan(args: &Args, schedule: &Schedule) {
     println!("{}: the last newcomer has arrived", time(schedule.duration_ms));
     let end = Duration::from_millis(schedule.duration_ms) + args.patience() + host::LAST_WAIT;
     println!("{}: the hosts write their last records, and stop", time(end.as_millis() as u64));
-}
-
-/// From this call on, SIGINT and SIGTERM end the future and not the process, which has servers
-/// to kill and folders to remove.
-fn interruption() -> Result<impl Future<Output = ()>> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    })
 }
 
 /// Linux has a whole network of them, so storms that run at the same time need not share ports.
