@@ -1,0 +1,78 @@
+# Keeping the promises while servers fail
+
+`roomstate-lab faults` was written apart from the server, from the promises and the public interface.
+[`docs/promises.md`](../docs/promises.md) says what it checks and has the campaign's figures. This is why it is built
+as it is, and what it found. All runs were on one shared 32-core machine at a load of 30 to 160, so times are rough.
+
+## Real bugs
+
+Each was fixed in the system, and no limit of the checker was moved for it.
+
+| Found by | What happened | The fix | Regression test |
+|---|---|---|---|
+| Seed 1, the very first run | **An acknowledged event was lost**, and 11,063 that descended from it could never resolve. It was waiting for an ancestor, so it was in nobody's log. One server went back to an old disk, and 21 s later the one that had acknowledged it was wiped. Waiting events were taken back only while catching up, and only from peers in reach just then | Configured peers compare a digest of waiting events on every visit. Parked copies are taken back whenever a peer has restarted. A server that is not configured counts as a copy only if it resolved the event, since a wiped server would never ask it | `a_lost_copy_of_a_waiting_event_is_made_again_…` |
+| Seeds 11, 12 and 13 | **A wiped server said that it was ready, and answered 404 for a room.** Its peers listed the room, but the key of its create event could not be fetched at that moment, and the room was passed over. Only rooms under the server's own lost key were guarded | Any listed room under an unknown key keeps it unready | `a_wiped_server_does_not_deny_a_room_…` |
+| Seed 43 | **Certificates that did not verify.** After damage to its records a server still had events, but not their keys, and the prover kept only signatures under keys that it knew | It falls back to the signature under the unknown key | `a_prover_that_has_lost_a_key_…` |
+| Seed 2 | A 409 that named nothing as missing. The event was parked at the first look, and in its room at the second | It looks again | none but the checker: it is a race of microseconds |
+| Seed 1 | A join's certificate was in base64 without padding, which `roomstate verify` refuses | Padded, like every other | the checker, in every run with a witnessed join |
+
+Reading the code for the first one also showed that copies of any room went to any server that had been met.
+
+The first fix narrows a window and does not close it. With one copy, a rebuilt server cannot know what only a
+cut-off peer holds. Waiting for every peer would close it, but then one dead peer keeps all others unready for good.
+The checker still takes the next disk as soon as `/ready` says 200, so a long campaign may yet hit it. `copies = 2`
+is the answer for those who need it.
+
+## Decisions
+
+**Faults come from outside.** Hooks in the server would be exact, but then the tested program is not the shipped one.
+A hundred lines of C in `LD_PRELOAD` give a wrong clock, a full disk and a failing fsync to the real binary.
+
+**A kill does not test fsync, so the library keeps an undo log.** Before each `pwrite` it saves the old bytes, and an
+fsync forgets them. A power cut puts them back, and a torn tail puts back some sectors. Before the cut, fsyncs are slowed to
+30 or 100 ms so that some write is under way.
+
+**Redundancy hides bugs, so the checker takes it away.** With a copy elsewhere, a server that acknowledges before its
+fsync loses nothing, and a cluster that is only inspected at the end looks perfect. Hence: all servers lose power at
+once; a server that comes back is questioned while cut off; a server is held to its *own* earlier answers; nothing
+acknowledged is posted again; and the event before a destroyed disk has a withheld parent, so gossip cannot save it.
+
+**The offline resolution is the same library as the server's.** It shows that faults and orders change nothing, and
+not that the answer is Matrix's. That is the job of the reference resolver and of Synapse.
+
+**Overload is offered on a schedule**, by clients that hang up after 2 s and ignore `Retry-After`. Clients that wait
+for their answers cannot offer ten times what a server takes.
+
+## Planted bugs
+
+`tools/planted-bugs/run` patches a copy of the sources, so that none of them is in `roomstate`. Its runs here were given a
+patched build made by hand. With no bug switched on,
+the patched build passed a run of the same kinds of fault.
+
+| Bug | Caught as | Breaches in one 20 s run |
+|---|---|---|
+| Acknowledge before the fsync | 2: an acknowledged event is called missing | 1,419 |
+| Acknowledge without a copy | 2: acknowledged events are gone | 4 |
+| Cache "not yet resolvable" past a late ancestor | 2: an acknowledged event is called missing | 2 |
+| Guess at a missing ancestor | 4 | 684 |
+| Skip the check against the state | 1 | 30 |
+| Skip catching up | 6 | 4 |
+| Skip counting witnesses | 3: certificates that nobody vouches for | 1,965 |
+
+The last was **missed at first**, for two reasons. It was planted in one of the two places that count witnesses, so it
+changed nothing. And the liar hardly ever got a join: an honest contact was faster, and it lied about one room only. Now
+each newcomer meets the liar alone first. Even so no newcomer was *fooled*, as was expected, because this liar's welcome
+fails an earlier check. Liars that pass every check but the witnesses' are in `cli/tests/serve/deceiving.rs`, without faults.
+
+## What is weak
+
+- **Availability under this much fire.** With a fault every 0.6 s among nine servers, 30 to 60% of all calls are
+  refused, because each start is followed by catching up. A wiped server often took 10 to 20 s to be ready, though its
+  pulls took a second or two: every silent peer gets its timeout first. So a minute has only four to six disk faults.
+- **Overload passes by count, with little to spare for queries.** In one kept run (seed 3), 206 queries and 103 posts
+  a second at the peak became about 140 and 160. The median query then took 1.97 s of its client's 2 s: the queue is
+  bounded by its length, not by its delay.
+- The disk's folder operations count as durable at once, and the proxy has no packets to lose.
+- Flipped bits always hit the same server, which is from then on excused from remembering. It must still be right.
+- A signing key is never lost in these runs.
+- A seed does not replay a run. There is no simulation with a virtual clock and network.
