@@ -32,4 +32,5 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [wire.md](wire.md): counting round trips, QUIC, how keys travel and where gossip runs.
 - [spread.md](spread.md): gossip, healing a partition and refilling a disk.
 - [join-under-attack.md](join-under-attack.md): three holes in the verified join, and their fixes.
+- [faults.md](faults.md): checking the promises while servers fail, and the five bugs that it found.
 - [storm.md](storm.md): the join storm as an instrument, and why its figures can be trusted.
