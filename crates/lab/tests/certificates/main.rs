@@ -11,4 +11,5 @@ mod framing;
 mod honest;
 mod script;
 mod states;
+mod subgraph;
 mod witnesses;
