@@ -1,26 +1,100 @@
 //! Writes honest inputs to `corpus/`, for the fuzzer to start from.
 
-use std::{fs, io};
+use std::error::Error;
+use std::fs;
 
+use roomstate_certificate::Signed;
+use roomstate_event::codec::Write;
+use roomstate_event::{Pdu, base64};
+use roomstate_federation::KeyDocument;
+use roomstate_fuzz::{ROOMS, TARGETS};
 use roomstate_lab::hostile;
+use roomstate_room::{Log, MemoryLog, Room};
+use roomstate_server::join::protocol::{Welcome, write_statements};
+use roomstate_server::sync::chunk::Packer;
+use roomstate_server::witness::protocol::Word;
 
-fn main() -> io::Result<()> {
-    for (room, target) in (0..).zip(roomstate_fuzz::TARGETS.iter()) {
-        write("proofs", room, target.specimens.iter().cloned())?;
-        let events = hostile::room_of(room.into()).pdus.into_iter().flat_map(|pdu| {
+type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
+
+fn main() -> Result {
+    let key = hostile::signing_key("a.test");
+    let document = KeyDocument::publishing(&key, 1).ok_or("no key document")?;
+    let signature = base64::encode([7; 64]);
+    let header = format!(r#"X-Matrix origin="a.test:8448",key="ed25519:1",sig="{signature}""#);
+    write("names", &[], [header, "[::1]:80".into(), ROOMS[0][0].id().to_string()])?;
+    write(
+        "keys",
+        &[],
+        [document.json(), &key.to_file_text(), &hostile::room_of(0).keys.to_json()],
+    )?;
+    write("settings", &[], [include_str!("../../dist/roomstate.toml"), "limits.rooms=10"])?;
+    write("json", &[], ROOMS[0].iter().map(Pdu::to_json))?;
+    let logs = ROOMS.iter().flat_map(|events| [4, 12, 30].map(|length| log_of(&events[..length])));
+    write("log", &[], logs.collect::<Result<Vec<_>>>()?)?;
+
+    for (room, (target, events)) in (0..).zip(TARGETS.iter().zip(ROOMS.iter())) {
+        write("proofs", &[room], &target.specimens)?;
+        write("messages", &[room], messages(events, &target.specimens, &document))?;
+        let forms = events.iter().flat_map(|event| {
             let mut packed = Vec::new();
-            pdu.pack(&mut packed);
-            [packed, pdu.to_json().into_bytes()]
+            event.pack(&mut packed);
+            [packed, event.to_json().into_bytes()]
         });
-        write("events", room, events)?;
+        write("events", &[room], forms)?;
+        let contents = (0..).zip(events).map(|(at, it)| [&[at], it.content().as_bytes()].concat());
+        write("contents", &[room], contents)?;
     }
     Ok(())
 }
 
-fn write(target: &str, room: u8, inputs: impl Iterator<Item = Vec<u8>>) -> io::Result<()> {
+/// The records of a room in which the last but one of these events is missing.
+fn log_of(events: &[Pdu]) -> Result<Vec<u8>> {
+    let mut room = Room::create(events[0].clone(), MemoryLog::default())?;
+    for event in events[..events.len() - 2].iter().chain(events.last()) {
+        room.insert(event)?;
+    }
+    let mut records = Vec::new();
+    room.into_log().scan(&mut |_, record| {
+        records.put_bytes(record);
+        Ok(())
+    })?;
+    Ok(records)
+}
+
+fn messages(events: &[Pdu], specimens: &[Vec<u8>], document: &KeyDocument) -> Vec<Vec<u8>> {
+    let mut messages = vec![format!(r#"{{"heads":["{}"]}}"#, events[0].id()).into_bytes()];
+    for events in events.chunks(3) {
+        let (mut packer, mut gossip) = (Packer::default(), vec![1]);
+        events.iter().for_each(|event| packer.push(event));
+        let chunk = packer.finish();
+        gossip.put_str(document.json());
+        messages.extend([[&gossip[..], &chunk].concat(), chunk]);
+    }
+    for specimen in specimens {
+        // In a list of one, a testimony is an answer to `POST …/testimony`.
+        let mut listed = Vec::new();
+        listed.put_bytes(specimen);
+        messages.push(listed);
+        let Ok(signed) = Signed::from_bytes(specimen) else { continue };
+        let welcome = Welcome {
+            certificate: vec![1],
+            statement: signed.clone(),
+            entries: Default::default(),
+            create: "{}".into(),
+            residents: vec!["a.test".into()],
+        };
+        messages.extend([welcome.to_bytes(), write_statements([&signed, &signed])]);
+        messages.push(Word { signed, behind: 1 }.to_bytes());
+    }
+    messages
+}
+
+fn write(target: &str, room: &[u8], inputs: impl IntoIterator<Item: AsRef<[u8]>>) -> Result {
     let folder = format!("{}/corpus/{target}", env!("CARGO_MANIFEST_DIR"));
     fs::create_dir_all(&folder)?;
-    inputs.enumerate().try_for_each(|(index, input)| {
-        fs::write(format!("{folder}/honest-{room}-{index}"), [&[room], &input[..]].concat())
-    })
+    for (index, input) in inputs.into_iter().enumerate() {
+        let name = format!("{folder}/honest-{}-{index}", room.first().unwrap_or(&0));
+        fs::write(name, [room, input.as_ref()].concat())?;
+    }
+    Ok(())
 }

@@ -7,8 +7,9 @@ use std::sync::LazyLock;
 
 use roomstate_lab::tamper::World;
 
-static WORLDS: LazyLock<Vec<World>> =
-    LazyLock::new(|| (0..6).map(|seed| World::new(seed).expect("a hostile room resolves")).collect());
+static WORLDS: LazyLock<Vec<World>> = LazyLock::new(|| {
+    (0..6).map(|seed| World::new(seed).expect("a hostile room resolves")).collect()
+});
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&room, twists)) = input.split_first() else { return };

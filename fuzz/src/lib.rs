@@ -2,8 +2,15 @@
 
 use std::sync::LazyLock;
 
+use roomstate_event::Pdu;
+use roomstate_lab::hostile;
 use roomstate_lab::tamper::Target;
 
-/// A hostile room of each version.
-pub static TARGETS: LazyLock<[Target; 3]> =
-    LazyLock::new(|| [0, 1, 2].map(|seed| Target::new(seed, 20).expect("these rooms have merges")));
+/// A hostile room of each version. The last one's certificates have lists of citers.
+pub static TARGETS: LazyLock<[Target; 3]> = LazyLock::new(|| {
+    [0, 1, 149].map(|seed| Target::new(seed, 20).expect("these rooms have merges"))
+});
+
+/// The events of a hostile room of each version.
+pub static ROOMS: LazyLock<[Vec<Pdu>; 3]> =
+    LazyLock::new(|| [0, 1, 2].map(|seed| hostile::room_of(seed).pdus));

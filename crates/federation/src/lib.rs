@@ -22,7 +22,7 @@ pub use gossip::{Gossip, MAX_MESSAGE_BYTES, Rumour, Validation};
 pub use keyring::{KeyDocument, KeyName, Keyring, SaveDocument};
 pub use listener::{Limits, Listener, read_body};
 pub use name::ServerName;
-pub use signed::Signed;
+pub use signed::{Claim, Signed};
 pub use tls::{Identity, TlsError};
 
 /// Milliseconds since the Unix epoch, which is how Matrix tells the time.

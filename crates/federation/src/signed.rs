@@ -129,7 +129,7 @@ pub(crate) fn authorization(covered: &Covered, key: &SigningKey) -> Result<Strin
 
 /// An `Authorization` header, not yet checked.
 #[derive(Debug, PartialEq)]
-struct Claim {
+pub struct Claim {
     origin: String,
     destination: Option<String>,
     key_id: String,
@@ -137,7 +137,8 @@ struct Claim {
 }
 
 impl Claim {
-    fn parse(header: &str) -> Option<Self> {
+    /// Reads the header's value, in any style that servers send.
+    pub fn parse(header: &str) -> Option<Self> {
         let (scheme, parameters) = header.split_once(' ')?;
         let parameter = |wanted: &str| {
             let mut pairs = parameters.split(',').filter_map(|pair| pair.split_once('='));

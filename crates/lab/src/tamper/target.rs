@@ -40,7 +40,9 @@ impl Target {
         let hostile::HostileRoom { pdus, mut keys } = hostile::room_of(seed);
         let mut room = Room::create(pdus[0].clone(), MemoryLog::default())?;
         pdus.iter().try_for_each(|pdu| room.insert(pdu).map(drop))?;
-        for key in [SENDER, WITNESS, LIAR].map(signing_key) {
+        // A key for this room alone, so that `statements` is all that was ever signed with it.
+        let witness = SigningKey::from_seed(WITNESS, "ed25519:1", *pdus[0].id().as_bytes());
+        for key in [&signing_key(SENDER), &signing_key(LIAR), &witness] {
             keys.insert(key.server(), key.key_id(), key.verifying_key());
         }
         let Some(merge) = pdus.iter().skip(position).find(|pdu| pdu.prev_events().len() > 1) else {
@@ -59,7 +61,7 @@ impl Target {
             checkpoint: Checkpoint { create: room.create_id(), seals },
             sender: signing_key(SENDER),
         };
-        target.add_steps(&mut room, merge)?;
+        target.add_steps(&mut room, merge, &witness)?;
         target.add_histories(&mut room, &pdus)?;
         target.add_chunks(&mut room)?;
         target.add_disputes(&mut room, merge)?;
@@ -128,10 +130,15 @@ impl Target {
         Ok(())
     }
 
-    fn add_steps(&mut self, room: &mut Room<MemoryLog>, merge: &Pdu) -> Result<()> {
-        let (at, witness) = (&self.truth.at, signing_key(WITNESS));
+    fn add_steps(
+        &mut self,
+        room: &mut Room<MemoryLog>,
+        merge: &Pdu,
+        witness: &SigningKey,
+    ) -> Result<()> {
+        let at = &self.truth.at;
         for statement in self.statements.clone() {
-            let signed = statement.sign(&witness);
+            let signed = statement.sign(witness);
             self.specimens.push(signed.to_bytes());
             let anchor =
                 Anchor { claim: signed.statement.claim, signatures: vec![signed.signature] };
@@ -153,7 +160,7 @@ impl Target {
             &self.keys,
             &self.sender,
         )?);
-        let testimony = Testimony::new(room.create_id(), room.record(&merge.id())?, &witness);
+        let testimony = Testimony::new(room.create_id(), room.record(&merge.id())?, witness);
         self.specimens.push(testimony.to_bytes());
         Ok(())
     }

@@ -24,6 +24,7 @@ use tokio::sync::{Notify, Semaphore};
 
 pub use self::circle::Circle;
 pub use self::protocol::{Heads, Remote, Tally, room_path};
+pub use self::spread::read_message;
 use crate::{AppState, RoomHandle, Server, Settings};
 
 const MAX_VISITS: usize = 128;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use roomstate_event::codec::{Reader, Write};
-use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu};
+use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, RoomVersion};
 use roomstate_federation::{
     Gossip, KeyDocument, Keyring, MAX_MESSAGE_BYTES, MatrixError, Rumour, Validation,
 };
@@ -111,12 +111,17 @@ fn write_messages(
     Ok(messages)
 }
 
-fn read_message(message: &[u8], room: &RoomHandle) -> Option<(Vec<KeyDocument>, Vec<Pdu>)> {
+/// Reads a gossip message from anybody: key documents, then a chunk. No signature is checked.
+pub fn read_message(
+    message: &[u8],
+    version: RoomVersion,
+    room_id: &str,
+) -> Option<(Vec<KeyDocument>, Vec<Pdu>)> {
     let mut input = Reader::new(message);
     let count = input.count(MAX_DOCUMENTS).ok()?;
     let documents =
         (0..count).map(|_| KeyDocument::parse(input.str().ok()?)).collect::<Option<_>>()?;
-    let events = chunk::unpack(input.rest(), room.version(), room.room_id()).ok()?;
+    let events = chunk::unpack(input.rest(), version, room_id).ok()?;
     (!events.is_empty()).then_some((documents, events))
 }
 
@@ -138,8 +143,8 @@ async fn validate(
     Rumour { from, data }: Rumour,
 ) -> Result<Validation, MatrixError> {
     let circle = server.circle(&room);
-    let handle = room.clone();
-    let read = errors::blocking(move || Ok(read_message(&data, &handle))).await?;
+    let (version, room_id) = (room.version(), room.room_id().to_owned());
+    let read = errors::blocking(move || Ok(read_message(&data, version, &room_id))).await?;
     let Some((documents, events)) = read else { return Ok(Validation::Reject) };
     if circle.is_transferring() && (room.is_joining() || !have_parents(&room, &events).await?) {
         // These events would only wait. The pull that follows this one brings them.

@@ -1,0 +1,33 @@
+//! What servers say to each other in sync, gossip, joins and disputes.
+
+#![no_main]
+
+use roomstate_event::Pdu;
+use roomstate_server::join::protocol::{Welcome, read_statements, write_statements};
+use roomstate_server::sync::chunk::{Packer, unpack};
+use roomstate_server::sync::{Heads, read_message};
+use roomstate_server::witness::protocol::{Question, Word, read_testimonies, write_testimonies};
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let Some((&room, bytes)) = input.split_first() else { return };
+    let create = &roomstate_fuzz::ROOMS[usize::from(room) % 3][0];
+    let (version, room_id) = (create.version(), create.room_id());
+    if let Ok(events) = unpack(bytes, version, room_id) {
+        let mut packer = Packer::default();
+        events.iter().for_each(|event| packer.push(event));
+        let again = unpack(&packer.finish(), version, room_id).unwrap();
+        assert!(again.iter().map(Pdu::to_json).eq(events.iter().map(Pdu::to_json)));
+    }
+    read_message(bytes, version, room_id);
+    if let Ok(welcome) = Welcome::from_bytes(bytes) {
+        assert_eq!(welcome.to_bytes(), bytes);
+    }
+    if let Ok(word) = Word::from_bytes(bytes) {
+        assert_eq!(word.to_bytes(), bytes);
+    }
+    if let Ok(statements) = read_statements(bytes) {
+        assert_eq!(write_statements(&statements), bytes);
+    }
+    assert!(bytes.starts_with(&write_testimonies(read_testimonies(bytes))));
+    let _ = (serde_json::from_slice::<Question>(bytes), serde_json::from_slice::<Heads>(bytes));
+});
