@@ -28,6 +28,25 @@ impl Leaves for Slots {
     }
 }
 
+/// A leaf is `slot << 8` alone, and a model has its value. So it is with the counts of a closure.
+struct Valued<'a>(&'a Model);
+
+impl Leaves for Valued<'_> {
+    type Contents = u32;
+
+    fn path(&self, leaf: u32) -> Path {
+        Slots.path(leaf)
+    }
+
+    fn contents(&self, leaf: u32) -> u32 {
+        self.0.get(&((leaf >> 8) as u8)).copied().unwrap_or(leaf | 0xff)
+    }
+
+    fn hash(&self, contents: &u32) -> Hash {
+        Slots.hash(contents)
+    }
+}
+
 type Model = BTreeMap<u8, u32>;
 type Batch = BTreeMap<u8, Option<u8>>;
 
@@ -100,6 +119,27 @@ proptest! {
         prop_assert_eq!(roomstate_trie::Nodes::hash(&view, root), expected);
         forest.release(versions.iter().map(|version| version.0).chain([root]));
         prop_assert_eq!(forest.branches(), 0);
+    }
+
+    #[test]
+    fn blending_hashes_a_leaf_again_when_only_its_meaning_changes(
+        batches in batches(),
+        picks in any::<[usize; 3]>(),
+    ) {
+        let versions = versions(&mut Forest::default(), batches);
+        let [first, second, wanted] = picks.map(|pick| &versions[pick % versions.len()].1);
+        let changes = |from: &Model, to: &Model| {
+            let differing = (0..40).filter(|slot| from.get(slot) != to.get(slot));
+            differing.map(|slot| (u32::from(slot) << 8, to.contains_key(&slot))).collect()
+        };
+        let mut forest = Forest::default();
+        let roots = [first, second].map(|model| {
+            forest.view(Valued(model)).update(Root::EMPTY, changes(&Model::new(), model))
+        });
+        let mut view = forest.view(Valued(wanted));
+        let root = view.blend(roots, [first, second].map(|model| changes(model, wanted)));
+        let expected = subtree_hash(&hashed(wanted.values().copied()), 0);
+        prop_assert_eq!(roomstate_trie::Nodes::hash(&view, root), expected);
     }
 
     #[test]
