@@ -1,9 +1,10 @@
 //! `roomstate join`: run a server for as long as it takes to join a room.
 
-use std::fmt;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
 use std::process::ExitCode;
 use std::sync::{Arc, mpsc};
+use std::{fmt, fs};
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
@@ -18,10 +19,11 @@ use crate::serve;
 #[group(id = "join")]
 #[command(
     after_help = "The contacts fetch this server's key, so they must be able to reach --name. \
-    With --trial and no --name, a free loopback port is used. Run it again to take up an \
-    interrupted join, and run `roomstate serve` on the same folder to stay in the room.\n\n\
+    With --trial and no --name, a free loopback port is used, and kept in DIR/trial.name. Run it \
+    again to take up an interrupted join, and run `roomstate serve` with the same name and folder \
+    to stay in the room.\n\n\
     Example:\n  roomstate join '!room' --via a.example --via b.example --name me.example \\\n    \
-    --witness w1.example --witness w2.example --witness w3.example"
+    --witness w1.example --witness w2.example --witness w3.example --notary n.example"
 )]
 pub struct Args {
     /// The room's ID.
@@ -48,8 +50,15 @@ struct Report(JoinStatus);
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut settings = serve::settings(args.server)?;
     if settings.name.is_empty() && settings.federation.allow_private_addresses {
-        settings.listen = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+        settings.listen = trial_address(&settings.data)
+            .with_context(|| format!("cannot use {}", settings.data.display()))?;
         settings.name = settings.listen.to_string();
+    }
+    if !settings.name.is_empty() && settings.federation.notaries.is_empty() {
+        tell(format_args!(
+            "warning: with no --notary, keep this server running after the join (`roomstate serve`). \
+             A server that cannot fetch its key cannot get past its join event."
+        ));
     }
     let defaults = Settings::default();
     if settings.api_listen == defaults.api_listen {
@@ -72,7 +81,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if end.is_err() {
         return serve::exit_code(end);
     }
-    outcome.try_recv().context("interrupted; run it again to go on")?
+    outcome.try_recv().ok().context("interrupted; run it again to go on")?
+}
+
+/// A free loopback address. It is the server's name too, so the folder remembers it for the next run.
+fn trial_address(data: &Path) -> Result<SocketAddr> {
+    let file = data.join("trial.name");
+    if file.exists() {
+        return Ok(fs::read_to_string(file)?.trim().parse()?);
+    }
+    let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+    fs::create_dir_all(data)?;
+    fs::write(file, format!("{address}\n"))?;
+    Ok(address)
 }
 
 /// Prints each stage as it passes, and progress in between.
