@@ -10,7 +10,7 @@ use roomstate_trie::ProofError;
 pub enum Invalid {
     /// The bytes are not the one encoding of anything.
     #[error("malformed: {0}")]
-    Malformed(#[from] DecodeError),
+    Malformed(DecodeError),
     /// It was made under other rules, and says nothing about these.
     #[error("made under rule set {0}, and this is rule set {RULE_SET}")]
     OtherRuleSet(u8),
@@ -73,6 +73,13 @@ pub enum Invalid {
     /// A chunk does not fit the state hash.
     #[error(transparent)]
     Proof(#[from] ProofError),
+}
+
+// Not `#[from]`: that makes it the source too, and a chain of errors would say it twice.
+impl From<DecodeError> for Invalid {
+    fn from(error: DecodeError) -> Self {
+        Self::Malformed(error)
+    }
 }
 
 pub(crate) fn require(holds: bool, otherwise: &'static str) -> Result<(), DecodeError> {

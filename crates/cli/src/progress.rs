@@ -10,6 +10,8 @@ use crate::output::tell;
 
 const STEP_BYTES: u64 = 1 << 20;
 const LINE_INTERVAL: Duration = Duration::from_secs(5);
+/// A wrong file or a missing key can spoil every line. A log gets them all, and a terminal these.
+const BAD_LINES_SHOWN: u64 = 20;
 
 /// Shows bad lines, and progress: a bar on a terminal, and elsewhere a line every few seconds.
 pub struct Reporter {
@@ -54,7 +56,11 @@ impl Reporter {
 impl Observer for Reporter {
     fn bad_line(&mut self, line: u64, error: LineError) {
         self.bad_lines += 1;
-        self.bar.suspend(|| tell(format_args!("line {line}: {error}")));
+        if self.bar.is_hidden() || self.bad_lines <= BAD_LINES_SHOWN {
+            self.bar.suspend(|| tell(format_args!("line {line}: {error}")));
+        } else if self.bad_lines == BAD_LINES_SHOWN + 1 {
+            self.bar.suspend(|| tell(format_args!("… and more: `2> FILE` lists them all")));
+        }
     }
 
     fn progress(&mut self, stage: Stage, bytes_read: u64) {

@@ -57,7 +57,11 @@ where
         }
         let stapled = text(&parts.headers, STAPLED_KEY);
         let Some(key) = keyring.request_key(&claim.origin, &claim.key_id, stapled).await else {
-            let message = format!("cannot find key {} of {}", claim.key_id, claim.origin);
+            let message = format!(
+                "cannot get the key {} from {} or a notary: is it in reach, with a TLS certificate \
+                 that this server accepts?",
+                claim.key_id, claim.origin
+            );
             let retry_after = Duration::from_secs(1).as_millis() as u64;
             return Err(MatrixError::unauthorized(message).with("retry_after_ms", retry_after));
         };

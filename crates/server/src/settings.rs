@@ -131,15 +131,14 @@ impl Settings {
         for (variable, text) in environment {
             let Some(key) = variable.strip_prefix(ENVIRONMENT_PREFIX) else { continue };
             // Other tools may share the prefix, so a name that is not a setting is passed over.
-            if let Some(entry) = entry(&mut tree, &key.to_lowercase().replace("__", ".")) {
-                set(entry, &text).with_context(|| format!("cannot use {variable}"))?;
-            }
+            apply(&mut tree, &key.to_lowercase().replace("__", "."), &text)
+                .with_context(|| format!("cannot use {variable}"))?;
         }
         for (key, text) in overrides {
-            let entry = entry(&mut tree, &key).with_context(|| format!("no setting is {key}"))?;
-            set(entry, &text).with_context(|| format!("cannot use {key}={text}"))?;
+            ensure!(entry(&mut tree, &key).is_some(), "there is no setting called {key}");
+            apply(&mut tree, &key, &text).with_context(|| format!("cannot use {key}={text}"))?;
         }
-        serde_json::from_value(tree).context("cannot use the settings")
+        Ok(serde_json::from_value(tree)?)
     }
 
     /// Refuses settings that a server must not start with.
@@ -188,6 +187,15 @@ impl WitnessSettings {
         };
         Policy::new(self.servers.clone(), threshold).map(Some).map_err(anyhow::Error::msg)
     }
+}
+
+/// Changes one setting, if there is such a one, and checks at once, so that an error can name it.
+fn apply(tree: &mut Value, dotted_key: &str, text: &str) -> Result<()> {
+    if let Some(entry) = entry(tree, dotted_key) {
+        set(entry, text)?;
+        Settings::deserialize(&*tree)?;
+    }
+    Ok(())
 }
 
 fn entry<'tree>(tree: &'tree mut Value, dotted_key: &str) -> Option<&'tree mut Value> {

@@ -56,7 +56,7 @@ pub struct Args {
     /// At least 10 [default: by --scale, or one for each host].
     #[arg(long, help_heading = "Size")]
     residents: Option<usize>,
-    /// [default: three for each resident].
+    /// Empty servers that join [default: three for each resident].
     #[arg(long, help_heading = "Size")]
     newcomers: Option<usize>,
     /// How long newcomers keep arriving [default: by --scale, but 90 s or more with a partition].
