@@ -56,8 +56,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     if !settings.name.is_empty() && settings.federation.notaries.is_empty() {
         tell(format_args!(
-            "warning: with no --notary, keep this server running after the join (`roomstate serve`). \
-             A server that cannot fetch its key cannot get past its join event."
+            "warning: with no --notary, a join stalls at any event whose server is gone. Later ones \
+             will stall at this one, unless you keep this server running (`roomstate serve`)."
         ));
     }
     let defaults = Settings::default();
