@@ -120,6 +120,23 @@ fn wrong_answers_and_bad_certificates_are_noticed() {
 }
 
 #[test]
+fn a_fooled_newcomer_is_noticed() {
+    expect(&[Promise::RightState], |it| {
+        it.answer(3, Place::Before(it.last())).state_hash.insert(0, '0');
+        it.record.calls.last_mut().unwrap().asked = Asked::Join;
+    });
+}
+
+#[test]
+fn a_refusal_does_not_hide_that_a_server_ended_on_old_heads() {
+    expect(&[Promise::Converges], |it| {
+        it.record.calls.retain(|call| call.server != 2);
+        it.answer(2, Place::After(vec![it.events[0].id()]));
+        it.call(2, Asked::Current, Got::Busy { retry_hint: true });
+    });
+}
+
+#[test]
 fn forgetting_is_noticed() {
     expect(&[Promise::NothingLost], |it| {
         it.call(0, Asked::StateAt(it.events[3].id()), Got::Unknown)
