@@ -3,11 +3,17 @@
 //! Keys and events are numbered densely, so a state and its closure are just two arrays. Reading,
 //! changing and comparing them needs no hashing, and touches far less memory than a Merkle trie.
 
+use std::hash::BuildHasher;
 use std::ops::ControlFlow;
+
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 
 const BITS: u32 = 4;
 const WIDTH: usize = 1 << BITS;
 const TOP_SHIFT: u32 = 6 * BITS;
+/// A write of this many changes looks for equal nodes before it makes any.
+const LARGE_WRITE: usize = 64;
 
 /// How long every array is.
 pub const LENGTH: usize = 1 << (TOP_SHIFT + BITS);
@@ -24,6 +30,12 @@ pub struct Arrays {
     is_old: Vec<bool>,
     /// How many nodes were in use after the last full collection.
     survivors: usize,
+    /// The nodes of large writes and their levels, by their contents.
+    /// The merges of one heal come to nearly the same
+    /// state by different ways. Without sharing, each would take megabytes, and be slow to compare.
+    shared: HashTable<(u32, u32)>,
+    has_young_shared: bool,
+    hasher: RandomState,
 }
 
 /// One array. The default is all zeros.
@@ -43,6 +55,9 @@ impl Default for Arrays {
             young: Vec::new(),
             is_old: Vec::new(),
             survivors: 0,
+            shared: HashTable::new(),
+            has_young_shared: false,
+            hasher: RandomState::default(),
         }
     }
 }
@@ -60,10 +75,11 @@ impl Arrays {
         changes: &[T],
         read: impl Fn(&T) -> (usize, u32) + Copy,
     ) -> Array {
-        if changes.is_empty() {
-            array
-        } else {
-            Array(self.set_below(array.0, TOP_SHIFT, changes, read))
+        let add = |arrays: &mut Self, node, _| arrays.add(node);
+        match changes.len() {
+            0 => array,
+            1..LARGE_WRITE => Array(self.set_below(array.0, TOP_SHIFT, changes, read, add)),
+            _ => Array(self.set_below(array.0, TOP_SHIFT, changes, read, Self::share)),
         }
     }
 
@@ -100,6 +116,10 @@ impl Arrays {
         self.is_old.resize(self.nodes.len(), false);
         self.mark(live);
         self.young.retain(|&node| !self.is_old[node as usize]);
+        if is_full || self.has_young_shared {
+            self.shared.retain(|(node, _)| self.is_old[*node as usize]);
+            self.has_young_shared = false;
+        }
         self.free.append(&mut self.young);
         if is_full {
             self.survivors = self.used();
@@ -133,15 +153,19 @@ impl Arrays {
         shift: u32,
         changes: &[T],
         read: impl Fn(&T) -> (usize, u32) + Copy,
+        add: impl Fn(&mut Self, Node, u32) -> u32 + Copy,
     ) -> u32 {
         let mut copy = self.nodes[node as usize];
         for run in changes.chunk_by(|a, b| read(a).0 >> shift == read(b).0 >> shift) {
             let (index, value) = read(&run[0]);
             let child = &mut copy.0[slot(index, shift)];
-            *child =
-                if shift == 0 { value } else { self.set_below(*child, shift - BITS, run, read) };
+            *child = if shift == 0 {
+                value
+            } else {
+                self.set_below(*child, shift - BITS, run, read, add)
+            };
         }
-        self.add(copy)
+        add(self, copy, shift)
     }
 
     fn assign_below(&mut self, node: u32, shift: u32, values: &[u32]) -> u32 {
@@ -152,6 +176,20 @@ impl Arrays {
                 if shift == 0 { part[0] } else { self.assign_below(old[slot], shift - BITS, part) };
         }
         if new == old { node } else { self.add(Node(new)) }
+    }
+
+    /// Only nodes of one level are shared: a leaf's values must never pass for children.
+    fn share(&mut self, node: Node, shift: u32) -> u32 {
+        let hash = self.hasher.hash_one(node.0);
+        let is_equal = |&(at, level): &_| level == shift && self.nodes[at as usize].0 == node.0;
+        if let Some(&(equal, _)) = self.shared.find(hash, is_equal) {
+            return equal;
+        }
+        let place = self.add(node);
+        let rehash = |&(at, _): &_| self.hasher.hash_one(self.nodes[at as usize].0);
+        self.shared.insert_unique(hash, (place, shift), rehash);
+        self.has_young_shared = true;
+        place
     }
 
     fn add(&mut self, node: Node) -> u32 {

@@ -6,6 +6,7 @@
 mod arrays;
 mod events;
 mod hashing;
+mod pairing;
 mod prefetch;
 mod reading;
 mod recall;

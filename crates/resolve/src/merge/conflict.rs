@@ -160,9 +160,13 @@ impl Conflict {
 
         let mut touched = sorted(touched);
         self.subgraph.forget_hints();
-        if has_subgraph && self.update_subgraph_ends(world, first, &touched)? {
+        let changed_ends =
+            if has_subgraph { self.update_subgraph_ends(world, first, &touched)? } else { vec![] };
+        if !changed_ends.is_empty() {
             let undecided = self.events.iter().filter(|(_, it)| it.citers > 0 && !it.is_disputed());
-            touched = sorted(touched.into_iter().chain(undecided.map(|(&event, _)| event)));
+            let undecided = undecided.map(|(&event, _)| event);
+            touched.extend(Subgraph::possibly_above(world, first, &changed_ends, undecided)?);
+            touched = sorted(touched);
         }
         self.settle(world, first, touched, has_subgraph)
     }
@@ -210,14 +214,14 @@ impl Conflict {
 
     /// A path of the conflicted subgraph leaves the auth difference only on its way down to a
     /// conflicted event that all parents have, and that has a citer which they all have too. The
-    /// count shows whether there is one. Returns whether the set of such ends has changed.
+    /// count shows whether there is one. Returns the events that began or ceased to be ends.
     fn update_subgraph_ends<W: World>(
         &mut self,
         world: &mut W,
         first: W::State,
         touched: &[Event],
-    ) -> Result<bool, W::Error> {
-        let mut changed = false;
+    ) -> Result<Vec<Event>, W::Error> {
+        let mut changed = Vec::new();
         for &event in touched {
             let standing = self.events[&event];
             let mut is_end = standing.conflicted && standing.presence == Presence::AllOrNone;
@@ -225,7 +229,7 @@ impl Conflict {
                 let in_state = u32::from(world.entry(first, key)? == Some(event));
                 is_end = world.count(first, event)? > standing.citers_in_first + in_state;
             }
-            changed |= self.subgraph.set_end(world, event, is_end)?;
+            changed.extend(self.subgraph.set_end(world, event, is_end)?.then_some(event));
         }
         Ok(changed)
     }
