@@ -225,3 +225,30 @@ impl Arrays {
 fn slot(index: usize, shift: u32) -> usize {
     index >> shift & (WIDTH - 1)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn write(arrays: &mut Arrays, changes: &[(usize, u32)]) -> Array {
+        arrays.set(Array::default(), changes, |change| *change)
+    }
+
+    #[test]
+    fn equal_large_writes_share_their_nodes_but_never_a_freed_one() {
+        let mut arrays = Arrays::default();
+        let changes: Vec<_> = (0..LARGE_WRITE).map(|at| (100 * at, at as u32 + 1)).collect();
+        assert_eq!(write(&mut arrays, &changes), write(&mut arrays, &changes));
+
+        arrays.collect([]);
+        let again = write(&mut arrays, &changes);
+        (0..100).for_each(|at| _ = write(&mut arrays, &[(at, 7)]));
+        assert!(changes.iter().all(|&(at, value)| arrays.get(again, at) == value));
+    }
+
+    #[test]
+    fn a_leaf_is_not_shared_with_a_branch_of_the_same_numbers() {
+        let (mut arrays, node) = (Arrays::default(), Node([1; WIDTH]));
+        assert_ne!(arrays.share(node, 0), arrays.share(node, BITS));
+    }
+}

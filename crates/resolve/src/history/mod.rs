@@ -6,7 +6,6 @@
 mod arrays;
 mod events;
 mod hashing;
-mod pairing;
 mod prefetch;
 mod reading;
 mod recall;

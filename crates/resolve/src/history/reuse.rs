@@ -3,25 +3,22 @@
 //! After a partition heals, hundreds of merges meet nearly the same conflict. A large [`Merge`] is
 //! therefore kept, and shifted to the next parents that are close to its own.
 
+use std::ops::ControlFlow;
+
 use hashbrown::HashMap;
+use roomstate_rules::Key;
 use smallvec::SmallVec;
 
-use super::pairing::{Differences, Pairing};
 use super::{History, Snapshot, StateId};
+use crate::Event;
 use crate::merge::Merge;
 
 /// A smaller conflict is resolved anew faster than a similar one is found.
 const SMALLEST_KEPT: usize = 32;
 const MOST_KEPT: usize = 8;
-/// In one kept merge, and in all together. Each event costs about 150 bytes.
-const LARGEST_KEPT: usize = 400_000;
-/// In all the smaller ones together.
-const MOST_EVENTS_KEPT: usize = 170_000;
-/// A shift costs about this much more for each change than a new merge does for each event.
-const SHIFT_COST: usize = 4;
+/// In all the kept merges together. Each event costs about 150 bytes.
+const MOST_EVENTS_KEPT: usize = 400_000;
 const MOST_RESULTS: usize = 1024;
-/// Parents that differ in about this many places, or fewer, are one strand.
-const STRAND: usize = 1024;
 /// Pairing up old and new parents is quadratic.
 const MOST_PARENTS: usize = 20;
 
@@ -40,13 +37,13 @@ struct Kept {
     resolved: StateId,
 }
 
-/// A merge, its parents in its own order, and what they resolve to.
-type Merged = (Merge, Vec<Snapshot>, Snapshot);
-
-impl Kept {
-    fn is_worth_shifting(&self, changes: usize) -> bool {
-        changes < SMALLEST_KEPT || changes * SHIFT_COST < self.merge.size()
-    }
+/// Where new parents differ from those of a kept merge.
+#[derive(Default)]
+struct Shift {
+    /// The new parents, the counterpart of the old first parent first.
+    parents: Vec<Snapshot>,
+    keys: Vec<Key>,
+    events: Vec<Event>,
 }
 
 impl Reuse {
@@ -55,22 +52,14 @@ impl Reuse {
         self.kept.iter().flat_map(|kept| kept.parents.iter().copied().chain([kept.resolved]))
     }
 
-    fn sizes(&self) -> impl Iterator<Item = usize> {
-        self.kept.iter().map(|kept| kept.merge.size())
-    }
-
     fn keep(&mut self, kept: Kept) {
-        if !(SMALLEST_KEPT..=LARGEST_KEPT).contains(&kept.merge.size())
+        if !(SMALLEST_KEPT..=MOST_EVENTS_KEPT).contains(&kept.merge.size())
             || kept.parents.len() > MOST_PARENTS
         {
             return;
         }
         self.kept.push(kept);
-        // A huge merge is outside the lower limit, or the next small one would evict it.
-        while self.sizes().filter(|&size| size <= MOST_EVENTS_KEPT).sum::<usize>()
-            > MOST_EVENTS_KEPT
-            || self.sizes().sum::<usize>() > LARGEST_KEPT
-        {
+        while self.kept.iter().map(|kept| kept.merge.size()).sum::<usize>() > MOST_EVENTS_KEPT {
             self.kept.remove(0);
         }
         if self.kept.len() > MOST_KEPT {
@@ -100,12 +89,16 @@ impl History {
             return resolved;
         };
         let (merge, parents, resolved) = match self.find_similar(&reuse.kept, &parents) {
-            Ok((at, first, differences)) => {
-                let Kept { merge, resolved, .. } = reuse.kept.remove(at);
+            Some((at, Shift { parents, keys, events })) => {
+                let Kept { mut merge, resolved, .. } = reuse.kept.remove(at);
                 let resolved = self.snapshot(resolved);
-                self.shift(merge, resolved, first, parents, differences)
+                let Ok(resolved) = merge.shift(self, resolved, &parents, &keys, &events);
+                (merge, parents, resolved)
             }
-            Err(strands) => self.merge_afresh(parents, strands),
+            None => {
+                let Ok((merge, resolved)) = Merge::new(self, &parents);
+                (merge, parents, resolved)
+            }
         };
         self.conflicts_met += merge.size() as u64;
         let parents = parents.iter().map(Snapshot::id).collect();
@@ -118,70 +111,73 @@ impl History {
         resolved
     }
 
-    /// Many parents are mostly a few strands. Only one of each meets the large conflict.
-    fn merge_afresh(&mut self, parents: Vec<Snapshot>, strands: Pairing) -> Merged {
-        let firsts = strands.samples();
-        if firsts.len() == 1 || firsts.len() == parents.len() {
-            let Ok((merge, resolved)) = Merge::new(self, &parents);
-            return (merge, parents, resolved);
-        }
-        let Ok((merge, resolved)) = Merge::new(self, &firsts);
-        self.shift(merge, resolved, firsts[0], parents, strands.differences)
-    }
-
-    fn shift(
-        &mut self,
-        mut merge: Merge,
-        resolved: Snapshot,
-        first: Snapshot,
-        mut parents: Vec<Snapshot>,
-        Differences { mut keys, mut events }: Differences,
-    ) -> Merged {
-        parents.sort_by_key(|parent| *parent != first);
-        keys.sort_unstable();
-        keys.dedup();
-        events.sort_unstable();
-        events.dedup();
-        let Ok(resolved) = merge.shift(self, resolved, &parents, &keys, &events);
-        (merge, parents, resolved)
-    }
-
-    /// Looks ever further afield, until starting afresh would be no more work. Gives the kept
-    /// merge, the counterpart of its first parent, and where the parents differ from its own.
-    /// Failing that, gives the parents' strands.
-    fn find_similar(
-        &mut self,
-        kept: &[Kept],
-        parents: &[Snapshot],
-    ) -> Result<(usize, Snapshot, Differences), Pairing> {
-        let mut strands = Pairing::of(&[], parents);
-        let largest = kept.iter().map(|kept| kept.merge.size()).max().unwrap_or(0);
-        if parents.len() > MOST_PARENTS || (largest == 0 && parents.len() == 2) {
-            return Err(strands);
-        }
-        let mut pairings: Vec<_> = kept.iter().map(|_| None).collect();
+    /// Looks ever further afield, until starting afresh would be no more work.
+    fn find_similar(&mut self, kept: &[Kept], parents: &[Snapshot]) -> Option<(usize, Shift)> {
+        let largest = kept.iter().map(|kept| kept.merge.size()).max()?;
         let mut limit = SMALLEST_KEPT / 2;
-        while limit < (largest / SHIFT_COST).max(STRAND + 1) {
-            let is_small = if limit <= STRAND {
-                strands.connect(self, 2 * limit)
-            } else {
-                Pairing::of(&[], &strands.samples()).connect(self, 2 * limit)
+        while limit < largest && parents.len() <= MOST_PARENTS {
+            let is_small = |&other| {
+                self.add_differences([parents[0], other], 2 * limit, &mut Shift::default())
             };
-            if is_small {
+            if parents[1..].iter().all(is_small) {
                 break;
             }
-            for at in (0..kept.len()).rev().filter(|&at| kept[at].is_worth_shifting(limit)) {
-                let pairing = pairings[at].get_or_insert_with(|| {
-                    let old = kept[at].parents.iter().map(|&state| self.snapshot(state));
-                    Pairing::of(&Vec::from_iter(old), parents)
-                });
-                pairing.connect(self, limit);
-                if let Some(first) = pairing.counterpart_of_first() {
-                    return Ok((at, first, std::mem::take(&mut pairing.differences)));
+            for (at, kept) in
+                kept.iter().enumerate().rev().filter(|(_, kept)| kept.merge.size() > limit)
+            {
+                let old: Vec<_> = kept.parents.iter().map(|&state| self.snapshot(state)).collect();
+                if let Some(shift) = self.pair_up(&old, parents, limit) {
+                    return Some((at, shift));
                 }
             }
             limit *= 4;
         }
-        Err(strands)
+        None
+    }
+
+    /// Finds each old parent a new one within `limit` changes of it, and each new one an old one.
+    fn pair_up(&self, old: &[Snapshot], new: &[Snapshot], limit: usize) -> Option<Shift> {
+        let mut shift = Shift::default();
+        for &old in old {
+            let &near =
+                new.iter().find(|&&new| self.add_differences([old, new], limit, &mut shift))?;
+            if !shift.parents.contains(&near) {
+                shift.parents.push(near);
+            }
+        }
+        for &new in new {
+            if !shift.parents.contains(&new) {
+                old.iter().find(|&&old| self.add_differences([old, new], limit, &mut shift))?;
+                shift.parents.push(new);
+            }
+        }
+        shift.keys.sort_unstable();
+        shift.keys.dedup();
+        shift.events.sort_unstable();
+        shift.events.dedup();
+        Some(shift)
+    }
+
+    /// Adds to `shift` where two states differ, unless that is in more than `limit` places.
+    fn add_differences(&self, states: [Snapshot; 2], limit: usize, shift: &mut Shift) -> bool {
+        let (keys, events) = (shift.keys.len(), shift.events.len());
+        let within = |found: usize| {
+            if found > limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        let mut flow = self.arrays.diff(states.map(|state| state.counts), &mut |event, _| {
+            shift.events.push(Event::from_index(event));
+            within(shift.events.len() - events)
+        });
+        if flow.is_continue() {
+            flow = self.arrays.diff(states.map(|state| state.entries), &mut |key, _| {
+                shift.keys.push(Key::from_index(key));
+                within(shift.keys.len() - keys)
+            });
+        }
+        if flow.is_break() {
+            shift.keys.truncate(keys);
+            shift.events.truncate(events);
+        }
+        flow.is_continue()
     }
 }

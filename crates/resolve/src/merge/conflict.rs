@@ -160,13 +160,9 @@ impl Conflict {
 
         let mut touched = sorted(touched);
         self.subgraph.forget_hints();
-        let changed_ends =
-            if has_subgraph { self.update_subgraph_ends(world, first, &touched)? } else { vec![] };
-        if !changed_ends.is_empty() {
+        if has_subgraph && self.update_subgraph_ends(world, first, &touched)? {
             let undecided = self.events.iter().filter(|(_, it)| it.citers > 0 && !it.is_disputed());
-            let undecided = undecided.map(|(&event, _)| event);
-            touched.extend(Subgraph::possibly_above(world, first, &changed_ends, undecided)?);
-            touched = sorted(touched);
+            touched = sorted(touched.into_iter().chain(undecided.map(|(&event, _)| event)));
         }
         self.settle(world, first, touched, has_subgraph)
     }
@@ -214,14 +210,14 @@ impl Conflict {
 
     /// A path of the conflicted subgraph leaves the auth difference only on its way down to a
     /// conflicted event that all parents have, and that has a citer which they all have too. The
-    /// count shows whether there is one. Returns the events that began or ceased to be ends.
+    /// count shows whether there is one. Returns whether the set of such ends has changed.
     fn update_subgraph_ends<W: World>(
         &mut self,
         world: &mut W,
         first: W::State,
         touched: &[Event],
-    ) -> Result<Vec<Event>, W::Error> {
-        let mut changed = Vec::new();
+    ) -> Result<bool, W::Error> {
+        let mut changed = false;
         for &event in touched {
             let standing = self.events[&event];
             let mut is_end = standing.conflicted && standing.presence == Presence::AllOrNone;
@@ -229,7 +225,7 @@ impl Conflict {
                 let in_state = u32::from(world.entry(first, key)? == Some(event));
                 is_end = world.count(first, event)? > standing.citers_in_first + in_state;
             }
-            changed.extend(self.subgraph.set_end(world, event, is_end)?.then_some(event));
+            changed |= self.subgraph.set_end(world, event, is_end)?;
         }
         Ok(changed)
     }

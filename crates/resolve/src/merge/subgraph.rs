@@ -46,27 +46,6 @@ impl Subgraph {
         Ok(changed)
     }
 
-    /// Those of `events` that could have one of `ends` in their auth chains. A first
-    /// resolution has no such events yet, so provers and verifiers read nothing here.
-    pub fn possibly_above<W: World>(
-        world: &mut W,
-        state: W::State,
-        ends: &[Event],
-        events: impl Iterator<Item = Event>,
-    ) -> Result<Vec<Event>, W::Error> {
-        let (mut only, mut above) = (Self::default(), Vec::new());
-        let mut events = events.peekable();
-        if events.peek().is_some() {
-            ends.iter().try_for_each(|&end| only.set_end(world, end, true).map(drop))?;
-        }
-        for event in events {
-            if only.may_lead(world, state, event)? {
-                above.push(event);
-            }
-        }
-        Ok(above)
-    }
-
     /// Says that the world may have more events now, and so other settings.
     pub fn forget_hints(&mut self) {
         if let Some(floors) = &mut self.floors {
