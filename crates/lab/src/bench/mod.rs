@@ -7,11 +7,13 @@ mod cliffs;
 mod disputes;
 mod harbor;
 mod intake;
+mod joining;
 mod memory;
 mod merges;
 mod orders;
 mod report;
 mod rooms;
+mod server;
 mod serving;
 
 use std::path::PathBuf;
@@ -68,6 +70,8 @@ pub enum Suite {
     Memory,
     /// A real server on one core: durable intake across many rooms, and overload.
     Serving,
+    /// A real resident on one core: verified joins a second.
+    Joining,
     /// Unusual shapes of history, beside an ordinary room.
     Cliffs,
     /// Finding a lie anywhere in the room, and proving it.
@@ -108,6 +112,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Suite::Certificates => certificates::run(&harbor()?, &mut report)?,
             Suite::Disputes => disputes::run(&harbor()?, args.seed, &mut report)?,
             Suite::Serving => serving::run(args.scale, args.seed, &mut report)?,
+            Suite::Joining => joining::run(&harbor()?, args.seed, &mut report)?,
             Suite::Cliffs => cliffs::run(args.scale, args.seed, &mut report)?,
             Suite::Orders => orders::run(&harbor()?.events()?, args.seed, &mut report)?,
         }

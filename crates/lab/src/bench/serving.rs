@@ -1,19 +1,16 @@
 //! One real server process taking in many rooms of uneven size, from one client up to far too many.
 
-use std::net::TcpListener;
-use std::path::Path;
-use std::process::{Child, Command};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::thread;
 use std::time::{Duration, Instant};
-use std::{fs, thread};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
 use roomstate_event::{Keys, RoomVersion};
 use serde_json::Value;
-use tempfile::TempDir;
 
 use super::report::{Report, Target, quantile};
 use super::rooms::{begin, fill};
+use super::server::{Server, agent};
 use crate::generate::{Recipe, Shape, generate};
 
 const ROOMS: usize = 50;
@@ -119,37 +116,7 @@ impl Workload {
     }
 }
 
-struct Server {
-    child: Child,
-    url: String,
-    _folder: TempDir,
-}
-
 impl Server {
-    /// On one core, where `taskset` can arrange that.
-    fn start(keys: &Keys) -> Result<Self> {
-        let program = std::env::current_exe()?.with_file_name("roomstate");
-        ensure!(program.exists(), "build {} first", program.display());
-        let last_core = (thread::available_parallelism()?.get() - 1).to_string();
-        let can_pin = Command::new("taskset").args(["-c", &last_core, "true"]).status();
-        let mut command = Command::new(&program);
-        if can_pin.is_ok_and(|status| status.success()) {
-            command = Command::new("taskset");
-            command.args([Path::new("-c"), Path::new(&last_core), &program]);
-        }
-        let (folder, api) = (tempfile::tempdir()?, TcpListener::bind("127.0.0.1:0")?.local_addr()?);
-        fs::write(folder.path().join("keys.json"), keys.to_json())?;
-        command.args(["serve", "--name", "bench.invalid", "--listen", "127.0.0.1:0"]);
-        command.args(["--api-listen", &api.to_string(), "--keys", "keys.json"]);
-        let child = command.args(["--set", "log.level=warn"]).current_dir(&folder).spawn()?;
-        let mut server = Self { child, url: format!("http://{api}"), _folder: folder };
-        while server.get("/ready").is_err() {
-            ensure!(server.child.try_wait()?.is_none(), "the server has exited");
-            thread::sleep(Duration::from_millis(1));
-        }
-        Ok(server)
-    }
-
     /// Whether the events were acknowledged, or else refused with a retry hint.
     fn save(&self, agent: &ureq::Agent, body: &str) -> Result<bool> {
         let mut response = agent.post(format!("{}/_roomstate/v1/events", self.url)).send(body)?;
@@ -171,29 +138,4 @@ impl Server {
         }
         Ok(times)
     }
-
-    fn get(&self, path: &str) -> Result<String> {
-        let mut response = agent().get(format!("{}{path}", self.url)).call()?;
-        ensure!(response.status().is_success(), "{path}: {}", response.status());
-        Ok(response.body_mut().read_to_string()?)
-    }
-
-    fn metric(&self, name: &str) -> Result<f64> {
-        let (text, prefix) = (self.get("/metrics")?, format!("roomstate_{name} "));
-        Ok(text
-            .lines()
-            .find_map(|line| line.strip_prefix(&prefix))
-            .context("no such metric")?
-            .parse()?)
-    }
-}
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        let _ = self.child.kill().and_then(|()| self.child.wait());
-    }
-}
-
-fn agent() -> ureq::Agent {
-    ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().new_agent()
 }

@@ -1,0 +1,87 @@
+//! The real server that a suite measures.
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Child, Command};
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::{Context, Result, ensure};
+use roomstate_event::Keys;
+use tempfile::TempDir;
+
+/// A `roomstate serve` process. It is killed when this is dropped.
+pub struct Server {
+    child: Child,
+    /// Of its local API.
+    pub url: String,
+    _folder: TempDir,
+}
+
+impl Server {
+    /// An empty one that nobody can reach.
+    pub fn start(keys: &Keys) -> Result<Self> {
+        let arguments = ["--name", "bench.invalid", "--listen", "127.0.0.1:0"];
+        Self::start_in(tempfile::tempdir()?, keys, &arguments)
+    }
+
+    /// On one core, where `taskset` can arrange that.
+    pub fn start_in(folder: TempDir, keys: &Keys, arguments: &[&str]) -> Result<Self> {
+        let program = std::env::current_exe()?.with_file_name("roomstate");
+        ensure!(program.exists(), "build {} first", program.display());
+        let last_core = (thread::available_parallelism()?.get() - 1).to_string();
+        let can_pin = Command::new("taskset").args(["-c", &last_core, "true"]).status();
+        let mut command = Command::new(&program);
+        if can_pin.is_ok_and(|status| status.success()) {
+            command = Command::new("taskset");
+            command.args([Path::new("-c"), Path::new(&last_core), &program]);
+        }
+        let api = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+        fs::write(folder.path().join("keys.json"), keys.to_json())?;
+        command.arg("serve").args(arguments);
+        command.args(["--api-listen", &api.to_string(), "--keys", "keys.json"]);
+        let child = command.args(["--set", "log.level=warn"]).current_dir(&folder).spawn()?;
+        let mut server = Self { child, url: format!("http://{api}"), _folder: folder };
+        while server.get("/ready").is_err() {
+            ensure!(server.child.try_wait()?.is_none(), "the server has exited");
+            thread::sleep(Duration::from_millis(1));
+        }
+        Ok(server)
+    }
+
+    /// The processor time that it has used, where the system tells.
+    pub fn busy(&self) -> Option<Duration> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.child.id())).ok()?;
+        let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+        let ticks: u32 = user_and_system.filter_map(|ticks| ticks.parse::<u32>().ok()).sum();
+        Some(Duration::from_secs(ticks.into()) / rustix::param::clock_ticks_per_second() as u32)
+    }
+
+    /// The answer of its local API.
+    pub fn get(&self, path: &str) -> Result<String> {
+        let mut response = agent().get(format!("{}{path}", self.url)).call()?;
+        ensure!(response.status().is_success(), "{path}: {}", response.status());
+        Ok(response.body_mut().with_config().read_to_string()?)
+    }
+
+    /// One figure of `/metrics`.
+    pub fn metric(&self, name: &str) -> Result<f64> {
+        let (text, prefix) = (self.get("/metrics")?, format!("roomstate_{name} "));
+        Ok(text
+            .lines()
+            .find_map(|line| line.strip_prefix(&prefix))
+            .context("no such metric")?
+            .parse()?)
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+/// A client for the local API.
+pub fn agent() -> ureq::Agent {
+    ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().new_agent()
+}
