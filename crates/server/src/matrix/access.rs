@@ -119,7 +119,7 @@ impl LiveRoom {
         self.get(state, event_type, "").map(|id| self.held(&id)).transpose()
     }
 
-    fn check_acl_in(&mut self, state: StateId, server: &str) -> Result<(), JobError> {
+    pub(super) fn check_acl_in(&mut self, state: StateId, server: &str) -> Result<(), JobError> {
         match self.setting(state, "m.room.server_acl")? {
             Some(event) if !acl::allows(event.content(), server) => {
                 Err(MatrixError::forbidden("your server is banned from this room").into())

@@ -10,6 +10,7 @@ use axum::response::Response;
 use bytes::Bytes;
 use roomstate_event::{EventId, Pdu, SignatureError, json, server_of};
 use roomstate_federation::{MatrixError, Signed};
+use roomstate_room::Inserted;
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -27,9 +28,10 @@ impl LiveRoom {
         if !user.starts_with('@') || server_of(user) != Some(origin) {
             return Err(MatrixError::forbidden("that is not a user of your server").into());
         }
-        self.require_caught_up()?;
-        self.check_acl(origin)?;
-        self.draft(join_of(user))
+        let parents = self.parents_for_join()?;
+        let present = self.state_after(&parents)?;
+        self.check_acl_in(present, origin)?;
+        self.draft_from(parents, join_of(user))
     }
 
     /// The same on the parents from before a backlog, while witnesses may still lack that.
@@ -41,13 +43,14 @@ impl LiveRoom {
     /// Refuses a join that would wait, that would be rejected, or whose user has been banned
     /// since the template was made.
     fn vet_join(&mut self, join: &Pdu) -> Result<(), JobError> {
-        self.require_caught_up()?;
-        self.check_acl(join.origin())?;
+        let parents = self.parents_for_join()?;
+        let present = self.state_after(&parents)?;
+        self.check_acl_in(present, join.origin())?;
         let mut cited = join.prev_events().iter().chain(join.auth_events());
         if let Some(unknown) = cited.find(|id| self.position(id).is_none()) {
             return Err(errors::unavailable(format!("{unknown} is not resolved here")).into());
         }
-        for state in [self.present_state()?, self.state_after(join.prev_events())?] {
+        for state in [present, self.state_after(join.prev_events())?] {
             self.check_against(state, join).map_err(MatrixError::forbidden)?;
         }
         Ok(())
@@ -84,7 +87,9 @@ impl Server {
             let insert = move |room: &mut LiveRoom| {
                 room.vet_join(&join)?;
                 let first = room.len();
-                room.insert(&join)?;
+                if room.insert(&join)? == Inserted::Resolved {
+                    room.note_join();
+                }
                 let verdict = room.position(&join.id()).map(|position| room.verdict_at(position));
                 Ok((join, verdict, first..room.len()))
             };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use roomstate_event::{Pdu, RoomVersion};
 use roomstate_federation::MatrixError;
 use tokio::sync::{oneshot, watch};
@@ -52,6 +52,8 @@ pub(super) struct Shared {
     pub context: Arc<Context>,
     pub create: Pdu,
     pub inbox: Mutex<Inbox>,
+    /// Wakes a worker that lingers.
+    pub has_job: Condvar,
     /// Locked by the worker for as long as it runs. Empty until loaded, and after a failure.
     pub room: Mutex<Option<LiveRoom>>,
     pub summary: watch::Sender<Summary>,
@@ -75,7 +77,14 @@ impl RoomHandle {
         let inbox = Mutex::new(Inbox { queue: Queue::new(), has_worker: false });
         let summary = Summary { loaded: false, standing, resolved: 0, waiting: 0 };
         let summary = watch::Sender::new(summary);
-        Self(Arc::new(Shared { context, create, inbox, room: Mutex::new(None), summary }))
+        Self(Arc::new(Shared {
+            context,
+            create,
+            inbox,
+            has_job: Condvar::new(),
+            room: Mutex::new(None),
+            summary,
+        }))
     }
 
     /// The create event, which is what a room is.
@@ -150,11 +159,13 @@ impl RoomHandle {
             inbox.queue.push(priority, weight, Job { queued_at: Instant::now(), work });
             std::mem::replace(&mut inbox.has_worker, true)
         };
-        if !had_worker {
+        if had_worker {
+            self.0.has_job.notify_one();
+        } else {
             let shared = self.0.clone();
             let joining = self.is_joining();
             tokio::task::spawn_blocking(move || {
-                unhurried::run_if(joining, || worker::work(&shared))
+                unhurried::run_if(joining, || worker::work(&shared, !joining))
             });
         }
         receiver.await.map_err(|_| errors::unavailable("the room is being recovered or closed"))?

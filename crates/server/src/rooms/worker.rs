@@ -14,11 +14,15 @@ use super::{LiveRoom, Priority, Standing, Summary, store_create};
 
 /// How long a finished job may be kept waiting so that later ones can share its fsync.
 const GROUPING: Duration = Duration::from_millis(2);
+/// How long the worker of a large room waits for another job. The allocator keeps what a large
+/// merge has freed for the thread that did it, so such a room should stay on one thread.
+const LINGERING: Duration = Duration::from_secs(1);
+const LARGE_ROOM_EVENTS: usize = 100_000;
 
 /// Runs jobs until the queue is empty.
-pub(super) fn work(shared: &Shared) {
+pub(super) fn work(shared: &Shared, may_linger: bool) {
     let mut slot = shared.room.lock();
-    while let Some(first) = next_or_retire(shared) {
+    while let Some(first) = next_or_retire(shared, may_linger) {
         if shared.context.stop.failure().is_some() {
             continue;
         }
@@ -37,9 +41,14 @@ pub(super) fn work(shared: &Shared) {
     }
 }
 
-fn next_or_retire(shared: &Shared) -> Option<Job> {
+fn next_or_retire(shared: &Shared, may_linger: bool) -> Option<Job> {
+    let lingers = may_linger && shared.summary.borrow().resolved >= LARGE_ROOM_EVENTS;
     let mut inbox = shared.inbox.lock();
-    let next = inbox.queue.pop();
+    let mut next = inbox.queue.pop();
+    if next.is_none() && lingers {
+        shared.has_job.wait_for(&mut inbox, LINGERING);
+        next = inbox.queue.pop();
+    }
     inbox.has_worker = next.is_some();
     next
 }
