@@ -40,9 +40,10 @@ impl Identity {
     /// A fresh certificate for trials. Peers accept it only when they are told to.
     pub fn self_signed(server_name: &str) -> Result<Self, TlsError> {
         let host = crate::ServerName::parse(server_name).map_or(server_name, |n| n.bare_host());
-        let made = rcgen::generate_simple_self_signed([host.to_owned()])?;
-        let key = PrivateKeyDer::Pkcs8(made.signing_key.serialize_der().into());
-        Self::new(vec![made.cert.into()], key)
+        // With the library's default curve, P-384, a handshake costs more than all else in a join.
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let certificate = rcgen::CertificateParams::new([host.to_owned()])?.self_signed(&key)?;
+        Self::new(vec![certificate.into()], PrivateKeyDer::Pkcs8(key.serialize_der().into()))
     }
 
     fn new(
