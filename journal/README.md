@@ -33,4 +33,5 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [spread.md](spread.md): gossip, healing a partition and refilling a disk.
 - [join-under-attack.md](join-under-attack.md): three holes in the verified join, and their fixes.
 - [faults.md](faults.md): checking the promises while servers fail, and the five bugs that it found.
+- [fuzzing.md](fuzzing.md): ten targets for what a server reads, and what they do not cover.
 - [storm.md](storm.md): the join storm as an instrument, and why its figures can be trusted.

@@ -85,7 +85,7 @@ every mutant, because a test was broken. The script now includes a run with noth
 ## Fuzzing
 
 The three targets of `fuzz/`, for seven minutes on six cores of a busy machine, found nothing. That
-was before certificates had lists of citers.
+was before certificates had lists of citers; [fuzzing.md](fuzzing.md) has a later campaign.
 
 | Target | Inputs | Edges covered |
 |---|---|---|

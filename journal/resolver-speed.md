@@ -45,8 +45,12 @@ Still open:
 - When the set of ends changes, all answers of the walk are forgotten. About 40 of the 300 merges pay 25 ms for
   that. Looking again at fewer events (`aaeb111`) gained nothing that I could see: the cost is in the walk.
 - A new winner among the power levels replays everything (60 ms), and a new kick the power phase (4 ms).
-- Of six mutations of the pruning and blending, the tests catch five. None catches leaving out the floor of an
-  event's own key in `Subgraph::may_lead`. The clause only makes the walk longer, so it cannot do harm.
+
+Of six mutations of the pruning and blending, the tests first caught five. None caught leaving out the floor of an
+event's own key in `Subgraph::may_lead`, and without it the state is wrong. That takes an event which cites a rename
+from another fork. `lab/tests/certificates/subgraph.rs` has such a room, and random ones like it. They catch the
+removal of each of the three clauses, and of the verifier's use of the listed citers. With `ROOMSTATE_SOAK=100`, the room
+and its certificates agreed with the reference at every merge of 30,000 rooms, with 17,375 lists of citers among them.
 
 ## The restart
 

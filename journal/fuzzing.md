@@ -1,0 +1,40 @@
+# Fuzzing the parsers
+
+The first three targets covered events and certificates. Seven more now cover the rest of what a server reads from
+other servers and from its disk. [`fuzz/README.md`](../fuzz/README.md) says what each demands beyond "no panic".
+
+## The campaign
+
+144,524,749 inputs in under 20 minutes, on about seven cores of a busy machine, with debug assertions and overflow checks.
+**No panic, no hang, and nothing false passed.** Runs started from honest inputs (`examples/seeds.rs`), and were
+guided by coverage. They were built with the stable compiler and libFuzzer's coverage flags in `RUSTFLAGS`.
+
+| Target | Inputs | Edges covered |
+|---|---|---|
+| `events` | 40,201,623 | 2,556 |
+| `json` | 11,145,995 | 1,432 |
+| `contents` | 3,647,580 | 8,626 |
+| `messages` | 39,269,635 | 8,143 |
+| `proofs` | 4,918,503 | 16,199 |
+| `worlds` | 132,798 | 13,104 |
+| `keys` | 11,704,171 | 2,485 |
+| `names` | 20,819,839 | 390 |
+| `log` | 9,813,708 | 6,553 |
+| `settings` | 2,870,897 | 3,599 |
+
+The total flatters: cheap parsers make most of it, and most inputs are refused early. Only `contents`, `worlds` and `log`
+often get as far as a merge. The version 12 room of `proofs` was chosen so that its certificates have lists of citers.
+
+## One false alarm
+
+After 72,000 inputs `proofs` reported a statement that the witness had never signed. It had signed it, in another of the
+three rooms: the fuzzer had flipped the byte that chooses the room, and all rooms shared the witness's key. The statement
+was true, and named its own room. The assertion stays as it was, and each room's witness now has a key of its own.
+
+## Not covered
+
+- What libraries parse: HTTP, TLS, QUIC, gossipsub's frames, DNS and SQLite's pages.
+- JSON bodies that are plain `serde` structures, but for `Question` and `Heads`; `.well-known` answers; stored origin
+  notes and parked events; and the splitting of an events file into lines.
+- Inputs of more than about 8 KiB, so the limits on size have hand-written tests only.
+- `log` asks only that nothing panics. A record that is false but well formed is for the store's checksums to catch.
