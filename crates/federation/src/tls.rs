@@ -40,7 +40,7 @@ impl Identity {
     /// A fresh certificate for trials. Peers accept it only when they are told to.
     pub fn self_signed(server_name: &str) -> Result<Self, TlsError> {
         let host = crate::ServerName::parse(server_name).map_or(server_name, |n| n.bare_host());
-        // Signing with the library's default curve, P-384, is slow.
+        // With the library's default curve, P-384, a handshake costs more than all else in a join.
         let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         let certificate = rcgen::CertificateParams::new([host.to_owned()])?.self_signed(&key)?;
         Self::new(vec![certificate.into()], PrivateKeyDer::Pkcs8(key.serialize_der().into()))
@@ -81,10 +81,7 @@ pub(crate) fn client_config(
 // The provider with post-quantum key exchange needs more than a C compiler to build everywhere.
 #[allow(deprecated)]
 fn provider() -> Arc<CryptoProvider> {
-    use crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
-    // By default P-384 comes first, and costs more than all else in a join.
-    let kx_groups = vec![X25519, SECP256R1, SECP384R1];
-    Arc::new(CryptoProvider { kx_groups, ..crypto::ring::default_provider() })
+    Arc::new(crypto::ring::default_provider())
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
