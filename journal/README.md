@@ -14,6 +14,7 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 
 - [states.md](states.md): how states are held, and how merges reuse work.
 - [resolver-speed.md](resolver-speed.md): making it fast. It waits for memory, not for SHA-256.
+- [heal-memory.md](heal-memory.md): what a live heal costs one resident, and three guesses that were wrong.
 - [reference.md](reference.md): testing the incremental resolver against a plain one.
 - [judge.md](judge.md): a real Synapse as the judge of what is right, and what it found.
 - [generator.md](generator.md): making two million events that are accepted, without a resolver.
@@ -29,6 +30,7 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 
 - [store.md](store.md): SQLite or redb, and how many files.
 - [server.md](server.md): rooms, acknowledgements, copies and overload.
+- [joins-a-second.md](joins-a-second.md): how many verified joins one core serves, and what they cost.
 - [wire.md](wire.md): counting round trips, QUIC, how keys travel and where gossip runs.
 - [spread.md](spread.md): gossip, healing a partition and refilling a disk.
 - [join-under-attack.md](join-under-attack.md): three holes in the verified join, and their fixes.
