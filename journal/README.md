@@ -37,3 +37,4 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [faults.md](faults.md): checking the promises while servers fail, and the five bugs that it found.
 - [fuzzing.md](fuzzing.md): ten targets for what a server reads, and what they do not cover.
 - [storm.md](storm.md): the join storm as an instrument, and why its figures can be trusted.
+- [storm-on-machines.md](storm-on-machines.md): the baseline, the heal that collapsed on real machines, and QUIC against TCP.

@@ -50,7 +50,6 @@ the same plain code, and all others are left alone.
 It matched the plain resolver and Synapse on its first run. But small hostile rooms hardly reach the
 incremental paths: see [reference.md](reference.md) for the rooms that had to be added.
 
-**A wrong guess.** We sized the cache of merges for conflicts of 50,000 events. In version 12, once the
-power levels and a moderator's membership are in conflict, the subgraph pulls in the whole past of
-every conflicted member, and the set is several times that. The cache then holds about one merge.
+**A wrong guess.** We expected the merges after a heal to resemble one another, so that reuse would carry
+the load. On real machines servers merged backlogs that were half pulled, each of another shape.
 [storm-on-machines.md](storm-on-machines.md) tells what came of that.
