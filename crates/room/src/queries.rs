@@ -293,16 +293,20 @@ impl<L: Log> Room<L> {
     pub fn auth_events_for(&mut self, state: StateId, pdu: &Pdu) -> Vec<EventId> {
         let (state, history) = (self.snapshot(state), &mut self.dag.history);
         let implied = pdu.version().room_id_is_create_id().then_some(Key::CREATE);
-        let keys = history.gist_of(pdu).auth_keys().into_iter().filter(|&key| Some(key) != implied);
-        keys.filter_map(|key| history.get(state, key)).map(|event| history.id(event)).collect()
+        history.with_gist(pdu, |history, gist| {
+            let keys = gist.auth_keys().into_iter().filter(|&key| Some(key) != implied);
+            keys.filter_map(|key| history.get(state, key)).map(|event| history.id(event)).collect()
+        })
     }
 
     /// Whether the rules would allow `pdu` after `state`. For templates and soft failure.
     pub fn check_against(&mut self, state: StateId, pdu: &Pdu) -> Verdict {
         let (state, history) = (self.snapshot(state), &mut self.dag.history);
-        let gist = history.gist_of(pdu);
-        let mut lookup = |key| history.get(state, key).map(|event| history.gist_at(event).clone());
-        check(history.version(), &gist, &mut lookup)
+        history.with_gist(pdu, |history, gist| {
+            let mut lookup =
+                |key| history.get(state, key).map(|event| history.gist_at(event).clone());
+            check(history.version(), gist, &mut lookup)
+        })
     }
 
     pub(crate) fn snapshot(&mut self, state: StateId) -> Snapshot {

@@ -28,5 +28,5 @@ mod third_party;
 
 pub use check::{AuthEvent, AuthState, check, check_auth_events, sender_power};
 pub use gist::{Gist, Membership};
-pub use names::{Key, Names};
+pub use names::{Key, Mark, Names};
 pub use rule::Rule;

@@ -54,11 +54,18 @@ impl Symbol {
     ];
 }
 
-/// The interner of one room. It only grows.
+/// The interner of one room. It only grows, but for [`Names::rewind`].
 #[derive(Clone, Debug)]
 pub struct Names {
     symbols: Interner<()>,
     keys: Interner<Symbol>,
+}
+
+/// How far a [`Names`] had grown.
+#[derive(Clone, Copy, Debug)]
+pub struct Mark {
+    symbols: usize,
+    keys: usize,
 }
 
 impl Names {
@@ -84,6 +91,17 @@ impl Names {
     #[expect(clippy::len_without_is_empty, reason = "the constant keys are always there")]
     pub fn len(&self) -> usize {
         self.keys.entries.len()
+    }
+
+    /// A point to [`rewind`](Self::rewind) to.
+    pub fn mark(&self) -> Mark {
+        Mark { symbols: self.symbols.entries.len(), keys: self.len() }
+    }
+
+    /// Forgets the names made since `mark`. Nothing that holds one may be used again.
+    pub fn rewind(&mut self, mark: Mark) {
+        self.keys.truncate(mark.keys);
+        self.symbols.truncate(mark.symbols);
     }
 
     pub(crate) fn symbol(&mut self, text: &str) -> Symbol {
@@ -129,6 +147,17 @@ impl<Tag: Copy + Eq + std::hash::Hash> Interner<Tag> {
     fn find(&self, tag: Tag, text: &str) -> Option<u32> {
         let hash = self.hasher.hash_one((tag, text));
         self.table.find(hash, |&index| self.entries.get(index) == (tag, text)).copied()
+    }
+
+    fn truncate(&mut self, len: usize) {
+        for index in len as u32..self.entries.len() as u32 {
+            let hash = self.hasher.hash_one(self.entries.get(index));
+            if let Ok(entry) = self.table.find_entry(hash, |&listed| listed == index) {
+                entry.remove();
+            }
+        }
+        self.entries.ends.truncate(len);
+        self.entries.text.truncate(self.entries.ends.last().map_or(0, |(end, _)| *end));
     }
 
     fn intern(&mut self, tag: Tag, text: &str) -> u32 {

@@ -5,6 +5,7 @@
 mod arrival;
 mod compare;
 mod partition;
+mod templates;
 mod vectors;
 
 use clap::ValueEnum;

@@ -147,8 +147,17 @@ impl History {
         Ok(event)
     }
 
-    /// What the rules need of an event that may or may not be added later.
-    pub fn gist_of(&mut self, pdu: &Pdu) -> Gist {
+    /// Looks at what the rules need of an event that may never be added. Its names are forgotten
+    /// afterwards, or anybody could fill memory by asking for join templates.
+    pub fn with_gist<T>(&mut self, pdu: &Pdu, look: impl FnOnce(&Self, &Gist) -> T) -> T {
+        let mark = self.names.mark();
+        let gist = self.gist_of(pdu);
+        let seen = look(self, &gist);
+        self.names.rewind(mark);
+        seen
+    }
+
+    fn gist_of(&mut self, pdu: &Pdu) -> Gist {
         Gist::of(pdu, self.create, &mut self.names)
     }
 
