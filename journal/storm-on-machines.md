@@ -82,3 +82,7 @@ since TCP is needed wherever UDP is blocked.
 either arrive while their witnesses are still catching up on the heal, or have a first attempt that cannot succeed
 and then cross a line of 200 ms again. Hedging early has a price: on 16 machines, about half of the newcomers made
 more than one join event.
+
+We tuned with newcomers that stop after stage 2, because such a run takes four minutes. The one run that went on to
+stage 3 came last, and was worse in every figure: the heal took 58 s, and 28 of 130 newcomers were residents in time.
+Stage 3 runs at a low priority, but a resident serves it at its ordinary one. We have not yet profiled that.
