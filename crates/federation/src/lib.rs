@@ -16,7 +16,9 @@ mod quic;
 mod signed;
 mod tls;
 
-pub use client::{Client, ClientError, ClientSettings, Lane, Request, Response, escape};
+pub use client::{
+    Carrier, Carry, Client, ClientError, ClientSettings, Lane, Request, Response, escape,
+};
 pub use error::MatrixError;
 pub use gossip::{Gossip, MAX_MESSAGE_BYTES, Rumour, Validation};
 pub use keyring::{KeyDocument, KeyName, Keyring, SaveDocument};

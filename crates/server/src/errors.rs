@@ -55,7 +55,7 @@ pub(crate) fn unavailable(message: impl Display) -> MatrixError {
 pub(crate) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, MatrixError> + Send + 'static,
 ) -> Result<T, MatrixError> {
-    tokio::task::spawn_blocking(work).await.map_err(MatrixError::internal)?
+    crate::blocking::spawn(work).await.map_err(MatrixError::internal)?
 }
 
 /// Runs a future to its end even if the client hangs up, for steps that must not stop halfway.

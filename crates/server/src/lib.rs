@@ -10,6 +10,7 @@
 mod api;
 mod audience;
 mod author;
+mod blocking;
 mod copies;
 mod errors;
 mod folder;
@@ -34,6 +35,7 @@ mod unhurried;
 pub mod witness;
 
 pub use author::NewRoom;
+pub use blocking::simulate_threads;
 pub use errors::JobError;
 pub use identity::load_or_create_key;
 pub use intake::{Arrival, Incoming, Outcomes, Saved, Source};
@@ -42,6 +44,6 @@ pub use peers::{Peer, Peers};
 pub use process::{run, run_with, termination};
 pub use records::Records;
 pub use rooms::{Draft, LiveRoom, Priority, RoomHandle, Standing, Summary, preload};
-pub use server::{AppState, Server};
+pub use server::{AppState, Routers, Server};
 pub use settings::{FederationSettings, Limits, LogSettings, Settings, WitnessSettings};
 pub use stop::{DiskFailure, Stop};

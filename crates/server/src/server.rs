@@ -7,7 +7,9 @@ use anyhow::{Context as _, Result};
 use axum::Router;
 use axum::extract::FromRef;
 use roomstate_event::{Pdu, SigningKey};
-use roomstate_federation::{Client, ClientSettings, Identity, Keyring, Listener, MatrixError};
+use roomstate_federation::{
+    Carrier, Client, ClientSettings, Identity, Keyring, Listener, MatrixError,
+};
 use tokio::sync::{Semaphore, SetOnce};
 
 use crate::audience::Audiences;
@@ -44,6 +46,15 @@ pub struct Server {
 #[derive(Clone)]
 pub struct AppState(pub Arc<Server>);
 
+/// What answers requests.
+#[derive(Clone)]
+pub struct Routers {
+    /// For other servers.
+    pub federation: Router,
+    /// The local API.
+    pub local: Router,
+}
+
 impl FromRef<AppState> for Arc<Server> {
     fn from_ref(state: &AppState) -> Self {
         state.0.clone()
@@ -59,6 +70,11 @@ impl FromRef<AppState> for Keyring {
 impl Server {
     /// Opens the data folder, and makes whatever is missing from it. It needs a Tokio runtime.
     pub fn open(settings: Settings) -> Result<Arc<Self>> {
+        Self::open_on(settings, None)
+    }
+
+    /// Like [`open`](Self::open), but a `carrier` takes the place of connections to other servers.
+    pub fn open_on(settings: Settings, carrier: Option<Carrier>) -> Result<Arc<Self>> {
         settings.check()?;
         let data = settings.data.clone();
         let context =
@@ -66,7 +82,7 @@ impl Server {
         let (settings, folder) = (&context.settings, &context.folder);
         let key_file = settings.signing_key.clone().unwrap_or_else(|| folder.signing_key());
         let key = identity::load_or_create_key(&settings.name, &key_file)?;
-        let client = Client::new(key, &client_settings(settings))?;
+        let client = Client::new(key, &ClientSettings { carrier, ..client_settings(settings) })?;
         let keyring = keys::open_keyring(&context, client.clone())?;
         let convictions = witness::Convictions::load(&context.records, &keyring.keys())?;
         Ok(Arc::new(Self {
@@ -127,12 +143,10 @@ impl Server {
         tracing::info!(name = settings.name, %listen, %api_listen, "listening");
         listening();
 
-        self.resume_joins()?;
-        self.start_tasks();
-        let _ = self.listening.set(());
+        let routers = self.start(federation)?;
         tokio::join!(
-            outside.serve(http::finish(federation, self), self.stop().requested()),
-            local.serve(http::finish(api::routes(self), self), self.stop().requested()),
+            outside.serve(routers.federation, self.stop().requested()),
+            local.serve(routers.local, self.stop().requested()),
         );
         self.records().flush().await;
         match self.stop().failure() {
@@ -140,6 +154,17 @@ impl Server {
             None => tracing::info!("stopped"),
         }
         Ok(())
+    }
+
+    /// Sets the server to work without any socket. [`serve`](Self::serve) does this by itself.
+    pub fn start(self: &Arc<Self>, federation: Router<AppState>) -> Result<Routers> {
+        self.resume_joins()?;
+        self.start_tasks();
+        let _ = self.listening.set(());
+        Ok(Routers {
+            federation: http::finish(federation, self),
+            local: http::finish(api::routes(self), self),
+        })
     }
 
     /// Waits until the server listens, and has taken up what a restart interrupted.
@@ -290,6 +315,7 @@ fn client_settings(Settings { federation, .. }: &Settings) -> ClientSettings {
         allow_private_addresses: federation.allow_private_addresses,
         proxy: federation.proxy.clone(),
         quic: federation.quic,
+        carrier: None,
     }
 }
 

@@ -5,7 +5,7 @@
 
 /// Runs `work` to its end, at a low priority if `unhurried`. It blocks.
 pub(crate) fn run_if<T: Send>(unhurried: bool, work: impl FnOnce() -> T + Send) -> T {
-    if !unhurried {
+    if !unhurried || crate::blocking::threads_are_simulated() {
         return work();
     }
     // A thread cannot get its priority back, so this one is not borrowed from a pool.

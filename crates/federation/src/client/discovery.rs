@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use axum::body::Body;
 use hickory_resolver::Resolver;
 use hickory_resolver::proto::rr::RData;
 use hyper::header;
@@ -55,7 +56,8 @@ async fn well_known(connector: &Connector, host: &str) -> Option<String> {
         let request = hyper::Request::get(&path).body(Default::default()).ok()?;
         let response = connection.send(request).await.ok()?;
         if response.status().is_success() {
-            let response = Response::new(response, MAX_WELL_KNOWN_BYTES, STEP_TIMEOUT);
+            let response =
+                Response::new(response.map(Body::new), MAX_WELL_KNOWN_BYTES, STEP_TIMEOUT);
             let server = response.json::<WellKnown>().await.ok()?.server;
             return ServerName::parse(&server).is_some().then_some(server);
         }

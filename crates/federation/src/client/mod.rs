@@ -9,6 +9,8 @@ mod request;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use axum::body::Body;
+use futures::future::BoxFuture;
 use hyper::Method;
 use hyper::header::HeaderValue;
 use parking_lot::RwLock;
@@ -33,6 +35,21 @@ pub struct ClientSettings {
     pub proxy: Option<String>,
     /// Try QUIC in [`Lane::Join`]. A proxy carries only TCP, so with one this has no effect.
     pub quic: bool,
+    /// What delivers requests in place of connections, as in a simulation. It carries no gossip.
+    pub carrier: Option<Carrier>,
+}
+
+/// A shared [`Carry`].
+pub type Carrier = Arc<dyn Carry>;
+
+/// Takes signed requests to other servers, and brings back their responses.
+pub trait Carry: std::fmt::Debug + Send + Sync {
+    /// The request's URI is only a path and a query. The client keeps the time.
+    fn carry(
+        &self,
+        server: &str,
+        request: hyper::Request<Body>,
+    ) -> BoxFuture<'static, Result<hyper::Response<Body>, ClientError>>;
 }
 
 /// Each lane has its own connection to a peer, so that a join never waits behind a download.
@@ -100,6 +117,7 @@ pub struct Client(Arc<Inner>);
 struct Inner {
     key: SigningKey,
     pool: Arc<Pool>,
+    carrier: Option<Carrier>,
     stapled: RwLock<Option<HeaderValue>>,
 }
 
@@ -107,7 +125,8 @@ impl Client {
     /// A client that signs as the key's server. It must be made inside a Tokio runtime.
     pub fn new(key: SigningKey, settings: &ClientSettings) -> Result<Self, ClientError> {
         let pool = Pool::start(Connector::new(settings)?);
-        Ok(Self(Arc::new(Inner { key, pool, stapled: RwLock::default() })))
+        let carrier = settings.carrier.clone();
+        Ok(Self(Arc::new(Inner { key, pool, carrier, stapled: RwLock::default() })))
     }
 
     /// The key that requests are signed with.
@@ -132,6 +151,9 @@ impl Client {
 
     /// Starts connecting in the background, so that a later request costs one round trip, not three.
     pub fn preconnect(&self, server: &str, lane: Lane) {
+        if self.0.carrier.is_some() {
+            return;
+        }
         let (pool, server) = (self.0.pool.clone(), server.to_owned());
         tokio::spawn(async move {
             if let Ok((connection, _)) = pool.take(&server, lane).await {

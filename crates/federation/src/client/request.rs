@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use axum::body::Body;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::body::Incoming;
 use hyper::upgrade::Upgraded;
 use hyper::{Method, StatusCode, header};
 use serde::Serialize;
@@ -103,7 +103,9 @@ impl Request {
             let mut connection = self.client.0.pool.open(&self.server, None).await?;
             let response = connection.send(request).await?;
             if response.status() != StatusCode::SWITCHING_PROTOCOLS {
-                return Err(Response::new(response, 0, self.timeout).refusal().await);
+                return Err(Response::new(response.map(Body::new), 0, self.timeout)
+                    .refusal()
+                    .await);
             }
             Ok(hyper::upgrade::on(response).await?)
         };
@@ -113,7 +115,10 @@ impl Request {
     async fn exchange(
         &self,
         request: hyper::Request<Full<Bytes>>,
-    ) -> Result<hyper::Response<Incoming>, ClientError> {
+    ) -> Result<hyper::Response<Body>, ClientError> {
+        if let Some(carrier) = &self.client.0.carrier {
+            return carrier.carry(&self.server, request.map(Body::new)).await;
+        }
         let pool = &self.client.0.pool;
         let mut may_retry = true;
         loop {
@@ -121,7 +126,7 @@ impl Request {
             match connection.send(request.clone()).await {
                 Ok(response) => {
                     pool.give_back(&self.server, self.lane, connection);
-                    return Ok(response);
+                    return Ok(response.map(Body::new));
                 }
                 // The peer may have closed an idle connection just as we used it.
                 Err(_) if reused && may_retry => pool.forget(&self.server, self.lane),
@@ -164,7 +169,7 @@ impl Request {
 /// A successful response whose body is still to be read.
 pub struct Response {
     status: StatusCode,
-    body: Incoming,
+    body: Body,
     bytes_left: usize,
     patience: Duration,
     deadline: Instant,
@@ -172,7 +177,7 @@ pub struct Response {
 
 impl Response {
     pub(super) fn new(
-        response: hyper::Response<Incoming>,
+        response: hyper::Response<Body>,
         max_bytes: usize,
         patience: Duration,
     ) -> Self {
@@ -198,7 +203,8 @@ impl Response {
     /// The next piece of the body, or `None` at its end.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>, ClientError> {
         let Some(frame) = timeout(self.patience, self.body.frame()).await? else { return Ok(None) };
-        let data = frame?.into_data().unwrap_or_default();
+        let frame = frame.map_err(|error| ClientError::Unreachable(error.to_string()))?;
+        let data = frame.into_data().unwrap_or_default();
         let too_large = || ClientError::BadResponse("the body is too large".into());
         self.bytes_left = self.bytes_left.checked_sub(data.len()).ok_or_else(too_large)?;
         Ok(Some(data))

@@ -8,19 +8,19 @@
 //! of real processes, so a failure keeps its record, the servers' logs and their disks.
 
 mod abuse;
-mod answer;
-mod api;
-mod check;
-mod clients;
+pub(crate) mod answer;
+pub(crate) mod api;
+pub(crate) mod check;
+pub(crate) mod clients;
 mod ending;
 mod hardware;
-mod load;
+pub(crate) mod load;
 mod machine;
-mod nemesis;
+pub(crate) mod nemesis;
 mod overload;
-mod record;
-mod report;
-mod rooms;
+pub(crate) mod record;
+pub(crate) mod report;
+pub(crate) mod rooms;
 mod weather;
 
 use std::collections::HashSet;

@@ -47,7 +47,7 @@ struct Breaches {
 }
 
 impl Report {
-    pub(super) fn new(seed: u64, record: &Record, findings: Findings) -> Self {
+    pub(crate) fn new(seed: u64, record: &Record, findings: Findings) -> Self {
         let (mut faults, mut broken) = (BTreeMap::new(), BTreeMap::<_, Breaches>::new());
         record.faults.iter().for_each(|it| *faults.entry(it.fault).or_default() += 1);
         for (promise, what) in findings.broken {

@@ -56,11 +56,11 @@ async fn stream(
 
     let endpoint = format!("state/{}/history", escape(&join.id().to_string()));
     let mut response = get(&endpoint).max_response_bytes(MAX_BYTES).send().await?;
-    let (pieces, mut received) = mpsc::channel::<Bytes>(PIECES_AHEAD);
+    let (pieces, received) = mpsc::channel::<Bytes>(PIECES_AHEAD);
     let (keys, at) = (server.keys_snapshot(), At::Event(join.id()));
-    let checking = tokio::task::spawn_blocking(move || {
+    let checking = crate::blocking::consume(received, move |received| {
         let mut verifier = Verifier::new(Trust::new(&at, &keys));
-        while let Some(piece) = received.blocking_recv() {
+        for piece in received {
             verifier.feed(&piece)?;
         }
         verifier.finish()

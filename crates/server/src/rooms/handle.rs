@@ -164,7 +164,7 @@ impl RoomHandle {
         } else {
             let shared = self.0.clone();
             let joining = self.is_joining();
-            tokio::task::spawn_blocking(move || {
+            crate::blocking::spawn(move || {
                 unhurried::run_if(joining, || worker::work(&shared, !joining))
             });
         }
