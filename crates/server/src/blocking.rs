@@ -9,11 +9,11 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
-static SIMULATED_DELAY: OnceLock<fn() -> Duration> = OnceLock::new();
+static SIMULATED_DELAY: OnceLock<fn() -> Option<Duration>> = OnceLock::new();
 
 /// For simulations: from now on no server in this process starts a thread. Each piece of blocking
-/// work runs on its caller's runtime, after a `delay`.
-pub fn simulate_threads(delay: fn() -> Duration) {
+/// work runs on its caller's runtime, after a `delay` if there is one.
+pub fn simulate_threads(delay: fn() -> Option<Duration>) {
     SIMULATED_DELAY.get_or_init(|| delay);
 }
 
@@ -27,7 +27,9 @@ pub(crate) fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static
     match SIMULATED_DELAY.get() {
         None => tokio::task::spawn_blocking(work),
         Some(delay) => tokio::spawn(async move {
-            tokio::time::sleep(delay()).await;
+            if let Some(delay) = delay() {
+                tokio::time::sleep(delay).await;
+            }
             work()
         }),
     }

@@ -51,6 +51,7 @@ impl Folder {
         let entries = fs::read_dir(self.0.join("rooms"))?;
         let mut files = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
         files.retain(|file| file.extension().is_some_and(|extension| extension == "db"));
+        files.sort();
         Ok(files)
     }
 

@@ -27,11 +27,16 @@ pub struct Hardware {
 
 /// Compiles the library that servers are to preload.
 pub fn compile(folder: &Path) -> Result<PathBuf> {
-    let (source, library) = (folder.join("hardware.c"), folder.join("hardware.so"));
-    fs::write(&source, include_str!("hardware.c"))?;
+    compile_library(folder, "hardware", include_str!("hardware.c"))
+}
+
+/// Compiles C into a shared library in `folder`.
+pub fn compile_library(folder: &Path, name: &str, code: &str) -> Result<PathBuf> {
+    let (source, library) = (folder.join(format!("{name}.c")), folder.join(format!("{name}.so")));
+    fs::write(&source, code)?;
     let mut compiler = Command::new("cc");
     compiler.args(["-shared", "-fPIC", "-O2", "-o"]).args([&library, &source]).arg("-ldl");
-    ensure!(compiler.status().context("cannot run cc")?.success(), "cannot compile hardware.c");
+    ensure!(compiler.status().context("cannot run cc")?.success(), "cannot compile {name}.c");
     Ok(library)
 }
 
@@ -84,12 +89,7 @@ impl Hardware {
 
     /// Copies the data aside, for [`Hardware::go_back`].
     pub fn back_up(&self) -> Result<()> {
-        for path in files(&self.data)? {
-            let copy = self.backup.join(path.strip_prefix(&self.data)?);
-            fs::create_dir_all(copy.parent().unwrap_or(&self.backup))?;
-            fs::copy(path, copy)?;
-        }
-        Ok(())
+        copy_folder(&self.data, &self.backup)
     }
 
     pub fn go_back(&self) -> Result<()> {
@@ -99,19 +99,7 @@ impl Hardware {
 
     /// Flips a few bits in one file, and perhaps cuts off its end.
     pub fn damage(&self, random: &mut impl Rng) -> Result<()> {
-        let mut files = files(&self.data)?;
-        files.retain(|path| path.metadata().is_ok_and(|file| file.len() > 0));
-        let Some(path) = files.choose(random) else { return Ok(()) };
-        let file = File::options().read(true).write(true).open(path)?;
-        let length = file.metadata()?.len();
-        for _ in 0..random.random_range(1..=16) {
-            let (offset, mut byte) = (random.random_range(0..length), [0]);
-            file.read_exact_at(&mut byte, offset)?;
-            file.write_all_at(&[byte[0] ^ 1 << random.random_range(0..8)], offset)?;
-        }
-        if random.random_bool(0.2) {
-            file.set_len(random.random_range(0..length))?;
-        }
+        damage_a_file(&self.data, random)?;
         self.forget_writes()
     }
 
@@ -140,6 +128,34 @@ impl<'a> Undo<'a> {
         };
         std::iter::from_fn(next).collect()
     }
+}
+
+/// Copies every file below one folder to its place below another.
+pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    for path in files(from)? {
+        let copy = to.join(path.strip_prefix(from)?);
+        fs::create_dir_all(copy.parent().unwrap_or(to))?;
+        fs::copy(path, copy)?;
+    }
+    Ok(())
+}
+
+/// See [`Hardware::damage`].
+pub fn damage_a_file(folder: &Path, random: &mut impl Rng) -> Result<()> {
+    let mut files = files(folder)?;
+    files.retain(|path| path.metadata().is_ok_and(|file| file.len() > 0));
+    let Some(path) = files.choose(random) else { return Ok(()) };
+    let file = File::options().read(true).write(true).open(path)?;
+    let length = file.metadata()?.len();
+    for _ in 0..random.random_range(1..=16) {
+        let (offset, mut byte) = (random.random_range(0..length), [0]);
+        file.read_exact_at(&mut byte, offset)?;
+        file.write_all_at(&[byte[0] ^ 1 << random.random_range(0..8)], offset)?;
+    }
+    if random.random_bool(0.2) {
+        file.set_len(random.random_range(0..length))?;
+    }
+    Ok(())
 }
 
 fn files(folder: &Path) -> Result<Vec<PathBuf>> {

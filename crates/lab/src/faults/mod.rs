@@ -13,7 +13,7 @@ pub(crate) mod api;
 pub(crate) mod check;
 pub(crate) mod clients;
 mod ending;
-mod hardware;
+pub(crate) mod hardware;
 pub(crate) mod load;
 mod machine;
 pub(crate) mod nemesis;
@@ -21,7 +21,7 @@ mod overload;
 pub(crate) mod record;
 pub(crate) mod report;
 pub(crate) mod rooms;
-mod weather;
+pub(crate) mod weather;
 
 use std::collections::HashSet;
 use std::fs;
@@ -36,6 +36,7 @@ use anyhow::{Result, anyhow, ensure};
 use clap::ValueEnum;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use roomstate_event::Pdu;
 
 use crate::loopback::roomstate_binary;
 use abuse::Abuse;
@@ -46,9 +47,9 @@ use hardware::Switch;
 use load::Load;
 use machine::{Cast, Federation};
 use nemesis::{Fault, Lane, Nemesis, within};
-use record::{Call, DiskLoss, Micros};
+use record::{Call, DiskLoss, Micros, Record};
 use report::Report;
-use rooms::{MAIN, Rooms};
+use rooms::{MAIN, Rooms, TestRoom};
 
 /// The options of `roomstate-lab faults`.
 #[derive(clap::Args)]
@@ -146,15 +147,7 @@ fn trial(args: &Args) -> Result<Report> {
     }
 
     let (record, made) = (clients.record(), clients.made());
-    let held = record.holdings.iter().flat_map(|holding| &holding.events);
-    let real: HashSet<_> = held.chain(record.calls.iter().flat_map(Call::saved)).collect();
-    let oracle = |(number, room): (usize, &rooms::TestRoom)| {
-        // What was never acknowledged may have been lost, and is no part of the room then.
-        let made = made.iter().filter(|(room, _)| *room == number).map(|(_, event)| event);
-        let made = made.filter(|event| real.contains(&event.id()));
-        Oracle::new(room.events.iter().chain(made))
-    };
-    let mut oracles = clients.rooms.iter().enumerate().map(oracle).collect::<Result<Vec<_>>>()?;
+    let mut oracles = oracles(&record, &clients.rooms, &made)?;
     let mut report = Report::new(seed, &record, check::check(&record, &mut oracles));
     folder.disable_cleanup(args.keep || !report.passed());
     if args.keep || !report.passed() {
@@ -164,6 +157,23 @@ fn trial(args: &Args) -> Result<Report> {
         report.kept = Some(folder.path().into());
     }
     Ok(report)
+}
+
+/// The offline resolution of each room, with the events that were `made` during the run.
+pub(crate) fn oracles(
+    record: &Record,
+    rooms: &[TestRoom],
+    made: &[(usize, Pdu)],
+) -> Result<Vec<Oracle>> {
+    let held = record.holdings.iter().flat_map(|holding| &holding.events);
+    let real: HashSet<_> = held.chain(record.calls.iter().flat_map(Call::saved)).collect();
+    let oracle = |(number, room): (usize, &TestRoom)| {
+        // What was never acknowledged may have been lost, and is no part of the room then.
+        let made = made.iter().filter(|(room, _)| *room == number).map(|(_, event)| event);
+        let made = made.filter(|event| real.contains(&event.id()));
+        Oracle::new(room.events.iter().chain(made))
+    };
+    rooms.iter().enumerate().map(oracle).collect()
 }
 
 /// Starts the servers, unless they run elsewhere.

@@ -73,7 +73,7 @@ impl Rooms {
 }
 
 impl TestRoom {
-    fn of(events: Vec<Pdu>) -> Self {
+    pub fn of(events: Vec<Pdu>) -> Self {
         Self { id: events[0].room_id().into(), version: events[0].version(), events, home: None }
     }
 

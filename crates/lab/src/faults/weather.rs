@@ -61,7 +61,8 @@ impl Weather {
 }
 
 impl Conditions {
-    fn fate(&self, caller: usize, from: usize, to: usize) -> Fate {
+    /// What becomes of something on its way, in an exchange that `caller` began.
+    pub fn fate(&self, caller: usize, from: usize, to: usize) -> Fate {
         if self.isolated.contains(&from) || self.isolated.contains(&to) {
             return Fate::Drop;
         }
