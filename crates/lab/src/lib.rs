@@ -13,6 +13,8 @@ pub mod judge;
 pub mod liar;
 pub mod misbehave;
 pub mod peers;
+#[cfg(target_os = "linux")]
+pub mod race;
 pub mod reference;
 pub mod spread;
 pub mod storm;

@@ -19,6 +19,9 @@ enum Command {
     Faults(roomstate_lab::faults::Args),
     /// Have a real Synapse join rooms that live on roomstate servers.
     Interop(roomstate_lab::interop::Args),
+    /// Time joins of one room by Synapse and by roomstate, side by side.
+    #[cfg(target_os = "linux")]
+    Race(roomstate_lab::race::Args),
     /// Measure gossip, healing and refilling between real servers.
     Spread(roomstate_lab::spread::Args),
     /// Send a storm of joins at real servers, and check every answer.
@@ -35,6 +38,8 @@ fn main() -> ExitCode {
         #[cfg(target_os = "linux")]
         Command::Faults(args) => roomstate_lab::faults::run(args),
         Command::Interop(args) => roomstate_lab::interop::run(args),
+        #[cfg(target_os = "linux")]
+        Command::Race(args) => roomstate_lab::race::run(args),
         Command::Spread(args) => roomstate_lab::spread::run(args),
         Command::Storm(args) => roomstate_lab::storm::run(*args),
         Command::Misbehave(args) => roomstate_lab::misbehave::run(args),

@@ -1,6 +1,6 @@
 //! `roomstate-lab interop`: real Synapse and roomstate processes in one room, on loopback.
 
-mod synapse;
+pub(crate) mod synapse;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};

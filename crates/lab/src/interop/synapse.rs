@@ -17,7 +17,7 @@ pub struct Synapse {
     pub user: String,
     client_url: String,
     token: String,
-    _process: Process,
+    process: Process,
 }
 
 /// The only notary that Synapse is to trust.
@@ -30,15 +30,27 @@ pub struct Notary<'a> {
 impl Synapse {
     /// Starts Synapse with the interpreter of a virtual environment that has it installed.
     pub fn start(python: &Path, folder: &Path, notary: &Notary) -> Result<Self> {
+        Self::start_with(python, folder, notary, free_port()?, |_| ())
+    }
+
+    /// The same on a chosen port, with a chance to change its settings.
+    pub fn start_with(
+        python: &Path,
+        folder: &Path,
+        notary: &Notary,
+        federation_port: u16,
+        adjust: impl FnOnce(&mut Value),
+    ) -> Result<Self> {
         fs::create_dir_all(folder)?;
-        let (federation_port, client_port) = (free_port()?, free_port()?);
+        let client_port = free_port()?;
         let tls = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
         fs::write(folder.join("tls.crt"), tls.cert.pem())?;
         fs::write(folder.join("tls.key"), tls.signing_key.serialize_pem())?;
         let seed = roomstate_event::base64::encode(rand::random::<[u8; 32]>());
         fs::write(folder.join("signing.key"), format!("ed25519 lab {seed}\n"))?;
         // JSON is YAML too.
-        let settings = settings(federation_port, client_port, notary);
+        let mut settings = settings(federation_port, client_port, notary);
+        adjust(&mut settings);
         fs::write(folder.join("homeserver.yaml"), settings.to_string())?;
 
         let mut command = Command::new(std::path::absolute(python)?);
@@ -56,8 +68,13 @@ impl Synapse {
             user: field("user_id")?,
             token: field("access_token")?,
             client_url,
-            _process: process,
+            process,
         })
+    }
+
+    /// The ID of its process.
+    pub fn process_id(&self) -> u32 {
+        self.process.id()
     }
 
     /// Calls the client API as the user.

@@ -26,6 +26,11 @@ impl Process {
         Ok(Self(command.spawn().with_context(|| format!("cannot run {program}"))?))
     }
 
+    /// Its ID.
+    pub fn id(&self) -> u32 {
+        self.0.id()
+    }
+
     /// Whether it has ended by itself.
     pub fn has_ended(&mut self) -> bool {
         !matches!(self.0.try_wait(), Ok(None))

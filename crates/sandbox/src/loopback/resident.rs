@@ -81,6 +81,11 @@ impl Resident {
         self.process.take()
     }
 
+    /// The ID of its process, unless that was handed over.
+    pub fn process_id(&self) -> Option<u32> {
+        self.process.as_ref().map(Process::id)
+    }
+
     /// The URL of its local API.
     pub fn api(&self) -> &str {
         &self.api

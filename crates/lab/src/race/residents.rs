@@ -1,0 +1,132 @@
+//! The roomstate side: a contact and two witnesses, and a newcomer that joins through them.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use roomstate_federation::escape;
+use roomstate_server::join::{JoinStatus, Stage};
+use serde_json::{Value, json};
+
+use super::course::{Course, State, check};
+use super::processor::{Meter, load, wait_until_idle};
+use super::results::{Heat, Mark};
+use crate::loopback::{Resident, eventually};
+
+const PATIENCE: Duration = Duration::from_secs(3600);
+
+/// Three peers that have just started, so that no newcomer has warmed their caches.
+pub struct Residents<'a> {
+    course: &'a Course<'a>,
+    servers: Vec<Resident>,
+    /// The generated room's, and a member for each of them.
+    pub state: State,
+}
+
+impl<'a> Residents<'a> {
+    pub fn start(course: &'a Course) -> Result<Self> {
+        let keys = [course.new_key()?, course.new_key()?, course.new_key()?];
+        let mut this = Self { course, servers: Vec::new(), state: course.state.clone() };
+        for key in &keys {
+            let others = keys.iter().map(|it| it.server()).filter(|&it| it != key.server());
+            let peers = format!("peers={}", Vec::from_iter(others).join(","));
+            this.servers.push(course.start_resident(key.clone(), peers)?);
+        }
+        for server in &this.servers {
+            let join = json!({"user_id": server.user("resident"), "membership": "join"});
+            let sent = server.post(&format!("/{}/membership", course.room_id()), join)?;
+            this.state.insert(text(&sent["event_id"])?);
+        }
+        for server in &this.servers {
+            eventually("the residents agree", || {
+                let entries = &server.current(course.room_id())?["entries"];
+                ensure!(*entries == this.state.len(), "one has {entries} entries");
+                Ok(())
+            })?;
+        }
+        Ok(this)
+    }
+
+    pub fn contact(&self) -> &str {
+        self.servers[0].name()
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.servers.iter().map(|server| server.name().into()).collect()
+    }
+
+    /// All three count as "the resident", since the work of a join is spread over them.
+    pub fn processes(&self) -> Vec<u32> {
+        self.servers.iter().filter_map(Resident::process_id).collect()
+    }
+
+    /// A newcomer takes the three stages. The clock stands still while its state is checked.
+    pub fn admit_roomstate(&self) -> Result<Heat> {
+        let witnesses = format!("witnesses.servers={}", self.names()[1..].join(","));
+        let newcomer = self.course.start(self.course.new_key()?, witnesses)?;
+        let (residents, own) = (self.processes(), Vec::from_iter(newcomer.process_id()));
+        wait_until_idle(&[&residents[..], &own].concat());
+
+        let meter = Meter::start(&residents, &own);
+        let (join, status) = self.join(&newcomer, Stage::Verified)?;
+        self.join(&newcomer, Stage::WholeState)?;
+        let whole_state = meter.read();
+        ensure!(status.basis == "witnesses", "the join rests on {}", status.basis);
+        check(&self.state_at_join(&newcomer)?, &self.state)?;
+
+        let meter = Meter::start(&residents, &own);
+        self.join(&newcomer, Stage::Resident)?;
+        let stage_3: Mark = whole_state + meter.read();
+        let mut right = self.state.clone();
+        right.insert(status.event_id.to_string());
+        let room_id = self.course.room_id();
+        check(&eventually("the newcomer answers", || newcomer.state(room_id))?, &right)?;
+
+        self.discard(newcomer);
+        let (join_s, entries) = (join.as_secs_f64(), right.len());
+        Ok(Heat { join_s, whole_state, stage_3: Some(stage_3), entries, load: load() })
+    }
+
+    fn join(&self, newcomer: &Resident, until: Stage) -> Result<(Duration, JoinStatus)> {
+        let path = format!("/_roomstate/v1/rooms/{}/join", self.course.room_id());
+        let request = json!({"via": [self.contact()], "until": until}).to_string();
+        let start = Instant::now();
+        let statuses = newcomer.text_within(PATIENCE, "POST", &path, &request)?;
+        let took = start.elapsed();
+        let last: JoinStatus = serde_json::from_str(statuses.lines().last().unwrap_or_default())?;
+        ensure!(last.stage == until && last.error.is_none(), "the join ended with {last:?}");
+        Ok((took, last))
+    }
+
+    fn state_at_join(&self, newcomer: &Resident) -> Result<State> {
+        let (mut state, mut from) = (State::new(), String::new());
+        loop {
+            let (room_id, range) = (self.course.room_id(), escape(&from).to_string());
+            let path = format!("/_roomstate/v1/rooms/{room_id}/join/state?from={range}");
+            let page: Value = serde_json::from_str(&newcomer.text("GET", &path, "")?)?;
+            for entry in page["entries"].as_array().context("no entries")? {
+                ensure!(entry["event"].is_object(), "an entry came without its event");
+                state.insert(text(&entry["event_id"])?);
+            }
+            let Some(next) = page["next"].as_str() else { return Ok(state) };
+            from = next.into();
+        }
+    }
+
+    /// Ends a server and frees its disk. Its log stays.
+    fn discard(&self, server: Resident) {
+        let data = Resident::folder_of(self.course.folder, server.name());
+        drop(server);
+        let _ = fs::remove_dir_all(data);
+    }
+}
+
+impl Drop for Residents<'_> {
+    fn drop(&mut self) {
+        std::mem::take(&mut self.servers).into_iter().for_each(|server| self.discard(server));
+    }
+}
+
+fn text(value: &Value) -> Result<String> {
+    value.as_str().map(Into::into).context("no event ID")
+}
