@@ -7,7 +7,10 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::crypto::{self, CryptoProvider, WebPkiSupportedAlgorithms};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme};
+use rustls::{
+    CipherSuite, ClientConfig, DigitallySignedStruct, NamedGroup, RootCertStore, ServerConfig,
+    SignatureScheme,
+};
 
 pub(crate) const HTTP2: &[u8] = b"h2";
 pub(crate) const HTTP1: &[u8] = b"http/1.1";
@@ -50,11 +53,17 @@ impl Identity {
         chain: Vec<CertificateDer<'static>>,
         key: PrivateKeyDer<'static>,
     ) -> Result<Self, TlsError> {
-        let mut config = ServerConfig::builder_with_provider(provider())
+        // A rustls server takes P-384 from whoever offers it. That costs ten times the work, and a
+        // second round trip if the client guessed another group. TLS 1.3 clients must have P-256.
+        let mut provider = provider();
+        provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
+        let mut config = ServerConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain, key)?;
         config.alpn_protocols = vec![HTTP2.to_vec(), HTTP1.to_vec()];
+        // Newcomers come once, and residents keep their connections, so few would ever resume.
+        config.send_tls13_tickets = 0;
         Ok(Self(Arc::new(config)))
     }
 }
@@ -64,8 +73,8 @@ pub(crate) fn client_config(
     accept_self_signed: bool,
     ca_file: Option<&Path>,
 ) -> Result<ClientConfig, TlsError> {
-    let builder =
-        ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?;
+    let builder = ClientConfig::builder_with_provider(provider().into())
+        .with_safe_default_protocol_versions()?;
     if accept_self_signed {
         let verifier = Arc::new(AnyCertificate(provider().signature_verification_algorithms));
         let builder = builder.dangerous().with_custom_certificate_verifier(verifier);
@@ -80,8 +89,13 @@ pub(crate) fn client_config(
 
 // The provider with post-quantum key exchange needs more than a C compiler to build everywhere.
 #[allow(deprecated)]
-fn provider() -> Arc<CryptoProvider> {
-    Arc::new(crypto::ring::default_provider())
+fn provider() -> CryptoProvider {
+    let mut provider = crypto::ring::default_provider();
+    // The cheapest go first: a client sends a key for its first group, and most processors have
+    // instructions for SHA-256 but none for SHA-384.
+    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+    provider.cipher_suites.sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    provider
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {

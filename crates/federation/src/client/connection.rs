@@ -19,6 +19,9 @@ use crate::{ServerName, quic, tls};
 /// too, the connection is dropped, so that no request waits behind TCP's own long back-off.
 const PING_AFTER: Duration = Duration::from_secs(3);
 const PING_TIMEOUT: Duration = Duration::from_secs(7);
+/// TLS begins a round trip after TCP does, which is when QUIC is done. So unless QUIC is this late,
+/// the peer is spared a second handshake, at any distance.
+const QUIC_HEAD_START: Duration = Duration::from_millis(50);
 /// Enough to fill 200 Mbit/s at a round trip of 230 ms, with several streams.
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
@@ -77,10 +80,18 @@ impl Connector {
         endpoint: &Endpoint,
         lane: Option<Lane>,
     ) -> Result<Connection, ClientError> {
-        // Where UDP is blocked or the peer has no QUIC, nothing is lost. Only TCP's failure counts.
+        if lane != Some(Lane::Join) || self.quic.is_none() {
+            return self.connect_tcp(endpoint, lane).await;
+        }
+        let over_tcp = async {
+            tokio::time::sleep(QUIC_HEAD_START).await;
+            self.connect_tcp(endpoint, lane).await
+        };
+        // UDP may be blocked, or the peer have no QUIC, so only TCP's failure counts.
         tokio::select! {
-            Some(connection) = self.connect_quic(endpoint), if lane == Some(Lane::Join) => Ok(connection),
-            connected = self.connect_tcp(endpoint, lane) => connected,
+            biased;
+            Some(connection) = self.connect_quic(endpoint) => Ok(connection),
+            connected = over_tcp => connected,
         }
     }
 

@@ -40,6 +40,8 @@ struct Inner {
     notaries: Vec<String>,
     keys: RwLock<Keys>,
     archive: Mutex<Archive>,
+    /// The document that we publish. Every newcomer asks its witnesses for theirs.
+    own: Mutex<Option<KeyDocument>>,
     fetches: Mutex<Fetches>,
     save: SaveDocument,
     learnt: watch::Sender<()>,
@@ -73,6 +75,7 @@ impl Keyring {
             notaries,
             keys: RwLock::new(pinned),
             archive: Mutex::default(),
+            own: Mutex::default(),
             fetches: Mutex::default(),
             save,
             learnt: watch::Sender::new(()),

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Path, State};
+use axum::http::header;
+use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::{StreamExt, stream};
@@ -56,7 +58,11 @@ impl Keyring {
 
     /// Valid for a week, and the same all day.
     fn own_document(&self) -> Option<KeyDocument> {
-        KeyDocument::publishing(self.0.client.signing_key(), (now_ms() / DAY_MS + 7) * DAY_MS)
+        let (valid_until_ms, mut own) = ((now_ms() / DAY_MS + 7) * DAY_MS, self.0.own.lock());
+        if own.as_ref().is_none_or(|own| own.valid_until_ms() != valid_until_ms) {
+            *own = KeyDocument::publishing(self.0.client.signing_key(), valid_until_ms);
+        }
+        own.clone()
     }
 
     async fn notarise(&self, query: Query) -> Json<ServerKeys> {
@@ -96,10 +102,10 @@ impl Keyring {
     }
 }
 
-async fn own_keys(State(keyring): State<Keyring>) -> Result<Json<serde_json::Value>, MatrixError> {
+async fn own_keys(State(keyring): State<Keyring>) -> Result<impl IntoResponse, MatrixError> {
     let document =
         keyring.own_document().ok_or_else(|| MatrixError::internal("bad server name"))?;
-    Ok(Json(document.value()))
+    Ok(([(header::CONTENT_TYPE, "application/json")], document.json().to_owned()))
 }
 
 async fn query_one(State(keyring): State<Keyring>, Path(server): Path<String>) -> Json<ServerKeys> {
