@@ -39,7 +39,7 @@ const MAX_STREAMS: u32 = 256;
 const MAX_HANDLERS: usize = 8192;
 /// A body earns time at this rate, so a large one may take long and a trickle may not.
 const MIN_BODY_BYTES_PER_SECOND: f64 = 16_384.0;
-/// When every place is taken, connections that were idle this long make room.
+/// When most places are taken, connections that were idle this long make room.
 const CROWDED_IDLE: Duration = Duration::from_secs(1);
 /// How long a closing connection may take to finish its requests.
 const CLOSING: Duration = Duration::from_secs(3);
@@ -107,6 +107,7 @@ impl Listener {
             limits: self.limits,
             handlers: Arc::new(Semaphore::new(MAX_HANDLERS)),
             crowded: Notify::new(),
+            made_room_at: Mutex::new(Instant::now()),
             stopping: CancellationToken::new(),
         });
         if let Some(endpoint) = self.quic {
@@ -122,6 +123,7 @@ impl Listener {
                 };
                 match self.socket.accept().await {
                     Ok((stream, peer)) => {
+                        shared.make_room_among(&places);
                         let shared = shared.clone();
                         tokio::spawn(async move {
                             shared.greet(stream, peer).await;
@@ -185,23 +187,41 @@ struct Shared {
     limits: Limits,
     handlers: Arc<Semaphore>,
     crowded: Notify,
+    made_room_at: Mutex<Instant>,
     stopping: CancellationToken,
 }
 
 impl Shared {
+    /// Has idle connections closed before the last place is taken, so that nobody waits for one.
+    fn make_room_among(&self, places: &Semaphore) {
+        let mut made_room_at = self.made_room_at.lock();
+        if places.available_permits() < self.limits.connections / 4
+            && made_room_at.elapsed() > CROWDED_IDLE / 4
+        {
+            *made_room_at = Instant::now();
+            self.crowded.notify_waiters();
+        }
+    }
+
     /// Past the limit a caller is refused, and its attempt over TCP goes on.
     async fn accept_quic(self: Arc<Self>, endpoint: quinn::Endpoint) {
         let places = Arc::new(Semaphore::new(self.limits.connections));
+        // Forged addresses never finish a handshake, and can take a quarter of the places. While
+        // they do, a caller has to prove its address, which costs a round trip.
+        let unproven = Arc::new(Semaphore::new(self.limits.connections.div_ceil(4)));
         while let Some(Some(caller)) = self.stopping.run_until_cancelled(endpoint.accept()).await {
-            // Forged addresses can take half of the places. The rest cost a round trip of proof.
-            let crowded = places.available_permits() < self.limits.connections / 2;
-            match places.clone().try_acquire_owned() {
-                Err(_) => caller.refuse(),
-                Ok(_) if crowded && !caller.remote_address_validated() => drop(caller.retry()),
-                Ok(place) => {
+            self.make_room_among(&places);
+            match (places.clone().try_acquire_owned(), unproven.clone().try_acquire_owned()) {
+                (Err(_), _) => caller.refuse(),
+                (_, Err(_)) if !caller.remote_address_validated() => drop(caller.retry()),
+                (Ok(place), unproven) => {
                     let shared = self.clone();
                     tokio::spawn(async move {
-                        shared.greet_quic(caller).await;
+                        let connected = timeout(shared.limits.header_timeout, caller).await;
+                        drop(unproven);
+                        if let Ok(Ok(connection)) = connected {
+                            shared.greet_quic(connection).await;
+                        }
                         drop(place);
                     });
                 }
@@ -209,19 +229,24 @@ impl Shared {
         }
     }
 
-    async fn greet_quic(&self, caller: quinn::Incoming) {
-        let Ok(Ok(connection)) = timeout(self.limits.header_timeout, caller).await else { return };
-        let mut exchanges = FuturesUnordered::new();
+    async fn greet_quic(&self, connection: quinn::Connection) {
+        let (mut exchanges, mut active_at) = (FuturesUnordered::new(), Instant::now());
         loop {
+            let idle = exchanges.is_empty();
             tokio::select! {
                 stream = connection.accept_bi() => {
                     let Ok((output, input)) = stream else { return };
                     let stream = tokio::io::join(input, output);
                     exchanges.push(self.converse(stream, connection.remote_address()));
                 }
-                Some(()) = exchanges.next() => {}
-                () = self.stopping.cancelled(), if exchanges.is_empty() => return,
-                () = sleep(self.limits.header_timeout), if exchanges.is_empty() => return,
+                Some(()) = exchanges.next() => active_at = Instant::now(),
+                () = self.stopping.cancelled(), if idle => return,
+                () = sleep_until(active_at + self.limits.header_timeout), if idle => return,
+                () = self.crowded.notified(), if idle => {
+                    if active_at.elapsed() >= CROWDED_IDLE {
+                        return;
+                    }
+                }
             }
         }
     }

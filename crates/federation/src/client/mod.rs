@@ -169,7 +169,7 @@ impl Client {
 
     /// Sends our notary-signed key along with every request from now on. A peer that trusts the
     /// same notary then saves the three round trips of fetching it.
-    pub(crate) fn staple(&self, document: &KeyDocument) {
+    pub fn staple(&self, document: &KeyDocument) {
         *self.0.stapled.write() = HeaderValue::from_str(document.json()).ok();
     }
 }
