@@ -17,7 +17,7 @@ enum Command {
     /// Check every promise while real servers fail under load.
     #[cfg(target_os = "linux")]
     Faults(roomstate_lab::faults::Args),
-    /// Have a real Synapse join rooms that live on roomstate servers.
+    /// Put a real Synapse and roomstate servers in the same rooms, and compare them.
     Interop(roomstate_lab::interop::Args),
     /// Time joins of one room by Synapse and by roomstate, side by side.
     #[cfg(target_os = "linux")]

@@ -1,75 +1,91 @@
 //! A real Synapse process on loopback, driven through its client API.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use roomstate_event::SigningKey;
 use serde_json::{Value, json};
 
 use crate::loopback::{Process, call, eventually, free_port};
 
-/// A running Synapse with one user. It ends when it is dropped.
+const REQUIREMENTS: &str = include_str!("../../../../tools/synapse/requirements.txt");
+
+/// A running Synapse. It ends when it is dropped.
 pub struct Synapse {
-    /// Its server name, which is also its federation address.
-    pub name: String,
-    /// The ID of its one user.
-    pub user: String,
+    /// Its signing key. The key's server name is also its federation address.
+    pub key: SigningKey,
+    /// Where its settings, its log and `homeserver.db` are.
+    pub folder: PathBuf,
     client_url: String,
-    token: String,
     process: Process,
 }
 
-/// The only notary that Synapse is to trust.
-pub struct Notary<'a> {
-    pub name: &'a str,
-    /// Key IDs and their keys in base64.
-    pub keys: Value,
+/// A user of a Synapse.
+pub struct Account {
+    /// The user ID.
+    pub id: String,
+    client_url: String,
+    token: String,
+}
+
+/// Installs the pinned Synapse into a virtual environment, unless it is there, and returns the
+/// interpreter.
+pub fn install(venv: &Path) -> Result<PathBuf> {
+    let (python, installed) = (venv.join("bin/python"), venv.join("installed.txt"));
+    if fs::read_to_string(&installed).is_ok_and(|it| it == REQUIREMENTS) {
+        return Ok(python);
+    }
+    eprintln!("installing Synapse into {}", venv.display());
+    let run = |command: &mut Command| {
+        let status = command.stdout(std::io::stderr()).status();
+        let status = status.with_context(|| format!("cannot run {command:?}"))?;
+        ensure!(status.success(), "{command:?} has failed; it needs Python 3.11 or later");
+        Ok(())
+    };
+    run(Command::new("python3").args(["-m", "venv"]).arg(venv))?;
+    let wanted = venv.join("requirements.txt");
+    fs::write(&wanted, REQUIREMENTS)?;
+    let pip = ["-m", "pip", "install", "--quiet", "--disable-pip-version-check", "-r"];
+    run(Command::new(&python).args(pip).arg(&wanted))?;
+    fs::rename(wanted, installed)?;
+    Ok(python)
 }
 
 impl Synapse {
-    /// Starts Synapse with the interpreter of a virtual environment that has it installed.
-    pub fn start(python: &Path, folder: &Path, notary: &Notary) -> Result<Self> {
-        Self::start_with(python, folder, notary, free_port()?, |_| ())
-    }
-
-    /// The same on a chosen port, with a chance to change its settings.
-    pub fn start_with(
-        python: &Path,
-        folder: &Path,
-        notary: &Notary,
-        federation_port: u16,
-        adjust: impl FnOnce(&mut Value),
-    ) -> Result<Self> {
+    /// Starts Synapse under the key's name, with the interpreter of a virtual environment that has
+    /// it installed. The fields of `overrides` replace those of `homeserver.yaml`.
+    pub fn start(python: &Path, folder: &Path, key: SigningKey, overrides: Value) -> Result<Self> {
         fs::create_dir_all(folder)?;
+        let federation_port = key.server().parse::<std::net::SocketAddr>()?.port();
         let client_port = free_port()?;
         let tls = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
         fs::write(folder.join("tls.crt"), tls.cert.pem())?;
         fs::write(folder.join("tls.key"), tls.signing_key.serialize_pem())?;
-        let seed = roomstate_event::base64::encode(rand::random::<[u8; 32]>());
-        fs::write(folder.join("signing.key"), format!("ed25519 lab {seed}\n"))?;
+        fs::write(folder.join("signing.key"), key.to_file_text())?;
+        let mut settings = settings(federation_port, client_port);
+        for (name, value) in overrides.as_object().into_iter().flatten() {
+            settings[name] = value.clone();
+        }
         // JSON is YAML too.
-        let mut settings = settings(federation_port, client_port, notary);
-        adjust(&mut settings);
         fs::write(folder.join("homeserver.yaml"), settings.to_string())?;
 
         let mut command = Command::new(std::path::absolute(python)?);
         command.args(["-m", "synapse.app.homeserver", "-c", "homeserver.yaml"]).current_dir(folder);
-        let process = Process::start(&mut command, &folder.join("log"))?;
+        let mut process = Process::start(&mut command, &folder.join("log"))?;
         let client_url = format!("http://127.0.0.1:{client_port}/_matrix/client/v3");
-        let account =
-            json!({"username": "sam", "password": "lab", "auth": {"type": "m.login.dummy"}});
-        let registered = eventually("Synapse starts", || {
-            call("POST", &format!("{client_url}/register"), None, Some(&account))
+        let is_up = eventually("Synapse starts", || match process.has_ended() {
+            true => Ok(false),
+            false => call("GET", &format!("{client_url}/login"), None, None).map(|_| true),
         })?;
-        let field = |name| registered[name].as_str().map(str::to_owned).context("no account");
-        Ok(Self {
-            name: format!("127.0.0.1:{federation_port}"),
-            user: field("user_id")?,
-            token: field("access_token")?,
-            client_url,
-            process,
-        })
+        ensure!(is_up, "Synapse has ended at once: see {}", folder.join("log").display());
+        Ok(Self { key, folder: folder.into(), client_url, process })
+    }
+
+    /// Its server name.
+    pub fn name(&self) -> &str {
+        self.key.server()
     }
 
     /// The ID of its process.
@@ -77,13 +93,31 @@ impl Synapse {
         self.process.id()
     }
 
-    /// Calls the client API as the user.
+    /// Makes a new user.
+    pub fn register(&self, localpart: &str) -> Result<Account> {
+        let account =
+            json!({"username": localpart, "password": "lab", "auth": {"type": "m.login.dummy"}});
+        let client_url = self.client_url.clone();
+        let registered = call("POST", &format!("{client_url}/register"), None, Some(&account))?;
+        let field = |name| registered[name].as_str().map(str::to_owned).context("no account");
+        Ok(Account { id: field("user_id")?, token: field("access_token")?, client_url })
+    }
+}
+
+impl Account {
+    /// Calls the client API, below `/_matrix/client/v3`.
     pub fn call(&self, method: &str, path: &str, body: Option<&Value>) -> Result<Value> {
         call(method, &format!("{}{path}", self.client_url), Some(&self.token), body)
     }
 }
 
-fn settings(federation_port: u16, client_port: u16, notary: &Notary) -> Value {
+/// The setting that makes a server Synapse's only notary.
+pub fn trusting(notary: &SigningKey) -> Value {
+    let keys = json!({notary.key_id(): notary.verifying_key().to_string()});
+    json!({"trusted_key_servers": [{"server_name": notary.server(), "verify_keys": keys}]})
+}
+
+fn settings(federation_port: u16, client_port: u16) -> Value {
     let listener = |port: u16, tls: bool, resources: &[&str]| {
         json!({
             "port": port, "tls": tls, "type": "http", "bind_addresses": ["127.0.0.1"],
@@ -109,11 +143,23 @@ fn settings(federation_port: u16, client_port: u16, notary: &Notary) -> Value {
         "bcrypt_rounds": 4,
         "federation_verify_certificates": false,
         "ip_range_blacklist": [],
-        "trusted_key_servers": [{"server_name": notary.name, "verify_keys": notary.keys}],
+        "trusted_key_servers": [],
         "rc_message": unlimited,
         "rc_joins": {"local": unlimited, "remote": unlimited},
         "rc_joins_per_room": unlimited,
+        "rc_room_creation": unlimited,
+        "rc_registration": unlimited,
+        "rc_login": {"address": unlimited, "account": unlimited},
+        "rc_invites": {"per_room": unlimited, "per_user": unlimited, "per_issuer": unlimited},
         "rc_federation": {"sleep_limit": 10_000, "reject_limit": 10_000, "concurrent": 100},
+        // By default, a server that failed once is left alone for ten minutes.
+        "federation": {
+            "destination_min_retry_interval": "1s",
+            "destination_max_retry_interval": "1s",
+            "max_long_retry_delay": "1s",
+            "max_long_retries": 100,
+        },
+        "no_proxy_hosts": [],
         "background_updates": {"sleep_enabled": false},
         "user_directory": {"enabled": false},
         "presence": {"enabled": false},

@@ -4,19 +4,21 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use roomstate_event::SigningKey;
 use serde_json::json;
 
 use super::course::{Course, State, check};
 use super::postgres::Postgres;
 use super::processor::{Meter, load, wait_until_idle};
 use super::results::Heat;
-use crate::interop::synapse::{Notary, Synapse};
+use crate::interop::synapse::{Account, Synapse, trusting};
 
 const PATIENCE: Duration = Duration::from_secs(3600);
 const POLL: Duration = Duration::from_millis(100);
 
 pub struct Homeserver<'a> {
     course: &'a Course<'a>,
+    user: Account,
     // Dropped first, so that it does not outlive its database.
     synapse: Synapse,
     database: Postgres,
@@ -31,20 +33,19 @@ impl<'a> Homeserver<'a> {
         let log = folder.with_extension("postgres.log");
         let database = Postgres::start(course.args.postgres.as_deref(), &log)?;
         let key = course.notary.server().client().signing_key();
-        let keys = json!({key.key_id(): key.verifying_key().to_string()});
-        let notary = Notary { name: key.server(), keys };
-        let synapse = Synapse::start_with(python, &folder, &notary, port, |settings| {
-            settings["database"] = database.synapse_settings();
-            settings["federation_domain_whitelist"] =
-                known.iter().map(String::as_str).chain([key.server()]).collect();
-        })?;
-        let this = Self { course, synapse, database };
+        let mut settings = trusting(key);
+        settings["database"] = database.synapse_settings();
+        settings["federation_domain_whitelist"] =
+            known.iter().map(String::as_str).chain([key.server()]).collect();
+        let own_key = SigningKey::from_seed(&format!("127.0.0.1:{port}"), "lab", rand::random());
+        let synapse = Synapse::start(python, &folder, own_key, settings)?;
+        let this = Self { course, user: synapse.register("sam")?, synapse, database };
         this.wait_until_empty("background_updates")?;
         Ok(this)
     }
 
     pub fn name(&self) -> &str {
-        &self.synapse.name
+        self.synapse.name()
     }
 
     pub fn processes(&self) -> [u32; 2] {
@@ -56,7 +57,7 @@ impl<'a> Homeserver<'a> {
         wait_until_idle(&[residents, &self.processes()].concat());
         let meter = Meter::start(residents, &self.processes());
         let path = format!("/join/{}?via={via}", self.course.room_id());
-        self.synapse.call("POST", &path, Some(&json!({})))?;
+        self.user.call("POST", &path, Some(&json!({})))?;
         let join_s = meter.read().seconds;
         self.wait_until_empty("partial_state_rooms")?;
         let whole_state = meter.read();

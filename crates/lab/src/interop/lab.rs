@@ -1,0 +1,132 @@
+//! What the scenarios of one room version share: a Synapse, and a network that can be cut.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use roomstate_event::{RoomVersion, SigningKey};
+use roomstate_federation::{Client, ClientSettings};
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use super::Args;
+use super::synapse::{self, Synapse};
+use super::user::User;
+use crate::loopback::{Fate, Network, Resident, free_port};
+
+/// The servers of one room version.
+pub struct Lab<'a> {
+    pub args: &'a Args,
+    pub version: RoomVersion,
+    /// The `roomstate` program.
+    pub binary: &'a Path,
+    /// Where the servers keep their data and their logs.
+    pub folder: PathBuf,
+    pub synapse: Synapse,
+    /// A roomstate server that is in no room. It is the notary of all the others, Synapse included.
+    pub notary: Resident,
+    network: Network,
+    /// The servers on one side of the cut.
+    apart: Arc<Mutex<HashSet<String>>>,
+    random: Mutex<ChaCha8Rng>,
+    runtime: Runtime,
+}
+
+impl<'a> Lab<'a> {
+    pub fn start(
+        args: &'a Args,
+        python: &Path,
+        binary: &'a Path,
+        folder: &Path,
+        version: RoomVersion,
+    ) -> Result<Self> {
+        std::fs::create_dir_all(folder)?;
+        let mut random = ChaCha8Rng::seed_from_u64(args.seed);
+        random.set_stream(version.number().into());
+        let network = Network::new(|_, _| Duration::ZERO)?;
+        let apart = Arc::<Mutex<HashSet<String>>>::default();
+        let side = apart.clone();
+        // A reset and not silence, which would cost Synapse's timeout of a minute.
+        network.impair(move |hop| {
+            let side = side.lock();
+            if side.contains(hop.from) == side.contains(hop.to) { Fate::Pass } else { Fate::Reset }
+        });
+
+        let notary = Resident::start(binary, folder, new_key(&mut random)?, &[])?;
+        let (key, mut settings) = (new_key(&mut random)?, synapse::trusting(&notary.key));
+        let proxy = network.connect(key.server())?;
+        settings["https_proxy"] = proxy.split_once('=').context("no proxy")?.1.into();
+        let synapse = Synapse::start(python, &folder.join("synapse"), key, settings)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (folder, random) = (folder.into(), Mutex::new(random));
+        Ok(Self { args, version, binary, folder, synapse, notary, network, apart, random, runtime })
+    }
+
+    /// A key, whose server name is a free address.
+    pub fn key(&self) -> Result<SigningKey> {
+        new_key(&mut self.random.lock())
+    }
+
+    /// A number below `bound`.
+    pub fn roll(&self, bound: usize) -> usize {
+        self.random.lock().random_range(0..bound)
+    }
+
+    /// Starts a roomstate server with these `key=value` settings.
+    pub fn resident_with(&self, key: SigningKey, settings: &[String]) -> Result<Resident> {
+        let notaries = format!("federation.notaries={}", self.notary.name());
+        let usual = [self.network.connect(key.server())?, notaries, "threads=2".into()];
+        Resident::start(self.binary, &self.folder, key, &[&usual, settings].concat())
+    }
+
+    /// Starts a roomstate server that knows no other, and acknowledges without a copy.
+    pub fn resident(&self) -> Result<Resident> {
+        self.resident_with(self.key()?, &["copies=0".into()])
+    }
+
+    /// A new user of Synapse, whose name begins like this.
+    pub fn synapse_user(&self, name: &str) -> Result<User<'_>> {
+        let account = self.synapse.register(&format!("{name}{}", self.roll(1 << 30)))?;
+        Ok(User::OfSynapse(account))
+    }
+
+    /// Cuts these servers off from the others. None at all heals the network.
+    pub fn cut(&self, side: &[&str]) {
+        *self.apart.lock() = side.iter().map(|name| name.to_string()).collect();
+    }
+
+    /// A `GET` of Matrix's server-server API, signed with some server's key. No cut stops it.
+    pub fn ask(&self, asker: &SigningKey, server: &str, path: &str) -> Result<Value> {
+        let (accept_self_signed, allow_private_addresses) = (true, true);
+        let trial =
+            ClientSettings { accept_self_signed, allow_private_addresses, ..Default::default() };
+        self.runtime.block_on(async {
+            let client = Client::new(asker.clone(), &trial)?;
+            let request = client.get(server, path);
+            Ok(request.timeout(Duration::from_secs(60)).send().await?.json().await?)
+        })
+    }
+
+    /// Runs and reports a step, which says what it has found.
+    pub fn step(&self, what: &str, step: impl FnOnce() -> Result<String>) -> Result<()> {
+        let (start, version) = (Instant::now(), self.version.as_str());
+        let found = step().with_context(|| what.to_owned())?;
+        let ms = start.elapsed().as_millis() as u64;
+        if self.args.json {
+            let line = json!({"room_version": version, "step": what, "found": found, "ms": ms});
+            println!("{line}");
+        } else {
+            println!("version {version}: {what}: {found} ({ms} ms)");
+        }
+        Ok(())
+    }
+}
+
+fn new_key(random: &mut ChaCha8Rng) -> Result<SigningKey> {
+    Ok(SigningKey::from_seed(&format!("127.0.0.1:{}", free_port()?), "lab", random.random()))
+}

@@ -1,0 +1,134 @@
+//! Users of either kind of server, so that a scenario can be played both ways round.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use roomstate_event::{RoomVersion, server_of};
+use roomstate_federation::escape;
+use serde_json::{Value, json};
+
+use super::synapse::Account;
+use crate::loopback::Resident;
+
+/// Somebody who acts through Synapse's client API, or through roomstate's local one.
+pub enum User<'a> {
+    OfSynapse(Account),
+    Ours(&'a Resident, String),
+}
+
+impl<'a> User<'a> {
+    /// A user of a roomstate server.
+    pub fn of(resident: &'a Resident, localpart: &str) -> Self {
+        Self::Ours(resident, resident.user(localpart))
+    }
+
+    /// The user ID.
+    pub fn id(&self) -> &str {
+        match self {
+            Self::OfSynapse(account) => &account.id,
+            Self::Ours(_, id) => id,
+        }
+    }
+
+    /// The name of the user's server.
+    pub fn server(&self) -> &str {
+        server_of(self.id()).unwrap_or_default()
+    }
+
+    /// Creates a room with this join rule, and returns its ID.
+    pub fn create_room(&self, version: RoomVersion, join_rule: &str) -> Result<String> {
+        let created = match self {
+            Self::OfSynapse(account) => {
+                let rules =
+                    json!({"type": "m.room.join_rules", "content": {"join_rule": join_rule}});
+                let room = json!({
+                    "room_version": version, "preset": "public_chat", "initial_state": [rules],
+                });
+                account.call("POST", "/createRoom", Some(&room))?
+            }
+            Self::Ours(resident, id) => {
+                let room = json!({"creator": id, "room_version": version, "join_rule": join_rule});
+                resident.post("", room)?
+            }
+        };
+        text(&created, "room_id")
+    }
+
+    /// Joins a room through another server. Of a roomstate server it returns the statuses.
+    pub fn join(&self, room: &str, via: &str) -> Result<Vec<Value>> {
+        match self {
+            Self::OfSynapse(account) => {
+                account.call("POST", &format!("/join/{room}?via={via}"), Some(&json!({})))?;
+                Ok(Vec::new())
+            }
+            Self::Ours(resident, id) => {
+                let request = json!({"user": id, "via": [via]}).to_string();
+                let path = format!("/_roomstate/v1/rooms/{room}/join");
+                let lines = resident.text("POST", &path, &request)?;
+                Ok(lines.lines().map(serde_json::from_str).collect::<Result<_, _>>()?)
+            }
+        }
+    }
+
+    /// Changes somebody's membership, in a room that this user's server is in.
+    pub fn set_membership(&self, room: &str, user: &str, membership: &str) -> Result<String> {
+        self.send(room, "m.room.member", Some(user), json!({"membership": membership}))
+    }
+
+    /// Sends a state event with an empty state key.
+    pub fn set(&self, room: &str, event_type: &str, content: Value) -> Result<String> {
+        self.send(room, event_type, Some(""), content)
+    }
+
+    /// Sends a message.
+    pub fn say(&self, room: &str, body: &str) -> Result<String> {
+        self.send(room, "m.room.message", None, json!({"msgtype": "m.text", "body": body}))
+    }
+
+    /// Sends any event, and returns its ID.
+    pub fn send(
+        &self,
+        room: &str,
+        event_type: &str,
+        state_key: Option<&str>,
+        content: Value,
+    ) -> Result<String> {
+        let sent = match self {
+            Self::OfSynapse(account) => {
+                let path = match state_key {
+                    Some(key) => format!("/rooms/{room}/state/{event_type}/{}", escape(key)),
+                    None => format!("/rooms/{room}/send/{event_type}/{}", rand::random::<u64>()),
+                };
+                account.call("PUT", &path, Some(&content))?
+            }
+            Self::Ours(resident, id) => {
+                let event = json!({
+                    "sender": id, "type": event_type, "state_key": state_key, "content": content,
+                });
+                resident.post(&format!("/{room}/send"), event)?
+            }
+        };
+        text(&sent, "event_id")
+    }
+
+    /// The events of the room's current state, as the user's server has it.
+    pub fn state(&self, room: &str) -> Result<BTreeSet<String>> {
+        match self {
+            Self::OfSynapse(account) => {
+                let state = account.call("GET", &format!("/rooms/{room}/state"), None)?;
+                state
+                    .as_array()
+                    .context("no state")?
+                    .iter()
+                    .map(|it| text(it, "event_id"))
+                    .collect()
+            }
+            Self::Ours(resident, _) => resident.state(room),
+        }
+    }
+}
+
+/// A field that must be a string.
+pub fn text(object: &Value, field: &str) -> Result<String> {
+    object[field].as_str().map(Into::into).with_context(|| format!("no {field} in {object}"))
+}
