@@ -11,6 +11,7 @@ mod mainline;
 mod merge;
 mod seal;
 mod step;
+mod trace;
 mod world;
 
 pub use closure::apply;
@@ -21,4 +22,5 @@ pub use history::{
 pub use merge::{SETTINGS, resolve};
 pub use seal::{Link, RULE_SET, Record};
 pub use step::{Edges, Outcome, Verdict, step};
+pub use trace::{Check, MergeTrace, Rank, Read, trace_merge, trace_verdict};
 pub use world::{Event, Events, Facts, World};

@@ -4,6 +4,7 @@ use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_rules::{AuthEvent, Gist, Key, Rule, check, check_auth_events};
 use smallvec::SmallVec;
 
+use crate::trace::{Read, Tracer};
 use crate::world::{consult, find};
 use crate::{Event, Events, Facts, World, mainline};
 
@@ -38,10 +39,7 @@ pub fn step<W: World>(
 ) -> Result<Outcome<W::State>, W::Error> {
     let before = world.state_after(&edges.prev)?;
     edges.auth.iter().for_each(|&auth| world.expect_in(before, auth));
-    let mut verdict = judge_by_auth_events(world, event, &edges.auth)?;
-    if verdict.is_ok() {
-        verdict = judge(world, event, |world, key| world.entry(before, key))?;
-    }
+    let verdict = verdict(world, event, &edges.auth, before, &mut ())?;
     let facts = derive_facts(world, event, verdict, &edges.auth)?;
     Ok(Outcome { before, verdict, facts })
 }
@@ -72,29 +70,49 @@ impl Edges {
     }
 }
 
-/// Checks the rules that depend on state, reading the state through `lookup`.
-pub(crate) fn judge<W: World>(
-    world: &mut W,
-    event: &Gist,
-    lookup: impl FnMut(&mut W, Key) -> Result<Option<Event>, W::Error>,
-) -> Result<Verdict, W::Error> {
-    let version = world.version();
-    consult(world, lookup, |mut state| check(version, event, &mut state))
-}
-
-fn judge_by_auth_events<W: World>(
+/// Judges an event by which events it cites, then against those, then against the state before it.
+pub(crate) fn verdict<W: World>(
     world: &mut W,
     event: &Gist,
     auth: &[Event],
+    before: W::State,
+    tracer: &mut impl Tracer,
 ) -> Result<Verdict, W::Error> {
     let mut cited = SmallVec::<[AuthEvent; 6]>::new();
     for &event in auth {
         cited.push(AuthEvent { key: world.key(event)?, accepted: world.is_accepted(event)? });
     }
-    match check_auth_events(world.version(), event, &cited) {
-        Ok(()) => judge(world, event, |world, key| find(world, auth, key)),
-        rejected => Ok(rejected),
+    let mut verdict = check_auth_events(world.version(), event, &cited);
+    tracer.decided(verdict);
+    if verdict.is_ok() {
+        verdict = judge(world, event, tracer, |world, key| {
+            Ok(Read { key, entry: find(world, auth, key)?, in_auth_events: true })
+        })?;
     }
+    if verdict.is_ok() {
+        verdict = judge(world, event, tracer, |world, key| {
+            Ok(Read { key, entry: world.entry(before, key)?, in_auth_events: false })
+        })?;
+    }
+    Ok(verdict)
+}
+
+/// Checks the rules that depend on state, reading the state through `lookup`.
+pub(crate) fn judge<W: World>(
+    world: &mut W,
+    event: &Gist,
+    tracer: &mut impl Tracer,
+    mut lookup: impl FnMut(&mut W, Key) -> Result<Read, W::Error>,
+) -> Result<Verdict, W::Error> {
+    let version = world.version();
+    let lookup = |world: &mut W, key| {
+        let read = lookup(world, key)?;
+        tracer.read(read);
+        Ok(read.entry)
+    };
+    let verdict = consult(world, lookup, |mut state| check(version, event, &mut state))?;
+    tracer.decided(verdict);
+    Ok(verdict)
 }
 
 pub(crate) fn derive_facts<W: World>(

@@ -127,6 +127,12 @@ impl<L: Log> Room<L> {
         self.dag.history.set_reuse(reuse);
     }
 
+    /// The events and states as the resolver numbers them, for looking into its work. Reading an old
+    /// state takes `&mut`; events must come in through [`Self::insert`] alone.
+    pub fn history(&mut self) -> &mut History {
+        &mut self.dag.history
+    }
+
     /// The room's log, for its owner to make durable.
     pub fn log_mut(&mut self) -> &mut L {
         &mut self.log

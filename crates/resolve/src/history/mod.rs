@@ -263,6 +263,14 @@ impl History {
         })
     }
 
+    /// Whether `event` is an entry of `state`. That costs the distance between the two, and does not
+    /// make the state ready to read.
+    pub fn holds(&self, state: StateId, event: Event) -> bool {
+        let since = self.lineage(state).take_while(|&at| at >= self.after(event));
+        let mut changes = since.flat_map(|at| self.states.changes(at));
+        changes.find(|change| change.contains(&Some(event))).is_some_and(|it| it[1] == Some(event))
+    }
+
     /// The accepted events that have no accepted descendant, oldest first.
     pub fn heads(&self) -> impl DoubleEndedIterator<Item = Event> + ExactSizeIterator {
         self.events.heads().iter().copied()

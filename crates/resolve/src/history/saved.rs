@@ -43,13 +43,14 @@ impl History {
             verdict: row.verdict,
             base: earlier_owner(at).map(|event| Moment { event, after: self.before(event) != at }),
             changes,
-            replaced: self
-                .states
-                .changes(row.after)
-                .first()
-                .filter(|_| row.after != row.before)
-                .and_then(|c| c[0]),
+            replaced: self.replaced(event),
         }
+    }
+
+    /// The entry whose place an accepted state event took, in the state before it.
+    pub fn replaced(&self, event: Event) -> Option<Event> {
+        let row = self.events.row(event);
+        self.states.changes(row.after).first().filter(|_| row.after != row.before)?[0]
     }
 
     /// Adds an event as [`Self::add`] once did. `saved` may name only events that are here.

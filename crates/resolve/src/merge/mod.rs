@@ -18,6 +18,7 @@ use roomstate_rules::Key;
 use self::conflict::{Conflict, Observed};
 use self::power::PowerPhase;
 use self::replay::{Base, Written, replay};
+use crate::trace::{Rank, Tracer};
 use crate::{Event, World, apply, mainline};
 
 /// The resolution of `first` and `others`.
@@ -44,6 +45,8 @@ pub(crate) struct Merge {
     positions: HashMap<Option<Event>, u32>,
 }
 
+type Entries = Vec<(Key, Option<Event>)>;
+
 /// The keys that only power events write.
 pub const SETTINGS: [Key; 3] = [Key::POWER_LEVELS, Key::JOIN_RULES, Key::CREATE];
 
@@ -53,11 +56,21 @@ impl Merge {
         world: &mut W,
         parents: &[W::State],
     ) -> Result<(Self, W::State), W::Error> {
-        let observed = Observed::by_diff(world, parents)?;
-        let mut merge = Self::default();
-        let entries = merge.update(world, parents[0], observed)?;
+        let (merge, entries) = Self::entries(world, parents, &mut ())?;
         let base = closest_parent(world, parents, &entries)?;
         Ok((merge, apply(world, base, entries)?))
+    }
+
+    /// The same, as far as the resolved entry for every key that is conflicted or replayed.
+    pub fn entries<W: World>(
+        world: &mut W,
+        parents: &[W::State],
+        tracer: &mut impl Tracer,
+    ) -> Result<(Self, Entries), W::Error> {
+        let observed = Observed::by_diff(world, parents)?;
+        let mut merge = Self::default();
+        let entries = merge.update(world, parents[0], observed, tracer)?;
+        Ok((merge, entries))
     }
 
     /// Moves to `parents`, from others that resolved to `resolved`.
@@ -73,7 +86,7 @@ impl Merge {
         events: &[Event],
     ) -> Result<W::State, W::Error> {
         let observed = Observed::by_lookup(world, parents, keys, events)?;
-        let entries = self.update(world, parents[0], observed)?;
+        let entries = self.update(world, parents[0], observed, &mut ())?;
         apply(world, resolved, entries)
     }
 
@@ -88,7 +101,8 @@ impl Merge {
         world: &mut W,
         first: W::State,
         observed: Observed,
-    ) -> Result<Vec<(Key, Option<Event>)>, W::Error> {
+        tracer: &mut impl Tracer,
+    ) -> Result<Entries, W::Error> {
         let mut dirty: Vec<Key> = observed.keys().collect();
         let moved = self.conflict.update(world, first, observed)?;
         let from_unconflicted = !world.version().state_resolution_v2_1();
@@ -96,7 +110,7 @@ impl Merge {
             Base { conflict: &self.conflict, unconflicted: from_unconflicted.then_some(first) };
 
         if self.power.is_stale(world, &moved, &dirty)? {
-            let old = std::mem::replace(&mut self.power, PowerPhase::run(world, &base)?);
+            let old = std::mem::replace(&mut self.power, PowerPhase::run(world, &base, tracer)?);
             dirty.extend(old.differences(&self.power));
         }
         dirty.extend(moved.iter().map(|&(key, _)| key));
@@ -113,12 +127,13 @@ impl Merge {
         let keys = self.conflict.entangled_with(dirty);
         let events = keys.iter().flat_map(|&key| self.conflict.writers(key));
         let events = events.copied().filter(|&event| !self.power.contains(event));
-        let events = mainline_order(world, events, settings[0], &mut self.positions)?;
-        let written =
-            replay(world, &events, |world, key| match SETTINGS.iter().position(|&k| k == key) {
+        let events = mainline_order(world, events, settings[0], &mut self.positions, tracer)?;
+        let written = replay(world, &events, tracer, |world, key| {
+            match SETTINGS.iter().position(|&k| k == key) {
                 Some(setting) => Ok(settings[setting]),
                 None => self.power.entry(world, &base, key),
-            })?;
+            }
+        })?;
         keys.into_iter().map(|key| Ok((key, self.resolved(world, first, &written, key)?))).collect()
     }
 
@@ -140,6 +155,7 @@ fn mainline_order<W: World>(
     events: impl Iterator<Item = Event>,
     power_levels: Option<Event>,
     positions: &mut HashMap<Option<Event>, u32>,
+    tracer: &mut impl Tracer,
 ) -> Result<Vec<Event>, W::Error> {
     let mut order = Vec::new();
     for event in events {
@@ -152,6 +168,9 @@ fn mainline_order<W: World>(
         order.push(((position, world.timestamp(event)?), event));
     }
     order.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| world.id(a.1).cmp(&world.id(b.1))));
+    order
+        .iter()
+        .for_each(|&((position, _), event)| tracer.ordered(event, Rank::Mainline(position)));
     Ok(order.into_iter().map(|(_, event)| event).collect())
 }
 

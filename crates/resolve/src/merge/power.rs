@@ -8,6 +8,7 @@ use roomstate_rules::{Key, sender_power};
 use smallvec::SmallVec;
 
 use super::replay::{Base, Written, replay};
+use crate::trace::{Rank, Tracer};
 use crate::world::{consult, find};
 use crate::{Event, World};
 
@@ -24,16 +25,22 @@ pub struct PowerPhase {
 /// An event in the graph that is sorted.
 struct Vertex {
     event: Event,
-    unsorted_auth_events: usize,
+    unsorted_auth_events: u32,
+    /// How many events were sorted by the time that all its `auth_events` were.
+    ready_after: u32,
     citers: SmallVec<[usize; 2]>,
 }
 
 impl PowerPhase {
-    pub fn run<W: World>(world: &mut W, base: &Base<W::State>) -> Result<Self, W::Error> {
+    pub fn run<W: World>(
+        world: &mut W,
+        base: &Base<W::State>,
+        tracer: &mut impl Tracer,
+    ) -> Result<Self, W::Error> {
         let mut phase = Self::default();
         let graph = phase.graph(world, base)?;
-        let order = sort(world, graph)?;
-        phase.written = replay(world, &order, |world, key| {
+        let order = sort(world, graph, tracer)?;
+        phase.written = replay(world, &order, tracer, |world, key| {
             phase.keys_read.extend(base.unconflicted.map(|_| key));
             base.entry(world, key)
         })?;
@@ -95,7 +102,12 @@ impl PowerPhase {
         world: &mut W,
         base: &Base<W::State>,
     ) -> Result<Vec<Vertex>, W::Error> {
-        let vertex = |event| Vertex { event, unsorted_auth_events: 0, citers: SmallVec::new() };
+        let vertex = |event| Vertex {
+            event,
+            unsorted_auth_events: 0,
+            ready_after: 0,
+            citers: SmallVec::new(),
+        };
         let mut graph: Vec<_> = base.conflict.power_events().map(vertex).collect();
         let mut places: HashMap<_, _> = base.conflict.power_events().zip(0..).collect();
         let mut next = 0;
@@ -118,7 +130,11 @@ impl PowerPhase {
 }
 
 /// Kahn's algorithm, taking the most powerful sender, then the earliest event, then the least ID.
-fn sort<W: World>(world: &mut W, mut graph: Vec<Vertex>) -> Result<Vec<Event>, W::Error> {
+fn sort<W: World>(
+    world: &mut W,
+    mut graph: Vec<Vertex>,
+    tracer: &mut impl Tracer,
+) -> Result<Vec<Event>, W::Error> {
     let rank = |world: &mut W, event, place| {
         let power = Reverse(power_of_sender(world, event)?);
         Ok(Reverse((power, world.timestamp(event)?, world.id(event), place)))
@@ -128,11 +144,14 @@ fn sort<W: World>(world: &mut W, mut graph: Vec<Vertex>) -> Result<Vec<Event>, W
         ready.push(rank(world, vertex.event, place)?);
     }
     let mut order = Vec::with_capacity(graph.len());
-    while let Some(Reverse((.., place))) = ready.pop() {
-        order.push(graph[place].event);
+    while let Some(Reverse((Reverse(sender), .., place))) = ready.pop() {
+        let Vertex { event, ready_after, .. } = graph[place];
+        order.push(event);
+        tracer.ordered(event, Rank::Power { sender, ready_after: ready_after as usize });
         for citer in std::mem::take(&mut graph[place].citers) {
             graph[citer].unsorted_auth_events -= 1;
             if graph[citer].unsorted_auth_events == 0 {
+                graph[citer].ready_after = order.len() as u32;
                 ready.push(rank(world, graph[citer].event, citer)?);
             }
         }

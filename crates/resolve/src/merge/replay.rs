@@ -5,6 +5,7 @@ use roomstate_rules::Key;
 
 use super::conflict::Conflict;
 use crate::step::judge;
+use crate::trace::{Read, Tracer};
 use crate::world::find;
 use crate::{Event, World};
 
@@ -34,17 +35,19 @@ impl<State: Copy> Base<'_, State> {
 pub fn replay<W: World>(
     world: &mut W,
     order: &[Event],
+    tracer: &mut impl Tracer,
     mut start: impl FnMut(&mut W, Key) -> Result<Option<Event>, W::Error>,
 ) -> Result<Written, W::Error> {
     let mut written = Written::with_capacity(order.len());
     for &event in order {
         let (gist, auth) = (world.gist(event)?, world.auth_events(event)?);
-        let verdict = judge(world, &gist, |world, key| {
+        let verdict = judge(world, &gist, tracer, |world, key| {
             let so_far = match written.get(&key) {
                 Some(&entry) => Some(entry),
                 None => start(world, key)?,
             };
-            if so_far.is_some() { Ok(so_far) } else { find(world, &auth, key) }
+            let entry = if so_far.is_some() { so_far } else { find(world, &auth, key)? };
+            Ok(Read { key, entry, in_auth_events: so_far.is_none() })
         })?;
         if verdict.is_ok() {
             written.extend(gist.key().map(|key| (key, event)));

@@ -1,0 +1,249 @@
+//! From the room's own numbers to an [`Explanation`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roomstate_event::EventId;
+use roomstate_resolve::{self as resolve, Event, Rank, World, trace_verdict};
+use roomstate_room::{Log, Room};
+use roomstate_rules::Key;
+
+use crate::contest::{Fate, Selection, Shown};
+use crate::inquiry::Subject;
+use crate::replay::Replay;
+use crate::rollback::Setback;
+use crate::summary::summarise;
+use crate::{
+    Against, Candidate, Check, Contest, Entry, EventSummary, ExplainError, Explanation, Loss,
+    Merge, Phase, Read, Rollback, Source, Step,
+};
+
+/// For each key, unless only one was asked about.
+const FEW_CANDIDATES: usize = 6;
+
+/// Writes one explanation, and keeps track of the events that it names.
+pub struct Scribe<'a, L> {
+    room: &'a mut Room<L>,
+    subject: &'a Subject,
+    named: BTreeSet<Event>,
+}
+
+impl<'a, L: Log> Scribe<'a, L> {
+    pub fn new(room: &'a mut Room<L>, subject: &'a Subject) -> Self {
+        Self { room, subject, named: subject.parents.iter().copied().collect() }
+    }
+
+    pub fn explanation(
+        mut self,
+        merge: Option<&(Replay, Selection)>,
+        (entry, lost): (Option<Event>, Option<Loss>),
+    ) -> Result<Explanation, ExplainError> {
+        let Subject { question, event, .. } = self.subject;
+        let finding = event.map(|_| self.room.finding(&question.at)).transpose()?;
+        let checks = event.map(|event| self.checks(event)).unwrap_or_default();
+        let shown = merge.map_or(&[][..], |(_, selection)| &selection.shown);
+        let contradicts_store = event.is_some_and(|event| self.contradicts(event, &checks, shown));
+        let of_loss = lost.iter().flat_map(|loss| [loss.event_id, loss.at]);
+        self.named.extend(of_loss.filter_map(|id| self.room.history().find(&id)));
+        Ok(Explanation {
+            event_id: event.map(|event| self.name(event)),
+            heads: event.is_none().then(|| question.at.events().into()),
+            status: finding
+                .as_ref()
+                .map(|it| if it.accepted { "accepted" } else { "rejected" }.into()),
+            state_hash: finding.as_ref().map(|it| it.state_hash.to_string()),
+            entries: finding.map(|it| it.entries),
+            checks,
+            merge: merge.map(|(replay, selection)| self.merge(replay, selection)).transpose()?,
+            entry: question.key.clone().map(|(event_type, state_key)| Entry {
+                event_type,
+                state_key,
+                event_id: entry.map(|it| self.name(it)),
+                lost,
+            }),
+            contradicts_store,
+            events: self.summaries()?,
+        })
+    }
+
+    fn checks(&mut self, event: Event) -> Vec<Check> {
+        let history = self.room.history();
+        let (gist, auth) = (history.gist_at(event).clone(), history.auth_of(event).to_vec());
+        let before = history.snapshot(history.before(event));
+        let Ok(mut checks) = trace_verdict(history, &gist, &auth, before);
+        // The first check is given all that the event cites, and so looks nothing up.
+        checks[0].reads.extend(auth.iter().filter_map(|&cited| {
+            let key = history.gist_at(cited).key()?;
+            Some(resolve::Read { key, entry: Some(cited), in_auth_events: true })
+        }));
+        self.named.extend(auth);
+        let checks = checks.iter().zip([Against::Citations, Against::AuthEvents, Against::State]);
+        let describe = |(check, against): (&resolve::Check, _)| Check {
+            against,
+            failed: check.verdict.err().map(Into::into),
+            read: check.reads.iter().map(|read| self.read(read, Source::State)).collect(),
+        };
+        checks.map(describe).collect()
+    }
+
+    fn contradicts(&mut self, event: Event, checks: &[Check], shown: &[Shown]) -> bool {
+        let history = self.room.history();
+        let before = history.snapshot(history.before(event));
+        history.verdict(event).is_ok() != checks.iter().all(|check| check.failed.is_none())
+            || shown.iter().any(|it| history.get(before, it.key) != it.winner)
+    }
+
+    fn merge(&mut self, replay: &Replay, selection: &Selection) -> Result<Merge, ExplainError> {
+        let Subject { question, parents, .. } = self.subject;
+        let keys = selection.shown.iter().map(|shown| self.contest(replay, shown));
+        let keys = keys.collect::<Result<Vec<_>, _>>()?;
+        let order = match question.key {
+            Some(_) => steps_behind(replay, &keys),
+            None => (0..replay.turns.len().min(question.limit)).collect(),
+        };
+        Ok(Merge {
+            algorithm: if self.room.version().state_resolution_v2_1() { "v2.1" } else { "v2" }
+                .into(),
+            parents: parents.iter().map(|&parent| self.name(parent)).collect(),
+            contested: selection.contested,
+            replayed: replay.turns.len(),
+            power_phase: selection.power_phase,
+            refused: selection.refused,
+            resets: selection.resets,
+            keys,
+            order: order.into_iter().map(|place| self.step(replay, place)).collect(),
+        })
+    }
+
+    fn contest(&mut self, replay: &Replay, shown: &Shown) -> Result<Contest, ExplainError> {
+        let &Shown { key, winner, setback } = shown;
+        let Subject { question, parents, .. } = self.subject;
+        let mut held = Vec::new();
+        for &parent in parents {
+            let parent = replay.excerpt.parent(self.room.history().after(parent))?;
+            held.push(replay.excerpt.get(parent, key)?);
+        }
+        let agreed = winner.is_some() && held.iter().all(|&entry| entry == winner);
+
+        let limit = if question.key.is_some() { question.limit } else { FEW_CANDIDATES };
+        let mut places: BTreeSet<_> = replay.candidates(key).rev().take(limit).collect();
+        places.extend(held.iter().chain([&winner]).filter_map(|&entry| replay.place(entry?)));
+        let mut candidates = Vec::new();
+        for place in places {
+            let Fate { outcome, tie_break, why } = Fate::of(replay, place, winner, agreed)?;
+            let read = replay.turns[place].check.reads.iter().map(|read| {
+                let set_at = read.entry.and_then(|entry| replay.place(entry));
+                let was_set =
+                    set_at.is_some_and(|at| at < place && replay.turns[at].check.verdict.is_ok());
+                self.read(read, if was_set { Source::Replay } else { Source::State })
+            });
+            let read = read.collect();
+            candidates.push(Candidate {
+                step: self.step(replay, place),
+                outcome,
+                tie_break,
+                why,
+                read,
+            });
+        }
+
+        let (event_type, state_key) = self.spell(key);
+        Ok(Contest {
+            event_type,
+            state_key,
+            winner: winner.map(|event| self.name(event)),
+            rollback: setback.map(|setback| self.rollback(replay, setback, winner, &held)),
+            held: held.into_iter().map(|entry| entry.map(|event| self.name(event))).collect(),
+            more_candidates: replay.candidates(key).count() - candidates.len(),
+            candidates,
+        })
+    }
+
+    fn rollback(
+        &mut self,
+        replay: &Replay,
+        setback: Setback,
+        winner: Option<Event>,
+        held: &[Option<Event>],
+    ) -> Rollback {
+        let (lost, number) = (&replay.turns[setback.lost], setback.lost + 1);
+        let step = |event| replay.place(event).map(|place| format!("#{}", place + 1));
+        let what = match winner.and_then(step) {
+            None => format!("#{number} is gone, and nothing takes its place"),
+            Some(winner_step) if held.contains(&winner) => {
+                format!("#{number} gives way to {winner_step}, which it had replaced")
+            }
+            Some(winner) => {
+                format!("#{number} gives way to {winner}, which no parent has any more")
+            }
+        };
+        let cause = match (setback.overruled_by, lost.check.verdict) {
+            (Some(cause), _) => {
+                let cause = step(cause).unwrap_or_else(|| self.name(cause).to_string());
+                format!("It was overruled from another branch, by {cause}")
+            }
+            (None, Ok(())) => "It broke no rule: only the order of replay is against it".into(),
+            (None, Err(_)) => "No other branch forbids it: it was checked against an earlier or \
+                               later moment of its own"
+                .into(),
+        };
+        Rollback {
+            kind: setback.kind(),
+            lost: self.name(lost.event),
+            why: format!("{what}. {cause}."),
+        }
+    }
+
+    fn step(&mut self, replay: &Replay, place: usize) -> Step {
+        let turn = &replay.turns[place];
+        let (phase, rank) = match turn.rank {
+            Rank::Power { sender, .. } => (Phase::Power, sender),
+            Rank::Mainline(position) => (Phase::Mainline, position.into()),
+        };
+        let failed = turn.check.verdict.err().map(Into::into);
+        Step { place: place + 1, event_id: self.name(turn.event), phase, rank, failed }
+    }
+
+    fn read(&mut self, read: &resolve::Read, otherwise: Source) -> Read {
+        let (event_type, state_key) = self.spell(read.key);
+        let from = if read.in_auth_events { Source::AuthEvents } else { otherwise };
+        Read { event_type, state_key, event_id: read.entry.map(|event| self.name(event)), from }
+    }
+
+    fn spell(&mut self, key: Key) -> (String, String) {
+        let (event_type, state_key) = self.room.history().names().name(key);
+        (event_type.into(), state_key.into())
+    }
+
+    fn name(&mut self, event: Event) -> EventId {
+        self.named.insert(event);
+        self.room.history().id(event)
+    }
+
+    fn summaries(self) -> Result<BTreeMap<EventId, EventSummary>, ExplainError> {
+        let (room, mut summaries) = (self.room, BTreeMap::new());
+        for event in self.named {
+            let (pdu, history) = (room.event_at(event.index())?, room.history());
+            let replaced = history.replaced(event);
+            let levels =
+                replaced.filter(|&it| history.gist_at(it).key() == Some(Key::POWER_LEVELS));
+            let levels = levels.map(|it| room.event_at(it.index())).transpose()?;
+            let summary = EventSummary {
+                event_type: pdu.event_type().into(),
+                state_key: pdu.state_key().map(Into::into),
+                sender: pdu.sender().into(),
+                origin_server_ts: pdu.origin_server_ts(),
+                accepted: room.verdict_at(event.index()).is_ok(),
+                summary: summarise(&pdu, levels.as_ref()),
+            };
+            summaries.insert(pdu.id(), summary);
+        }
+        Ok(summaries)
+    }
+}
+
+/// The places of some keys' candidates, and of the replayed events that those read.
+fn steps_behind(replay: &Replay, keys: &[Contest]) -> BTreeSet<usize> {
+    let own = keys.iter().flat_map(|contest| &contest.candidates).map(|it| it.step.place - 1);
+    let read = own.clone().flat_map(|place| &replay.turns[place].check.reads);
+    own.chain(read.filter_map(|read| replay.place(read.entry?))).collect()
+}

@@ -1,0 +1,154 @@
+//! An explanation in stages, so that a busy room is never held for long.
+
+use roomstate_certificate::At;
+use roomstate_resolve::{Event, StateId};
+use roomstate_room::{Log, Room, RoomError};
+use roomstate_rules::Key;
+
+use crate::Explanation;
+use crate::contest::Selection;
+use crate::describe::Scribe;
+use crate::excerpt::{Excerpt, NotCopied};
+use crate::loss::Search;
+use crate::replay::Replay;
+
+/// Each parent's entry is listed for each key that is shown.
+const MAX_HEADS: usize = 256;
+
+/// What to explain.
+#[derive(Clone, Debug)]
+pub struct Question {
+    /// An event, or the state after some heads.
+    pub at: At,
+    /// A type and a state key, to go into that entry alone.
+    pub key: Option<(String, String)>,
+    /// How many keys, candidates and steps to list, up to [`Self::MAX_LIMIT`].
+    pub limit: usize,
+}
+
+/// Why there is no explanation.
+#[derive(Debug, thiserror::Error)]
+pub enum ExplainError {
+    /// An event is not resolved, or the room's log failed.
+    #[error(transparent)]
+    Room(#[from] RoomError),
+    /// The question names no heads, or too many.
+    #[error("a merge of 1 to {MAX_HEADS} heads can be explained; name some of them")]
+    Heads,
+    /// A bug.
+    #[error("the resolver read something that was not copied for it")]
+    Incomplete,
+}
+
+/// Answers a question about a room that nobody else is waiting for.
+pub fn explain(room: &mut Room<impl Log>, question: Question) -> Result<Explanation, ExplainError> {
+    let mut inquiry = Inquiry::new(room, question)?;
+    while !inquiry.gather(room) {}
+    let mut findings = inquiry.resolve()?;
+    while !findings.search(room) {}
+    findings.describe(room)
+}
+
+/// A question, while what it needs is copied out of the room. See [`explain`] for the order of calls.
+pub struct Inquiry {
+    subject: Subject,
+    excerpt: Option<Excerpt>,
+}
+
+/// A question with the resolver's trace.
+pub struct Findings {
+    subject: Subject,
+    merge: Option<(Replay, Selection)>,
+    /// The entry that was asked about, and the search for a change of it that was lost.
+    entry: Option<(Option<Event>, Search)>,
+}
+
+/// A question in the room's own numbers.
+pub(crate) struct Subject {
+    pub question: Question,
+    pub event: Option<Event>,
+    pub parents: Vec<Event>,
+    /// None also if the room has never heard of the key.
+    pub key: Option<Key>,
+}
+
+impl Question {
+    /// Enough for a screen or two.
+    pub const USUAL_LIMIT: usize = 10;
+    /// Every event that is listed has to be read from the room's log.
+    pub const MAX_LIMIT: usize = 200;
+}
+
+impl Inquiry {
+    /// Begins.
+    pub fn new(room: &mut Room<impl Log>, mut question: Question) -> Result<Self, ExplainError> {
+        question.limit = question.limit.clamp(1, Question::MAX_LIMIT);
+        let history = room.history();
+        let named = question.at.events().iter();
+        let named = named.map(|id| history.find(id).ok_or(RoomError::Unresolved(*id)));
+        let named = named.collect::<Result<Vec<_>, _>>()?;
+        let (event, parents) = match question.at {
+            At::Event(_) => (Some(named[0]), history.edges(named[0]).prev.to_vec()),
+            At::Heads(_) if (1..=MAX_HEADS).contains(&named.len()) => (None, named),
+            At::Heads(_) => return Err(ExplainError::Heads),
+        };
+        let mut states = Vec::<StateId>::new();
+        for state in parents.iter().map(|&parent| history.after(parent)) {
+            states.extend((!states.contains(&state)).then_some(state));
+        }
+        let key = question.key.as_ref().and_then(|(kind, key)| history.names().find(kind, key));
+        let excerpt = (states.len() > 1).then(|| Excerpt::new(history, states));
+        Ok(Self { subject: Subject { question, event, parents, key }, excerpt })
+    }
+
+    /// Pays the room a short visit. Returns whether it was the last that is needed.
+    pub fn gather(&mut self, room: &mut Room<impl Log>) -> bool {
+        room.history().tidy();
+        self.excerpt.as_mut().is_none_or(|excerpt| excerpt.copy(room.history()))
+    }
+
+    /// Runs the resolver, which is most of the work and needs no room.
+    pub fn resolve(self) -> Result<Findings, ExplainError> {
+        let Self { subject, excerpt } = self;
+        let wanted = |key, is_contested| match subject.question.key {
+            Some(_) => subject.key == Some(key),
+            None => is_contested,
+        };
+        // Parents can have equal states under different names, depending on what arrived first.
+        let replay = excerpt.map(Replay::of).transpose()?.filter(|it| !it.turns.is_empty());
+        let select =
+            |replay| Selection::of(&replay, wanted, subject.question.limit).map(|it| (replay, it));
+        let merge = replay.map(select).transpose()?;
+        Ok(Findings { subject, merge, entry: None })
+    }
+}
+
+impl Findings {
+    /// Pays the room a short visit, to look for a lost change. Returns whether it was the last.
+    pub fn search(&mut self, room: &mut Room<impl Log>) -> bool {
+        let (Some(key), history) = (self.subject.key, room.history()) else { return true };
+        if let Some((_, search)) = &mut self.entry {
+            return search.advance(history);
+        }
+        let resolved = self.merge.as_ref().and_then(|(replay, _)| replay.resolved(key));
+        let entry = resolved.unwrap_or_else(|| {
+            let state = history.snapshot(history.after(*self.subject.parents.first()?));
+            history.get(state, key)
+        });
+        self.entry = Some((entry, Search::new(history, &self.subject.parents, key, entry)));
+        false
+    }
+
+    /// Puts it all into words, in one last visit.
+    pub fn describe(&self, room: &mut Room<impl Log>) -> Result<Explanation, ExplainError> {
+        let entry =
+            self.entry.as_ref().map(|(entry, search)| (*entry, search.loss(room.history())));
+        Scribe::new(room, &self.subject).explanation(self.merge.as_ref(), entry.unwrap_or_default())
+    }
+}
+
+impl From<NotCopied> for ExplainError {
+    fn from(_: NotCopied) -> Self {
+        Self::Incomplete
+    }
+}

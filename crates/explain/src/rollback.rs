@@ -1,0 +1,140 @@
+//! Telling a state reset from a merge that does its job.
+//!
+//! A key *goes backwards* if a parent's entry gives way to one that it had replaced, to one that no
+//! parent has, or to nothing. The lost entry is *overruled* if it was refused for something that
+//! its own branch had not heard of, such as a ban on the other side. Otherwise the key is *reset*.
+
+use hashbrown::HashMap;
+use roomstate_resolve::{Event, World};
+use roomstate_rules::{Key, check};
+
+use crate::RollbackKind;
+use crate::excerpt::NotCopied;
+use crate::replay::{Replay, Turn};
+
+/// A key that went backwards.
+#[derive(Clone, Copy)]
+pub struct Setback {
+    /// When the lost entry was replayed.
+    pub lost: usize,
+    /// The event on another branch that forbids it.
+    pub overruled_by: Option<Event>,
+}
+
+/// Finds the keys of one merge that went backwards.
+pub struct Setbacks<'a> {
+    replay: &'a Replay,
+    /// The refused events that another branch overruled, and what on it did.
+    overruled: HashMap<Event, Event>,
+    /// What [`Self::had_replaced`] has found. Thousands of events may read the same power levels.
+    known: HashMap<[Event; 2], bool>,
+}
+
+impl Setback {
+    pub fn kind(&self) -> RollbackKind {
+        self.overruled_by.map_or(RollbackKind::Reset, |_| RollbackKind::Overruled)
+    }
+}
+
+impl<'a> Setbacks<'a> {
+    pub fn new(replay: &'a Replay) -> Result<Self, NotCopied> {
+        let mut setbacks = Self { replay, overruled: HashMap::new(), known: HashMap::new() };
+        for turn in replay.turns.iter().filter(|turn| turn.check.verdict.is_err()) {
+            let cause = setbacks.cause_on_another_branch(turn)?;
+            setbacks.overruled.extend(cause.map(|cause| (turn.event, cause)));
+        }
+        Ok(setbacks)
+    }
+
+    /// The worst that happened to a key whose parents `held` these entries.
+    pub fn at(
+        &mut self,
+        held: &[Option<Event>],
+        winner: Option<Event>,
+    ) -> Result<Option<Setback>, NotCopied> {
+        let mut found = Vec::new();
+        for &event in held.iter().flatten().filter(|&&event| Some(event) != winner) {
+            let went_backwards = match winner {
+                Some(winner) if held.contains(&Some(winner)) => self.had_replaced(event, winner)?,
+                _ => true,
+            };
+            if let Some(lost) = self.replay.place(event).filter(|_| went_backwards) {
+                found.push(Setback { lost, overruled_by: self.overruled.get(&event).copied() });
+            }
+        }
+        Ok(found.into_iter().min_by_key(|it| (it.kind(), std::cmp::Reverse(it.lost))))
+    }
+
+    /// Puts back what a refused event cites wherever it read news from another branch. If the rules
+    /// then allow it, that news was the cause.
+    fn cause_on_another_branch(&mut self, turn: &Turn) -> Result<Option<Event>, NotCopied> {
+        let excerpt = &self.replay.excerpt;
+        let row = excerpt.row(turn.event)?;
+        let has_key = |event, key| excerpt.row(event).is_ok_and(|it| it.gist.key() == Some(key));
+        let cited = |key| row.auth.iter().copied().find(|&event| has_key(event, key));
+        let mut causes = Vec::new();
+        for &read in &turn.check.reads {
+            // If what it cites was overruled, then so is it.
+            let knock_on = cited(read.key).and_then(|it| self.overruled.get(&it).copied());
+            match read.entry {
+                Some(entry) if self.is_news(turn.event, read.key, entry)? => {
+                    causes.push((read.key, entry));
+                }
+                _ => causes.extend(knock_on.map(|cause| (read.key, cause))),
+            }
+        }
+        let passes_without = |undone: &[(Key, Event)]| {
+            let mut state = |key| {
+                let read = turn.check.reads.iter().find(|read| read.key == key);
+                let stands = read.filter(|_| undone.iter().all(|cause| cause.0 != key));
+                let entry = stands.map_or_else(|| cited(key), |read| read.entry);
+                Some(excerpt.row(entry?).ok()?.gist.clone())
+            };
+            check(excerpt.version(), &row.gist, &mut state).is_ok()
+        };
+        let alone = causes.iter().find(|&&cause| passes_without(&[cause]));
+        Ok(alone.or(causes.last().filter(|_| passes_without(&causes))).map(|cause| cause.1))
+    }
+
+    /// Whether some parent that brought `event` has neither `entry` nor anything that replaced it.
+    fn is_news(&mut self, event: Event, key: Key, entry: Event) -> Result<bool, NotCopied> {
+        for parent in self.bringers(event)? {
+            match self.replay.excerpt.get(parent, key)? {
+                Some(own) if own == entry || self.had_replaced(own, entry)? => {}
+                _ => return Ok(true),
+            }
+        }
+        Ok(false)
+    }
+
+    /// The parents that have `event` as an entry or, if none does, in their auth chain.
+    fn bringers(&self, event: Event) -> Result<Vec<usize>, NotCopied> {
+        let excerpt = &self.replay.excerpt;
+        let key = excerpt.row(event)?.gist.key().ok_or(NotCopied)?;
+        let (mut holding, mut citing) = (Vec::new(), Vec::new());
+        for parent in excerpt.parents() {
+            if excerpt.get(parent, key)? == Some(event) {
+                holding.push(parent);
+            } else if excerpt.count_in(parent, event)? > 0 {
+                citing.push(parent);
+            }
+        }
+        Ok(if holding.is_empty() { citing } else { holding })
+    }
+
+    /// Whether `newer` took the place of `older`, or of one that did, and so on.
+    fn had_replaced(&mut self, newer: Event, older: Event) -> Result<bool, NotCopied> {
+        if newer <= older {
+            return Ok(false);
+        }
+        if let Some(&known) = self.known.get(&[newer, older]) {
+            return Ok(known);
+        }
+        let mut at = Some(newer);
+        while let Some(event) = at.filter(|&event| event > older) {
+            at = self.replay.excerpt.row(event)?.replaced;
+        }
+        self.known.insert([newer, older], at == Some(older));
+        Ok(at == Some(older))
+    }
+}
