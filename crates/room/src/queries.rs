@@ -145,6 +145,11 @@ impl<L: Log> Room<L> {
         self.dag.history.verdict(Event::from_index(position))
     }
 
+    /// The `origin_server_ts` of the event at a position.
+    pub fn timestamp_at(&self, position: usize) -> i64 {
+        self.dag.history.timestamp_of(Event::from_index(position))
+    }
+
     /// The positions of the `prev_events` and `auth_events` of the event at a position.
     pub fn parents_at(&self, position: usize) -> impl Iterator<Item = usize> {
         self.dag.history.parents(Event::from_index(position)).map(Event::index)

@@ -153,17 +153,10 @@ fn with_only_liars_nothing_is_accepted_and_they_are_convicted_and_dropped_for_go
 
 #[test]
 fn a_bad_template_is_not_signed_and_extras_in_a_good_one_are_left_out() {
-    let cast = Cast::new(room_of(20), 1, &[None]);
-    let (contact, node) = (&cast.rogues[0], cast.newcomer(&honest_names(&cast), 1));
+    let cast = Cast::new(room_of(20), 1, &[None, None]);
+    let (contact, node) = (&cast.rogues[0], cast.newcomer(&[&cast.rogues[1].name], 1));
     let offer_with = |field: &'static str, value: Value| {
-        contact.on("make_join", move |exchange| {
-            let value = value.clone();
-            exchange.changed(async move |bytes| {
-                let mut offer: Value = serde_json::from_slice(bytes).unwrap();
-                offer["event"][field] = value;
-                *bytes = offer.to_string().into();
-            })
-        });
+        cast.rogues.iter().for_each(|rogue| rogue.offer_with(field, value.clone()));
     };
     for (field, value) in [
         ("type", json!("m.room.power_levels")),
@@ -183,6 +176,35 @@ fn a_bad_template_is_not_signed_and_extras_in_a_good_one_are_left_out() {
     cast.assert_right(&cast.join(&node, &[&contact.name], "verified"), "verified");
     let signed: Value = serde_json::from_slice(&contact.script.asked("join")[0].body).unwrap();
     assert_eq!(signed["content"], json!({"membership": "join"}));
+}
+
+#[test]
+fn a_witness_s_useless_template_does_not_get_an_honest_contact_dropped() {
+    let cast = Cast::new(room_of(20), 1, &[None, None]);
+    let [contact, witness] = &cast.rogues[..] else { panic!() };
+    let unknown = json!([format!("${}", "A".repeat(43))]);
+    let useless = [("auth_events", json!([])), ("prev_events", unknown)];
+    let _newcomers = useless.map(|(field, value)| {
+        contact.script.start_over();
+        // Its own template comes only after it has been sent the witness's.
+        contact.yield_to(contact, "join");
+        witness.offer_with(field, value);
+        let node = cast.newcomer(&[&witness.name], 1);
+        cast.assert_right(&cast.join(&node, &[&contact.name], "verified"), "verified");
+        assert!(contact.script.asked("join").len() > 1);
+        node
+    });
+}
+
+#[test]
+fn a_contact_that_stalls_gets_the_same_join_as_the_others() {
+    let cast = Cast::new(room_of(20), 2, &[None]);
+    let (good, staller) = (&cast.rogues[0], cast.hermit(cast.room.events.len(), Some(Stall)));
+    good.yield_to(&staller, "join");
+    let node = cast.newcomer(&honest_names(&cast), 2);
+    cast.assert_right(&cast.join(&node, &[&staller.name, &good.name], "verified"), "verified");
+    let stalled = staller.script.asked("join").remove(0).body;
+    assert!(good.script.asked("join").iter().any(|it| it.body == stalled));
 }
 
 #[test]

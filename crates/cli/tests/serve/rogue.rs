@@ -176,16 +176,30 @@ impl Rogue {
         self.script.tricks.lock().push((endpoint, Arc::new(move |it| trick(it).boxed())));
     }
 
-    /// Gives no template before `other` has been asked for `endpoint`, so that that one goes first.
-    pub fn yield_to(&self, other: &Rogue, endpoint: &'static str) {
-        let other = other.script.clone();
+    /// From now on, its templates have this in one field.
+    pub fn offer_with(&self, field: &'static str, value: Value) {
         self.on("make_join", move |exchange| {
-            let other = other.clone();
-            async move {
-                other.until_asked(endpoint).await;
-                exchange.answer().await
-            }
+            let value = value.clone();
+            exchange.changed(async move |bytes| {
+                let mut offer: Value = serde_json::from_slice(bytes).unwrap();
+                offer["event"][field] = value;
+                *bytes = offer.to_string().into();
+            })
         });
+    }
+
+    /// Gives no template and takes no join before `other` has been asked for `endpoint`.
+    pub fn yield_to(&self, other: &Rogue, endpoint: &'static str) {
+        for own in ["make_join", "join"] {
+            let other = other.script.clone();
+            self.on(own, move |exchange| {
+                let other = other.clone();
+                async move {
+                    other.until_asked(endpoint).await;
+                    exchange.answer().await
+                }
+            });
+        }
     }
 }
 

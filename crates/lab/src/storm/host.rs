@@ -7,12 +7,13 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use futures::future::{FutureExt, join_all, pending};
 use roomstate_server::join::Stage;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::drive::{Clock, Driver};
 use super::fleet::{Fleet, Yard};
 use super::network::Network;
 use super::observe::Observer;
+use super::probe::Prober;
 use super::process::sent_by_machine_mib;
 use super::records::{Ending, Record, Recorder, Usage};
 
@@ -112,8 +113,13 @@ impl Host<'_> {
                 network.heal();
             }
         };
+        let probing = async {
+            if let Some((host, _)) = self.share.filter(|_| network.is_none()) {
+                Prober { cast, host, clock, recorder: self.recorder }.run().await;
+            }
+        };
         let playing = async {
-            tokio::join!(driver.play(), healing);
+            let _ = tokio::join!(driver.play(), healing, timeout_at(deadline, probing));
             match self.share {
                 // No host knows whether the others still need its servers.
                 Some(_) => sleep_until(deadline + LAST_WAIT).await,

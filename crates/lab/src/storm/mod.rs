@@ -16,6 +16,7 @@ mod network;
 mod observe;
 mod oracle;
 mod outcome;
+mod probe;
 mod process;
 mod records;
 mod report;

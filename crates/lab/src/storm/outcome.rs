@@ -26,6 +26,8 @@ pub struct Outcome {
     pub outages: Vec<Outage>,
     pub usage: Vec<Usage>,
     pub hosts_sent_mib: Vec<f64>,
+    pub first_packets_ms: Vec<f64>,
+    pub healed_ms: Vec<Option<f64>>,
     /// Acknowledged users' joins that the residents do not have.
     pub lost: usize,
     /// Servers whose last state is not the resolution of all events.
@@ -74,6 +76,8 @@ struct Sorted {
     timelines: BTreeMap<usize, Timeline>,
     outages: Vec<Outage>,
     usage: Vec<Usage>,
+    first_packets_ms: Vec<f64>,
+    healed_ms: Vec<Option<f64>>,
     troubles: Vec<String>,
     done: BTreeMap<usize, Option<f64>>,
 }
@@ -120,6 +124,8 @@ impl Outcome {
             outages: sorted.outages,
             usage: sorted.usage,
             hosts_sent_mib: sorted.done.into_values().flatten().collect(),
+            first_packets_ms: sorted.first_packets_ms,
+            healed_ms: sorted.healed_ms,
             lost,
             disagreeing: disagreeing.into_iter().collect(),
             troubles: sorted.troubles,
@@ -147,6 +153,8 @@ impl Sorted {
                 Record::Timeline(it) => drop(all.timelines.insert(it.server, it)),
                 Record::Ending(ending) => all.endings.push(ending),
                 Record::Usage(usage) => all.usage.push(usage),
+                Record::FirstPacket(ms) => all.first_packets_ms.push(ms),
+                Record::Healed(ms) => all.healed_ms.push(ms),
                 Record::Trouble(text) => all.troubles.push(text),
                 Record::Done { host, sent_mib } => drop(all.done.insert(host, sent_mib)),
             }

@@ -28,6 +28,10 @@ pub enum Record {
     Timeline(Timeline),
     Ending(Ending),
     Usage(Usage),
+    /// How much longer than the planned round trip a handshake with a new host took.
+    FirstPacket(f64),
+    /// How long after the planned heal this host first got through to the other side.
+    Healed(Option<f64>),
     /// Something that spoils the run, such as a server that has crashed.
     Trouble(String),
     /// A host's last record.

@@ -294,7 +294,19 @@ impl Outcome {
         pairs
             .into_iter()
             .flatten()
-            .chain([Figure::new(("sent by a host", "MiB"), None, hosts)])
+            .chain([
+                Figure::new(("sent by a host", "MiB"), None, hosts),
+                Figure::new(
+                    ("the network: a first handshake takes more than planned", "ms"),
+                    None,
+                    self.first_packets_ms.iter().copied().map(Some),
+                ),
+                Figure::new(
+                    ("the network: the heal comes later than planned", "ms"),
+                    None,
+                    self.healed_ms.iter().copied(),
+                ),
+            ])
             .collect()
     }
 

@@ -144,17 +144,19 @@ impl Schedule {
 
     /// What stage 1 would take if only round trips counted, through the best honest contact.
     ///
-    /// TCP, TLS, the template and the join take one each. Witnesses are connected to meanwhile,
-    /// and asked once the template is there. Keys and the join's second copy are taken as free.
+    /// A QUIC handshake takes one. The template takes one more to the nearest contact or witness.
+    /// Then the join and the questions take one each. Keys and the second copy are taken as free.
     pub fn floor_ms(&self, arrival: &Arrival) -> Option<u64> {
         let round_trip = |server| self.round_trip_ms(arrival.server, server);
+        let asked = [&arrival.contacts[..], &arrival.witnesses].concat();
+        let template =
+            2 * self.honest_in_reach(arrival, &asked).into_iter().map(round_trip).min()?;
+        let answered = |server| template.max(round_trip(server)) + round_trip(server);
         let through = |contact| {
             let witnesses = self.honest_in_reach(arrival, &arrival.witnesses).into_iter();
-            let mut heard: Vec<_> = (witnesses.filter(|&it| it != contact).map(round_trip))
-                .map(|witness| (3 * round_trip(contact)).max(2 * witness) + witness)
-                .collect();
+            let mut heard: Vec<_> = witnesses.filter(|&it| it != contact).map(answered).collect();
             heard.sort_unstable();
-            Some((4 * round_trip(contact)).max(*heard.get(arrival.threshold.checked_sub(1)?)?))
+            Some(answered(contact).max(*heard.get(arrival.threshold.checked_sub(1)?)?))
         };
         self.honest_in_reach(arrival, &arrival.contacts).into_iter().filter_map(through).min()
     }

@@ -241,6 +241,11 @@ impl History {
         &self.events.row(event).gist
     }
 
+    /// An event's `origin_server_ts`.
+    pub fn timestamp_of(&self, event: Event) -> i64 {
+        self.events.row(event).timestamp
+    }
+
     /// An event's verdict.
     pub fn verdict(&self, event: Event) -> Verdict {
         self.events.row(event).verdict

@@ -96,15 +96,21 @@ impl Joiner<'_> {
         self.server.spawn(async move { keyring.get_acquainted(&name).await });
     }
 
-    /// Has the contact save `join`, and verifies the state before it.
-    pub async fn verify(&self, contact: &str, join: Pdu) -> Result<Saved, Failure> {
-        // The parents are known already, so the witnesses work while the contact does.
+    /// The parents are known before the join is saved, so the witnesses work while contacts do.
+    pub fn ask_witnesses(&self, proposer: &str, join: &Pdu) -> Option<Panel> {
         let (parents, deadline) =
             (At::heads(join.prev_events().iter().copied()), Instant::now() + WITNESS_TIMEOUT);
-        let panel = self.policy.map(|policy| {
-            Panel::ask(self.server, policy, self.room_id, &parents, contact, deadline)
-        });
-        let welcome = send(self.server, contact, &join).await?;
+        Some(Panel::ask(self.server, self.policy?, self.room_id, &parents, proposer, deadline))
+    }
+
+    /// Verifies the state before a join that `contact` has saved.
+    pub async fn verify(
+        &self,
+        contact: &str,
+        join: Pdu,
+        welcome: Welcome,
+        panel: Option<Panel>,
+    ) -> Result<Saved, Failure> {
         let proven = match panel {
             Some(panel) => self.on_witnesses(contact, &join, &welcome, panel).await,
             None => Err(Failure::Unvouched),

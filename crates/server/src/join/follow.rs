@@ -102,7 +102,8 @@ impl<'a> Follower<'a> {
             return Err(Failure::Wrong("it is catching up itself"));
         }
         let at = At::heads(heads.heads);
-        let mut panel = Panel::ask(server, policy, room_id, &at, resident, deadline);
+        let mut panel =
+            Panel::ask(server, policy, room_id, &at, resident, deadline).without(resident);
         let statement = loop {
             if !panel.hear_another().await {
                 return Err(Failure::Unvouched);

@@ -15,6 +15,7 @@ mod race;
 pub(crate) mod resident;
 mod settle;
 mod status;
+mod turns;
 mod whole_state;
 
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! A contact's answer to `make_join`, and the join that we make of it.
+//! A resident's answer to `make_join`, and the join that we make of it.
 
 use roomstate_event::{EventId, Pdu, RoomVersion, Template, json};
 use roomstate_federation::{Lane, escape, now_ms};
@@ -7,28 +7,25 @@ use serde_json::value::RawValue;
 
 use super::attempt::{Failure, Joiner, REQUEST_TIMEOUT};
 
-/// How many other residents a contact names, and how many of those are tried.
+/// How many other residents a resident names, and how many of those are tried.
 pub(crate) const REFERRALS: usize = 3;
 const MAX_BYTES: usize = 128 << 10;
 
-/// What a contact offers.
+/// What a resident offers.
 pub(super) struct Offer {
-    /// Our join on its newest events, signed.
+    /// Our join on the parents that it has chosen, signed.
     pub join: Pdu,
-    /// Our join on what it had before it caught up on many events, if it has just done that.
-    pub settled: Option<Pdu>,
     /// How many events it claims to have.
     pub events: usize,
     /// Others that it says hold the room.
     pub residents: Vec<String>,
 }
 
-/// The last three fields are roomstate's own.
+/// The last two fields are roomstate's own.
 #[derive(Deserialize)]
 struct Answer {
     room_version: String,
     event: Offered,
-    settled_event: Option<Offered>,
     #[serde(default)]
     events: usize,
     #[serde(default)]
@@ -60,10 +57,18 @@ pub(super) async fn fetch(joiner: &Joiner<'_>, contact: &str) -> Result<Offer, F
     let version = version.ok_or(Failure::Wrong("the room version is not supported"))?;
     Ok(Offer {
         join: answer.event.sign(joiner, version)?,
-        settled: answer.settled_event.map(|event| event.sign(joiner, version)).transpose()?,
         events: answer.events,
         residents: answer.residents,
     })
+}
+
+impl Offer {
+    /// Whether the two joins differ in their time alone.
+    pub fn has_place_of(&self, other: &Self) -> bool {
+        let [ours, theirs] = [&self.join, &other.join]
+            .map(|it| (it.version(), it.prev_events(), it.auth_events(), it.depth()));
+        ours == theirs
+    }
 }
 
 impl Offered {

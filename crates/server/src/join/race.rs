@@ -1,10 +1,11 @@
 //! Stage 1 across all contacts.
 //!
-//! Every contact is asked for a template at once, since a dead one would otherwise cost a timeout.
-//! Only one at a time is then sent a join, since each template makes an event of its own. The next
-//! gets its turn when that one fails, or takes longer than an honest one should.
+//! Contacts and witnesses are all asked for a template, since the nearest of them has answered
+//! by the time that a far contact is connected. The join that is made of it goes to every contact
+//! at once. It is one event, so a contact that lies, stalls or is dead costs nothing at all.
+//! [`turns`](super::turns) says when another template is tried.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,13 +13,15 @@ use axum::http::StatusCode;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use roomstate_event::Pdu;
+use roomstate_certificate::Signed;
 use roomstate_federation::{MatrixError, ServerName};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::attempt::{Failure, Joiner};
+use super::attempt::{self, Failure, Joiner};
 use super::offer::{self, Offer};
+use super::protocol::Welcome;
+use super::turns::{Lead, Progress, SHORTEST_TURN, STALE, Turn};
 use super::{JoinRequest, Saved};
 use crate::Server;
 
@@ -26,34 +29,22 @@ use crate::Server;
 const DEADLINE: Duration = Duration::from_secs(30);
 /// Once most contacts have said that the user may not join, the others get only this long.
 const DEADLINE_AFTER_REFUSAL: Duration = Duration::from_secs(2);
-/// A turn lasts half as long as the template took, which is a round trip or more, and this much.
-const HEDGE_MARGIN: Duration = Duration::from_millis(250);
-/// The same, when a whole history has to be streamed.
-const HISTORY_HEDGE_MARGIN: Duration = Duration::from_secs(15);
 const HISTORIES_AT_ONCE: usize = 2;
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-/// A sender that lacks this many of the witnesses' newest events is stale.
-const STALE: usize = 512;
-/// A stale answer is held back until the join is this old, in case a fresher contact answers.
+/// Between two looks at what has become due.
+const GLANCE: Duration = Duration::from_millis(15);
+/// A stale answer is held back until the join is this old, if a fresher offer may still come.
 const WAIT_FOR_OFFERS: Duration = Duration::from_millis(850);
-/// It is held back this long if one has answered, and claims to be fresher.
+/// It is held back this long for a fresher join that is under way.
 const WAIT_FOR_FRESHER: Duration = Duration::from_millis(600);
 
-/// A signed join that a contact could be sent.
-struct Lead {
-    contact: String,
-    join: Pdu,
-    /// How many events the contact claims to have. `None` for a join on settled parents.
-    events: Option<usize>,
-    /// How long its turn lasts.
-    patience: Duration,
-}
-
+/// A turn is named by its place in [`Race::turns`].
 #[expect(clippy::large_enum_variant, reason = "a join has a handful")]
 enum News {
-    Offered(String, Duration, Result<Offer, Failure>),
-    Attempted(Lead, Result<Box<Saved>, Failure>),
+    Offered { by: String, took: Duration, offer: Result<Offer, Failure> },
+    Welcomed { turn: usize, by: String, welcome: Result<Welcome, Failure> },
+    Checked { turn: usize, by: String, saved: Result<Box<Saved>, Failure> },
 }
 
 struct Race<'a> {
@@ -61,16 +52,17 @@ struct Race<'a> {
     /// Those that the user named.
     contacts: BTreeSet<&'a str>,
     running: FuturesUnordered<BoxFuture<'a, News>>,
-    leads: VecDeque<Lead>,
-    /// The claimed events of each attempt that is under way.
-    attempts: Vec<Option<usize>>,
-    next_turn: Instant,
+    /// Those whose offer is still to come.
+    asked: BTreeSet<String>,
+    leads: Vec<Lead>,
+    turns: Vec<Turn>,
     /// By contact, its last failure and the pause before it is asked again.
     failures: BTreeMap<String, (Failure, Duration)>,
-    referred: bool,
-    stale: Option<Saved>,
-    /// When to make do with what there is.
-    cutoff: Option<Instant>,
+    /// What contacts that have saved a join say of its parents, by turn.
+    claims: Vec<(usize, Signed)>,
+    /// A verified answer that is stale, and its turn.
+    stale: Option<(usize, Saved)>,
+    refused_at: Option<Instant>,
 }
 
 pub(super) async fn run(
@@ -87,17 +79,18 @@ pub(super) async fn run(
         joiner: &joiner,
         contacts: request.via.iter().map(String::as_str).collect(),
         running: FuturesUnordered::new(),
-        leads: VecDeque::new(),
-        attempts: Vec::new(),
-        next_turn: joiner.began,
+        asked: BTreeSet::new(),
+        leads: Vec::new(),
+        turns: Vec::new(),
         failures: BTreeMap::new(),
-        referred: false,
+        claims: Vec::new(),
         stale: None,
-        cutoff: None,
+        refused_at: None,
     };
-    race.contacts.clone().into_iter().for_each(|contact| race.ask(contact.into(), Duration::ZERO));
     let witnesses = policy.iter().flat_map(|policy| policy.witnesses());
-    witnesses.clone().for_each(|witness| joiner.get_acquainted(witness));
+    for name in request.via.iter().chain(witnesses.clone()).filter(|it| *it != server.name()) {
+        race.ask(name.clone(), Duration::ZERO);
+    }
 
     let Some(mut saved) = race.best().await else { return Err(race.explain()) };
     saved.until = request.until;
@@ -108,129 +101,225 @@ pub(super) async fn run(
 
 impl Race<'_> {
     async fn best(&mut self) -> Option<Saved> {
-        while !self.running.is_empty() || !self.leads.is_empty() {
-            if self.attempts.is_empty() || Instant::now() >= self.next_turn {
-                self.take_turn();
+        loop {
+            self.take_turn();
+            self.follow_referrals();
+            if self.is_over() {
+                return self.stale.take().map(|(_, saved)| saved);
             }
-            let cutoff = self.cutoff.filter(|_| self.stale.is_some() || self.attempts.is_empty());
-            tokio::select! {
-                biased;
-                Some(news) = self.running.next() => match news {
-                    News::Offered(contact, took, Ok(offer)) => self.consider(contact, took, offer),
-                    News::Offered(contact, _, Err(failure)) => self.fail(contact, failure),
-                    News::Attempted(Lead { contact, events, .. }, outcome) => {
-                        self.attempts.iter().position(|it| *it == events).map(|at| self.attempts.swap_remove(at));
-                        self.next_turn = Instant::now();
-                        match outcome {
-                            Ok(saved) if saved.status.behind < Some(STALE) => return Some(*saved),
-                            Ok(saved) => self.hold_back(*saved, events),
-                            // The contact's other join decides whether it is asked again.
-                            Err(_) if events.is_none() => {}
-                            Err(failure) => self.fail(contact, failure),
-                        }
-                    }
+            match timeout(GLANCE, self.running.next()).await {
+                Ok(Some(news)) => match self.hear(news) {
+                    Some(saved) => return Some(saved),
+                    None => continue,
                 },
-                () = sleep_until(cutoff.unwrap_or(self.next_turn)), if cutoff.is_some() => break,
-                () = sleep_until(self.next_turn), if !self.leads.is_empty() => {}
+                Ok(None) => sleep(GLANCE).await,
+                Err(_) => {}
             }
         }
-        self.stale.take()
     }
 
-    fn ask(&mut self, contact: String, after: Duration) {
+    /// Returns the join once it is made.
+    fn hear(&mut self, news: News) -> Option<Saved> {
+        match news {
+            News::Offered { by, took, offer } => {
+                self.asked.remove(&by);
+                let is_contact = self.contacts.contains(&*by);
+                match offer {
+                    Ok(offer) => {
+                        let (offered_at, round_trip) = (Instant::now(), took / 2);
+                        let lead = Lead { proposer: by, is_contact, offer, offered_at, round_trip };
+                        self.leads.push(lead);
+                    }
+                    Err(failure) if is_contact => self.fail(by, failure),
+                    Err(_) => {}
+                }
+            }
+            News::Welcomed { turn, by, welcome: Ok(welcome) } => self.check(turn, by, welcome),
+            News::Welcomed { turn, by, welcome: Err(failure) } => {
+                self.end_attempt(turn, by, Progress::Refused, failure);
+            }
+            News::Checked { turn, by, saved: Err(failure) } => {
+                self.end_attempt(turn, by, Progress::SavedInVain, failure);
+            }
+            News::Checked { saved: Ok(saved), .. } if saved.status.behind < Some(STALE) => {
+                return Some(*saved);
+            }
+            News::Checked { turn, by, saved: Ok(saved) } => {
+                self.turns[turn].senders.insert(by, Progress::SavedInVain);
+                let candidates = self.stale.take().into_iter().chain([(turn, *saved)]);
+                self.stale = candidates.min_by_key(|(_, saved)| saved.status.behind);
+            }
+        }
+        None
+    }
+
+    fn ask(&mut self, name: String, after: Duration) {
+        if !self.asked.insert(name.clone()) {
+            return;
+        }
         let joiner = self.joiner;
-        joiner.get_acquainted(&contact);
+        joiner.get_acquainted(&name);
         let asking = async move {
             if !after.is_zero() {
                 sleep(after).await;
             }
             let asked = Instant::now();
-            let offer = offer::fetch(joiner, &contact).await;
-            News::Offered(contact, asked.elapsed(), offer)
+            let offer = offer::fetch(joiner, &name).await;
+            News::Offered { by: name, took: asked.elapsed(), offer }
         };
         self.running.push(asking.boxed());
     }
 
-    fn consider(&mut self, contact: String, took: Duration, offer: Offer) {
-        let Some(policy) = self.joiner.policy else {
-            let patience = took + HISTORY_HEDGE_MARGIN;
-            return self.leads.push_back(Lead {
-                contact,
-                join: offer.join,
-                events: Some(offer.events),
-                patience,
-            });
+    fn take_turn(&mut self) {
+        let stale = self.stale.as_ref().map(|(turn, _)| &self.turns[*turn].lead);
+        self.leads.retain(|lead| stale.is_none_or(|stale| lead.is_fresher_than(stale)));
+        let now = Instant::now();
+        let due = self.leads.iter().enumerate().filter_map(|(index, lead)| {
+            let due = if stale.is_some() { self.due_if_fresher() } else { lead.due(&self.turns) };
+            Some((due.filter(|due| *due <= now)?, index))
+        });
+        let Some((_, index)) = due.min() else { return };
+        let mut lead = self.leads.remove(index);
+        if let Some(earlier) = self.turns.iter().find(|it| it.lead.offer.has_place_of(&lead.offer))
+        {
+            lead.offer.join = earlier.lead.offer.join.clone();
+        }
+        tracing::debug!(lead.proposer, after = ?self.joiner.began.elapsed(), "trying a template");
+
+        let panel = self.joiner.ask_witnesses(&lead.proposer, &lead.offer.join);
+        // Without witnesses, every answer is a whole history, so one contact at a time is enough.
+        let contacts = self.contacts.iter().filter(|it| panel.is_some() || **it == lead.proposer);
+        let contacts: Vec<_> = contacts.map(|it| it.to_string()).collect();
+        self.turns.push(Turn { lead, began: now, panel, senders: BTreeMap::new() });
+        contacts.into_iter().for_each(|contact| self.send(self.turns.len() - 1, contact));
+    }
+
+    /// With an answer in hand, only one fresher join at a time is worth making.
+    fn due_if_fresher(&self) -> Option<Instant> {
+        self.fresher_turn().is_none().then_some(self.joiner.began)
+    }
+
+    fn fresher_turn(&self) -> Option<&Turn> {
+        let stale = &self.turns[self.stale.as_ref()?.0].lead;
+        self.turns.iter().rfind(|turn| turn.is_under_way() && turn.lead.is_fresher_than(stale))
+    }
+
+    /// The sender never counts as a witness, and those that can vouch may be on another strand
+    /// than the contacts. Other residents then help, which the servers name with their templates.
+    fn follow_referrals(&mut self) {
+        let Some(policy) = self.joiner.policy.filter(|_| self.stale.is_none()) else { return };
+        let is_witness = |name: &String| policy.witnesses().contains(name);
+        let is_plausible = |(turn, claim): &(usize, Signed)| {
+            let panel = self.turns[*turn].panel.as_ref();
+            panel.is_some_and(|panel| panel.has_support_for(&claim.statement))
         };
-        // A witness does not count for its own certificate, and may be one that is needed. Through
-        // any other resident, it does count.
-        if policy.witnesses().contains(&contact) && !self.referred {
-            let is_new = |name: &String| {
+        let is_idle = !self.turns.iter().any(Turn::is_under_way);
+        let is_late = |turn: &Turn| turn.began.elapsed() > SHORTEST_TURN;
+        if !self.claims.iter().any(is_plausible) || !(is_idle || self.turns.iter().any(is_late)) {
+            return;
+        }
+        for turn in 0..self.turns.len() {
+            let named = std::mem::take(&mut self.turns[turn].lead.offer.residents);
+            let is_usable = |name: &String| {
                 ServerName::parse(name).is_some()
-                    && !policy.witnesses().contains(name)
-                    && !self.contacts.contains(&**name)
+                    && !is_witness(name)
                     && name != self.joiner.server.name()
             };
-            let referrals: Vec<_> =
-                offer.residents.into_iter().filter(is_new).take(offer::REFERRALS).collect();
-            self.referred = !referrals.is_empty();
-            referrals.into_iter().for_each(|name| self.ask(name, Duration::ZERO));
+            for name in Vec::from_iter(named.into_iter().filter(is_usable).take(offer::REFERRALS)) {
+                self.joiner.get_acquainted(&name);
+                self.send(turn, name);
+            }
         }
-        // A contact that has just caught up on many events is likely to be ahead of the witnesses.
-        let patience = took / 2 + HEDGE_MARGIN;
-        let first_turn = if offer.settled.is_some() { patience / 2 } else { patience };
-        self.leads.push_back(Lead {
-            contact: contact.clone(),
-            join: offer.join,
-            events: Some(offer.events),
-            patience: first_turn,
-        });
-        self.leads.extend(offer.settled.map(|join| Lead { contact, join, events: None, patience }));
     }
 
-    fn take_turn(&mut self) {
-        let Some(lead) = self.leads.pop_front() else { return };
-        let joiner = self.joiner;
-        self.next_turn = Instant::now() + lead.patience;
-        self.attempts.push(lead.events);
-        let attempt = async move {
-            let outcome = joiner.verify(&lead.contact, lead.join.clone()).await;
-            News::Attempted(lead, outcome.map(Box::new))
+    fn send(&mut self, turn: usize, sender: String) {
+        let is_out = self.failures.get(&sender).is_some_and(|(it, _)| it.retry_after().is_none())
+            || self.joiner.require_unconvicted(&sender).is_err();
+        if is_out || self.turns[turn].senders.contains_key(&sender) {
+            return;
+        }
+        self.turns[turn].senders.insert(sender.clone(), Progress::Sent);
+        let (server, join) = (self.joiner.server, self.turns[turn].lead.offer.join.clone());
+        let sending = async move {
+            let welcome = attempt::send(server, &sender, &join).await;
+            News::Welcomed { turn, by: sender, welcome }
         };
-        self.running.push(attempt.boxed());
+        self.running.push(sending.boxed());
     }
 
-    /// Keeps a stale answer, for want of a fresher one.
-    fn hold_back(&mut self, saved: Saved, events: Option<usize>) {
-        let is_fresher =
-            |claimed: Option<usize>| claimed >= events.map(|it| it.saturating_add(STALE));
-        self.leads.retain(|lead| is_fresher(lead.events));
-        if self.stale.is_none() {
-            let in_sight = events.is_some()
-                && (!self.leads.is_empty() || self.attempts.iter().any(|it| is_fresher(*it)));
-            let wait = if in_sight { WAIT_FOR_FRESHER } else { Duration::ZERO };
-            self.cutoff = Some((Instant::now() + wait).max(self.joiner.began + WAIT_FOR_OFFERS));
+    fn check(&mut self, turn: usize, sender: String, welcome: Welcome) {
+        let (joiner, Turn { lead, panel, senders, .. }) = (self.joiner, &mut self.turns[turn]);
+        senders.insert(sender.clone(), Progress::Saved);
+        if self.contacts.contains(&*sender) {
+            self.claims.push((turn, welcome.statement.clone()));
         }
-        self.stale =
-            self.stale.take().into_iter().chain([saved]).min_by_key(|saved| saved.status.behind);
+        let (join, panel) = (lead.offer.join.clone(), panel.as_ref().map(|it| it.without(&sender)));
+        let checking = async move {
+            let saved = joiner.verify(&sender, join, welcome, panel).await.map(Box::new);
+            News::Checked { turn, by: sender, saved }
+        };
+        self.running.push(checking.boxed());
+    }
+
+    /// A contact answers for its own template alone, or a liar's could get it dropped.
+    fn end_attempt(&mut self, turn: usize, sender: String, end: Progress, failure: Failure) {
+        tracing::debug!(sender, turn, %failure, after = ?self.joiner.began.elapsed(), "no join");
+        let Turn { lead, senders, .. } = &mut self.turns[turn];
+        senders.insert(sender.clone(), end);
+        let is_proven = matches!(failure, Failure::Overruled | Failure::Convicted);
+        if self.contacts.contains(&*sender) && (lead.proposer == sender || is_proven) {
+            self.fail(sender, failure);
+        }
     }
 
     fn fail(&mut self, contact: String, failure: Failure) {
-        let pause = self
-            .failures
-            .get(&contact)
-            .map_or(FIRST_PAUSE, |(_, pause)| (*pause * 2).min(LONGEST_PAUSE));
-        let wait = failure.retry_after().map(|hint| hint.clamp(pause, LONGEST_PAUSE));
-        match wait {
+        let earlier = self.failures.get(&contact);
+        if earlier.is_some_and(|(failure, _)| failure.retry_after().is_none()) {
+            return;
+        }
+        let pause = earlier.map_or(FIRST_PAUSE, |(_, pause)| (*pause * 2).min(LONGEST_PAUSE));
+        match failure.retry_after().map(|hint| hint.clamp(pause, LONGEST_PAUSE)) {
             Some(wait) if self.joiner.began.elapsed() + wait < DEADLINE => {
                 self.ask(contact.clone(), wait.mul_f64(rand::random_range(0.75..1.25)))
             }
             Some(_) => {}
-            None => self.leads.retain(|lead| lead.contact != contact),
+            None => self.leads.retain(|lead| lead.proposer != contact),
         }
         self.failures.insert(contact, (failure, pause));
         if 2 * self.refusals().count() > self.contacts.len() {
-            self.cutoff.get_or_insert(Instant::now() + DEADLINE_AFTER_REFUSAL);
+            self.refused_at.get_or_insert(Instant::now());
         }
+    }
+
+    /// Whether it is time to make do with what there is.
+    fn is_over(&self) -> bool {
+        if self.stale.is_some() {
+            return match self.fresher_turn() {
+                Some(turn) => turn.began.elapsed() > WAIT_FOR_FRESHER,
+                None => {
+                    self.asked.iter().all(|name| self.failures.contains_key(name))
+                        || self.joiner.began.elapsed() > WAIT_FOR_OFFERS
+                }
+            };
+        }
+        let has_hope = self.leads.iter().any(|lead| lead.is_contact)
+            || self.contacts.iter().any(|contact| self.asked.contains(*contact));
+        let is_refused = self.refused_at.is_some_and(|at| at.elapsed() > DEADLINE_AFTER_REFUSAL);
+        // A join that a contact is silent about is no reason to wait, unless it was its own.
+        let is_pending = |turn: &Turn| {
+            turn.senders.iter().any(|(sender, progress)| match progress {
+                Progress::Sent => {
+                    !is_refused || *sender == turn.lead.proposer || self.has_lead(sender)
+                }
+                Progress::Saved => true,
+                Progress::SavedInVain | Progress::Refused => false,
+            })
+        };
+        (!has_hope || is_refused) && !self.turns.iter().any(is_pending)
+    }
+
+    fn has_lead(&self, name: &str) -> bool {
+        self.leads.iter().any(|lead| lead.proposer == name)
     }
 
     fn passed_over(&self) -> Vec<String> {

@@ -25,7 +25,7 @@ const MEMBER: &str = "m.room.member";
 impl LiveRoom {
     /// The unsigned join of one of `origin`'s users, or Matrix's error if it would not be let in.
     pub fn join_template(&mut self, origin: &str, user: &str) -> Result<Pdu, JobError> {
-        if !user.starts_with('@') || server_of(user) != Some(origin) {
+        if !is_user_of(origin, user) {
             return Err(MatrixError::forbidden("that is not a user of your server").into());
         }
         let parents = self.parents_for_join()?;
@@ -34,10 +34,13 @@ impl LiveRoom {
         self.draft_from(parents, join_of(user))
     }
 
-    /// The same on the parents from before a backlog, while witnesses may still lack that.
-    fn settled_template(&mut self, fresh: &Pdu) -> Option<Pdu> {
-        let parents = self.settled_parents().filter(|parents| parents != fresh.prev_events())?;
-        self.draft_on(parents, join_of(fresh.sender())).ok()
+    /// The same on parents that witnesses are sure to have, if the user may join there.
+    fn ripe_template(&mut self, origin: &str, user: &str) -> Option<Pdu> {
+        let parents = self.ripe_parents().ok()??;
+        let state = self.state_after(&parents).ok()?;
+        let may_join = is_user_of(origin, user) && self.check_acl_in(state, origin).is_ok();
+        (may_join && !self.is_merge_overdue())
+            .then(|| self.draft_on(parents, join_of(user)).ok())?
     }
 
     /// Refuses a join that would wait, that would be rejected, or whose user has been banned
@@ -119,18 +122,22 @@ pub(super) async fn make_join(
         return Err(MatrixError::new(StatusCode::BAD_REQUEST, errcode, message)
             .with("room_version", version));
     }
+    let wants_ripe = is_roomstate && server.circle(&room).is_wide();
     let make = move |room: &mut LiveRoom| {
-        let template = room.join_template(&origin, &user)?;
-        Ok((room.settled_template(&template), template, room.len()))
+        let ripe = wants_ripe.then(|| room.ripe_template(&origin, &user)).flatten();
+        Ok((ripe.map_or_else(|| room.join_template(&origin, &user), Ok)?, room.events_in_use()))
     };
-    let (settled, template, events) = room.run(Priority::Join, make).await?;
+    let (template, events) = room.run(Priority::Join, make).await?;
     let mut answer = serde_json::json!({"room_version": version, "event": unhashed(&template)?});
     if is_roomstate {
-        answer["settled_event"] = settled.as_ref().map(unhashed).transpose()?.into();
         answer["events"] = events.into();
         answer["residents"] = server.circle(&room).residents(REFERRALS).into();
     }
     Ok(Json(answer))
+}
+
+fn is_user_of(origin: &str, user: &str) -> bool {
+    user.starts_with('@') && server_of(user) == Some(origin)
 }
 
 fn join_of(user: &str) -> Draft {

@@ -13,8 +13,8 @@ use crate::JobError;
 
 /// How far back to look from a soft-failed head for good events that only it leads to.
 const MAX_RESCUE_STEPS: usize = 256;
-/// How long a backlog takes to reach nearly all servers once a partition has healed.
-const SETTLING: Duration = Duration::from_secs(20);
+/// How long a merge that is due is left to events that nobody has to verify at once.
+const OVERDUE: Duration = Duration::from_secs(3);
 /// How long stragglers are left to gather, so that one merge takes in many.
 const STRAGGLING: Duration = Duration::from_secs(10);
 /// A backlog of which nothing has come for this long has stalled, and is not waited for.
@@ -54,13 +54,15 @@ pub(super) struct Parents {
     chosen_at: Option<Instant>,
     /// How many joins were let in here since.
     joins_since: usize,
-    /// The choice before the last backlog, and when that began.
-    settled: Option<(Instant, Vec<EventId>)>,
+    /// The number of resolved events when the last backlog began.
+    before_backlog: usize,
+    /// Since when templates have found a merge due.
+    due_since: Option<Instant>,
     /// The heads that the last choice left out for being far from the others.
     deferred: Vec<(EventId, Strand)>,
     /// When part of a backlog last came, unless that was its end.
     backlog_at: Option<Instant>,
-    /// When a draft last took in the deferred heads.
+    /// When a draft last took in the deferred heads, or a backlog began.
     merged_at: Option<Instant>,
 }
 
@@ -72,8 +74,7 @@ impl Parents {
     /// Whether the next event should take in the deferred heads.
     fn is_merge_due(&self) -> bool {
         let has_rival = self.deferred.iter().any(|(_, strand)| *strand == Strand::Rival);
-        let backlog_began = self.settled.as_ref().map(|(since, _)| *since);
-        let stragglers_are_due = !is_within(backlog_began.max(self.merged_at), STRAGGLING);
+        let stragglers_are_due = !is_within(self.merged_at, STRAGGLING);
         !self.is_amid_backlog() && (has_rival || stragglers_are_due)
     }
 }
@@ -146,18 +147,42 @@ impl LiveRoom {
         self.parents.chosen.take_if(|_| !more);
     }
 
-    /// Remembers the parents of the moment, before many events come at once.
+    /// Remembers the strand of the moment, before many events come at once.
     pub(crate) fn expect_backlog(&mut self) {
-        if self.settled_parents().is_none() {
-            self.parents.settled = self.choose_parents().ok().map(|it| (Instant::now(), it));
+        if !self.parents.is_amid_backlog() {
+            let _ = self.choose_parents();
+            self.parents.before_backlog = self.len();
+            self.parents.merged_at = Some(Instant::now());
         }
         self.note_backlog(true);
     }
 
-    /// The parents from before a backlog that is so recent that other servers may still lack it.
-    pub(crate) fn settled_parents(&self) -> Option<Vec<EventId>> {
-        let recent = self.parents.settled.as_ref().filter(|(since, _)| since.elapsed() < SETTLING);
-        recent.map(|(_, parents)| parents.clone())
+    /// How many events new ones are built on, roughly. Half a backlog does not count.
+    pub(crate) fn events_in_use(&self) -> usize {
+        if self.parents.is_amid_backlog() { self.parents.before_backlog } else { self.len() }
+    }
+
+    /// Whether a far strand has waited so long for our own users' events that a join must merge it.
+    pub(crate) fn is_merge_overdue(&mut self) -> bool {
+        let is_due = !self.parents.deferred.is_empty() && self.parents.is_merge_due();
+        let since = self.parents.due_since.take().filter(|_| is_due);
+        self.parents.due_since = is_due.then(|| since.unwrap_or_else(Instant::now));
+        is_due && !is_within(self.parents.due_since, OVERDUE)
+    }
+
+    /// Whether this head is soft-failed or deferred.
+    pub(super) fn is_left_out(&self, head: &EventId) -> bool {
+        self.parents.soft_failed.contains(head) || self.deferred_heads().any(|it| it == *head)
+    }
+
+    /// Whether an event would not soft-fail against this state.
+    pub(super) fn still_passes(
+        &mut self,
+        current: StateId,
+        id: &EventId,
+    ) -> Result<bool, JobError> {
+        let event = self.held(id)?;
+        Ok(self.is_in(current, &event) || self.check_against(current, &event).is_ok())
     }
 
     /// Like [`draft`](Self::draft), on these parents.
@@ -277,14 +302,13 @@ impl LiveRoom {
         let current = self.state_after(&candidates)?;
         let (mut kept, mut suspects) = (Vec::new(), Vec::new());
         for id in &candidates {
-            let event = self.held(id)?;
             if !heads.contains(id) {
                 suspects.push(*id);
-            } else if self.is_in(current, &event) || self.check_against(current, &event).is_ok() {
+            } else if self.still_passes(current, id)? {
                 kept.push(*id);
             } else {
                 self.parents.soft_failed.insert(*id);
-                suspects.extend(event.prev_events());
+                suspects.extend(self.held(id)?.prev_events());
             }
         }
         if kept.is_empty() {

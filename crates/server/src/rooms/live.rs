@@ -10,6 +10,7 @@ use roomstate_room::{Inserted, Room, RoomError};
 use roomstate_store::Database;
 
 use super::draft::Parents;
+use super::ripe::Ripe;
 use super::{Context, Standing, Summary};
 use crate::notes::Origins;
 use crate::{errors, matrix, sync};
@@ -21,6 +22,7 @@ pub struct LiveRoom {
     room: Room<Database>,
     standing: Standing,
     pub(super) parents: Parents,
+    pub(super) ripe: Ripe,
     /// The waiting events that each stranger has left here, with their sizes.
     strangers: HashMap<Arc<str>, Vec<(EventId, usize)>>,
     settled_at: usize,
@@ -37,6 +39,7 @@ impl LiveRoom {
             room,
             standing,
             parents: Parents::default(),
+            ripe: Ripe::default(),
             strangers: HashMap::new(),
             settled_at: 0,
             incarnation: rand::random(),

@@ -9,6 +9,7 @@ mod handle;
 mod live;
 mod preload;
 mod queue;
+mod ripe;
 mod strands;
 mod worker;
 

@@ -74,6 +74,11 @@ impl Circle {
         self.contacts.lock().answering(count)
     }
 
+    /// Whether the room has so many servers that gossip takes several hops to reach them.
+    pub fn is_wide(&self) -> bool {
+        self.contacts.lock().are_many()
+    }
+
     /// Passes on events that entered the federation here. Only resolved ones go out.
     pub fn spread(&self, events: impl IntoIterator<Item = EventId>) {
         if events.into_iter().any(|id| self.unspread.try_send(id).is_err()) {

@@ -93,6 +93,11 @@ impl Contacts {
         self.0.len() < MAX_VISITS
     }
 
+    /// Whether there are more than a server has gossip links with.
+    pub fn are_many(&self) -> bool {
+        self.0.len() > 4 * PARTNERS
+    }
+
     /// Has every partner visited soon, which tells it what is new here.
     pub fn tell_partners(&mut self) {
         self.0.values_mut().for_each(|contact| contact.urgent |= contact.is_partner());

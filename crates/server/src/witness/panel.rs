@@ -6,6 +6,7 @@ use std::time::Duration;
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Policy, Statement};
 use roomstate_federation::{ClientError, Lane, escape};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -19,47 +20,75 @@ const MAX_WORD_BYTES: usize = 128 << 10;
 /// How long an answer of the local API waits for witnesses.
 const VOUCHING: Duration = Duration::from_secs(1);
 
-/// One question to the witnesses. Dropping it withdraws the question.
+/// One question to the witnesses. Dropping it and all its copies withdraws the question.
+#[derive(Clone)]
 pub struct Panel {
-    asked: JoinSet<Option<Word>>,
-    /// What has been heard, at most once from each witness, and with a good signature.
+    _asking: Arc<JoinSet<()>>,
+    /// At most one from each witness, with a good signature. It closes when none is left.
+    words: watch::Receiver<Vec<Word>>,
+    /// The server whose certificate is in question, and who therefore does not count.
+    sender: Option<String>,
+    /// Those of the words that count and have been [heard](Self::hear_another).
     pub heard: Vec<Word>,
     threshold: usize,
 }
 
 impl Panel {
-    /// Asks every witness that could count for a certificate from `sender`, until `deadline`.
+    /// Asks every witness until `deadline`. One that lacks the events is told that `source` has them.
     pub fn ask(
         server: &Arc<Server>,
         policy: &Policy,
         room_id: &str,
         at: &At,
-        sender: &str,
+        source: &str,
         deadline: Instant,
     ) -> Self {
-        let mut asked = JoinSet::new();
-        let counts = |name: &&String| *name != sender && !server.witnessing.convictions.names(name);
+        let (mut asking, (said, words)) = (JoinSet::new(), watch::channel(Vec::new()));
+        let path = room_path(room_id, &format!("statement?via={}", escape(source)));
+        let counts =
+            |name: &&String| *name != server.name() && !server.witnessing.convictions.names(name);
         for witness in policy.witnesses().iter().filter(counts) {
-            let asking = keep_asking(
-                server.clone(),
-                witness.clone(),
-                room_path(room_id, &format!("statement?via={}", escape(sender))),
-                at.clone(),
-            );
-            asked.spawn(async move { timeout_at(deadline, asking).await.ok().flatten() });
+            let word = keep_asking(server.clone(), witness.clone(), path.clone(), at.clone());
+            let said = said.clone();
+            asking.spawn(async move {
+                if let Ok(Some(word)) = timeout_at(deadline, word).await {
+                    said.send_modify(|words| words.push(word));
+                }
+            });
         }
-        Self { asked, heard: Vec::new(), threshold: policy.threshold() }
+        let threshold = policy.threshold();
+        Self { _asking: Arc::new(asking), words, sender: None, heard: Vec::new(), threshold }
+    }
+
+    /// The same question, heard from the start, for a certificate from `sender`.
+    pub fn without(&self, sender: &str) -> Self {
+        Self { sender: Some(sender.into()), heard: Vec::new(), ..self.clone() }
     }
 
     /// Waits for one more witness. False if none is left.
     pub async fn hear_another(&mut self) -> bool {
-        while let Some(answer) = self.asked.join_next().await {
-            if let Ok(Some(word)) = answer {
-                self.heard.push(word);
-                return true;
-            }
-        }
-        false
+        let (sender, count) = (self.sender.as_ref(), self.heard.len());
+        let next = |words: &[Word]| {
+            words
+                .iter()
+                .filter(|it| Some(&it.signed.signature.server) != sender)
+                .nth(count)
+                .cloned()
+        };
+        let words = self.words.wait_for(|words| next(words).is_some()).await;
+        self.heard.extend(words.ok().and_then(|words| next(&words)));
+        self.heard.len() > count
+    }
+
+    /// What a witness has said so far, whether or not it has been heard.
+    pub fn word_of(&self, witness: &str) -> Option<Word> {
+        self.words.borrow().iter().find(|word| word.signed.signature.server == witness).cloned()
+    }
+
+    /// Whether some witness has said this so far, and fewer have said otherwise.
+    pub fn has_support_for(&self, statement: &Statement) -> bool {
+        let words = self.words.borrow();
+        2 * words.iter().filter(|word| word.signed.statement == *statement).count() > words.len()
     }
 
     /// The witnesses that have said exactly this.
