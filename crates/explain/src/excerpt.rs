@@ -166,7 +166,7 @@ impl Excerpt {
 
     fn against_first(&self, states: [usize; 2]) -> Result<&Differences, NotCopied> {
         match states {
-            [0, other @ 1..] => Ok(&self.differences[other - 1]),
+            [0, other] if other > 0 => Ok(&self.differences[other - 1]),
             _ => Err(NotCopied),
         }
     }
