@@ -36,6 +36,11 @@ impl Keys {
         self.0.contains_key(server)
     }
 
+    /// One server's key IDs and keys, in order.
+    pub fn of(&self, server: &str) -> impl Iterator<Item = (&str, &VerifyingKey)> {
+        self.0.get(server).into_iter().flatten().map(|(key_id, key)| (key_id.as_str(), key))
+    }
+
     /// Every server, key ID and key, in order.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &str, &VerifyingKey)> {
         self.0.iter().flat_map(|(server, keys)| {

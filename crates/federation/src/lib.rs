@@ -21,7 +21,7 @@ pub use client::{
 };
 pub use error::MatrixError;
 pub use gossip::{Gossip, MAX_MESSAGE_BYTES, Rumour, Validation};
-pub use keyring::{KeyDocument, KeyName, Keyring, SaveDocument};
+pub use keyring::{KeyDocument, KeyName, Keyring, RetiredKey, SaveDocument};
 pub use listener::{Limits, Listener, read_body};
 pub use name::ServerName;
 pub use signed::{Claim, Signed};

@@ -134,8 +134,8 @@ async fn keys_of_a_vanished_server_count_only_with_our_own_notary_s_signature() 
     let wanted = vec![(gone.name.clone(), KEY_ID.to_owned())];
     let carrier = node(4, &[&notary], trial());
     notary.keyring.obtain_one(&gone.name, KEY_ID).await.unwrap();
-    let document = KeyDocument::publishing(&key_of(&gone.name, 3), 1).unwrap();
-    let forged = KeyDocument::publishing(&key_of(&gone.name, 9), 1).unwrap();
+    let document = KeyDocument::publishing(&key_of(&gone.name, 3), &[], 1).unwrap();
+    let forged = KeyDocument::publishing(&key_of(&gone.name, 9), &[], 1).unwrap();
     let countersigned = |document: &KeyDocument, name: &str, seed| {
         document.countersigned(&key_of(name, seed)).unwrap()
     };
@@ -287,4 +287,20 @@ async fn the_join_lane_takes_quic_or_tcp_whichever_answers_and_a_proxy_rules_out
     let (url, _targets) = proxy().await;
     let proxied = Client::new(key_of("a.example", 1), &ClientSettings { proxy: Some(url), ..quic });
     assert_eq!(ask(&proxied.unwrap(), &name).await, "HTTP/2.0".repeat(10_000));
+}
+
+#[tokio::test]
+async fn a_notary_s_retired_key_vouches_for_nothing_more() {
+    let notary = node(1, &[], trial());
+    let (ours, old) = (node(2, &[&notary], trial()), key_of(&notary.name, 1));
+    let vouched = |server| {
+        KeyDocument::publishing(&key_of(server, 3), &[], 1).unwrap().countersigned(&old).unwrap()
+    };
+    assert!(ours.keyring.offer(&vouched("before.example")).await);
+
+    let new = SigningKey::from_seed(&notary.name, "ed25519:b", [9; 32]);
+    let retired = [RetiredKey { id: KEY_ID.into(), key: old.verifying_key(), expired_ms: 1 }];
+    let rotated = KeyDocument::publishing(&new, &retired, 2).unwrap();
+    assert!(ours.keyring.offer(&rotated.countersigned(&old).unwrap()).await);
+    assert!(!ours.keyring.offer(&vouched("after.example")).await);
 }

@@ -3,6 +3,7 @@
 //! A [`Room`] takes events in any order and answers for any of them. It does no I/O of its own:
 //! what need not be in memory goes to a [`Log`], from which the room can also be restored.
 
+pub mod browse;
 mod commitments;
 mod entry;
 mod log;
@@ -17,5 +18,6 @@ pub use log::{Log, MemoryLog};
 pub use proving::{Dispute, HistoryProver, Move};
 pub use queries::{Answer, Resolved};
 pub use room::{Inserted, Room, RoomError};
-pub use roomstate_resolve::{HistoryError, StateId, Verdict, begins_room};
+pub use roomstate_resolve::{HistoryError, RULE_SET, StateId, Verdict, begins_room};
+pub use roomstate_rules::Membership;
 pub use roomstate_trie::Hash;

@@ -5,6 +5,7 @@
 //! server.db        the list of rooms, keys, peers, parked events
 //! rooms/HASH.db    one room's events and whatever was signed about them
 //! joins/HASH.db    the state at a join, until the room has been recomputed
+//! backup-keys.json from a backup: the keys that were known when it ended
 //! damaged/         files that failed a checksum, kept for the operator to look at or delete
 //! ```
 
@@ -34,6 +35,15 @@ impl Folder {
 
     pub fn server_file(&self) -> PathBuf {
         self.0.join("server.db")
+    }
+
+    pub fn restored_keys(&self) -> PathBuf {
+        self.0.join("backup-keys.json")
+    }
+
+    /// The path of one of these files from the folder.
+    pub fn within<'a>(&self, file: &'a Path) -> &'a Path {
+        file.strip_prefix(&self.0).unwrap_or(file)
     }
 
     /// A room ID can hold any character, so the file is named by its hash.

@@ -1,12 +1,12 @@
 //! Other servers' keys, kept across restarts. Certificates need them long after their events came.
 
-use std::fs;
 use std::sync::Arc;
+use std::{fs, io};
 
 use anyhow::{Context as _, Result};
 use parking_lot::Mutex;
-use roomstate_event::Keys;
-use roomstate_federation::{Client, Keyring};
+use roomstate_event::{Keys, SigningKey};
+use roomstate_federation::{Client, Keyring, now_ms};
 use roomstate_store::Database;
 use tokio::sync::watch;
 
@@ -15,6 +15,7 @@ use crate::rooms::Context;
 
 const DOCUMENTS_SHELF: &str = "keys";
 const PINNED_SHELF: &str = "pinned";
+const RETIRED_SHELF: &str = "retired";
 
 /// A copy of the keyring's keys, made again only when more have been learnt.
 pub(crate) struct Snapshot(Mutex<(watch::Receiver<()>, Option<Arc<Keys>>)>);
@@ -39,24 +40,26 @@ impl Server {
 
 pub(crate) fn open_keyring(context: &Context, client: Client) -> Result<Keyring> {
     let (settings, records) = (&context.settings, context.records.clone());
-    let from_file = match &settings.keys {
-        None => Keys::default(),
-        Some(file) => fs::read(file)
-            .map_err(anyhow::Error::from)
-            .and_then(|json| Ok(Keys::from_json(&json)?))
-            .with_context(|| format!("cannot use {}", file.display()))?,
-    };
     // Our own too: events that were signed with it outlive a change of key.
     let (mut pinned, own) = (Keys::default(), client.signing_key());
     pinned.insert(own.server(), own.key_id(), own.verifying_key());
-    add_missing(&mut pinned, &from_file);
+    let restored = Some(context.folder.restored_keys()).filter(|file| file.exists());
+    for file in settings.keys.iter().chain(&restored) {
+        let keys = fs::read(file)
+            .map_err(anyhow::Error::from)
+            .and_then(|json| Ok(Keys::from_json(&json)?))
+            .with_context(|| format!("cannot use {}", file.display()))?;
+        add_missing(&mut pinned, &keys);
+    }
     let pinned = records.transact(|records| pin(records, pinned))?;
+    let retired = records.transact(|records| retire(records, &pinned, own))?;
 
     let save = move |name: &str, json: &str| {
         records.put_soon(DOCUMENTS_SHELF, name.as_bytes(), json.as_bytes());
     };
     let keyring =
         Keyring::new(client, pinned, settings.federation.notaries.clone(), Box::new(save));
+    retired.iter().for_each(|(key_id, expired_ms)| keyring.date_retirement(key_id, *expired_ms));
     context.records.transact(|records| {
         records.each(DOCUMENTS_SHELF, |name, json| {
             keyring.restore(&String::from_utf8_lossy(name), &String::from_utf8_lossy(json));
@@ -67,14 +70,30 @@ pub(crate) fn open_keyring(context: &Context, client: Client) -> Result<Keyring>
 
 /// Adds to the keys that have ever been pinned here, and returns them all. Where two disagree,
 /// the operator's later word wins.
-pub(crate) fn pin(records: &mut Database, mut keys: Keys) -> std::io::Result<Keys> {
+pub(crate) fn pin(records: &mut Database, mut keys: Keys) -> io::Result<Keys> {
     let stored = records.get(PINNED_SHELF, b"")?.unwrap_or_else(|| b"{}".into());
     // Usually nothing has changed, and reading thousands of keys again would slow the start.
     if keys.to_json().as_bytes() != stored {
-        add_missing(&mut keys, &Keys::from_json(&stored).map_err(std::io::Error::other)?);
+        add_missing(&mut keys, &Keys::from_json(&stored).map_err(io::Error::other)?);
         records.put(PINNED_SHELF, b"", keys.to_json().as_bytes())?;
     }
     Ok(keys)
+}
+
+/// Every key of this server but the one in use, each retired at the first start that found it so.
+fn retire(records: &mut Database, keys: &Keys, own: &SigningKey) -> io::Result<Vec<(String, i64)>> {
+    records.delete(RETIRED_SHELF, own.key_id().as_bytes())?;
+    let mut retired = Vec::new();
+    for (id, _) in keys.of(own.server()).filter(|(id, _)| *id != own.key_id()) {
+        let stored = records.get(RETIRED_SHELF, id.as_bytes())?.and_then(|it| it.try_into().ok());
+        let expired_ms = stored.map_or_else(now_ms, i64::from_le_bytes);
+        if stored.is_none() {
+            tracing::info!(key_id = id, "retired a signing key");
+            records.put(RETIRED_SHELF, id.as_bytes(), &expired_ms.to_le_bytes())?;
+        }
+        retired.push((id.into(), expired_ms));
+    }
+    Ok(retired)
 }
 
 fn add_missing(keys: &mut Keys, more: &Keys) {

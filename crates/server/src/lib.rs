@@ -14,6 +14,7 @@ mod blocking;
 mod copies;
 mod errors;
 mod folder;
+mod format;
 mod http;
 mod identity;
 mod intake;

@@ -19,7 +19,7 @@ use crate::metrics::Metrics;
 use crate::rooms::{Context, Rooms};
 use crate::{Peers, Priority, Records, RoomHandle, Settings, Standing, Stop};
 use crate::{
-    api, copies, errors, http, identity, join, keys, matrix, notes, proving, sync, witness,
+    api, copies, errors, format, http, identity, join, keys, matrix, notes, proving, sync, witness,
 };
 
 /// A running server. Every task and handler shares it.
@@ -29,6 +29,8 @@ pub struct Server {
     keyring: Keyring,
     pub(crate) keys_snapshot: keys::Snapshot,
     pub(crate) history_streams: Arc<Semaphore>,
+    /// One at a time: a second would get a frozen file from before it was asked for.
+    pub(crate) backups: Arc<Semaphore>,
     pub(crate) rooms: Rooms,
     pub(crate) parked: Parked,
     pub(crate) audiences: Audiences,
@@ -88,6 +90,7 @@ impl Server {
         Ok(Arc::new(Self {
             keys_snapshot: keys::Snapshot::new(&keyring),
             history_streams: Arc::new(Semaphore::new(proving::MAX_HISTORY_STREAMS)),
+            backups: Arc::new(Semaphore::new(1)),
             keyring,
             client,
             rooms: Rooms::find(context.clone())?,
@@ -303,6 +306,7 @@ fn open_context(settings: Settings) -> Result<Arc<Context>> {
     let (folder, metrics, stop) =
         (Folder::create(&settings.data)?, Metrics::new(), Stop::default());
     let records = Records::open(&folder, &metrics, stop.clone())?;
+    format::check(&records.transact(format::stamp)?)?;
     let peers = Peers::load(&settings, records.clone())?;
     let allowance = Allowance::new(&settings.limits);
     Ok(Arc::new(Context { settings, folder, records, peers, allowance, metrics, stop }))

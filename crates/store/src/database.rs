@@ -2,12 +2,15 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use roomstate_room::Log;
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row};
 
 use crate::checksum::{self, damage, place_of_blob, place_of_record};
+use crate::frozen::{Freezer, Frozen};
 
 /// The exclusive lock keeps a second process out, and spares the shared-memory file. The heap limit
 /// is on all open files together, whose caches would otherwise add up to 2 MiB a room.
@@ -31,6 +34,7 @@ const SCHEMA: &str = "
     COMMIT;";
 
 const CHECKPOINT: &str = "PRAGMA wal_checkpoint(TRUNCATE)";
+const RESUME_CHECKPOINTS: &str = "PRAGMA wal_autocheckpoint = 1000";
 
 const TALLY_SHELF: &str = "tally";
 
@@ -41,6 +45,8 @@ const TALLY_SHELF: &str = "tally";
 #[derive(Debug)]
 pub struct Database {
     connection: Connection,
+    /// After the connection, so that it is closed later.
+    freezer: Freezer,
     tally: Tally,
     committed_tally: Tally,
     dirty: bool,
@@ -76,8 +82,15 @@ impl Database {
         // A killed process can leave a commit written but never synced. It is about to be served.
         connection.execute_batch(CHECKPOINT).map_err(to_io)?;
         let tally = Tally::default();
-        let mut database =
-            Self { connection, tally, committed_tally: tally, dirty: false, failure: None };
+        let freezer = Freezer::new(path);
+        let mut database = Self {
+            connection,
+            freezer,
+            tally,
+            committed_tally: tally,
+            dirty: false,
+            failure: None,
+        };
         if let Some(bytes) = database.get(TALLY_SHELF, b"")? {
             database.tally = Tally::from_bytes(&bytes)?;
             database.committed_tally = database.tally;
@@ -104,6 +117,9 @@ impl Database {
             self.committed_tally = self.tally;
         }
         if self.dirty {
+            if self.freezer.thaw() {
+                self.connection.execute_batch(RESUME_CHECKPOINTS).map_err(to_io)?;
+            }
             self.execute("COMMIT", [])?;
             self.dirty = false;
         }
@@ -114,6 +130,28 @@ impl Database {
     pub fn close(mut self) -> io::Result<()> {
         self.commit()?;
         self.connection.execute_batch(CHECKPOINT).map_err(to_io)
+    }
+
+    /// Commits, and keeps the file as it then is, so that it can be copied. Later commits are as
+    /// durable as ever, but stay in the journal, which grows until the result is dropped. While
+    /// one copy is under way, another gets the same moment.
+    pub fn freeze(&mut self) -> io::Result<Arc<Frozen>> {
+        self.commit()?;
+        if let Some(frozen) = self.freezer.current() {
+            return Ok(frozen);
+        }
+        let pragmas = format!("{CHECKPOINT}; PRAGMA wal_autocheckpoint = 0");
+        self.connection.execute_batch(&pragmas).map_err(|error| self.fail(to_io(error)))?;
+        self.freezer.freeze()
+    }
+
+    /// Some bytes of a frozen file. `None` if it has been opened anew since.
+    pub fn read_frozen(
+        &mut self,
+        frozen: &Frozen,
+        bytes: Range<u64>,
+    ) -> io::Result<Option<Vec<u8>>> {
+        self.freezer.read(frozen, bytes)
     }
 
     /// Reads every blob, to find damage now and not when one is needed.

@@ -7,8 +7,10 @@
 mod checksum;
 mod database;
 mod file_log;
+mod frozen;
 pub mod import;
 
 pub use checksum::is_damage;
 pub use database::{Database, sync_folder_of};
 pub use file_log::FileLog;
+pub use frozen::Frozen;

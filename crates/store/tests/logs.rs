@@ -119,3 +119,28 @@ fn salvage_keeps_the_log_up_to_the_damage() {
     damaged.salvage(&mut rescued).unwrap();
     assert!(contents(&mut rescued).unwrap() == records[..40]);
 }
+
+#[test]
+fn a_frozen_file_stays_as_it_was_while_commits_go_on() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, copy) = (folder.path().join("live.db"), folder.path().join("copy.db"));
+    let mut database = Database::open(&path).unwrap();
+    let before = exercise(&mut database);
+    let frozen = database.freeze().unwrap();
+    // More than the journal holds before it is usually written back.
+    let grow = |database: &mut Database| {
+        for _ in 0..3 {
+            database.append(&vec![7; 5 << 20]).and_then(|_| database.commit()).unwrap();
+        }
+    };
+    grow(&mut database);
+    fs::write(&copy, database.read_frozen(&frozen, 0..frozen.length()).unwrap().unwrap()).unwrap();
+    let mut copy = Database::open(&copy).unwrap();
+    assert_eq!(contents(&mut copy).unwrap(), before);
+    assert_eq!(copy.read_frozen(&frozen, 0..1).unwrap(), None);
+
+    let length = frozen.length();
+    drop(frozen);
+    grow(&mut database);
+    assert!(fs::metadata(&path).unwrap().len() > length, "it never thaws");
+}

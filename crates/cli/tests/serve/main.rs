@@ -2,10 +2,12 @@
 #![cfg(unix)]
 
 mod authoring;
+mod browsing;
 mod deceiving;
 mod federating;
 mod harness;
 mod joining;
+mod maintaining;
 mod operating;
 mod proving;
 mod rogue;

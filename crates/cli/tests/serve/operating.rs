@@ -24,7 +24,8 @@ fn the_api_needs_a_token_off_loopback_and_checks_it_anywhere() {
     assert_eq!(ask("Bearer 12345").status, 200);
     ask("Bearer 1234").assert_error(401, "M_UNKNOWN_TOKEN");
     node.post("/_roomstate/v1/events", "").assert_error(401, "M_MISSING_TOKEN");
-    node.get("/").assert_error(401, "M_MISSING_TOKEN");
+    node.get("/_roomstate/v1/backup").assert_error(401, "M_MISSING_TOKEN");
+    assert!(!String::from_utf8_lossy(&node.get("/").bytes).contains(&node.name));
     assert_eq!(node.get("/ready").status, 200);
 }
 
@@ -36,11 +37,26 @@ fn bad_requests_get_matrix_errors() {
     node.get(&room_path("%ff", "state")).assert_error(400, "M_INVALID_PARAM");
     node.get(&room_path("!no", "state/nonsense")).assert_error(404, "M_NOT_FOUND");
     node.post("/_roomstate/v1/rooms", "{").assert_error(400, "M_BAD_JSON");
-    let from_a_page = [("origin", "https://elsewhere.example")];
-    let reply = node.try_request("POST", "/_roomstate/v1/rooms", &from_a_page, "{}").unwrap();
-    reply.assert_error(403, "M_FORBIDDEN");
     assert!(node.get("/openapi.json").json["paths"]["/_roomstate/v1/events"]["post"].is_object());
-    assert!(String::from_utf8_lossy(&node.get("/").bytes).contains(&node.name));
+}
+
+#[test]
+fn without_a_token_no_other_web_page_can_use_the_api() {
+    let node = Node::new().started();
+    let ask = |headers: &[_]| node.try_request("GET", "/_roomstate/v1/rooms", headers, "").unwrap();
+    let own = format!("http://{}", node.api);
+    assert_eq!(ask(&[("origin", &own), ("sec-fetch-site", "same-origin")]).status, 200);
+    assert_eq!(ask(&[("host", "localhost:1"), ("sec-fetch-site", "none")]).status, 200);
+    for header in [
+        ("origin", "https://elsewhere.example"),
+        ("origin", "http://127.0.0.1:1"),
+        ("origin", "null"),
+        ("sec-fetch-site", "cross-site"),
+        ("host", "rebound.example:8008"),
+        ("host", "127.0.0.1.rebound.example"),
+    ] {
+        ask(&[header]).assert_error(403, "M_FORBIDDEN");
+    }
 }
 
 #[test]

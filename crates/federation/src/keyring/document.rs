@@ -31,6 +31,17 @@ pub(super) struct ListedKey {
     pub retired: bool,
 }
 
+/// A key that a server no longer signs with. It stays published, for the events that it signed.
+#[derive(Clone, Debug)]
+pub struct RetiredKey {
+    /// Such as `ed25519:abc`.
+    pub id: String,
+    /// The public key.
+    pub key: VerifyingKey,
+    /// When the server stopped using it.
+    pub expired_ms: i64,
+}
+
 impl KeyDocument {
     /// Reads a document. Keys of other algorithms than Ed25519 are left out.
     pub fn parse(json: &str) -> Option<Self> {
@@ -38,14 +49,21 @@ impl KeyDocument {
         Self::from_value(serde_json::from_str(json).ok()?)
     }
 
-    /// The document that publishes `key`, signed with it.
-    pub fn publishing(key: &SigningKey, valid_until_ms: i64) -> Option<Self> {
+    /// The document that publishes `key` and its forerunners, signed with it.
+    pub fn publishing(
+        key: &SigningKey,
+        retired: &[RetiredKey],
+        valid_until_ms: i64,
+    ) -> Option<Self> {
+        let describe =
+            |old: &RetiredKey| json!({"key": old.key.to_string(), "expired_ts": old.expired_ms});
+        let retired: Value = retired.iter().map(|old| (&old.id, describe(old))).collect();
         let public = base64::encode(key.verifying_key().as_bytes());
         let unsigned = json!({
             "server_name": key.server(),
             "valid_until_ts": valid_until_ms,
             "verify_keys": { key.key_id(): { "key": public } },
-            "old_verify_keys": {},
+            "old_verify_keys": retired,
             "signatures": {},
         });
         Self::from_value(unsigned)?.countersigned(key)

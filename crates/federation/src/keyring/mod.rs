@@ -15,7 +15,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use roomstate_event::{Keys, VerifyingKey};
 use tokio::sync::watch;
 
-pub use self::document::KeyDocument;
+pub use self::document::{KeyDocument, RetiredKey};
 use self::fetch::Fetches;
 use crate::{Client, now_ms};
 
@@ -39,6 +39,8 @@ struct Inner {
     client: Client,
     notaries: Vec<String>,
     keys: RwLock<Keys>,
+    /// By ID, when our own earlier keys went out of use.
+    retirements: Mutex<HashMap<String, i64>>,
     archive: Mutex<Archive>,
     /// The document that we publish. Every newcomer asks its witnesses for theirs.
     own: Mutex<Option<KeyDocument>>,
@@ -74,12 +76,19 @@ impl Keyring {
             client,
             notaries,
             keys: RwLock::new(pinned),
+            retirements: Mutex::default(),
             archive: Mutex::default(),
             own: Mutex::default(),
             fetches: Mutex::default(),
             save,
             learnt: watch::Sender::new(()),
         }))
+    }
+
+    /// Says when one of our own earlier keys went out of use. We publish every key that is known
+    /// under our name, and without this it counts as retired since it was first published.
+    pub fn date_retirement(&self, key_id: &str, expired_ms: i64) {
+        self.0.retirements.lock().insert(key_id.into(), expired_ms);
     }
 
     /// Takes back what was given to the [`SaveDocument`] hook, without checking it again.
@@ -107,7 +116,7 @@ impl Keyring {
             if ids.iter().all(|id| self.key(notary, id).is_none()) {
                 self.fetch_directly(notary, first).await;
             }
-            if document.is_signed_by(notary, |id| self.key(notary, id)) {
+            if document.is_signed_by(notary, |id| self.current_key(notary, id)) {
                 return self.learn(document, true);
             }
         }
@@ -137,9 +146,14 @@ impl Keyring {
         {
             self.offer(&document).await;
         }
-        let key = self.obtain_one(server, key_id).await?;
-        let name = (server.to_owned(), key_id.to_owned());
-        (!self.0.archive.lock().retired.contains(&name)).then_some(key)
+        self.obtain_one(server, key_id).await?;
+        self.current_key(server, key_id)
+    }
+
+    /// A key may have been retired because it was stolen.
+    fn current_key(&self, server: &str, key_id: &str) -> Option<VerifyingKey> {
+        let is_retired = self.0.archive.lock().retired.contains(&(server.into(), key_id.into()));
+        self.key(server, key_id).filter(|_| !is_retired)
     }
 
     fn key(&self, server: &str, key_id: &str) -> Option<VerifyingKey> {

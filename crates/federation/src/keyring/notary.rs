@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use super::{KeyDocument, Keyring};
+use super::{KeyDocument, Keyring, RetiredKey};
 use crate::{MatrixError, now_ms, read_body};
 
 pub(super) const OWN_KEYS_PATH: &str = "/_matrix/key/v2/server";
@@ -58,9 +58,19 @@ impl Keyring {
 
     /// Valid for a week, and the same all day.
     fn own_document(&self) -> Option<KeyDocument> {
-        let (valid_until_ms, mut own) = ((now_ms() / DAY_MS + 7) * DAY_MS, self.0.own.lock());
-        if own.as_ref().is_none_or(|own| own.valid_until_ms() != valid_until_ms) {
-            *own = KeyDocument::publishing(self.0.client.signing_key(), valid_until_ms);
+        let (key, now) = (self.0.client.signing_key(), now_ms());
+        let retire = |(id, &key): (&str, _)| {
+            let expired_ms = *self.0.retirements.lock().entry(id.into()).or_insert(now);
+            RetiredKey { id: id.into(), key, expired_ms }
+        };
+        let retired: Vec<_> =
+            self.keys().of(key.server()).filter(|it| it.0 != key.key_id()).map(retire).collect();
+        let (valid_until_ms, mut own) = ((now / DAY_MS + 7) * DAY_MS, self.0.own.lock());
+        let is_fresh = |own: &KeyDocument| {
+            own.valid_until_ms() == valid_until_ms && own.keys().len() == retired.len() + 1
+        };
+        if !own.as_ref().is_some_and(is_fresh) {
+            *own = KeyDocument::publishing(key, &retired, valid_until_ms);
         }
         own.clone()
     }

@@ -226,6 +226,12 @@ impl History {
         Edges { prev: self.events.prev(event).into(), auth: self.events.auth(event).into() }
     }
 
+    /// An event's `prev_events`.
+    #[inline]
+    pub fn prev_of(&self, event: Event) -> &[Event] {
+        self.events.prev(event)
+    }
+
     /// An event's `auth_events`, the implied one included.
     pub fn auth_of(&self, event: Event) -> &[Event] {
         self.events.auth(event)
@@ -274,6 +280,11 @@ impl History {
         let since = self.lineage(state).take_while(|&at| at >= self.after(event));
         let mut changes = since.flat_map(|at| self.states.changes(at));
         changes.find(|change| change.contains(&Some(event))).is_some_and(|it| it[1] == Some(event))
+    }
+
+    /// The state that `state` was made from, and the changes that made it.
+    pub fn derivation(&self, state: StateId) -> (StateId, &[Change]) {
+        (self.states.base(state), self.states.changes(state))
     }
 
     /// The accepted events that have no accepted descendant, oldest first.

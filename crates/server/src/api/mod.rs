@@ -1,8 +1,12 @@
 //! The local API: plain HTTP, for the operator and for the programs that serve this server's users.
 
 mod answer;
+mod backup;
+mod browse;
 mod entries;
 mod events;
+mod guard;
+mod inspector;
 mod joins;
 mod lines;
 mod place;
@@ -13,17 +17,13 @@ mod status;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{Request, State};
-use axum::http::{HeaderMap, StatusCode, header};
-use axum::middleware::{self, Next};
-use axum::response::Response;
+use axum::middleware;
 use axum::routing::get;
 use axum::{Json, Router};
 use roomstate_event::Pdu;
-use roomstate_federation::{MatrixError, ServerName, read_body};
+use roomstate_federation::{MatrixError, read_body};
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
-use sha2::{Digest, Sha256};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -58,7 +58,6 @@ struct Error {
 
 pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
     let (guarded, mut description) = OpenApiRouter::with_openapi(Api::openapi())
-        .routes(routes!(status::page))
         .routes(routes!(status::health))
         .routes(routes!(status::ready))
         .routes(routes!(status::metrics))
@@ -75,6 +74,9 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(state::keys))
         .routes(routes!(entries::one))
         .routes(routes!(entries::page))
+        .routes(routes!(browse::graph))
+        .routes(routes!(browse::search))
+        .routes(routes!(backup::backup))
         .routes(routes!(joins::join, joins::status))
         .routes(routes!(joins::state))
         .routes(routes!(joins::convicted))
@@ -84,42 +86,8 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
     guarded
         .route("/openapi.json", get(async move || Json(description)))
-        .layer(middleware::from_fn_with_state(server.clone(), guard))
-}
-
-/// Probes need no token: a load balancer has none, and they tell nothing about any room.
-async fn guard(
-    State(server): State<Arc<Server>>,
-    request: Request,
-    next: Next,
-) -> Result<Response, MatrixError> {
-    match &server.settings().api_token {
-        _ if matches!(request.uri().path(), "/health" | "/ready") => {}
-        Some(token) => require_token(request.headers(), token)?,
-        None => refuse_other_sites(request.headers())?,
-    }
-    Ok(next.run(request).await)
-}
-
-fn require_token(headers: &HeaderMap, token: &str) -> Result<(), MatrixError> {
-    let refuse =
-        |errcode, message| Err(MatrixError::new(StatusCode::UNAUTHORIZED, errcode, message));
-    match headers.get(header::AUTHORIZATION).and_then(|it| it.as_bytes().strip_prefix(b"Bearer ")) {
-        // Comparing hashes keeps the time taken from telling how much of a guess was right.
-        Some(given) if Sha256::digest(given) == Sha256::digest(token) => Ok(()),
-        Some(_) => refuse("M_UNKNOWN_TOKEN", "that is not this server's token"),
-        None => refuse("M_MISSING_TOKEN", "send the header `Authorization: Bearer TOKEN`"),
-    }
-}
-
-/// Any web page that the operator visits can make the browser post to a loopback address.
-fn refuse_other_sites(headers: &HeaderMap) -> Result<(), MatrixError> {
-    let Some(origin) = headers.get(header::ORIGIN) else { return Ok(()) };
-    let site = origin.to_str().ok().and_then(|it| ServerName::parse(it.split_once("://")?.1));
-    if site.is_some_and(|it| it.host == "localhost" || it.ip().is_some_and(|ip| ip.is_loopback())) {
-        return Ok(());
-    }
-    Err(MatrixError::forbidden("web pages from elsewhere may not use the local API"))
+        .merge(inspector::routes())
+        .layer(middleware::from_fn_with_state(server.clone(), guard::guard))
 }
 
 fn raw_json(event: &Pdu) -> Result<Box<RawValue>, MatrixError> {

@@ -10,7 +10,7 @@ use roomstate_store::{Database, sync_folder_of};
 
 use super::{can_start_room, store_create};
 use crate::folder::{Folder, remove_if_there};
-use crate::keys;
+use crate::{format, keys};
 
 /// Adds the room that `build` makes in the log that it is given, and pins the keys of its events.
 /// Either all of it is added or none.
@@ -24,6 +24,7 @@ pub fn preload(
     let folder = Folder::create(data)?;
     // While this is open, no server can start on the folder.
     let mut records = Database::open(&folder.server_file())?;
+    format::check(&format::stamp(&mut records)?)?;
     let unfinished = data.join("preload.unfinished");
     remove_if_there(&unfinished)?;
     let result = build(Database::open_unsynced(&unfinished)?).and_then(|mut room| {

@@ -1,0 +1,118 @@
+//! The procedures of `docs/operating.md`: a new key, a backup, an upgrade.
+
+use std::fs;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use roomstate_event::RoomVersion;
+use roomstate_lab::hostile;
+use roomstate_store::Database;
+use serde_json::json;
+
+use crate::harness::{BINARY, Node, eventually, room_path};
+
+fn set_topic(node: &Node, room_id: &str, topic: impl ToString) -> String {
+    let content = json!({"topic": topic.to_string()});
+    let sender = node.user("alice");
+    let event =
+        json!({"sender": sender, "type": "m.room.topic", "state_key": "", "content": content});
+    let reply = node.in_room(room_id, "send", event);
+    reply.json["event_id"].as_str().unwrap_or_else(|| panic!("{}", reply.json)).into()
+}
+
+#[test]
+fn after_a_new_key_a_stranger_can_still_check_the_whole_history() {
+    let mut node = Node::new().with("--set", "copies=0").started();
+    let room_id = node.create_room(json!({"creator": node.user("alice")}));
+    for topic in ["second key", "third key"] {
+        node.kill();
+        fs::remove_file(node.path("data/signing.key")).unwrap();
+        node.start();
+        node.wait_until_ready();
+        set_topic(&node, &room_id, topic);
+    }
+    let stranger = Node::new().started();
+    let joined = stranger.in_room(&room_id, "join", json!({"via": [node.name]}));
+    let statuses = String::from_utf8_lossy(&joined.bytes);
+    assert!(statuses.contains(r#""stage":"resident""#), "{statuses}");
+    let known = stranger.get("/_roomstate/v1/keys").json;
+    assert_eq!(known[&node.name].as_object().unwrap().len(), 3);
+}
+
+#[test]
+fn a_backup_under_load_has_all_that_was_acknowledged_before_it() {
+    let hostile::HostileRoom { pdus, keys, .. } = hostile::room(1, RoomVersion::V12);
+    let mut node = Node::new().with_keys(&keys).started();
+    // Without their create event these are parked, which is in another file than the rooms.
+    node.save(&pdus[1..]);
+    let room_id = node.create_room(json!({"creator": node.user("alice")}));
+    let (sent, is_done) = (Mutex::new(Vec::new()), AtomicBool::new(false));
+    let (before, archive) = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for count in (0..).take_while(|_| !is_done.load(Ordering::Relaxed)) {
+                let id = set_topic(&node, &room_id, format!("{count:030000}"));
+                sent.lock().push(id);
+            }
+        });
+        eventually(|| sent.lock().len() >= 100);
+        // Twice, so that the second shows the file to have thawed.
+        let backups = [(); 2].map(|()| (sent.lock().clone(), node.get("/_roomstate/v1/backup")));
+        is_done.store(true, Ordering::Relaxed);
+        backups.into_iter().next_back().unwrap()
+    });
+    let intruder = Node::new();
+    std::os::unix::fs::symlink(node.path("data"), intruder.path("data")).unwrap();
+    let output = intruder.command().output().unwrap();
+    assert!(
+        String::from_utf8_lossy(&output.stderr).contains("another process"),
+        "the lock is lost"
+    );
+
+    node.kill();
+    fs::rename(node.path("data"), node.path("lost")).unwrap();
+    tar::Archive::new(&archive.bytes[..]).unpack(node.path("data")).unwrap();
+    assert!(!node.path("data/signing.key").exists());
+    fs::copy(node.path("lost/signing.key"), node.path("data/signing.key")).unwrap();
+    node.start();
+    node.wait_until_ready();
+    for id in before {
+        assert_eq!(node.get(&room_path(&room_id, &format!("state/{id}"))).status, 200);
+    }
+    node.save(&pdus[..1]);
+    eventually(|| pdus.iter().all(|event| node.state_at(event).status == 200));
+    node.assert_resolves(&pdus);
+    assert!(!node.path("data/damaged").exists());
+}
+
+#[test]
+fn a_folder_of_another_version_is_left_alone_and_its_exports_move_over() {
+    let mut node = Node::new().started();
+    let room_id = node.create_room(json!({"creator": node.user("alice")}));
+    let at = room_path(&room_id, &format!("state/{}", set_topic(&node, &room_id, "old")));
+    let before = node.get(&at).json["state_hash"].clone();
+    fs::write(node.path("room"), node.get(&room_path(&room_id, "export")).bytes).unwrap();
+    fs::write(node.path("keys"), node.get("/_roomstate/v1/keys").bytes).unwrap();
+    node.kill();
+    let mut records = Database::open(&node.path("data/server.db")).unwrap();
+    records.put("format", b"", b"store format 9 and rule set 9").unwrap();
+    records.close().unwrap();
+
+    let stored = fs::read(node.room_file()).unwrap();
+    let import = |node: &Node| {
+        let mut command = Command::new(BINARY);
+        command.args(["import", "room", "--keys", "keys", "--data", "data"]);
+        command.current_dir(node.folder.path()).output().unwrap()
+    };
+    for output in [node.command().output().unwrap(), import(&node)] {
+        assert_eq!(output.status.code(), Some(2));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("it has store format 9"));
+    }
+    assert_eq!(fs::read(node.room_file()).unwrap(), stored);
+
+    fs::rename(node.path("data"), node.path("old")).unwrap();
+    assert!(import(&node).status.success());
+    node.start();
+    assert_eq!(node.get(&at).json["state_hash"], before);
+    set_topic(&node, &room_id, "new");
+}

@@ -1,0 +1,63 @@
+//! The next event of some kind.
+
+use std::ops::Range;
+
+use roomstate_resolve::{Event, History};
+
+use super::Scan;
+use crate::{Log, Room};
+
+/// A kind of event that is worth a look.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Landmark {
+    /// It fails the rules.
+    Rejected,
+    /// It has several `prev_events`.
+    Merge,
+    /// It sets power levels or join rules, or kicks or bans.
+    Power,
+}
+
+/// A search for the first or the last [`Landmark`] among some positions.
+#[derive(Debug)]
+pub struct Seek {
+    landmark: Landmark,
+    positions: Range<usize>,
+    backwards: bool,
+    /// Its position, once the scan is finished.
+    pub found: Option<usize>,
+}
+
+impl Seek {
+    /// The nearest one below a position.
+    pub fn before(position: usize, landmark: Landmark) -> Self {
+        Self { landmark, positions: 0..position, backwards: true, found: None }
+    }
+
+    /// The nearest one above a position.
+    pub fn after(position: usize, landmark: Landmark) -> Self {
+        Self { landmark, positions: position + 1..usize::MAX, backwards: false, found: None }
+    }
+}
+
+impl Scan for Seek {
+    fn advance<L: Log>(&mut self, room: &Room<L>, budget: usize) -> bool {
+        self.positions.end = self.positions.end.min(room.len());
+        let is_it = |at: &usize| self.landmark.is(&room.dag.history, Event::from_index(*at));
+        self.found = match self.backwards {
+            true => self.positions.by_ref().rev().take(budget).find(is_it),
+            false => self.positions.by_ref().take(budget).find(is_it),
+        };
+        self.found.is_some() || self.positions.is_empty()
+    }
+}
+
+impl Landmark {
+    fn is(self, history: &History, event: Event) -> bool {
+        match self {
+            Self::Rejected => history.verdict(event).is_err(),
+            Self::Merge => history.prev_of(event).len() > 1,
+            Self::Power => history.gist_at(event).is_power_event(),
+        }
+    }
+}

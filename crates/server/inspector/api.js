@@ -1,0 +1,39 @@
+// The local API. Paths are relative, so that a proxy can put the page under any prefix.
+
+// It is never a cookie, which other pages could make the browser send, and never in an address.
+const TOKEN = "roomstate-token";
+
+export function setToken(token) {
+  sessionStorage.setItem(TOKEN, token);
+}
+
+export function hasToken() {
+  return sessionStorage.getItem(TOKEN) !== null;
+}
+
+/** The answer's text. An error has the `status`, and the `body` in Matrix's shape. */
+export async function getText(path, parameters, signal) {
+  const headers = hasToken() ? { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {};
+  const response = await fetch(`_roomstate/v1/${path}?${query(parameters)}`, { headers, signal });
+  if (response.ok) return response.text();
+  const body = await response.json().catch(() => ({}));
+  const message = body.error ?? `the server answers ${response.status}`;
+  throw Object.assign(new Error(message), { status: response.status, body });
+}
+
+export async function get(path, parameters, signal) {
+  return JSON.parse(await getText(path, parameters, signal));
+}
+
+export function inRoom(room, ...rest) {
+  return ["rooms", room, ...rest].map(encodeURIComponent).join("/");
+}
+
+/** A link within the page. All that is shown is in the address, so it can be passed on. */
+export function link(place) {
+  return `#${query(place)}`;
+}
+
+function query(parameters = {}) {
+  return new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null));
+}

@@ -1,0 +1,54 @@
+// The state before an event, searched and paged by the server.
+
+import { get, inRoom, link } from "./api.js";
+import { button, facts, h, load, notice, table } from "./dom.js";
+import { count, eventLink, gist, name, shortType } from "./words.js";
+
+const PAGE = 50;
+const TYPING_MS = 150;
+const FILTERS = [["", "everything"], ["settings", "settings"], ["join", "joined"], ["invite", "invited"], ["knock", "knocking"], ["leave", "left"], ["ban", "banned"]];
+
+// They outlast the event, so that one entry can be followed through the room.
+const terms = { text: "", only: "" };
+
+export async function state({ room, event, signal }) {
+  const at = event.event_id;
+  const answer = await get(inRoom(room, "state", at), { inline: false }, signal);
+  const results = h("div.results");
+  const search = (skip) =>
+    load(results, async (signal) => {
+      const parameters = { at, text: terms.text, only: terms.only || null, skip, limit: PAGE };
+      return page(room, at, await get(inRoom(room, "search"), parameters, signal), skip, search);
+    });
+
+  let typing;
+  const oninput = () => {
+    Object.assign(terms, { text: text.value.trim(), only: only.value });
+    clearTimeout(typing);
+    results.ariaBusy = "true";
+    typing = setTimeout(() => search(0), TYPING_MS);
+  };
+  const text = h("input", { type: "search", value: terms.text, placeholder: "Search types and state keys", "aria-label": "Search the state", oninput });
+  const options = FILTERS.map(([value, label]) => h("option", { value, selected: value === terms.only }, label));
+  const only = h("select", { "aria-label": "Which entries", oninput }, options);
+  search(0);
+  return [facts(["State hash", h("span.id", answer.state_hash)], ["Entries", `${count(answer.entries)}, before this event`]), h("div.search", text, only), results];
+}
+
+function page(room, at, { entries, next }, skip, search) {
+  if (entries.length === 0) return notice("plain", "No entry matches.");
+  const row = (entry) => [
+    name(shortType(entry.type)),
+    name(entry.state_key),
+    name(gist(entry)),
+    eventLink(room, entry.event_id),
+    whyLink(room, at, entry),
+  ];
+  const turn = (label, to) => button(label, () => search(to), { disabled: to == null || to < 0 });
+  const range = h("span.muted", `${count(skip + 1)} to ${count(skip + entries.length)}, the latest changes first`);
+  return [table(["Type", "State key", "Value", "Set by", ""], entries.map(row)), h("div.pager", turn("‹ previous", skip - PAGE), range, turn("next ›", next))];
+}
+
+function whyLink(room, at, { type, state_key: key }) {
+  return h("a", { href: link({ room, at, tab: "explanation", type, key }) }, "why?");
+}

@@ -1,0 +1,68 @@
+//! Reading the bytes of a database file while SQLite has it open.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+/// While this exists, a [`Database`](crate::Database) leaves its file as it is.
+#[derive(Debug)]
+pub struct Frozen {
+    length: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Freezer {
+    path: PathBuf,
+    /// Closing any descriptor of a file gives up all the process's locks on it, SQLite's too. So
+    /// once open, this stays open.
+    file: Option<File>,
+    frozen: Option<Weak<Frozen>>,
+}
+
+impl Frozen {
+    /// How many bytes the file has.
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+}
+
+impl Freezer {
+    pub fn new(path: &Path) -> Self {
+        Self { path: path.into(), file: None, frozen: None }
+    }
+
+    pub fn current(&self) -> Option<Arc<Frozen>> {
+        self.frozen.as_ref()?.upgrade()
+    }
+
+    pub fn freeze(&mut self) -> io::Result<Arc<Frozen>> {
+        self.frozen = Some(Weak::new());
+        let frozen = Arc::new(Frozen { length: self.file()?.metadata()?.len() });
+        self.frozen = Some(Arc::downgrade(&frozen));
+        Ok(frozen)
+    }
+
+    /// Whether the last reader has gone since this was last asked.
+    pub fn thaw(&mut self) -> bool {
+        self.frozen.take_if(|frozen| frozen.strong_count() == 0).is_some()
+    }
+
+    pub fn read(&mut self, frozen: &Frozen, bytes: Range<u64>) -> io::Result<Option<Vec<u8>>> {
+        if !self.current().is_some_and(|ours| std::ptr::eq(&*ours, frozen)) {
+            return Ok(None);
+        }
+        let (mut file, mut read) = (self.file()?, vec![0; (bytes.end - bytes.start) as usize]);
+        file.seek(SeekFrom::Start(bytes.start))?;
+        file.read_exact(&mut read)?;
+        Ok(Some(read))
+    }
+
+    fn file(&mut self) -> io::Result<&File> {
+        Ok(match &mut self.file {
+            Some(file) => file,
+            closed => closed.insert(File::open(&self.path)?),
+        })
+    }
+}
