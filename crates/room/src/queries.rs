@@ -140,6 +140,14 @@ impl<L: Log> Room<L> {
         history.names().name(history.gist_at(Event::from_index(position)).sender()).1
     }
 
+    /// The positions, from `start` on, of the events with this type and state key.
+    pub fn positions_of(&self, event_type: &str, state_key: &str, start: usize) -> Vec<usize> {
+        let history = &self.dag.history;
+        let Some(key) = history.names().find(event_type, state_key) else { return Vec::new() };
+        let has_key = |&at: &usize| history.gist_at(Event::from_index(at)).key() == Some(key);
+        (start..history.len()).filter(has_key).collect()
+    }
+
     /// The verdict of the event at a position below [`Self::len`].
     pub fn verdict_at(&self, position: usize) -> Verdict {
         self.dag.history.verdict(Event::from_index(position))

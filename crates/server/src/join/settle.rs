@@ -15,6 +15,8 @@ use crate::{LiveRoom, Priority, Server, Source, Standing};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_secs(2);
+/// The history behind a state of this many entries takes seconds at least.
+const LARGE_STATE: u64 = 20_000;
 
 pub(super) async fn run(
     server: &Arc<Server>,
@@ -25,6 +27,8 @@ pub(super) async fn run(
     // A server that has never met a peer takes its disk to be complete when it restarts.
     server.peers().met(&sender).await?;
     let room = server.hold_room(signed_create(server, verified).await, Standing::Joining).await?;
+    let is_behind = room.summary().standing != Standing::Current;
+    room.set_unhurried(is_behind && verified.finding.entries >= LARGE_STATE);
     let residents =
         verified.residents.iter().filter(|name| !server.witnessing.convictions.names(name));
     residents.for_each(|name| server.circle(&room).add_contact(name));
@@ -34,6 +38,7 @@ pub(super) async fn run(
         let summary = room.summary();
         join.update(|saved| saved.status.events_fetched = summary.resolved as u64);
         if summary.standing == Standing::Current {
+            room.set_unhurried(false);
             // Whoever we pulled from may lack the join, or have it only redacted.
             let _ =
                 server.submit(Source::Operator, Priority::Live, vec![verified.join.clone()]).await;

@@ -20,7 +20,8 @@ use tokio::time::{Instant, sleep};
 
 use super::{Join, Verified, attempt};
 use crate::sync::room_path;
-use crate::{Server, errors, folder, unhurried};
+use crate::unhurried::Pace;
+use crate::{Server, errors, folder};
 
 /// Chunks by their range. Each is checked again whenever it is read.
 const SHELF: &str = "chunks";
@@ -136,7 +137,7 @@ impl<'a> Download<'a> {
             Ok(bytes) => {
                 let file = self.file.clone();
                 let add = move || file.add(range, &bytes).map_err(errors::unavailable);
-                errors::blocking(move || unhurried::run_if(true, add)).await
+                errors::blocking(move || Pace::Polite.run(add)).await
             }
             Err(ClientError::Refused(error)) => {
                 Ok(Err(self.consider_refusal(source, &error).await))

@@ -13,10 +13,18 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle};
 /// How long a server may go on reading after it has left, because each look at the current state
 /// may cost a resolution.
 const ADMISSION: Duration = Duration::from_secs(2);
+const VISIBILITY: &str = "m.room.history_visibility";
 
 /// The servers that were found to be in the room, and since when the list has been kept.
 #[derive(Default)]
 pub(super) struct Admitted(HashSet<String>, Option<Instant>);
+
+/// What the room's history-visibility events say, as far as its log has been searched for them.
+#[derive(Default)]
+pub(super) struct Secrecy {
+    searched: usize,
+    ever_hidden: bool,
+}
 
 impl RoomHandle {
     /// Like [`run`](Self::run), on behalf of another server, which must be [admitted](LiveRoom::admit).
@@ -91,12 +99,23 @@ impl LiveRoom {
             return Ok(Some(event));
         }
         let state = match self.position(id) {
+            Some(_) if !self.was_ever_hidden()? => return Ok(Some(event)),
             Some(_) => self.state_before(id)?,
             None => return Ok(Some(event.redacted())),
         };
-        let visible = self.has_joined_member(state, server)
-            || !matches!(self.visibility(state)?.as_str(), "invited" | "joined");
+        let visible = self.has_joined_member(state, server) || !hides(&self.visibility(state)?);
         Ok(Some(if visible { event } else { event.redacted() }))
+    }
+
+    /// Whether any event has tried to hide history. If none has, no old state needs to be recalled,
+    /// which costs far more than reading an event.
+    fn was_ever_hidden(&mut self) -> Result<bool, JobError> {
+        for position in self.positions_of(VISIBILITY, "", self.matrix.secrecy.searched) {
+            let event = self.event_at(position)?;
+            self.matrix.secrecy.ever_hidden |= hides(&visibility_in(Some(event)));
+        }
+        self.matrix.secrecy.searched = self.len();
+        Ok(self.matrix.secrecy.ever_hidden)
     }
 
     /// The state that a new event would be made on or, while we catch up, the newest that we have.
@@ -129,8 +148,15 @@ impl LiveRoom {
     }
 
     fn visibility(&mut self, state: StateId) -> Result<String, JobError> {
-        let event = self.setting(state, "m.room.history_visibility")?;
-        let value = event.as_ref().and_then(|it| json::get(it.content(), "history_visibility"));
-        Ok(value.and_then(json::string).map_or("shared".into(), Into::into))
+        Ok(visibility_in(self.setting(state, VISIBILITY)?))
     }
+}
+
+fn visibility_in(event: Option<Pdu>) -> String {
+    let value = event.as_ref().and_then(|it| json::get(it.content(), "history_visibility"));
+    value.and_then(json::string).map_or("shared".into(), Into::into)
+}
+
+fn hides(visibility: &str) -> bool {
+    matches!(visibility, "invited" | "joined")
 }

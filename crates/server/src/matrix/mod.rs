@@ -44,6 +44,7 @@ impl Default for Matrix {
 #[derive(Default)]
 pub(crate) struct Cache {
     admitted: access::Admitted,
+    secrecy: access::Secrecy,
     partial_state: Option<Arc<state::PartialState>>,
 }
 

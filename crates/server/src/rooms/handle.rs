@@ -1,6 +1,7 @@
 //! The way to a room from any task.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
@@ -10,7 +11,8 @@ use tokio::sync::{oneshot, watch};
 
 use super::queue::Queue;
 use super::{Context, LiveRoom, Priority, worker};
-use crate::{JobError, Peers, errors, unhurried};
+use crate::unhurried::Pace;
+use crate::{JobError, Peers, errors};
 
 /// A room that the server holds. Cheap to clone.
 #[derive(Clone)]
@@ -57,6 +59,13 @@ pub(super) struct Shared {
     /// Locked by the worker for as long as it runs. Empty until loaded, and after a failure.
     pub room: Mutex<Option<LiveRoom>>,
     pub summary: watch::Sender<Summary>,
+    is_unhurried: AtomicBool,
+}
+
+impl Shared {
+    pub fn pace(&self) -> Pace {
+        if self.is_unhurried.load(Ordering::Relaxed) { Pace::Idle } else { Pace::Full }
+    }
 }
 
 pub(super) struct Inbox {
@@ -84,6 +93,7 @@ impl RoomHandle {
             has_job: Condvar::new(),
             room: Mutex::new(None),
             summary,
+            is_unhurried: AtomicBool::new(false),
         }))
     }
 
@@ -110,6 +120,21 @@ impl RoomHandle {
     /// Whether the room is new here, so that nobody waits for anything that it does.
     pub(crate) fn is_joining(&self) -> bool {
         self.summary().standing == Standing::Joining
+    }
+
+    /// Whether the room has minutes of history to fetch, and nobody waits for it. Its work then
+    /// takes only idle time, and it keeps out of other servers' meshes and contacts.
+    pub(crate) fn is_unhurried(&self) -> bool {
+        self.pace() == Pace::Idle
+    }
+
+    pub(crate) fn set_unhurried(&self, is_unhurried: bool) {
+        self.0.is_unhurried.store(is_unhurried, Ordering::Relaxed);
+    }
+
+    /// How work for this room competes for a core.
+    pub(crate) fn pace(&self) -> Pace {
+        self.0.pace()
     }
 
     /// Wakes whenever the [`summary`](Self::summary) changes.
@@ -163,10 +188,7 @@ impl RoomHandle {
             self.0.has_job.notify_one();
         } else {
             let shared = self.0.clone();
-            let joining = self.is_joining();
-            crate::blocking::spawn(move || {
-                unhurried::run_if(joining, || worker::work(&shared, !joining))
-            });
+            crate::blocking::spawn(move || worker::work(&shared));
         }
         receiver.await.map_err(|_| errors::unavailable("the room is being recovered or closed"))?
     }

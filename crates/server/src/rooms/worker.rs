@@ -1,6 +1,7 @@
 //! Runs a room's jobs, and lets their results go only once they are durable.
 
 use std::io;
+use std::ops::ControlFlow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -11,6 +12,7 @@ use roomstate_store::{Database, is_damage};
 
 use super::handle::{Job, Reply, Shared};
 use super::{LiveRoom, Priority, Standing, Summary, store_create};
+use crate::unhurried::Pace;
 
 /// How long a finished job may be kept waiting so that later ones can share its fsync.
 const GROUPING: Duration = Duration::from_millis(2);
@@ -20,9 +22,20 @@ const LINGERING: Duration = Duration::from_secs(1);
 const LARGE_ROOM_EVENTS: usize = 100_000;
 
 /// Runs jobs until the queue is empty.
-pub(super) fn work(shared: &Shared, may_linger: bool) {
+pub(super) fn work(shared: &Shared) {
+    loop {
+        let pace = shared.pace();
+        if pace.run(|| work_at(shared, pace)).is_break() {
+            return;
+        }
+    }
+}
+
+/// Breaks when the queue is empty, and continues if the room's pace has changed.
+fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
     let mut slot = shared.room.lock();
-    while let Some(first) = next_or_retire(shared, may_linger) {
+    while shared.pace() == pace {
+        let Some(first) = next_or_retire(shared) else { return ControlFlow::Break(()) };
         if shared.context.stop.failure().is_some() {
             continue;
         }
@@ -39,10 +52,11 @@ pub(super) fn work(shared: &Shared, may_linger: bool) {
             recover(shared, outcome.ok().and_then(Result::err));
         }
     }
+    ControlFlow::Continue(())
 }
 
-fn next_or_retire(shared: &Shared, may_linger: bool) -> Option<Job> {
-    let lingers = may_linger && shared.summary.borrow().resolved >= LARGE_ROOM_EVENTS;
+fn next_or_retire(shared: &Shared) -> Option<Job> {
+    let lingers = shared.summary.borrow().resolved >= LARGE_ROOM_EVENTS;
     let mut inbox = shared.inbox.lock();
     let mut next = inbox.queue.pop();
     if next.is_none() && lingers {

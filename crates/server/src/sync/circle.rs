@@ -11,7 +11,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
-use super::contacts::{Contacts, Outcome, Visit};
+use super::contacts::{Contacts, MAX_VISITS, Outcome, Visit};
 use super::{missing, pull, spread};
 use crate::{LiveRoom, Priority, RoomHandle, Server, Standing};
 
@@ -26,6 +26,10 @@ const FIRST_CONTACTS: usize = 16;
 /// A transfer that makes no progress for this long no longer keeps others from starting.
 /// Its first chunk takes a dozen round trips to come.
 const LEASE: Duration = Duration::from_secs(5);
+/// An unhurried transfer also stands still whenever the machine is busy.
+const UNHURRIED_LEASE: Duration = Duration::from_secs(60);
+/// An unhurried room needs one source. Thousands of them must not all keep asking the popular ones.
+const UNHURRIED_VISITS: usize = 2;
 const MAX_UNSPREAD_EVENTS: usize = 4096;
 
 /// The servers that one room exchanges events with.
@@ -112,14 +116,24 @@ impl Circle {
     /// The right to run a large transfer, so that no event is fetched and checked twice.
     pub(super) fn take_lease(&self) -> Option<Lease<'_>> {
         let mut transfer = self.transfer.lock();
-        transfer.1.is_none_or(|at| at.elapsed() > LEASE).then(|| {
+        transfer.1.is_none_or(|at| at.elapsed() > self.lease_time()).then(|| {
             *transfer = (transfer.0 + 1, Some(Instant::now()));
             Lease { circle: self, number: transfer.0 }
         })
     }
 
     pub(super) fn is_transferring(&self) -> bool {
-        self.transfer.lock().1.is_some_and(|at| at.elapsed() <= LEASE)
+        self.transfer.lock().1.is_some_and(|at| at.elapsed() <= self.lease_time())
+    }
+
+    fn lease_time(&self) -> Duration {
+        if self.room.is_unhurried() { UNHURRIED_LEASE } else { LEASE }
+    }
+
+    /// The mesh, if it may have links. A room that is far from the newest events can relay none,
+    /// so to its neighbours it would be a hole in the mesh.
+    pub(super) fn mesh(&self) -> Option<&Gossip> {
+        self.gossip.as_ref().filter(|_| !self.room.is_unhurried())
     }
 }
 
@@ -212,8 +226,13 @@ impl Rounds {
 
     /// Says whether some visit is only waiting for a pause to end.
     fn start_visits(&mut self, regular: bool, behind: bool) -> bool {
+        let at_once = match self.circle.room.is_unhurried() {
+            true if self.circle.is_transferring() => return false,
+            true => UNHURRIED_VISITS,
+            false => MAX_VISITS,
+        };
         let mut contacts = self.circle.contacts.lock();
-        for mut visit in contacts.due(Instant::now(), regular, behind) {
+        for mut visit in contacts.due(Instant::now(), at_once, regular, behind) {
             let (server, circle) = (self.server.clone(), self.circle.clone());
             self.visits.spawn(async move {
                 let _turn = server.sync.visits.acquire().await;
@@ -235,7 +254,7 @@ impl Rounds {
         if far_ahead {
             contacts.tell_partners();
         }
-        let Some(gossip) = &self.circle.gossip else { return };
+        let Some(gossip) = self.circle.mesh() else { return };
         if outcome == Outcome::Unreachable {
             gossip.expel(&name);
         }

@@ -10,7 +10,7 @@ const MAX_CONTACTS: usize = 64;
 /// Contacts that once answered and no longer do may be the far side of a partition. Nobody on our
 /// side will name them again, so this many are kept for as long as it lasts.
 const MAX_LOST: usize = 16;
-const MAX_VISITS: usize = 8;
+pub(super) const MAX_VISITS: usize = 8;
 /// Contacts that we compare with in turn, and open gossip links to.
 const PARTNERS: usize = 4;
 /// One answering stranger in so many replaces a partner, which keeps the mesh well mixed.
@@ -114,11 +114,17 @@ impl Contacts {
 
     /// Whom to visit now. Urgent contacts always; in a `regular` round also the partner whose
     /// turn it is, a stranger, and now and then a lost contact, in case a partition has healed.
-    pub fn due(&mut self, now: Instant, regular: bool, catching_up: bool) -> Vec<Visit> {
+    pub fn due(
+        &mut self,
+        now: Instant,
+        at_once: usize,
+        regular: bool,
+        catching_up: bool,
+    ) -> Vec<Visit> {
         let mut visits = Vec::new();
         let mut choose = |contacts: &mut Self, name: Option<String>| {
             let busy = contacts.0.values().filter(|it| it.visiting).count();
-            let Some(name) = name.filter(|_| busy < MAX_VISITS) else { return false };
+            let Some(name) = name.filter(|_| busy < at_once) else { return false };
             let contact = contacts.0.entry(name.clone()).or_default();
             (contact.visiting, contact.urgent) = (true, false);
             visits.push(Visit { name, cursor: contact.cursor });
@@ -297,7 +303,7 @@ mod tests {
             // Hearsay goes on, and only ever names servers on our side.
             (0..4 * second.min(1))
                 .for_each(|_| contacts.add(&(2 * rand::random::<u16>() as u32).to_string()));
-            let visits = contacts.due(now, true, false);
+            let visits = contacts.due(now, MAX_VISITS, true, false);
             assert!(visits.len() <= 2 + PARTNERS);
             for visit in visits {
                 let far = !near(&visit.name);

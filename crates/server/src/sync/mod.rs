@@ -10,6 +10,7 @@ mod contacts;
 mod missing;
 mod protocol;
 mod pull;
+mod readers;
 mod sources;
 mod spread;
 mod survey;
@@ -29,7 +30,7 @@ use crate::{AppState, RoomHandle, Server, Settings};
 
 const MAX_VISITS: usize = 128;
 /// Large chunks being packed at once. Past this, a peer is told to come back.
-const MAX_UPLOADS: usize = 32;
+const MAX_UPLOADS: usize = 64;
 /// How soon a room that nobody has asked about begins to look for its peers.
 const NEW_ROOMS_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -40,6 +41,7 @@ pub(crate) struct Syncing {
     uploads: Semaphore,
     /// The same for backlogs, which whole histories must not crowd out.
     backlogs: Semaphore,
+    readers: Mutex<readers::Readers>,
     /// Threads that may check pulled events' signatures.
     checking: Arc<Semaphore>,
     /// Tells this run of the server from others.
@@ -56,6 +58,7 @@ impl Syncing {
             visits: Semaphore::new(MAX_VISITS),
             uploads: Semaphore::new(MAX_UPLOADS),
             backlogs: Semaphore::new(MAX_UPLOADS),
+            readers: Mutex::default(),
             checking: Arc::new(Semaphore::new(settings.thread_count())),
             epoch: rand::random(),
             mentioned_by: Mutex::default(),

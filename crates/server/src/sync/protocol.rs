@@ -7,7 +7,7 @@
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
@@ -119,6 +119,7 @@ pub struct Remote<'a> {
 #[derive(Deserialize)]
 struct HeadsQuery {
     /// The end of the asker's log. If that is news, the asked will want to compare as well.
+    /// Without it, the asker has nothing to offer yet, and does not become a contact.
     newest: Option<EventId>,
 }
 
@@ -182,7 +183,9 @@ impl Remote<'_> {
         let request = request.bytes(pack_ids(ids.iter().copied())).lane(class(ids.len()).0);
         let bytes = request.timeout(timeout).send().await?.bytes().await?;
         let room = self.room.clone();
-        let unpacked = blocking(move || Ok(chunk::unpack(&bytes, room.version(), room.room_id())));
+        let unpacked = blocking(move || {
+            Ok(room.pace().run(|| chunk::unpack(&bytes, room.version(), room.room_id())))
+        });
         let events = unpacked.await.map_err(ClientError::Refused)?;
         let events = events.map_err(|error| ClientError::BadResponse(error.to_string()))?;
         let mut wanted: HashSet<_> = ids.iter().copied().collect();
@@ -210,6 +213,12 @@ fn upload_priority(room: &RoomHandle, items: usize, first_position: usize) -> Pr
     }
 }
 
+fn admit_reader(server: &Server, name: &str) -> Result<(), MatrixError> {
+    let admitted = server.peers().is_configured(name)
+        || server.sync.readers.lock().admit(name, Instant::now());
+    if admitted { Ok(()) } else { Err(overloaded("enough servers are reading history from here")) }
+}
+
 async fn serve_heads(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
@@ -231,7 +240,9 @@ async fn serve_heads(
             Ok((Heads { heads, caught_up, log: room.tally(), waiting, contacts }, has_news))
         })
         .await?;
-    circle.heard_from(&origin, has_news);
+    if query.newest.is_some() {
+        circle.heard_from(&origin, has_news);
+    }
     Ok(Json(heads))
 }
 
@@ -246,7 +257,14 @@ async fn serve_log(
         Ok(pack_ids(positions.map(|position| room.id_at(position))))
     };
     let room = server.room(&room_id)?;
-    let priority = upload_priority(&room, to.saturating_sub(from).div_ceil(step.get()), from);
+    let items = to.saturating_sub(from).div_ceil(step.get());
+    // Samples span the whole log, whoever asks for them.
+    let priority =
+        if step.get() == 1 { upload_priority(&room, items, from) } else { class(items).1 };
+    if priority == Priority::Bulk {
+        room.run_for(&origin, Priority::Live, |_| Ok(())).await?;
+        admit_reader(&server, &origin)?;
+    }
     room.run_for(&origin, priority, list).await
 }
 
@@ -287,6 +305,7 @@ async fn serve_packed(
             Some(server.sync.backlogs.try_acquire().map_err(|_| overloaded("too many transfers"))?)
         }
         Priority::Bulk => {
+            admit_reader(&server, &origin)?;
             Some(server.sync.uploads.try_acquire().map_err(|_| overloaded("too many transfers"))?)
         }
         _ => None,
@@ -313,6 +332,6 @@ async fn serve_gossip(
     let room = server.room(&room_id)?;
     room.run_for(&origin, Priority::Live, |_| Ok(())).await?;
     let circle = server.circle(&room);
-    let gossip = circle.gossip.as_ref().ok_or(MatrixError::not_found("no mesh for this room"))?;
+    let gossip = circle.mesh().ok_or(MatrixError::not_found("no mesh for this room"))?;
     Ok(gossip.accept(origin, upgrade))
 }

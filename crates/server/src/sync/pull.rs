@@ -35,6 +35,9 @@ const HELPERS: usize = 3;
 const SLICE: Duration = Duration::from_millis(10);
 /// After this long another peer may lead, so one that is slow on purpose does not set the pace.
 const TURN: Duration = Duration::from_secs(20);
+/// Nobody waits for an unhurried room. So it has fewer commits, and fewer changes of leader.
+const UNHURRIED_SLICE: Duration = Duration::from_secs(1);
+const UNHURRIED_TURN: Duration = Duration::from_secs(60);
 
 /// Compares with a peer, pulls, and moves the visit's cursor. Also says if the peer was far ahead.
 pub(super) async fn visit(
@@ -45,7 +48,7 @@ pub(super) async fn visit(
     let leader = Remote { server, room: &circle.room, name: &visit.name };
     let newest = circle.room.run(Priority::Live, |room| Ok(room.id_at(room.len() - 1))).await;
     let asked_at = Instant::now();
-    let theirs = match leader.heads(newest.ok()).await {
+    let theirs = match leader.heads(newest.ok().filter(|_| !circle.room.is_unhurried())).await {
         Ok(theirs) => theirs,
         Err(ClientError::Refused(error)) if matches!(error.status.as_u16(), 403 | 404) => {
             return (Outcome::Absent, false);
@@ -253,9 +256,18 @@ impl Pull<'_> {
         let spawn = move |(number, ids)| {
             AbortOnDropHandle::new(tokio::spawn(sources.clone().fetch(number, ids)))
         };
+        let (slice, turn) = match self.circle.room.is_unhurried() {
+            true => (UNHURRIED_SLICE, UNHURRIED_TURN),
+            false => (SLICE, TURN),
+        };
+        // The chunks that are under way when the turn ends have been paid for, and are taken in.
+        let (mut chunks_left, began, is_first) = (lists.len(), self.began, self.inserted == 0);
+        let in_turn = move |(number, _): &_| (is_first && *number == 0) || began.elapsed() < turn;
+        let lists = lists.into_iter().take_while(in_turn);
         let mut chunks = stream::iter(lists).map(spawn).buffered(CHUNKS_IN_FLIGHT);
         while let Some(chunk) = chunks.next().await {
             let Chunk { mut events, lacking } = chunk.map_err(|_| Halt::Later)??;
+            chunks_left -= 1;
             unusable.extend(lacking);
             let inserted_before = self.inserted;
             while !events.is_empty() {
@@ -265,7 +277,7 @@ impl Pull<'_> {
                     if is_backlog {
                         room.note_backlog(true);
                     }
-                    Ok((insert_some(room, &mut events, &mut skipped)?, events, skipped))
+                    Ok((insert_some(room, slice, &mut events, &mut skipped)?, events, skipped))
                 };
                 let inserted;
                 (inserted, events, *unusable) = self.circle.room.run(priority, job).await?;
@@ -278,24 +290,25 @@ impl Pull<'_> {
                 return Err(Halt::Failed("too many events without a usable copy".into()));
             }
             if let Some(lease) = self.lease.as_mut().filter(|_| self.inserted > inserted_before)
-                && (!lease.renew() || self.began.elapsed() > TURN)
+                && !lease.renew()
             {
                 return Err(Halt::Later);
             }
         }
-        Ok(true)
+        if chunks_left == 0 { Ok(true) } else { Err(Halt::Later) }
     }
 }
 
-/// Inserts events from the front for a few milliseconds, and says how many it was. `None` at an
+/// Inserts events from the front for a `slice` of time, and says how many it was. `None` at an
 /// event whose ancestors are not all here, unless one of them is known to be `unusable`.
 fn insert_some(
     room: &mut LiveRoom,
+    slice: Duration,
     events: &mut VecDeque<Pdu>,
     unusable: &mut HashSet<EventId>,
 ) -> Result<Option<usize>, JobError> {
     let (began, mut inserted) = (Instant::now(), 0);
-    while began.elapsed() < SLICE
+    while began.elapsed() < slice
         && let Some(event) = events.pop_front()
     {
         let mut cited = event.prev_events().iter().chain(event.auth_events());

@@ -10,7 +10,8 @@ use roomstate_federation::{ClientError, KeyName};
 use tokio::time::{Instant, sleep};
 
 use super::protocol::Remote;
-use crate::{RoomHandle, Server, errors, unhurried};
+use crate::unhurried::Pace;
+use crate::{RoomHandle, Server, errors};
 
 /// For all of one chunk, however many requests it takes.
 const LEADER_PATIENCE: Duration = Duration::from_secs(15);
@@ -53,7 +54,8 @@ impl Sources {
         ids: Vec<EventId>,
     ) -> Result<Chunk, ClientError> {
         let helpers = self.helpers.lock().clone();
-        let turn = number % (helpers.len() + 1);
+        // One source is enough to keep an unhurried room busy, and each has only a few places.
+        let turn = if self.room.is_unhurried() { 0 } else { number % (helpers.len() + 1) };
         let mut copies = HashMap::new();
         if let Some(helper) = turn.checked_sub(1).map(|turn| &helpers[turn]) {
             self.gather_from_helper(helper, &ids, &mut copies).await;
@@ -105,7 +107,7 @@ impl Sources {
             wanted.drain(..last.map_or(wanted.len(), |last| last + 1));
             received.extend(events);
         }
-        let checked = self.server.keep_signed(received, name, self.room.is_joining()).await;
+        let checked = self.server.keep_signed(received, name, self.room.pace()).await;
         copies.extend(checked.into_iter().map(|event| (event.id(), event)));
         Ok(())
     }
@@ -114,11 +116,11 @@ impl Sources {
 impl Server {
     /// Keeps the events that count: validly signed, and whole where they have to be. Unknown keys
     /// are sought first, beginning with the notary-signed ones that the events' `carrier` holds.
-    pub async fn keep_signed(
+    pub(super) async fn keep_signed(
         &self,
         mut events: Vec<Pdu>,
         carrier: &str,
-        unhurried: bool,
+        pace: Pace,
     ) -> Vec<Pdu> {
         if events.is_empty() {
             return events;
@@ -135,7 +137,7 @@ impl Server {
             drop(turn);
             Ok(events)
         };
-        errors::blocking(move || unhurried::run_if(unhurried, check)).await.unwrap_or_default()
+        errors::blocking(move || pace.run(check)).await.unwrap_or_default()
     }
 
     /// A copy of the keys that the events need, so that the keyring is not held while they are
