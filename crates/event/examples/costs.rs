@@ -6,7 +6,9 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use roomstate_event::codec::Reader;
-use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SignatureBatch, SigningKey, Template};
+use roomstate_event::{
+    BulkVerifier, EventId, Keys, Pdu, RoomVersion, SignatureBatch, SigningKey, Template,
+};
 use sha2::{Digest, Sha256};
 
 const VERSION: RoomVersion = RoomVersion::V11;
@@ -42,6 +44,10 @@ fn main() {
         Pdu::unpack_stored(&mut Reader::new(&whole[i]), VERSION, ROOM_ID, prev, auth, id).unwrap()
     });
     time_each("verify", |i| joins[i].verify(&keys).unwrap());
+    let verifier = BulkVerifier::default();
+    time("verify in bulk, by 1,024", 1024, |start| {
+        assert!(!verifier.verify(&joins[start..][..1024], &keys).contains(&false));
+    });
     for size in [64, 256, 1024, 4096, 16_384, EVENTS] {
         time(&format!("batches of {size}"), size, |start| {
             let mut batch = SignatureBatch::new();

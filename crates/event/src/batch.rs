@@ -85,11 +85,10 @@ impl SignatureBatch {
 
     fn push(&mut self, key: &VerifyingKey, message: &[u8], signature: &[u8; 64]) -> Option<()> {
         let (r, s) = (signature.first_chunk::<32>()?, signature.last_chunk::<32>()?);
-        let k = Sha512::new().chain_update(r).chain_update(key.as_bytes()).chain_update(message);
         let pending = Pending {
             r: CompressedEdwardsY(*r).decompress()?,
             s: Scalar::from_canonical_bytes(*s).into_option()?,
-            k: Scalar::from_bytes_mod_order_wide(&k.finalize().into()),
+            k: key.challenge(r, message),
             key_index: self.index_of(key)?,
         };
         self.pending.push(pending);

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::LazyLock;
 
+use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_dalek::{Signer, Verifier};
+use sha2::{Digest, Sha512};
 
 use crate::{KeyError, SignatureError, base64};
 
@@ -129,13 +131,24 @@ impl VerifyingKey {
     /// Checks a signature as libsodium does: without the cofactor, and refusing small-order points.
     #[must_use]
     pub fn verify(&self, message: &[u8], signature: &[u8; 64]) -> bool {
+        // This is dalek's `verify_strict`, less the decompression of R, which is a tenth of its
+        // cost.
+        !self.involves_small_order(signature)
+            && self.point.verify(message, &signature.into()).is_ok()
+    }
+
+    /// Whether the key or R has a small order. Only a canonical R can pass, so its bytes tell.
+    pub(crate) fn involves_small_order(&self, signature: &[u8; 64]) -> bool {
         static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> =
             LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
-        // This is dalek's `verify_strict`, less the decompression of R, which is a tenth of its
-        // cost. `verify` passes only a canonical R, so R's order can be told from its bytes.
-        !self.has_small_order
-            && !SMALL_ORDER.iter().any(|point| signature.starts_with(point))
-            && self.point.verify(message, &signature.into()).is_ok()
+        self.has_small_order || SMALL_ORDER.iter().any(|point| signature.starts_with(point))
+    }
+
+    /// The k of a signature: the hash of R, the key and the message.
+    pub(crate) fn challenge(&self, r: &[u8; 32], message: &[u8]) -> Scalar {
+        let hash =
+            Sha512::new().chain_update(r).chain_update(self.as_bytes()).chain_update(message);
+        Scalar::from_bytes_mod_order_wide(&hash.finalize().into())
     }
 
     fn new(point: ed25519_dalek::VerifyingKey) -> Self {

@@ -24,6 +24,7 @@
 
 pub mod base64;
 mod batch;
+mod bulk;
 pub mod codec;
 mod error;
 mod id;
@@ -34,6 +35,7 @@ mod signed_json;
 mod version;
 
 pub use batch::SignatureBatch;
+pub use bulk::BulkVerifier;
 pub use error::{EventError, KeyError, SignatureError};
 pub use id::EventId;
 pub use keys::{Keys, SigningKey, VerifyingKey};

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roomstate_event::{EventId, Keys, Pdu};
+use roomstate_event::{BulkVerifier, EventId, Keys, Pdu};
 use roomstate_federation::{ClientError, KeyName};
 use tokio::time::{Instant, sleep};
 
+use super::circle::Circle;
 use super::protocol::Remote;
 use crate::unhurried::Pace;
 use crate::{RoomHandle, Server, errors};
@@ -23,6 +24,7 @@ pub(super) struct Sources {
     server: Arc<Server>,
     room: RoomHandle,
     leader: String,
+    verifier: Arc<BulkVerifier>,
     /// Each is used until it first falls short.
     helpers: Mutex<Vec<String>>,
 }
@@ -38,12 +40,13 @@ pub(super) struct Chunk {
 impl Sources {
     pub fn new(
         server: &Arc<Server>,
-        room: &RoomHandle,
+        circle: &Circle,
         leader: &str,
         helpers: Vec<String>,
     ) -> Arc<Self> {
-        let (server, room, helpers) = (server.clone(), room.clone(), Mutex::new(helpers));
-        Arc::new(Self { server, room, leader: leader.to_owned(), helpers })
+        let (server, room, helpers) = (server.clone(), circle.room.clone(), Mutex::new(helpers));
+        let verifier = circle.verifier.lock().clone();
+        Arc::new(Self { server, room, leader: leader.to_owned(), verifier, helpers })
     }
 
     /// Fetches the `number`th chunk of a list. The sources take turns. What one leaves out,
@@ -107,7 +110,8 @@ impl Sources {
             wanted.drain(..last.map_or(wanted.len(), |last| last + 1));
             received.extend(events);
         }
-        let checked = self.server.keep_signed(received, name, self.room.pace()).await;
+        let checked =
+            self.server.keep_signed(received, name, self.room.pace(), self.verifier.clone()).await;
         copies.extend(checked.into_iter().map(|event| (event.id(), event)));
         Ok(())
     }
@@ -121,6 +125,7 @@ impl Server {
         mut events: Vec<Pdu>,
         carrier: &str,
         pace: Pace,
+        verifier: Arc<BulkVerifier>,
     ) -> Vec<Pdu> {
         if events.is_empty() {
             return events;
@@ -133,7 +138,10 @@ impl Server {
         // The turn goes with the work, which runs on even if our caller does not wait for it.
         let turn = self.sync.checking.clone().acquire_owned().await;
         let check = move || {
-            events.retain(|it| (it.is_whole() || !it.needs_whole()) && it.verify(&keys).is_ok());
+            let mut is_signed = verifier.verify(&events, &keys).into_iter();
+            events.retain(|it| {
+                is_signed.next() == Some(true) && (it.is_whole() || !it.needs_whole())
+            });
             drop(turn);
             Ok(events)
         };
@@ -147,6 +155,9 @@ impl Server {
         for event in events {
             for signer in event.required_signers() {
                 for signature in event.signatures().filter(|it| it.server == signer).take(4) {
+                    if keys.get(signature.server, signature.key_id).is_some() {
+                        continue;
+                    }
                     match all.get(signature.server, signature.key_id) {
                         Some(key) => drop(keys.insert(signature.server, signature.key_id, *key)),
                         None => unknown.push((signature.server.into(), signature.key_id.into())),

@@ -127,7 +127,7 @@ async fn survey(
         let mut creates: Vec<_> = page.creates.iter().filter_map(|it| parse_create(it)).collect();
         creates.retain(|create| server.rooms.get(create.room_id()).is_none());
         let new = creates.len();
-        let signed = server.keep_signed(creates, peer, Pace::Full).await;
+        let signed = server.keep_signed(creates, peer, Pace::Full, Arc::default()).await;
         if signed.len() < new {
             complete = false;
             // Its key may turn up, so the list is to be read again.
