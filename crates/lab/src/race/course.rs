@@ -80,7 +80,8 @@ impl<'a> Course<'a> {
 
     /// The generated servers do not exist, so the notary is handed what it would have fetched.
     fn publish(&self, key: &SigningKey) -> Result<()> {
-        let document = KeyDocument::publishing(key, now_ms() + WEEK_MS).context("a bad name")?;
+        let document =
+            KeyDocument::publishing(key, &[], now_ms() + WEEK_MS).context("a bad name")?;
         self.notary.server().keyring().restore(key.server(), document.json());
         Ok(())
     }
