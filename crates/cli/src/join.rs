@@ -114,10 +114,14 @@ async fn follow(
         }
         Err(error) => return refuse(&error.to_string()),
     };
-    let (mut printed, mut told) = (None, (0, 0));
+    let (mut printed, mut told, mut missing) = (None, (0, 0), Vec::new());
     while let Some(status) = statuses.next().await {
         if let Some(error) = &status.error {
             return refuse(error);
+        }
+        if !status.missing.is_empty() && status.missing != missing {
+            missing.clone_from(&status.missing);
+            tell(format_args!("  no server has given a usable copy of {} yet", missing[0]));
         }
         let progress = (status.entries_fetched, status.events_fetched);
         if printed.replace(status.stage) != Some(status.stage) {
@@ -126,6 +130,8 @@ async fn follow(
             printer.finish()?;
         } else if progress != told && status.stage == Stage::Verified {
             tell(format_args!("  {} of {} entries", status.entries_fetched, status.entries));
+        } else if progress != told && status.stage == Stage::Unverified {
+            tell(format_args!("  {} events fetched", status.events_fetched));
         } else if progress != told {
             tell(format_args!("  {} events recomputed", status.events_fetched));
         }
@@ -138,6 +144,17 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self(it) = self;
         match it.stage {
+            Stage::Unverified => write!(
+                f,
+                "not verified: {} has taken the join of {}, and has no certificates. Fetching the \
+                 whole history to compute the state.",
+                it.sender, it.user
+            ),
+            Stage::Resident if it.basis == "recomputed" => write!(
+                f,
+                "resident after {} ms: {} events recomputed, giving {} ({} entries)",
+                it.elapsed_ms, it.events_fetched, it.state_hash, it.entries
+            ),
             Stage::Verified => {
                 writeln!(
                     f,

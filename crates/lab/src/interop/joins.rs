@@ -1,6 +1,6 @@
 //! Each kind of server joins a room that lives on the other.
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
 use super::Lab;
@@ -47,6 +47,60 @@ pub fn synapse_joins_through_us(lab: &Lab) -> Result<()> {
         trusting.text("POST", "/_roomstate/v1/import", &host.export(room)?)?;
         agree(room, &[&sam, &User::of(&trusting, "reader")])
     })
+}
+
+/// The room lives on Synapse, and has more history than one request brings.
+pub fn we_join_through_synapse(lab: &Lab) -> Result<()> {
+    let (sam, members) =
+        (lab.synapse_user("sam")?, [lab.synapse_user("al")?, lab.synapse_user("bo")?]);
+    let room = &sam.create_room(lab.version, "public")?;
+    members.iter().try_for_each(|it| it.join(room, lab.synapse.name()).map(drop))?;
+    for number in 0..2 * lab.args.changes {
+        let member = &members[lab.roll(members.len())];
+        let renamed = json!({"membership": "join", "displayname": number.to_string()});
+        match lab.roll(4) {
+            0 => member.send(room, "m.room.member", Some(member.id()), renamed)?,
+            1 => sam.set(room, "m.room.topic", json!({"topic": number.to_string()}))?,
+            _ => member.say(room, "Hello")?,
+        };
+    }
+    let (first, second) = (lab.resident()?, lab.resident()?);
+    let (ada, eve) = (User::of(&first, "ada"), User::of(&second, "eve"));
+    lab.step("we join through Synapse, and compute the state", || {
+        join_unverified(lab, &ada, room)?;
+        agree(room, &[&sam, &ada])?;
+        agree_at(lab, &first, &events(lab, &first, room)?)
+    })?;
+    lab.step("another server gets a verified join from us", || {
+        let statuses = eve.join(room, first.name())?;
+        let (verified, last) = statuses.first().zip(statuses.last()).context("no status")?;
+        ensure!(verified["stage"] == "verified" && verified["basis"] == "history", "{verified}");
+        ensure!(last["stage"] == "resident" && last["error"].is_null(), "{last}");
+        agree(room, &[&sam, &ada, &eve])
+    })?;
+    lab.step("we join a room whose history Synapse hides", || {
+        let room = &sam.create_room(lab.version, "public")?;
+        sam.set(room, "m.room.history_visibility", json!({"history_visibility": "joined"}))?;
+        sam.set_membership(room, members[0].id(), "invite")?;
+        sam.set_level(room, members[0].id(), 50)?;
+        let secret = sam.say(room, "Before they came")?;
+        join_unverified(lab, &ada, room)?;
+        let held = events(lab, &first, room)?;
+        ensure!(held.iter().any(|it| it.id().to_string() == secret && !it.is_whole()));
+        agree(room, &[&sam, &ada])
+    })
+}
+
+/// Joins through Synapse. No status may claim more than has been computed by then.
+pub fn join_unverified(lab: &Lab, user: &User, room: &str) -> Result<()> {
+    let statuses = user.join(room, lab.synapse.name())?;
+    let (last, earlier) = statuses.split_last().context("no status")?;
+    for status in earlier {
+        let claims = json!([status["stage"], status["basis"], status["state_hash"]]);
+        ensure!(claims == json!(["unverified", "none", null]), "{status}");
+    }
+    ensure!(last["stage"] == "resident" && last["basis"] == "recomputed", "{last}");
+    Ok(())
 }
 
 /// Users of these servers come and go.

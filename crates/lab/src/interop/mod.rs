@@ -18,7 +18,10 @@ use self::lab::Lab;
 
 type Scenario = fn(&Lab) -> Result<()>;
 
-const SCENARIOS: &[(&str, Scenario)] = &[("join-us", joins::synapse_joins_through_us)];
+const SCENARIOS: &[(&str, Scenario)] = &[
+    ("join-us", joins::synapse_joins_through_us),
+    ("join-synapse", joins::we_join_through_synapse),
+];
 
 /// Arguments of `roomstate-lab interop`.
 #[derive(clap::Args, Debug)]

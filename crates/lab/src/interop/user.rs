@@ -80,6 +80,30 @@ impl<'a> User<'a> {
         self.send(room, event_type, Some(""), content)
     }
 
+    /// Gives somebody a power level, and leaves the other levels as they are.
+    pub fn set_level(&self, room: &str, user: &str, level: i64) -> Result<String> {
+        let mut levels = self.content(room, "m.room.power_levels", "")?;
+        levels["users"][user] = level.into();
+        self.set(room, "m.room.power_levels", levels)
+    }
+
+    /// The content of an entry of the current state, as the user's server has it.
+    pub fn content(&self, room: &str, event_type: &str, state_key: &str) -> Result<Value> {
+        let key = escape(state_key);
+        match self {
+            Self::OfSynapse(account) => {
+                account.call("GET", &format!("/rooms/{room}/state/{event_type}/{key}"), None)
+            }
+            Self::Ours(resident, _) => {
+                let entry = get(
+                    resident,
+                    &format!("/rooms/{room}/entry?type={event_type}&state_key={key}"),
+                )?;
+                Ok(entry["event"]["content"].clone())
+            }
+        }
+    }
+
     /// Sends a message.
     pub fn say(&self, room: &str, body: &str) -> Result<String> {
         self.send(room, "m.room.message", None, json!({"msgtype": "m.text", "body": body}))
@@ -126,6 +150,11 @@ impl<'a> User<'a> {
             Self::Ours(resident, _) => resident.state(room),
         }
     }
+}
+
+/// A `GET` below `/_roomstate/v1` of the local API.
+pub fn get(resident: &Resident, path: &str) -> Result<Value> {
+    Ok(serde_json::from_str(&resident.text("GET", &format!("/_roomstate/v1{path}"), "")?)?)
 }
 
 /// A field that must be a string.

@@ -23,7 +23,8 @@ use crate::{Server, errors};
 /// Join a room that this server does not hold
 ///
 /// The answer begins once stage 1 has passed. It has one status a line, until the stage that was
-/// asked for. The join goes on if the client hangs up, and after a restart.
+/// asked for. The join goes on if the client hangs up, and after a restart. Through a server that
+/// speaks only Matrix, the stage is `unverified` until the whole history has been recomputed.
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/rooms/{room_id}/join",

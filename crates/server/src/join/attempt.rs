@@ -257,6 +257,7 @@ impl Joiner<'_> {
                 .map(|signed| BASE64_STANDARD.encode(signed.to_bytes()))
                 .collect(),
             events,
+            missing: Vec::new(),
             entries_fetched: 0,
             events_fetched: 0,
             elapsed_ms: 0,

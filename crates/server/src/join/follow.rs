@@ -51,7 +51,9 @@ impl Server {
         let is_held =
             self.rooms.get(room_id).is_some_and(|it| it.summary().standing == Standing::Current);
         let saved = self.joins.get(room_id).ok().filter(|_| !is_held).and_then(|it| it.saved());
-        let Some(saved) = saved.filter(|saved| saved.status.stage < Stage::Resident) else {
+        let Some(saved) =
+            saved.filter(|saved| matches!(saved.status.stage, Stage::Verified | Stage::WholeState))
+        else {
             return Ok(None);
         };
         let mut residents = saved.residents.clone();

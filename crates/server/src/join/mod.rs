@@ -4,12 +4,14 @@
 //! 2. [`whole_state`]: every entry comes from many residents, checked against that hash.
 //! 3. [`settle`]: all history is fetched and recomputed, and must give the same hash.
 //!
-//! Until then, [`follow`] gives the current state.
+//! Until then, [`follow`] gives the current state. Through a server without certificates, the join
+//! is a [`plain`] one.
 
 mod attempt;
 mod follow;
 mod history;
 pub(crate) mod offer;
+mod plain;
 pub mod protocol;
 mod race;
 pub(crate) mod resident;
@@ -31,9 +33,10 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
 
 pub(crate) use self::follow::Followed;
+pub(crate) use self::plain::unverified_rooms;
 pub use self::status::{JoinRequest, JoinStatus, Stage};
 pub(crate) use self::whole_state::StateFile;
-use crate::{Server, errors, folder};
+use crate::{Records, Server, errors, folder};
 
 /// Joins that have passed stage 1, by room ID.
 const SHELF: &str = "joins";
@@ -99,6 +102,11 @@ impl Joins {
             .ok_or_else(|| MatrixError::not_found("this server has not joined that room"))
     }
 
+    /// Whether a join of the room may have been taken already, although the room is not held yet.
+    pub fn is_beginning(&self, room_id: &str) -> bool {
+        self.get(room_id).is_ok_and(|join| join.status().is_none_or(|it| it.is_unverified()))
+    }
+
     pub fn all(&self) -> Vec<Arc<Join>> {
         self.by_room.lock().values().cloned().collect()
     }
@@ -135,11 +143,7 @@ impl Server {
 
     /// Takes up the joins that a restart has interrupted.
     pub(crate) fn resume_joins(self: &Arc<Self>) -> Result<(), MatrixError> {
-        let mut stored = Vec::new();
-        self.records().transact(|records| {
-            records.each(SHELF, |_, json| stored.extend(serde_json::from_slice::<Saved>(json)))
-        })?;
-        for saved in stored {
+        for saved in stored_joins(self.records())? {
             let join = Join::new(&saved.status.room_id);
             join.progress.send_replace(Some(Ok(saved)));
             self.joins.by_room.lock().insert(join.room_id.clone(), join.clone());
@@ -231,7 +235,12 @@ impl Join {
 
     async fn run(self: Arc<Self>, server: Arc<Server>, user: String, request: JoinRequest) {
         let verified = async {
-            let mut saved = race::run(&server, &self.room_id, &user, &request).await?;
+            let mut saved = match race::run(&server, &self.room_id, &user, &request).await {
+                Err(error) if plain::is_called_for(&error) => {
+                    plain::begin(&server, &self.room_id, &user, &request).await
+                }
+                outcome => outcome,
+            }?;
             saved.status.elapsed_ms = self.began.elapsed().as_millis() as u64;
             store(&server, &saved).await.map(|()| saved)
         };
@@ -241,8 +250,9 @@ impl Join {
                 room = self.room_id,
                 sender = status.sender,
                 basis = status.basis,
+                stage = ?status.stage,
                 status.elapsed_ms,
-                "verified the join"
+                "joined"
             ),
             Err(error) => {
                 tracing::warn!(room = self.room_id, %error, "cannot join");
@@ -261,6 +271,9 @@ impl Join {
             return;
         };
         let later_stages = async {
+            if saved.status.stage == Stage::Unverified {
+                return plain::finish(&server, &self, &saved).await;
+            }
             let verified =
                 saved.parse().ok_or_else(|| MatrixError::internal("the saved join is unusable"))?;
             self.wanted(Stage::WholeState).await?;
@@ -348,6 +361,12 @@ impl Join {
             None => Ok(()),
         }
     }
+}
+
+fn stored_joins(records: &Records) -> Result<Vec<Saved>, MatrixError> {
+    let mut stored = Vec::new();
+    records.transact(|it| it.each(SHELF, |_, json| stored.extend(serde_json::from_slice(json))))?;
+    Ok(stored)
 }
 
 async fn store(server: &Server, saved: &Saved) -> Result<(), MatrixError> {

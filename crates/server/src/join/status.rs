@@ -1,7 +1,7 @@
 //! What is asked of a join, and what it reports.
 
 use futures::{Stream, StreamExt, stream};
-use roomstate_event::EventId;
+use roomstate_event::{EventId, Pdu};
 use roomstate_federation::MatrixError;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -30,6 +30,9 @@ pub struct JoinRequest {
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
+    /// Nothing yet: a server that speaks only Matrix has taken the join, and history is being
+    /// fetched. The next stage is then `resident`.
+    Unverified,
     /// The state hash at its join, and what it takes to let its user in.
     Verified,
     /// Every entry of that state, with its event.
@@ -51,16 +54,22 @@ pub struct JoinStatus {
     /// The join event.
     #[schema(value_type = String)]
     pub event_id: EventId,
-    /// Its verdict, which is "accepted".
+    /// Its verdict, which is "accepted". While the join is unverified, "not_yet_resolvable".
     pub status: String,
-    /// The hash of the state before it.
+    /// Some of the events that an unverified join waits for, once no server has delivered them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub missing: Vec<EventId>,
+    /// The hash of the state before it. An unverified join has none.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
     pub state_hash: String,
     /// How many entries that state has.
     pub entries: u64,
     /// The join's parents.
     #[schema(value_type = Vec<String>)]
     pub prev_events: Vec<EventId>,
-    /// "witnesses" or "history".
+    /// "witnesses" or "history". Through a server that speaks only Matrix: "none", and in the
+    /// end "recomputed".
     pub basis: String,
     /// What that basis assumes.
     pub assumes: String,
@@ -93,6 +102,42 @@ pub struct JoinStatus {
     /// Why the join cannot go on, or what has shown stage 1 to be wrong.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
+}
+
+impl JoinStatus {
+    /// Of a join that `sender` has taken, and of which nothing is known yet.
+    pub(super) fn unverified(join: &Pdu, sender: &str) -> Self {
+        Self {
+            stage: Stage::Unverified,
+            room_id: join.room_id().into(),
+            user: join.sender().into(),
+            event_id: join.id(),
+            status: "not_yet_resolvable".into(),
+            missing: Vec::new(),
+            state_hash: String::new(),
+            entries: 0,
+            prev_events: join.prev_events().into(),
+            basis: "none".into(),
+            assumes: format!("{sender} tells the truth, which nothing has shown yet"),
+            witnesses: Vec::new(),
+            sender: sender.into(),
+            behind: None,
+            passed_over: Vec::new(),
+            certificate_bytes: 0,
+            certificate: None,
+            statements: Vec::new(),
+            events: Vec::new(),
+            entries_fetched: 0,
+            events_fetched: 0,
+            elapsed_ms: 0,
+            error: None,
+        }
+    }
+
+    /// Whether history is still being fetched for a join through a server without certificates.
+    pub(super) fn is_unverified(&self) -> bool {
+        self.stage == Stage::Unverified && self.error.is_none()
+    }
 }
 
 impl std::str::FromStr for Stage {

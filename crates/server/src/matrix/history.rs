@@ -1,4 +1,4 @@
-//! Single events and stretches of history, served to Matrix servers and fetched from them.
+//! Single events and stretches of history, as Matrix servers ask for them.
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
@@ -6,18 +6,15 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use roomstate_event::{EventId, Pdu};
-use roomstate_federation::{ClientError, MatrixError, Signed, escape};
+use roomstate_federation::{MatrixError, Signed};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use super::repeated;
 use super::transactions::Transaction;
-use super::{V1, repeated};
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Server};
+use crate::{JobError, LiveRoom, Priority, Server};
 
-const MAX_EVENTS: usize = 100;
-const MAX_RESPONSE_BYTES: usize = 8 << 20;
-/// IDs in one request for history, and requests for single events after it.
-const MAX_ASKED: usize = 10;
+pub(super) const MAX_EVENTS: usize = 100;
 
 pub(super) async fn event(
     State(server): State<Arc<Server>>,
@@ -128,38 +125,4 @@ fn copies_for(
         copies.extend(copy.and_then(|event| RawValue::from_string(event.to_json()).ok()));
     }
     Ok(copies)
-}
-
-/// Asks a Matrix server for some of these events, with a stretch of their ancestors. Oldest come
-/// first. Their signatures are still to be checked.
-pub(crate) async fn fetch_history(
-    server: &Server,
-    room: &RoomHandle,
-    holder: &str,
-    ids: &[EventId],
-) -> Result<Vec<Pdu>, ClientError> {
-    let ask = async |path: String| {
-        let request = server.client().get(holder, path).max_response_bytes(MAX_RESPONSE_BYTES);
-        let Transaction { pdus, .. } = request.send().await?.json().await?;
-        let events = pdus.iter().take(MAX_EVENTS);
-        let events =
-            events.filter_map(|json| Pdu::parse(json.get().as_bytes(), room.version()).ok());
-        Ok::<Vec<_>, ClientError>(events.filter(|it| it.room_id() == room.room_id()).collect())
-    };
-    let ids = &ids[..ids.len().min(MAX_ASKED)];
-    let from: String = ids.iter().map(|id| format!("&v={}", escape(&id.to_string()))).collect();
-    let path = format!("{V1}/backfill/{}?limit={MAX_EVENTS}{from}", escape(room.room_id()));
-    let mut events = match ask(path).await {
-        Err(ClientError::Refused(_)) => Vec::new(),
-        other => other?,
-    };
-    // Events that the holder has only as auth events are in no stretch of its history.
-    for id in ids {
-        if !events.iter().any(|event| event.id() == *id) {
-            let path = format!("{V1}/event/{}", escape(&id.to_string()));
-            events.extend(ask(path).await.unwrap_or_default());
-        }
-    }
-    events.sort_by_key(Pdu::depth);
-    Ok(events)
 }

@@ -2,6 +2,8 @@
 
 mod access;
 mod acl;
+mod archive;
+mod handshake;
 mod history;
 mod join;
 mod outbox;
@@ -14,14 +16,22 @@ use std::sync::Arc;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use parking_lot::Mutex;
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::escape;
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
-pub(crate) use self::history::fetch_history;
-pub(crate) use self::outbox::start;
+pub(crate) use self::archive::Archive;
+pub(crate) use self::handshake::{Change, Handshake, Proposal, Receipt, all_failed};
+pub(crate) use self::outbox::{joined_through, start};
 use crate::AppState;
 
 const V1: &str = "/_matrix/federation/v1";
+const V2: &str = "/_matrix/federation/v2";
+const MEMBER: &str = "m.room.member";
+/// The field in which a join of a restricted room names the member who vouches for it.
+pub(crate) const AUTHORISER: &str = "join_authorised_via_users_server";
 /// Responses that list a whole state or auth chain, which can be hundreds of megabytes.
 const MAX_LARGE_REPLIES: usize = 4;
 
@@ -66,6 +76,16 @@ pub(crate) fn routes() -> Router<AppState> {
 
 async fn version() -> Json<Value> {
     Json(json!({"server": {"name": "roomstate", "version": env!("CARGO_PKG_VERSION")}}))
+}
+
+/// An event ID as a part of a path or a query.
+fn escaped(id: &EventId) -> String {
+    escape(&id.to_string()).to_string()
+}
+
+/// An event as a part of a request or a response.
+fn raw(event: &Pdu) -> Box<RawValue> {
+    RawValue::from_string(event.to_json()).unwrap_or_default()
 }
 
 /// The values of one parameter of a query, in which Matrix writes a list by repeating the name.

@@ -56,6 +56,7 @@ pub(crate) fn start(server: &Arc<Server>) {
                 Ok(names)
             };
             for name in room.run_admitted(Priority::Bulk, 1, list).await.unwrap_or_default() {
+                resuming.circle(&room).ask_for_ancestors(&name);
                 start_sending(&resuming, &room, &name);
             }
         }
@@ -84,6 +85,16 @@ pub(super) async fn follow(
     room.run_admitted(Priority::Live, 1, enrol).await?;
     start_sending(server, room, name);
     Ok(())
+}
+
+/// Takes up sending to the Matrix server that has taken our join.
+pub(crate) async fn joined_through(
+    server: &Arc<Server>,
+    room: &RoomHandle,
+    contact: &str,
+    join: EventId,
+) -> Result<(), MatrixError> {
+    follow(server, room, contact, Share::Everything, join).await
 }
 
 fn start_sending(server: &Arc<Server>, room: &RoomHandle, name: &str) {

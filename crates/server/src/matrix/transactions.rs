@@ -13,7 +13,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::outbox::{self, Share};
-use crate::{LiveRoom, Priority, RoomHandle, Server, Source};
+use crate::{LiveRoom, Priority, RoomHandle, Server, Source, errors};
 
 pub(super) const MAX_PDUS: usize = 50;
 
@@ -72,6 +72,9 @@ fn by_room(server: &Server, pdus: &[Box<RawValue>]) -> Result<ByRoom, MatrixErro
     for json in pdus.iter().map(|it| it.get()) {
         let Ok(Addressed { room_id }) = serde_json::from_str(json) else { continue };
         let room = match server.room(&room_id) {
+            Err(_) if server.joins.is_beginning(&room_id) => {
+                return Err(errors::unavailable("this server is joining that room"));
+            }
             Err(error) if error.retry_after().is_none() => continue,
             other => other?,
         };

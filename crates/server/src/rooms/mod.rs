@@ -32,7 +32,7 @@ pub use self::queue::Priority;
 use crate::folder::Folder;
 use crate::intake::Allowance;
 use crate::metrics::Metrics;
-use crate::{Peers, Records, Settings, Stop, errors};
+use crate::{Peers, Records, Settings, Stop, errors, join};
 
 /// Create events, by room ID. They are kept both in the server's records and in each room's file:
 /// a room whose file is lost is then still known and fetched again, and a room's file that was
@@ -64,7 +64,10 @@ impl Rooms {
         let rooms = Self { context, handles: RwLock::default(), adding: Mutex::new(()) };
         let Context { folder, records, .. } = &*rooms.context;
         let mut listed = HashSet::new();
+        let unverified = join::unverified_rooms(records)?;
         for create in records.transact(stored_creates)? {
+            let is_joining = unverified.contains(create.room_id());
+            let standing = if is_joining { Standing::Joining } else { standing };
             listed.insert(folder.room_file(create.room_id()));
             rooms.insert(create, standing);
         }

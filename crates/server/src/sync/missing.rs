@@ -17,14 +17,15 @@ use tokio::time::{sleep, timeout};
 
 use super::circle::Circle;
 use super::protocol::Remote;
-use crate::{LiveRoom, Priority, Server, Source, matrix};
+use crate::matrix::Archive;
+use crate::{LiveRoom, Priority, Server, Source};
 
 /// Most events stop waiting by themselves within this time.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 const WHOLE_COPY_INTERVAL: Duration = Duration::from_secs(15);
 /// Each request is for a random few of many, so that IDs which nobody has cannot starve the rest.
-const CONSIDERED: usize = 4096;
+pub(super) const CONSIDERED: usize = 4096;
 const ASKED: usize = 128;
 const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_SUSPECTS: usize = 8;
@@ -109,7 +110,7 @@ async fn seek_whole_copies(server: &Arc<Server>, circle: &Circle) {
     }
 }
 
-fn some_of(ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
+pub(super) fn some_of(ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
     ids.choose_multiple(&mut rand::rng(), ASKED)
 }
 
@@ -123,7 +124,9 @@ async fn fetch(
     match holder {
         _ if ids.is_empty() => Ok(Vec::new()),
         Holder::Roomstate(name) => Remote { server, room, name }.packed(ids, TIMEOUT).await,
-        Holder::Matrix(name) => matrix::fetch_history(server, room, name, ids).await,
+        Holder::Matrix(name) => {
+            Archive { server, room, holder: name }.each_with_ancestors(ids).await
+        }
     }
 }
 

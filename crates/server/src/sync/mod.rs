@@ -4,6 +4,7 @@
 //! contacts, and pulls what it lacks. The same pull heals a partition, refills an empty disk and
 //! makes a newcomer a resident.
 
+mod backfill;
 pub mod chunk;
 mod circle;
 mod contacts;
@@ -23,6 +24,7 @@ use axum::Router;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
+pub(crate) use self::backfill::Backfill;
 pub use self::circle::Circle;
 pub use self::protocol::{Heads, Remote, Tally, room_path};
 pub use self::spread::read_message;

@@ -1,0 +1,197 @@
+//! The join through a server that speaks only Matrix, and so has no certificates.
+//!
+//! Such a server's word on the state is not taken. The join stays `unverified` until we have
+//! fetched all that comes before it and computed the state ourselves, and we are then a resident.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use roomstate_certificate::At;
+use roomstate_event::{Pdu, RoomVersion};
+use roomstate_federation::{ClientError, MatrixError, ServerName};
+use tokio::time::{sleep, timeout};
+
+use super::protocol::MAX_RESIDENTS;
+use super::{Join, JoinRequest, JoinStatus, Saved, Stage, stored_joins};
+use crate::matrix::{self, Change, Handshake, Proposal, Receipt};
+use crate::sync::Backfill;
+use crate::{LiveRoom, Priority, Records, RoomHandle, Server, Source, Standing};
+
+/// Between rounds of asking every known server for what is still missing.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// How many missing events the status names.
+const MOST_NAMED: usize = 16;
+
+/// Has the first contact that speaks only Matrix, and will, take our join.
+pub(super) async fn begin(
+    server: &Arc<Server>,
+    room_id: &str,
+    user: &str,
+    request: &JoinRequest,
+) -> Result<Saved, MatrixError> {
+    let propose = async |resident| {
+        let handshake = Handshake { server, resident, room_id, user, change: Change::Join };
+        (handshake.propose(Default::default()).await, handshake)
+    };
+    let mut proposals = FuturesUnordered::new();
+    for resident in &request.via {
+        proposals.push(propose(resident));
+    }
+    let mut failures = Vec::new();
+    while let Some((proposal, handshake)) = proposals.next().await {
+        let outcome = match proposal {
+            Ok(Proposal { by_roomstate: true, .. }) => continue,
+            Ok(Proposal { event, .. }) => join_through(&handshake, event).await,
+            Err(error) => Err(error),
+        };
+        match outcome {
+            Ok(saved) => return Ok(saved),
+            Err(error) => failures.push((handshake.resident, error)),
+        }
+    }
+    Err(matrix::all_failed("the join", &failures))
+}
+
+async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<Saved, ClientError> {
+    let Handshake { server, resident, .. } = *handshake;
+    let (join, Receipt { state, servers_in_room, .. }) = handshake.send(join).await?;
+    let events = state.iter().filter_map(|it| Pdu::parse(it.get().as_bytes(), join.version()).ok());
+    let creates = events.filter(|event| begins(event, &join)).take(1).collect();
+    let create = server.keep_signed(creates, resident, false).await.pop().ok_or_else(|| {
+        ClientError::BadResponse("no create event whose signature can be checked".into())
+    })?;
+    let is_other = |name: &String| {
+        ServerName::parse(name).is_some() && name != server.name() && name != resident
+    };
+    let others = servers_in_room.into_iter().flatten().filter(is_other).take(MAX_RESIDENTS);
+    Ok(Saved {
+        status: JoinStatus::unverified(&join, resident),
+        until: Stage::Resident,
+        room_version: join.version().number(),
+        join: join.to_json(),
+        create: create.to_json(),
+        anchor: None,
+        residents: others.chain([resident.into()]).collect(),
+    })
+}
+
+/// Whether this is the create event that the join builds on.
+fn begins(create: &Pdu, join: &Pdu) -> bool {
+    let is_cited =
+        join.version().room_id_is_create_id() || join.auth_events().contains(&create.id());
+    create.is_create() && create.room_id() == join.room_id() && is_cited
+}
+
+/// The rooms that are held for a join which is not verified yet. They have yet to catch up,
+/// whether or not this server has peers.
+pub(crate) fn unverified_rooms(records: &Records) -> Result<HashSet<String>, MatrixError> {
+    let statuses = stored_joins(records)?.into_iter().map(|saved| saved.status);
+    Ok(statuses.filter(JoinStatus::is_unverified).map(|it| it.room_id).collect())
+}
+
+/// Fetches the history, from whoever has it and for as long as it takes.
+pub(super) async fn finish(
+    server: &Arc<Server>,
+    join: &Join,
+    saved: &Saved,
+) -> Result<(), MatrixError> {
+    let parse = |json: &str| {
+        let version = RoomVersion::from_number(saved.room_version);
+        let event = version.and_then(|version| Pdu::parse(json.as_bytes(), version).ok());
+        event.ok_or_else(|| MatrixError::internal("the saved join is unusable"))
+    };
+    let event = parse(&saved.join)?;
+    let room = server.hold_room(parse(&saved.create)?, Standing::Joining).await?;
+    server.submit(Source::Operator, Priority::Bulk, vec![event.clone()]).await?;
+    server.circle(&room).ask_for_ancestors(&saved.status.sender);
+
+    let (mut pause, mut states_read) = (FIRST_PAUSE, HashSet::new());
+    loop {
+        for holder in saved.residents.iter().rev() {
+            let mut backfill = Backfill::new(server, &room, holder);
+            let fetching = async {
+                backfill.run(|| report(join, &room)).await?;
+                if backfill.was_given_redacted && !states_read.contains(holder) {
+                    backfill.take_from_state(event.id()).await?;
+                    states_read.insert(holder);
+                    backfill.run(|| report(join, &room)).await?;
+                }
+                Ok::<_, ClientError>(())
+            };
+            if let Err(error) = fetching.await {
+                tracing::info!(room = room.room_id(), holder, %error, "cannot fetch history");
+            }
+            if conclude(server, join, &room, &event, &saved.status.sender).await? {
+                return Ok(());
+            }
+        }
+        sleep(FIRST_PAUSE).await;
+        // Whatever else brings events, such as the operator, ends the pause.
+        let mut changes = room.watch();
+        changes.mark_unchanged();
+        let _ = timeout(pause, changes.changed()).await;
+        pause = (pause * 2).min(LONGEST_PAUSE);
+    }
+}
+
+fn report(join: &Join, room: &RoomHandle) {
+    let summary = room.summary();
+    join.update(|saved| saved.status.events_fetched = (summary.resolved + summary.waiting) as u64);
+}
+
+/// Completes the join if it has resolved, and otherwise says what it waits for.
+async fn conclude(
+    server: &Arc<Server>,
+    join: &Join,
+    room: &RoomHandle,
+    event: &Pdu,
+    contact: &str,
+) -> Result<bool, MatrixError> {
+    let id = event.id();
+    let look = move |room: &mut LiveRoom| {
+        if room.position(&id).is_none() {
+            let mut missing = room.missing(MOST_NAMED);
+            missing.sort_unstable();
+            return Ok(Err(missing));
+        }
+        room.mark_caught_up();
+        Ok(Ok(room.finding(&At::Event(id))?))
+    };
+    let finding = match room.run_admitted(Priority::Live, 1, look).await? {
+        Ok(finding) => finding,
+        Err(missing) => {
+            if join.status().is_some_and(|status| status.missing != missing) {
+                join.update(|saved| saved.status.missing = missing);
+            }
+            return Ok(false);
+        }
+    };
+    matrix::joined_through(server, room, contact, id).await?;
+    let events = room.summary().resolved as u64;
+    tracing::info!(room = room.room_id(), events, "computed the state at the join");
+    let record = |Saved { status, .. }: &mut Saved| {
+        (status.state_hash, status.entries) = (finding.state_hash.to_string(), finding.entries);
+        (status.basis, status.events_fetched) = ("recomputed".into(), events);
+        status.assumes = "cryptography holds, and the servers' keys are theirs".into();
+        status.missing.clear();
+        if finding.accepted {
+            (status.stage, status.status) = (Stage::Resident, "accepted".into());
+        } else {
+            status.status = "rejected".into();
+            status.error = Some(format!("{contact} took the join, but the rules reject it"));
+        }
+    };
+    join.save(server, record).await.map(|()| true)
+}
+
+/// Whether the verified join has failed for a contact that lacks roomstate's endpoints.
+pub(super) fn is_called_for(error: &MatrixError) -> bool {
+    let lacks_endpoint = [StatusCode::NOT_FOUND, StatusCode::METHOD_NOT_ALLOWED];
+    error.errcode == "M_UNRECOGNIZED"
+        || lacks_endpoint.contains(&error.status) && error.errcode == "M_UNKNOWN"
+}

@@ -1,0 +1,158 @@
+//! Joining, knocking and leaving through another server: `make_…`, and then `send_…`.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use roomstate_event::{EventId, Pdu, RoomVersion, Template, server_of};
+use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use serde_json::{Map, Value};
+
+use super::{AUTHORISER, MEMBER, V1, V2, escaped, raw};
+use crate::Server;
+
+const MAX_TEMPLATE_BYTES: usize = 128 << 10;
+/// A state without its members, and its auth chain.
+const MAX_RECEIPT_BYTES: usize = 64 << 20;
+const SEND_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The memberships that a server can ask another to make for its own users.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Change {
+    Join,
+    Knock,
+    Leave,
+}
+
+impl Change {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Join => "join",
+            Self::Knock => "knock",
+            Self::Leave => "leave",
+        }
+    }
+}
+
+/// One of our users' changes, and the server in the room that is to take it.
+pub(crate) struct Handshake<'a> {
+    pub server: &'a Server,
+    pub resident: &'a str,
+    pub room_id: &'a str,
+    pub user: &'a str,
+    pub change: Change,
+}
+
+/// The change, signed on the resident's template.
+pub(crate) struct Proposal {
+    pub event: Pdu,
+    /// Whether the resident runs roomstate, and so has certificates.
+    pub by_roomstate: bool,
+}
+
+/// What the resident answers to the signed event. Nothing in it has been checked.
+#[derive(Deserialize)]
+pub(crate) struct Receipt {
+    event: Option<Box<RawValue>>,
+    #[serde(default, alias = "knock_room_state")]
+    pub state: Vec<Box<RawValue>>,
+    pub servers_in_room: Option<Vec<String>>,
+}
+
+#[derive(Deserialize)]
+struct Made {
+    room_version: RoomVersion,
+    event: Place,
+    /// Only roomstate says how many it has.
+    events: Option<usize>,
+}
+
+/// All that is taken from a template. The rest we write ourselves.
+#[derive(Deserialize)]
+struct Place {
+    prev_events: Vec<EventId>,
+    auth_events: Vec<EventId>,
+    depth: u64,
+    content: Map<String, Value>,
+}
+
+impl Handshake<'_> {
+    /// Asks for a template, and signs the change with this further content, such as a `reason`.
+    pub async fn propose(&self, mut content: Map<String, Value>) -> Result<Proposal, ClientError> {
+        let Self { server, resident, room_id, user, change } = *self;
+        let (verb, room) = (change.as_str(), escape(room_id));
+        let path = format!("{V1}/make_{verb}/{room}/{}?ver=10&ver=11&ver=12", escape(user));
+        let request = server.client().get(resident, path).max_response_bytes(MAX_TEMPLATE_BYTES);
+        let Made { room_version, event: place, events } = request.send().await?.json().await?;
+
+        content.insert("membership".into(), verb.into());
+        let authoriser = place.content.get(AUTHORISER).and_then(Value::as_str);
+        if let Some(user) = authoriser.filter(|user| server_of(user) == Some(resident)) {
+            content.insert(AUTHORISER.into(), user.into());
+        }
+        let template = Template {
+            room_id: room_id.into(),
+            sender: user.into(),
+            event_type: MEMBER.into(),
+            state_key: Some(user.into()),
+            content: Value::Object(content).to_string(),
+            prev_events: place.prev_events,
+            auth_events: place.auth_events,
+            depth: place.depth,
+            origin_server_ts: now_ms(),
+        };
+        let event = template.build(room_version);
+        let event = event.map_err(|error| ClientError::BadResponse(error.to_string()))?;
+        Ok(Proposal { event: event.sign(server.signing_key()), by_roomstate: events.is_some() })
+    }
+
+    /// Hands the signed change over, and returns it with all the signatures that it needs.
+    pub async fn send(&self, event: Pdu) -> Result<(Pdu, Receipt), ClientError> {
+        let (prefix, query) = match self.change {
+            Change::Join => (V2, "?omit_members=true"),
+            Change::Knock => (V1, ""),
+            Change::Leave => (V2, ""),
+        };
+        let (room, id) = (escape(self.room_id), escaped(&event.id()));
+        let path = format!("{prefix}/send_{}/{room}/{id}{query}", self.change.as_str());
+        let request = self.server.client().put(self.resident, path).json(&raw(&event));
+        let request = request.timeout(SEND_TIMEOUT).max_response_bytes(MAX_RECEIPT_BYTES);
+        let receipt: Receipt = request.send().await?.json().await?;
+        if event.required_signers().count() == 1 {
+            return Ok((event, receipt));
+        }
+        let signed = countersigned(self.server, self.resident, &event, receipt.event.as_deref());
+        Ok((signed.await?, receipt))
+    }
+}
+
+/// The first refusal that any of the servers gave, or else 502, with what became of each.
+pub(crate) fn all_failed(what: &str, failures: &[(&str, ClientError)]) -> MatrixError {
+    let each: Vec<_> = failures.iter().map(|(name, error)| format!("{name}: {error}")).collect();
+    let refusal = failures.iter().find_map(|(_, error)| match error {
+        // 401 would tell our own client that its token is wrong.
+        ClientError::Refused(error) if matches!(error.status.as_u16(), 400 | 403 | 404) => {
+            Some(error.clone())
+        }
+        _ => None,
+    });
+    let mut error = refusal.unwrap_or(MatrixError::new(StatusCode::BAD_GATEWAY, "M_UNKNOWN", ""));
+    error.message = format!("no server took {what} ({})", each.join("; "));
+    error
+}
+
+/// The copy of our own event that `signer` has returned, if it is the same and both have signed.
+pub(super) async fn countersigned(
+    server: &Server,
+    signer: &str,
+    ours: &Pdu,
+    returned: Option<&RawValue>,
+) -> Result<Pdu, ClientError> {
+    let copy = returned.and_then(|json| Pdu::parse(json.get().as_bytes(), ours.version()).ok());
+    let copy = copy.filter(|copy| copy.id() == ours.id() && copy.is_whole());
+    let copy = copy.filter(|copy| copy.signatures().any(|it| it.server == signer));
+    let signed = server.keep_signed(Vec::from_iter(copy), signer, false).await.pop();
+    signed.ok_or_else(|| ClientError::BadResponse("it has not signed the event".into()))
+}

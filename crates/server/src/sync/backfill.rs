@@ -1,0 +1,123 @@
+//! Fetching a room's whole history from a server that speaks only Matrix.
+//!
+//! Matrix hands history out backwards, a hundred events at a time. So all of it waits in the room
+//! until the oldest page has come, and what the room misses is where to go on after a restart.
+//! Only events that are cited by hash from what we already have are taken.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::{ClientError, MatrixError};
+use roomstate_room::{Inserted, RoomError};
+
+use super::missing::{CONSIDERED, some_of};
+use crate::matrix::Archive;
+use crate::{LiveRoom, Priority, RoomHandle, Server, Source};
+
+/// Missing parents, each with the depth of a child, so that the newest sort last.
+type Frontier = BTreeSet<(u64, EventId)>;
+
+/// A walk down one room's history, through one server.
+pub(crate) struct Backfill<'a> {
+    server: &'a Arc<Server>,
+    archive: Archive<'a>,
+    frontier: Frontier,
+    /// Whether an event came redacted that counts only whole.
+    pub was_given_redacted: bool,
+}
+
+impl<'a> Backfill<'a> {
+    pub fn new(server: &'a Arc<Server>, room: &'a RoomHandle, holder: &'a str) -> Self {
+        let archive = Archive { server, room, holder };
+        Self { server, archive, frontier: Frontier::new(), was_given_redacted: false }
+    }
+
+    /// Fetches for as long as that brings something new. `progress` is called after each page.
+    pub async fn run(&mut self, progress: impl Fn()) -> Result<(), ClientError> {
+        let circle = self.server.circle(self.archive.room);
+        // It keeps the room from asking for the same events by itself.
+        let mut lease = circle.take_lease();
+        while self.next_page().await? || self.some_missing().await? {
+            lease.as_mut().map(|lease| lease.renew());
+            progress();
+        }
+        Ok(())
+    }
+
+    /// Takes what the room misses from the state at an event. Synapse redacts history that its
+    /// visibility hides, power levels and all, but never a state or its auth chain.
+    pub async fn take_from_state(&mut self, at: EventId) -> Result<bool, ClientError> {
+        let events = self.archive.state(at).await?;
+        self.absorb(&self.missing().await?, events).await
+    }
+
+    async fn next_page(&mut self) -> Result<bool, ClientError> {
+        let newest = self.frontier.iter().rev().take(Archive::MAX_ASKED);
+        let seeds: Vec<_> = newest.map(|(_, id)| *id).collect();
+        let events = self.archive.backfill(&seeds).await?;
+        self.absorb(&seeds, events).await
+    }
+
+    /// The slow way, which also finds rejected events and those that are only auth events there.
+    async fn some_missing(&mut self) -> Result<bool, ClientError> {
+        self.frontier.clear();
+        let seeds = some_of(self.missing().await?.into_iter());
+        let events = self.archive.each_with_ancestors(&seeds).await?;
+        self.absorb(&seeds, events).await
+    }
+
+    async fn missing(&self) -> Result<Vec<EventId>, ClientError> {
+        let list = |room: &mut LiveRoom| Ok(room.missing(CONSIDERED));
+        self.archive.room.run(Priority::Bulk, list).await.map_err(ClientError::Refused)
+    }
+
+    /// Saves those of the events that the seeds lead to, and says whether any was new.
+    async fn absorb(&mut self, seeds: &[EventId], events: Vec<Pdu>) -> Result<bool, ClientError> {
+        let events = ancestry(seeds, events);
+        self.was_given_redacted |= events.iter().any(|it| it.needs_whole() && !it.is_whole());
+        for event in &events {
+            self.frontier.extend(event.prev_events().iter().map(|id| (event.depth(), *id)));
+        }
+        let came: BTreeSet<_> = events.iter().map(Pdu::id).collect();
+        self.frontier.retain(|(_, id)| !came.contains(id));
+        let events = self.server.keep_signed(events, self.archive.holder, true).await;
+        self.save(events).await.map_err(ClientError::Refused)
+    }
+
+    async fn save(&mut self, events: Vec<Pdu>) -> Result<bool, MatrixError> {
+        let mut frontier = std::mem::take(&mut self.frontier);
+        let insert = move |room: &mut LiveRoom| {
+            let (first, mut new) = (room.len(), Vec::new());
+            for event in events {
+                match room.insert(&event) {
+                    Ok(Inserted::Resolved | Inserted::Waiting) => new.push(event),
+                    Err(error @ RoomError::Log(_)) => return Err(error.into()),
+                    Ok(Inserted::Duplicate) | Err(_) => {}
+                }
+            }
+            frontier.retain(|(_, id)| room.position(id).is_none() && !room.is_waiting(id));
+            Ok((new, first..room.len(), frontier))
+        };
+        let Archive { room, holder, .. } = self.archive;
+        let (new, resolved, frontier) = room.run(Priority::Bulk, insert).await?;
+        self.frontier = frontier;
+        let any_new = !new.is_empty();
+        self.server.announce(room.clone(), Source::Fetched(holder.into()), new, resolved);
+        Ok(any_new)
+    }
+}
+
+/// Those of the events that are seeds, or are cited from a seed through the others. Oldest first.
+pub(super) fn ancestry(seeds: &[EventId], events: Vec<Pdu>) -> Vec<Pdu> {
+    let mut by_id: HashMap<_, _> = events.into_iter().map(|event| (event.id(), event)).collect();
+    let (mut unvisited, mut found) = (seeds.to_vec(), Vec::new());
+    while let Some(id) = unvisited.pop() {
+        if let Some(event) = by_id.remove(&id) {
+            unvisited.extend(event.prev_events().iter().chain(event.auth_events()));
+            found.push(event);
+        }
+    }
+    found.sort_by_key(Pdu::depth);
+    found
+}
