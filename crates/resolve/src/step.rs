@@ -39,7 +39,7 @@ pub fn step<W: World>(
 ) -> Result<Outcome<W::State>, W::Error> {
     let before = world.state_after(&edges.prev)?;
     edges.auth.iter().for_each(|&auth| world.expect_in(before, auth));
-    let verdict = verdict(world, event, &edges.auth, before, &mut ())?;
+    let verdict = verdict(world, event, &edges.auth, Some(before), &mut ())?;
     let facts = derive_facts(world, event, verdict, &edges.auth)?;
     Ok(Outcome { before, verdict, facts })
 }
@@ -51,12 +51,19 @@ impl Edges {
         create: EventId,
         mut number: impl FnMut(&EventId) -> Result<Event, E>,
     ) -> Result<Self, E> {
+        let prev = pdu.prev_events().iter().map(&mut number).collect::<Result<_, _>>()?;
+        Ok(Self { prev, auth: Self::auth_of(pdu, create, number)? })
+    }
+
+    /// The same for its `auth_events` alone.
+    pub fn auth_of<E>(
+        pdu: &Pdu,
+        create: EventId,
+        number: impl FnMut(&EventId) -> Result<Event, E>,
+    ) -> Result<Events, E> {
         let implied =
             (pdu.version().room_id_is_create_id() && pdu.id() != create).then_some(&create);
-        Ok(Self {
-            prev: pdu.prev_events().iter().map(&mut number).collect::<Result<_, _>>()?,
-            auth: pdu.auth_events().iter().chain(implied).map(number).collect::<Result<_, _>>()?,
-        })
+        pdu.auth_events().iter().chain(implied).map(number).collect()
     }
 
     /// The `auth_events` as the event has them, without the implied one.
@@ -70,12 +77,13 @@ impl Edges {
     }
 }
 
-/// Judges an event by which events it cites, then against those, then against the state before it.
+/// Judges an event by which events it cites, then against those, then against the state before it
+/// if it has one.
 pub(crate) fn verdict<W: World>(
     world: &mut W,
     event: &Gist,
     auth: &[Event],
-    before: W::State,
+    before: Option<W::State>,
     tracer: &mut impl Tracer,
 ) -> Result<Verdict, W::Error> {
     let mut cited = SmallVec::<[AuthEvent; 6]>::new();
@@ -89,7 +97,7 @@ pub(crate) fn verdict<W: World>(
             Ok(Read { key, entry: find(world, auth, key)?, in_auth_events: true })
         })?;
     }
-    if verdict.is_ok() {
+    if let (Ok(()), Some(before)) = (verdict, before) {
         verdict = judge(world, event, tracer, |world, key| {
             Ok(Read { key, entry: world.entry(before, key)?, in_auth_events: false })
         })?;

@@ -70,7 +70,7 @@ pub fn trace_verdict<W: World>(
     before: W::State,
 ) -> Result<Vec<Check>, W::Error> {
     let mut recorder = Recorder::default();
-    step::verdict(world, event, auth, before, &mut recorder).map(|_| recorder.checks)
+    step::verdict(world, event, auth, Some(before), &mut recorder).map(|_| recorder.checks)
 }
 
 /// Listens to the resolver.

@@ -184,7 +184,7 @@ impl Commitments {
 
 impl Trie {
     /// What turns this trie of one state into that of another.
-    fn changes(self, history: &History, states: [Snapshot; 2]) -> Vec<Change> {
+    pub fn changes(self, history: &History, states: [Snapshot; 2]) -> Vec<Change> {
         let mut changes = Vec::new();
         let mut note = |event: Event, set| changes.push((event.index() as u32, set));
         match self {

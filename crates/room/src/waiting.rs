@@ -14,7 +14,7 @@ use roomstate_event::EventId;
 use crate::{Log, Room, RoomError};
 
 /// How many missing ancestors an answer names at most.
-const MOST_NAMED: usize = 64;
+pub const MOST_NAMED: usize = 64;
 const ABSENT: u64 = u64::MAX;
 const END: u32 = u32::MAX;
 

@@ -19,7 +19,7 @@ const LARGE_WRITE: usize = 64;
 pub const LENGTH: usize = 1 << (TOP_SHIFT + BITS);
 
 /// The nodes of any number of arrays, which share whatever they have in common.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Arrays {
     /// Node 0 is all zeros. As a leaf it holds zeros, and above that it points to itself.
     nodes: Vec<Node>,

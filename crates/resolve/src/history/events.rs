@@ -13,7 +13,7 @@ use crate::merge::SETTINGS;
 use crate::{Edges, Event, Facts, Verdict};
 
 /// Events in an order that has ancestors first, at about 110 bytes each.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct EventTable {
     ids: Vec<EventId>,
     by_id: HashTable<Event>,
@@ -26,7 +26,7 @@ pub struct EventTable {
     heads: BTreeSet<Event>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Row {
     pub gist: Gist,
     pub timestamp: i64,

@@ -5,6 +5,7 @@
 
 mod arrays;
 mod events;
+mod fork;
 mod hashing;
 mod prefetch;
 mod reading;
@@ -20,6 +21,7 @@ use roomstate_rules::{Gist, Key, Names};
 
 use self::arrays::Arrays;
 use self::events::{EventTable, Row};
+pub use self::fork::{Fork, Past};
 use self::reuse::Reuse;
 pub use self::saved::Saved;
 use self::states::States;
@@ -133,7 +135,12 @@ impl History {
         self.admit(pdu)?;
         let gist = self.gist_of(pdu);
         self.tidy();
-        let Ok(Outcome { before, verdict, facts }) = step(self, &gist, edges);
+        let Ok(outcome) = step(self, &gist, edges);
+        Ok(self.push(pdu, gist, edges, outcome))
+    }
+
+    fn push(&mut self, pdu: &Pdu, gist: Gist, edges: &Edges, outcome: Outcome<Snapshot>) -> Event {
+        let Outcome { before, verdict, facts } = outcome;
         let key = gist.key().filter(|_| verdict.is_ok());
         let row = Row::new(gist, pdu.origin_server_ts(), verdict, [before.id; 2]);
         let event = self.events.push(pdu.id(), row, edges, facts);
@@ -144,7 +151,7 @@ impl History {
             self.states.claim(before.id, event);
             self.states.claim(after.id, event);
         }
-        Ok(event)
+        event
     }
 
     /// Looks at what the rules need of an event that may never be added. Its names are forgotten
@@ -310,6 +317,10 @@ impl History {
 
     fn admit(&self, pdu: &Pdu) -> Result<(), HistoryError> {
         self.check_copy(pdu)?;
+        self.check_size()
+    }
+
+    fn check_size(&self) -> Result<(), HistoryError> {
         // One event names fewer keys than it has bytes.
         let numbers = self.len().max(self.names.len() + 65_536);
         if numbers >= arrays::LENGTH || !self.events.has_room() || !self.states.has_room() {

@@ -34,7 +34,7 @@ pub struct Moment {
 }
 
 /// A tree of states. The root is the empty state, and a state's base has a smaller ID.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct States {
     rows: Vec<Row>,
     changes: Vec<Change>,
@@ -44,14 +44,14 @@ pub struct States {
     clock: u64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Row {
     base: StateId,
     /// Its changes end here, and start where those of the previous row end.
     changes_end: u32,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Live {
     snapshot: Snapshot,
     last_used: u64,

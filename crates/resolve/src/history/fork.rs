@@ -1,0 +1,100 @@
+//! A copy of a history, to which events may be added whose past is only assumed.
+
+use std::ops::Deref;
+
+use hashbrown::HashMap;
+use roomstate_event::Pdu;
+use roomstate_rules::Key;
+
+use super::events::Row;
+use super::reuse::Reuse;
+use super::{History, HistoryError, Snapshot, StateId};
+use crate::step::{derive_facts, verdict};
+use crate::{Edges, Event, Events, Outcome, World, apply};
+
+/// It can be read as a [`History`], but never becomes one. Seals and proofs need a history that
+/// they may change, so none can be made from this.
+#[derive(Debug)]
+pub struct Fork(History);
+
+/// Where the state before an event comes from.
+#[derive(Debug)]
+pub enum Past {
+    /// From these `prev_events`, as always. The past of none of them may be `Unknown`.
+    Parents(Events),
+    /// It is this. Each event must be accepted, and have its key.
+    Given(HashMap<Key, Event>),
+    /// There is none. The event is judged by its `auth_events` alone, so that others can cite it.
+    Unknown,
+}
+
+impl Fork {
+    /// Copies all of `history`.
+    pub fn of(history: &History) -> Self {
+        Self(History {
+            room_id: history.room_id.clone(),
+            names: history.names.clone(),
+            events: history.events.clone(),
+            states: history.states.clone(),
+            arrays: history.arrays.clone(),
+            reuse: Some(Reuse::default()),
+            ..*history
+        })
+    }
+
+    /// Adds an event of this room. Any copy will do.
+    pub fn add(&mut self, pdu: &Pdu, auth: Events, past: Past) -> Result<Event, HistoryError> {
+        let history = &mut self.0;
+        history.check_size()?;
+        let (gist, mut edges) = (history.gist_of(pdu), Edges { prev: Events::new(), auth });
+        history.tidy();
+        let Ok(before) = match past {
+            Past::Parents(prev) => {
+                edges.prev = prev;
+                history.state_after(&edges.prev).map(Some)
+            }
+            Past::Given(entries) => Ok(Some(make_state(history, &entries))),
+            Past::Unknown => Ok(None),
+        };
+        let Ok(verdict) = verdict(history, &gist, &edges.auth, before, &mut ());
+        let Ok(facts) = derive_facts(history, &gist, verdict, &edges.auth);
+        if let Some(before) = before {
+            return Ok(history.push(pdu, gist, &edges, Outcome { before, verdict, facts }));
+        }
+        let row = Row::new(gist, pdu.origin_server_ts(), verdict, [StateId::EMPTY; 2]);
+        let event = history.events.push(pdu.id(), row, &edges, facts);
+        history.events.index();
+        Ok(event)
+    }
+
+    /// The resolution of the states after some events.
+    pub fn state_after(&mut self, events: &[Event]) -> StateId {
+        self.0.tidy();
+        let Ok(state) = self.0.state_after(events);
+        state.id()
+    }
+
+    /// Makes states ready to read, until the next call that changes the fork.
+    pub fn snapshots<const N: usize>(&mut self, states: [StateId; N]) -> [Snapshot; N] {
+        self.0.tidy();
+        states.map(|state| self.0.snapshot(state))
+    }
+}
+
+impl Deref for Fork {
+    type Target = History;
+
+    fn deref(&self) -> &History {
+        &self.0
+    }
+}
+
+/// Made from the newest head's state, so that the two share what they have in common.
+fn make_state(history: &mut History, entries: &HashMap<Key, Event>) -> Snapshot {
+    let newest = history.heads().map(|head| history.after(head)).max().unwrap_or_default();
+    let base = history.snapshot(newest);
+    let dropped = history.entries(base).filter(|(key, _)| !entries.contains_key(key));
+    let wanted = entries.iter().map(|(&key, &event)| (key, Some(event)));
+    let Ok(state) = apply(history, base, dropped.map(|(key, _)| (key, None)).chain(wanted));
+    state
+}
