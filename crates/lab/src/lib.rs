@@ -16,6 +16,8 @@ pub mod peers;
 #[cfg(target_os = "linux")]
 pub mod race;
 pub mod reference;
+#[cfg(target_os = "linux")]
+pub mod simulation;
 pub mod spread;
 pub mod storm;
 pub mod tamper;

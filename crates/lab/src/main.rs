@@ -22,6 +22,9 @@ enum Command {
     /// Time joins of one room by Synapse and by roomstate, side by side.
     #[cfg(target_os = "linux")]
     Race(roomstate_lab::race::Args),
+    /// Check every promise in a simulation that a seed replays exactly.
+    #[cfg(target_os = "linux")]
+    Simulate(roomstate_lab::simulation::Args),
     /// Measure gossip, healing and refilling between real servers.
     Spread(roomstate_lab::spread::Args),
     /// Send a storm of joins at real servers, and check every answer.
@@ -40,6 +43,8 @@ fn main() -> ExitCode {
         Command::Interop(args) => roomstate_lab::interop::run(args),
         #[cfg(target_os = "linux")]
         Command::Race(args) => roomstate_lab::race::run(args),
+        #[cfg(target_os = "linux")]
+        Command::Simulate(args) => roomstate_lab::simulation::run(args),
         Command::Spread(args) => roomstate_lab::spread::run(args),
         Command::Storm(args) => roomstate_lab::storm::run(*args),
         Command::Misbehave(args) => roomstate_lab::misbehave::run(args),

@@ -13,7 +13,7 @@ use roomstate_event::EventId;
 use serde_json::{Value, json};
 
 use super::clients::{Clients, PATIENCE, Wanted, locked};
-use super::record::{Asked, Call, Got};
+use super::record::{Asked, Call, Got, Record};
 use super::rooms::{Due, MAIN, schedule};
 
 const POSTERS: usize = 6;
@@ -145,42 +145,23 @@ impl<'a> Load<'a> {
 
     fn author(&self, server: usize, random: &mut impl Rng) {
         let rooms = open_rooms(self.clients);
+        let next = (server + 1) % self.clients.residents;
+        let names = [server, next].map(|it| &*self.clients.servers[it].name);
         while !self.is_healed() {
             let room = rooms[random.random_range(0..rooms.len())];
-            self.clients.send(server, room, &self.invent_event(server, room, random));
+            let at_home = self.clients.rooms[room].home == Some(server);
+            self.clients.send(
+                server,
+                room,
+                &invent_event(names, USERS_PER_SERVER, at_home, random),
+            );
             self.think(50.0, random);
-        }
-    }
-
-    /// Users come and go, and the room's creator bans them, which conflicts across a partition.
-    fn invent_event(&self, server: usize, room: usize, random: &mut impl Rng) -> Value {
-        let mut user = |server: usize| {
-            let number = random.random_range(0..USERS_PER_SERVER);
-            format!("@u{number}:{}", self.clients.servers[server].name)
-        };
-        let (own, other) = (user(server), user((server + 1) % self.clients.residents));
-        let admin = format!("@admin:{}", self.clients.servers[server].name);
-        let (at_home, text) =
-            (self.clients.rooms[room].home == Some(server), random.random::<u32>().to_string());
-        let member = |sender: &str, target: &str, membership: &str| {
-            let content = json!({"membership": membership, "displayname": text});
-            json!({"sender": sender, "type": "m.room.member", "state_key": target, "content": content})
-        };
-        match random.random_range(0..10) {
-            0 if at_home => member(&admin, &other, "ban"),
-            1 | 2 if at_home => member(&admin, &other, "leave"),
-            3 if at_home => {
-                json!({"sender": admin, "type": "m.room.topic", "state_key": "", "content": {"topic": text}})
-            }
-            4 => member(&own, &own, "leave"),
-            5 => json!({"sender": own, "type": "m.room.message", "content": {"body": text}}),
-            _ => member(&own, &own, "join"),
         }
     }
 
     fn read(&self, random: &mut impl Rng) {
         while !self.is_healed() {
-            let (mut server, room, event) = self.pick_event(random);
+            let (mut server, room, event) = pick_event(&self.clients.record(), random);
             match random.random_range(0..10) {
                 0..3 => {}
                 3..9 => server = self.resident(random),
@@ -197,23 +178,6 @@ impl<'a> Load<'a> {
             self.clients.ask(server, room, at, wanted);
             self.think(10.0, random);
         }
-    }
-
-    /// An event of an earlier call, most often a recent one, with its server and room.
-    fn pick_event(&self, random: &mut impl Rng) -> (usize, usize, Option<EventId>) {
-        let record = self.clients.record();
-        let age = (record.calls.len() as f64).powf(random.random()) as usize;
-        let earlier = record.calls.iter().rev().skip(age);
-        let mut sources = earlier.filter_map(|call| match (&call.asked, call.state()) {
-            (Asked::Save(events), _) => Some((call, &events[..])),
-            (Asked::Send, _) => Some((call, call.saved())),
-            (Asked::Join, Some(state)) => Some((call, state.at.events())),
-            _ => None,
-        });
-        let picked = |(call, events): (&Call, &[EventId])| {
-            (call.server, call.room, events.choose(random).copied())
-        };
-        sources.next().map_or((0, MAIN, None), picked)
     }
 
     fn join(&self, server: usize, room: usize, random: &mut impl Rng) {
@@ -245,6 +209,49 @@ impl<'a> Load<'a> {
             }
         }
     }
+}
+
+/// Users come and go, and the room's creator bans them, which conflicts across a partition.
+/// The event is for the first of the two servers to make, and `at_home` if that created the room.
+pub fn invent_event(
+    servers: [&str; 2],
+    users: usize,
+    at_home: bool,
+    random: &mut impl Rng,
+) -> Value {
+    let [own, other] =
+        servers.map(|server| format!("@u{}:{server}", random.random_range(0..users)));
+    let (admin, text) = (format!("@admin:{}", servers[0]), random.random::<u32>().to_string());
+    let member = |sender: &str, target: &str, membership: &str| {
+        let content = json!({"membership": membership, "displayname": text});
+        json!({"sender": sender, "type": "m.room.member", "state_key": target, "content": content})
+    };
+    match random.random_range(0..10) {
+        0 if at_home => member(&admin, &other, "ban"),
+        1 | 2 if at_home => member(&admin, &other, "leave"),
+        3 if at_home => {
+            json!({"sender": admin, "type": "m.room.topic", "state_key": "", "content": {"topic": text}})
+        }
+        4 => member(&own, &own, "leave"),
+        5 => json!({"sender": own, "type": "m.room.message", "content": {"body": text}}),
+        _ => member(&own, &own, "join"),
+    }
+}
+
+/// An event of an earlier call, most often a recent one, with its server and room.
+pub fn pick_event(record: &Record, random: &mut impl Rng) -> (usize, usize, Option<EventId>) {
+    let age = (record.calls.len() as f64).powf(random.random()) as usize;
+    let earlier = record.calls.iter().rev().skip(age);
+    let mut sources = earlier.filter_map(|call| match (&call.asked, call.state()) {
+        (Asked::Save(events), _) => Some((call, &events[..])),
+        (Asked::Send, _) => Some((call, call.saved())),
+        (Asked::Join, Some(state)) => Some((call, state.at.events())),
+        _ => None,
+    });
+    let picked = |(call, events): (&Call, &[EventId])| {
+        (call.server, call.room, events.choose(random).copied())
+    };
+    sources.next().map_or((0, MAIN, None), picked)
 }
 
 /// The rooms that servers write to and that newcomers join.

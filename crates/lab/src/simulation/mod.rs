@@ -1,0 +1,125 @@
+//! `roomstate-lab simulate`: real servers on one thread, with a simulated network, clock and disk,
+//! so that a seed replays a run exactly. `docs/simulation.md` has the whole picture.
+//!
+//! Each seed is a `trial` in a process of its own, on a `platform` whose clock and entropy are
+//! ours. Each `machine` of the `cast` is a `host` that runs in its turn, and they talk over the
+//! `network`. The `load` keeps `clients` busy while the `nemesis` strikes. After the `ending`, the
+//! checker of `roomstate-lab faults` judges the record. The `trace` tells what happened.
+
+mod cast;
+mod clients;
+mod ending;
+mod host;
+mod load;
+mod machine;
+mod nemesis;
+mod network;
+mod platform;
+mod summary;
+mod trace;
+mod trial;
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, ExitCode};
+
+use anyhow::Result;
+use rayon::prelude::*;
+use serde_json::Value;
+
+use summary::Summary;
+use trial::{Outcome, TRACE_FILE};
+
+/// The options of `roomstate-lab simulate`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The first seed [default: a random one].
+    #[arg(long)]
+    seed: Option<u64>,
+    /// How many seeds to run, from that one on.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    seeds: u64,
+    /// Run each seed a second time, and fail unless the two traces are the same.
+    #[arg(long)]
+    twice: bool,
+    /// How many seeds run at once [default: one a core].
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Print all that happened, a line each, to standard error.
+    #[arg(long)]
+    trace: bool,
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
+    /// Be the process of this one seed.
+    #[arg(long, hide = true, value_name = "SEED")]
+    inside: Option<u64>,
+}
+
+/// Runs the command.
+pub fn run(args: Args) -> Result<ExitCode> {
+    if let Some(seed) = args.inside {
+        println!("{}", serde_json::to_string(&trial::run(seed)?)?);
+        return Ok(ExitCode::SUCCESS);
+    }
+    let first = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let folder = tempfile::tempdir()?;
+    let library = platform::compile(&folder.path().canonicalize()?)?;
+    // A copy, so that a campaign outlasts a rebuild.
+    let program = folder.path().canonicalize()?.join("roomstate-lab");
+    fs::copy(std::env::current_exe()?, &program)?;
+
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads.unwrap_or(0)).build()?;
+    let seeds = (0..args.seeds).into_par_iter().map(|number| first.wrapping_add(number));
+    let judge = |seed| Ok((seed, judge(&args, &program, &library, seed)?));
+    let outcomes = pool.install(|| seeds.map(judge).collect::<Result<Vec<_>>>())?;
+    let summary = Summary::of(&outcomes);
+    match &outcomes[..] {
+        _ if args.json => println!("{}", serde_json::to_string(&summary)?),
+        [(_, only)] if only.passed => {
+            println!("{}\nthe digest of its trace is {}", only.text, only.digest)
+        }
+        _ => println!("{summary}"),
+    }
+    Ok(if summary.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Runs a seed once or twice. A failure is told at once, and keeps its traces and disks.
+fn judge(args: &Args, program: &Path, library: &Path, seed: u64) -> Result<Outcome> {
+    let prefix = format!("roomstate-simulation-{seed}-");
+    let mut folder = tempfile::Builder::new().prefix(&prefix).tempdir()?;
+    let (home, again) = (folder.path().join("run"), folder.path().join("replay"));
+    let mut outcome = launch(program, library, seed, &home)?;
+    if args.twice && launch(program, library, seed, &again)?.digest != outcome.digest {
+        outcome.passed = false;
+        outcome.text += &format!("\nseed {seed} FAILED to replay: compare {}", again.display());
+    }
+    let trace = || fs::read_to_string(home.join(TRACE_FILE)).unwrap_or_default();
+    if args.trace {
+        eprint!("{}", trace());
+    }
+    if !outcome.passed {
+        folder.disable_cleanup(true);
+        let trace = trace();
+        let faults: String = trace.split_inclusive('\n').filter(|it| it.contains(" ! ")).collect();
+        let (text, file) = (&outcome.text, home.join(TRACE_FILE));
+        eprintln!(
+            "{faults}{text}\nthe whole trace is in {}; replay it with --seed {seed}\n",
+            file.display()
+        );
+    }
+    Ok(outcome)
+}
+
+fn launch(program: &Path, library: &Path, seed: u64, folder: &Path) -> Result<Outcome> {
+    fs::create_dir(folder)?;
+    let mut command = Command::new(program);
+    command.args(["simulate", "--inside", &seed.to_string()]).current_dir(folder);
+    platform::install(&mut command, library, seed);
+    let output = command.output()?;
+    Ok(serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {
+        let (status, said) = (output.status, String::from_utf8_lossy(&output.stderr));
+        let text = format!("{said}seed {seed} FAILED without a verdict: {status}");
+        Outcome { passed: false, digest: String::new(), text, figures: Value::Null }
+    }))
+}

@@ -1,0 +1,103 @@
+//! The figures of many seeds together, for people or as JSON.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display};
+
+use serde::Serialize;
+
+use super::trace::digest;
+use super::trial::Outcome;
+
+/// The figures of a seed's report that add up.
+const COUNTS: [&str; 10] = [
+    "calls",
+    "refused",
+    "unanswered",
+    "acknowledged",
+    "lost",
+    "answers_checked",
+    "wrong",
+    "certificates_verified",
+    "not_yet_resolvable",
+    "joins",
+];
+
+#[derive(Default, Serialize)]
+pub struct Summary {
+    first_seed: u64,
+    seeds: usize,
+    /// Of all the seeds' traces, in their order.
+    digest: String,
+    failed: Vec<u64>,
+    /// How many seeds broke each promise.
+    broken: BTreeMap<String, u64>,
+    faults: BTreeMap<String, u64>,
+    #[serde(flatten)]
+    counts: BTreeMap<&'static str, u64>,
+    median_converged_seconds: f64,
+    worst_converged_seconds: f64,
+}
+
+impl Summary {
+    pub fn of(outcomes: &[(u64, Outcome)]) -> Self {
+        let digests: String = outcomes.iter().map(|(_, outcome)| &*outcome.digest).collect();
+        let first_seed = outcomes.first().map_or(0, |(seed, _)| *seed);
+        let mut summary =
+            Self { first_seed, seeds: outcomes.len(), digest: digest(digests), ..Self::default() };
+        let mut times = Vec::new();
+        for (seed, Outcome { passed, figures, .. }) in outcomes {
+            summary.failed.extend((!passed).then_some(seed));
+            for name in COUNTS {
+                *summary.counts.entry(name).or_default() += figures[name].as_u64().unwrap_or(0);
+            }
+            for (kind, count) in figures["faults"].as_object().into_iter().flatten() {
+                *summary.faults.entry(kind.clone()).or_default() += count.as_u64().unwrap_or(0);
+            }
+            for (promise, _) in figures["broken"].as_object().into_iter().flatten() {
+                *summary.broken.entry(promise.clone()).or_default() += 1;
+            }
+            times.extend(figures["converged_seconds"].as_f64());
+        }
+        times.sort_by(f64::total_cmp);
+        summary.median_converged_seconds = times.get(times.len() / 2).copied().unwrap_or(0.0);
+        summary.worst_converged_seconds = times.last().copied().unwrap_or(0.0);
+        summary
+    }
+
+    /// Whether every seed kept every promise.
+    pub fn passed(&self) -> bool {
+        self.failed.is_empty()
+    }
+}
+
+impl Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { first_seed, seeds, digest, failed, .. } = self;
+        let list = |counts: &mut dyn Iterator<Item = (&str, u64)>| {
+            Vec::from_iter(
+                counts.map(|(name, count)| format!("{count} {}", name.replace('_', " "))),
+            )
+            .join(", ")
+        };
+        let named = |map: &BTreeMap<String, u64>| {
+            list(&mut map.iter().map(|(name, count)| (&**name, *count)))
+        };
+        writeln!(
+            f,
+            "{seeds} seeds from {first_seed}: {} faults",
+            self.faults.values().sum::<u64>()
+        )?;
+        writeln!(f, "  {}", named(&self.faults))?;
+        writeln!(f, "  {}", list(&mut COUNTS.into_iter().map(|name| (name, self.counts[name]))))?;
+        let (median, worst) = (self.median_converged_seconds, self.worst_converged_seconds);
+        writeln!(
+            f,
+            "  the servers agreed after {median:.1} s in the median, and {worst:.1} s at worst"
+        )?;
+        writeln!(f, "  the digest of all traces is {digest}")?;
+        match self.passed() {
+            true => write!(f, "every seed kept every promise"),
+            false => write!(f, "FAILED ({}): seeds {failed:?}", named(&self.broken)),
+        }
+    }
+}
