@@ -1,8 +1,8 @@
 //! Taking events in.
 
+use std::collections::BTreeSet;
 use std::io;
 
-use hashbrown::HashSet;
 use roomstate_certificate::Invalid;
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventError, EventId, Pdu};
@@ -36,7 +36,7 @@ pub(crate) struct Dag {
     /// By event, where the log has it.
     pub places: Vec<u64>,
     /// The resolved events of which only a redacted copy has come.
-    pub redacted: HashSet<Event>,
+    pub redacted: BTreeSet<Event>,
     pub commitments: Commitments,
     pub waiting: Waiting,
     pub servers: Servers,
@@ -211,7 +211,7 @@ impl Dag {
             history: History::new(create),
             seals: Vec::new(),
             places: Vec::new(),
-            redacted: HashSet::new(),
+            redacted: BTreeSet::new(),
             commitments: Commitments::default(),
             waiting: Waiting::default(),
             servers: Servers::default(),

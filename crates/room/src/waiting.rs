@@ -51,8 +51,8 @@ impl Waiting {
     }
 
     pub fn ids(&self) -> impl Iterator<Item = EventId> {
-        let slots = self.by_id.iter().map(|&slot| &self.slots[slot as usize]);
-        slots.filter(|slot| slot.place != ABSENT).map(|slot| slot.id)
+        // Not by `by_id`, whose order differs from run to run.
+        self.slots.iter().filter(|slot| slot.place != ABSENT).map(|slot| slot.id)
     }
 
     pub fn absent(&self) -> impl Iterator<Item = EventId> {
@@ -88,6 +88,7 @@ impl Waiting {
             waiter = slot.next_waiter;
         }
         self.absent.remove(&slot);
+        self.slots[slot as usize].place = ABSENT;
         self.free.push(slot);
         if self.free.len() > self.by_id.len() {
             self.compact();

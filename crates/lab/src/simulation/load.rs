@@ -133,15 +133,13 @@ impl<'a> Load<'a> {
     async fn read(&self, mut random: Random) {
         while !self.is_healed.get() {
             let (mut server, room, event) = pick_event(&self.clients.record.borrow(), &mut random);
-            if random.random_bool(0.7) {
-                server = random.random_range(0..self.clients.cast.honest());
+            match random.random_range(0..10) {
+                0..3 => {}
+                3..9 => server = random.random_range(0..self.clients.cast.residents),
+                _ => server = random.random_range(0..self.clients.cast.honest()),
             }
             let at = event.filter(|_| random.random_bool(0.7));
-            let wanted = match random.random_range(0..40) {
-                0 => Wanted::History,
-                1..20 => Wanted::Inline,
-                _ => Wanted::None,
-            };
+            let wanted = if random.random_bool(0.02) { Wanted::History } else { Wanted::Inline };
             self.clients.ask(server, room, at, wanted).await;
             think(120.0, &mut random).await;
         }

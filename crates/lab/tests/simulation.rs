@@ -1,0 +1,35 @@
+//! Real servers keep every promise in the simulation, and a seed replays its run exactly.
+//!
+//! A failure here names its seed. `roomstate-lab simulate --seed N --trace` shows it again.
+#![cfg(target_os = "linux")]
+
+use std::process::Command;
+
+use serde_json::Value;
+
+/// The summary of a run that must pass.
+fn simulate(first: u64, seeds: u64, more: &[&str]) -> Value {
+    let output = Command::new(env!("CARGO_BIN_EXE_roomstate-lab"))
+        .args(["simulate", "--json", "--seed", &first.to_string(), "--seeds", &seeds.to_string()])
+        .args(more)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[test]
+fn every_promise_is_kept_under_every_kind_of_fault() {
+    let summary = simulate(1, 48, &[]);
+    assert_eq!(summary["faults"].as_object().unwrap().len(), 17, "{summary}");
+    assert!(summary["joins"].as_u64().unwrap() >= 48, "{summary}");
+}
+
+/// Each run is a process of its own, at other addresses and in another folder.
+#[test]
+fn a_seed_replays_exactly_and_another_does_not() {
+    let digest = |first, more| simulate(first, 4, more)["digest"].clone();
+    let alone = digest(101, &["--threads", "1"]);
+    assert_eq!(digest(101, &["--twice"]), alone);
+    assert_ne!(digest(105, &[]), alone);
+}
