@@ -14,9 +14,15 @@ use crate::NOT_YET_RESOLVABLE;
 use crate::input::{RoomFiles, read_keys};
 use crate::output::tell;
 
+const EXAMPLES: &str = "No server may be running on DIR. Events under unknown keys are left out. \
+The exit code is 3 if the room was added but some events are not resolved.
+
+Examples:
+  roomstate import events.jsonl --keys keys.json --data data
+  roomstate import events.jsonl --keys keys.json --notes notes.jsonl --data data";
+
 #[derive(clap::Args)]
-#[command(after_help = "No server may be running on DIR. Events under unknown keys are left out. \
-                        The exit code is 3 if the room was added but some events are not resolved.")]
+#[command(after_help = EXAMPLES)]
 pub struct Args {
     #[command(flatten)]
     files: RoomFiles,

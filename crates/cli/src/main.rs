@@ -1,6 +1,7 @@
 //! The `roomstate` command: one module for each subcommand, and [`input`], [`files`], [`place`],
 //! [`entries`], [`progress`] and [`output`] for what they share.
 
+mod completions;
 mod demo;
 mod entries;
 mod files;
@@ -45,6 +46,8 @@ enum Command {
     Join(join::Args),
     /// Put a room into a server's data folder, offline.
     Import(import::Args),
+    /// Print the completions for a shell.
+    Completions(completions::Args),
 }
 
 const EXIT_CODES: &str = "Exit codes: 0 done; 1 refused; 2 unusable input or arguments; \
@@ -69,6 +72,7 @@ fn main() -> ExitCode {
         Command::Serve(args) => serve::run(args),
         Command::Join(args) => join::run(args),
         Command::Import(args) => import::run(args),
+        Command::Completions(args) => completions::run(args),
     };
     outcome.unwrap_or_else(|error| {
         // Whoever reads our output has seen enough, as `head` does.
@@ -78,4 +82,27 @@ fn main() -> ExitCode {
         output::tell(format_args!("error: {error:#}"));
         ExitCode::from(UNUSABLE)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn every_command_has_examples_and_they_parse() {
+        let event_id = format!("${}", "A".repeat(43));
+        for command in Command::command().get_subcommands() {
+            let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+            let help = help.replace("\\\n", "").replace("$…", &event_id);
+            let examples = Vec::from_iter(help.lines().filter(|it| it.starts_with("  roomstate ")));
+            assert!(!examples.is_empty(), "{} has no example", command.get_name());
+            for example in examples {
+                let words = example.split_whitespace().take_while(|it| !"<>|#".contains(it));
+                let parsed = Command::try_parse_from(words.map(|word| word.trim_matches('\'')));
+                parsed.unwrap_or_else(|error| panic!("{example}\n{error}"));
+            }
+        }
+    }
 }

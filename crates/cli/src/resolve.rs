@@ -17,10 +17,16 @@ use crate::output::{EventAnswer, Missing, Printable, Printer, State, Status};
 /// The current state names at most this many of the events that others wait for.
 const MOST_NAMED: usize = 64;
 
+const EXAMPLES: &str =
+    "With neither --at nor --all: the current state and the heads that it resolves.
+
+Examples:
+  roomstate resolve events.jsonl --keys keys.json
+  roomstate resolve events.jsonl --keys keys.json --at '$…' --with-state
+  roomstate resolve - --keys keys.json --all --json < events.jsonl";
+
 #[derive(clap::Args)]
-#[command(
-    after_help = "With neither --at nor --all: the current state and the heads that it resolves."
-)]
+#[command(after_help = EXAMPLES)]
 pub struct Args {
     #[command(flatten)]
     files: RoomFiles,

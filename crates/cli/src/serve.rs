@@ -8,9 +8,17 @@ use roomstate_server::{DiskFailure, Settings};
 
 use crate::output::tell;
 
+const EXAMPLES: &str = "Flags win over the environment (ROOMSTATE_COPIES, ROOMSTATE_LOG__LEVEL), \
+which wins over --config. dist/roomstate.toml explains every setting. The inspector is at \
+--api-listen, for a browser.
+
+Examples:
+  roomstate serve --name 127.0.0.1:8448 --listen 127.0.0.1:8448 --data data
+  roomstate serve --config /etc/roomstate/roomstate.toml --set log.level=debug
+  roomstate serve --name 127.0.0.1:8448 --trial --peer 127.0.0.1:8449";
+
 #[derive(clap::Args)]
-#[command(after_help = "Flags win over the environment (ROOMSTATE_COPIES, ROOMSTATE_LOG__LEVEL), \
-                        which wins over --config. dist/roomstate.toml explains every setting.")]
+#[command(after_help = EXAMPLES)]
 pub struct Args {
     /// A TOML file of settings.
     #[arg(long, value_name = "FILE", env = "ROOMSTATE_CONFIG")]

@@ -12,8 +12,11 @@ use crate::output::tell;
 use crate::place::{Place, room_with};
 use crate::{NOT_YET_RESOLVABLE, files};
 
+const WITNESS_EXAMPLES: &str = "Examples:
+  roomstate witness events.jsonl --keys keys.json --at '$…' --signing-key w1.key --out w1";
+
 #[derive(clap::Args)]
-#[command(mut_group("place", |place| place.required(true)))]
+#[command(after_help = WITNESS_EXAMPLES, mut_group("place", |place| place.required(true)))]
 pub struct WitnessArgs {
     #[command(flatten)]
     files: RoomFiles,
@@ -30,7 +33,12 @@ pub struct WitnessArgs {
     out: PathBuf,
 }
 
+const CHECKPOINT_EXAMPLES: &str = "Examples:
+  roomstate checkpoint events.jsonl --keys keys.json --out mine.json
+  roomstate checkpoint events.jsonl --keys keys.json --at '$…' --out mine.json";
+
 #[derive(clap::Args)]
+#[command(after_help = CHECKPOINT_EXAMPLES)]
 pub struct CheckpointArgs {
     #[command(flatten)]
     files: RoomFiles,
@@ -42,7 +50,12 @@ pub struct CheckpointArgs {
     out: PathBuf,
 }
 
+const KEY_EXAMPLES: &str = "Examples:
+  roomstate key signing.key --name example.org
+  roomstate key next.key --name example.org --add-to keys.json";
+
 #[derive(clap::Args)]
+#[command(after_help = KEY_EXAMPLES)]
 pub struct KeyArgs {
     /// The signing key, in Synapse's format. It is made if it is not there.
     file: PathBuf,

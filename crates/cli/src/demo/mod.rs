@@ -33,9 +33,16 @@ const CHECKS: usize = 21;
 const PATIENCE: Duration = Duration::from_secs(60);
 const PATIENCE_PER_EVENT: Duration = Duration::from_millis(1);
 
+const EXAMPLES: &str = "Everything runs on loopback and in a temporary folder, and is gone \
+afterwards. The exit code is 1 if anything is off.
+
+Examples:
+  roomstate demo
+  roomstate demo --keep
+  roomstate demo --scale 0.2 --room-version 11";
+
 #[derive(clap::Args)]
-#[command(after_help = "Everything runs on loopback and in a temporary folder, and is gone \
-                        afterwards. The exit code is 1 if anything is off.")]
+#[command(after_help = EXAMPLES)]
 pub struct Args {
     /// The room's size. At 1 it has 600,000 members and 2.2 million events, and the demo takes
     /// minutes, and gigabytes of memory and disk.
@@ -47,7 +54,7 @@ pub struct Args {
     /// The same seed gives the same room.
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Leave the servers running until Ctrl-C, and print some things to try.
+    /// Leave the servers running until Ctrl-C, and print the inspector's address and things to try.
     #[arg(long)]
     keep: bool,
 }
@@ -88,7 +95,9 @@ fn play(args: &Args) -> Result<()> {
     demo.compare_costs(&newcomer, &joined, &healed)?;
     screen::conclude(began.elapsed());
     if !args.keep {
-        screen::hint("Next: --keep leaves it running for curl, and --scale 0.2 makes it larger.");
+        screen::hint(
+            "Next: --keep leaves it open to a browser and curl; --scale 0.2 makes it larger.",
+        );
         return Ok(());
     }
     demo.suggest(&newcomer, &joined);
@@ -256,7 +265,14 @@ impl Demo {
                 url(last, &format!("history?at={id}")),
             ),
         );
-        screen::hint(&format!("In a browser: {}. Ctrl-C ends it all.", first.api()));
+        let room = &self.history.manifest.room_id;
+        let inspector = format!("{}/#room={room}&at={id}", first.api());
+        screen::suggest(
+            "in a browser: A's inspector, at the merge that healed the split",
+            inspector,
+        );
+        screen::suggest("and the newcomer's, with its join", format!("{}/", newcomer.api()));
+        screen::hint("Ctrl-C ends it all.");
     }
 
     /// Waits until the servers hold that many events. They must then have one state.
