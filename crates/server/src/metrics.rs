@@ -24,6 +24,7 @@ pub(crate) struct Metrics {
     pub waiting_events: Gauge,
     pub parked_events: Gauge,
     pub peers: Gauge,
+    pub convicted_servers: Gauge,
     pub ready: Gauge,
     resident_bytes: Gauge,
     peak_resident_bytes: Gauge,
@@ -64,6 +65,12 @@ impl Metrics {
                 Gauge::default(),
             ),
             peers: add(it, "peers", "Peers configured or met", Gauge::default()),
+            convicted_servers: add(
+                it,
+                "convicted_servers",
+                "Servers that a fraud proof convicts",
+                Gauge::default(),
+            ),
             ready: add(it, "ready", "1 if every room is loaded and caught up", Gauge::default()),
             resident_bytes: add(it, "resident_bytes", "Memory in use, on Linux", Gauge::default()),
             peak_resident_bytes: add(

@@ -36,6 +36,7 @@ pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoRespo
     metrics.waiting_events.set(rooms.iter().map(|room| room.waiting as i64).sum());
     metrics.parked_events.set(server.parked.len() as i64);
     metrics.peers.set(server.peers().ranked().len() as i64);
+    metrics.convicted_servers.set(server.witnessing.convictions.all().len() as i64);
     metrics.ready.set(server.is_ready().into());
     let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     ([(header::CONTENT_TYPE, kind)], metrics.encode())

@@ -1,0 +1,35 @@
+# Prometheus rules, for a scrape job called "roomstate". docs/operating.md says what to do about each.
+groups:
+  - name: roomstate
+    rules:
+      - alert: RoomstateDown
+        expr: up{job="roomstate"} == 0
+        for: 2m
+        labels: { severity: page }
+      - alert: RoomstateNotReady
+        expr: roomstate_ready == 0
+        for: 15m
+        labels: { severity: page }
+      - alert: RoomstateCannotPlaceCopies
+        expr: increase(roomstate_copy_failures_total[5m]) > 0
+        for: 10m
+        labels: { severity: page }
+      # Not `increase`: most damage is found at the start, before the first scrape.
+      - alert: RoomstateFoundDamage
+        expr: roomstate_damaged_files_total > 0
+        labels: { severity: page }
+      - alert: RoomstateHasFraudProof
+        expr: roomstate_convicted_servers > 0
+        labels: { severity: ticket }
+      - alert: RoomstateEventsWait
+        expr: roomstate_waiting_events + roomstate_parked_events > 0
+        for: 1h
+        labels: { severity: ticket }
+      - alert: RoomstateRoomsAreBusy
+        expr: histogram_quantile(0.99, rate(roomstate_queue_seconds_bucket[5m])) > 1
+        for: 15m
+        labels: { severity: ticket }
+      - alert: RoomstateDiskIsSlow
+        expr: histogram_quantile(0.99, rate(roomstate_commit_seconds_bucket[5m])) > 0.5
+        for: 15m
+        labels: { severity: ticket }
