@@ -1,6 +1,7 @@
 //! The `roomstate` command: one module for each subcommand, and [`input`], [`files`], [`place`],
 //! [`entries`], [`progress`] and [`output`] for what they share.
 
+mod allocator;
 mod completions;
 mod demo;
 mod entries;
@@ -61,7 +62,11 @@ const UNUSABLE: u8 = 2;
 const NOT_YET_RESOLVABLE: u8 = 3;
 
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
+    let command = Command::parse();
+    if matches!(command, Command::Serve(_) | Command::Join(_)) {
+        allocator::restart_with_large_blocks_mapped();
+    }
+    let outcome = match command {
         Command::Demo(args) => demo::run(args),
         Command::Resolve(args) => resolve::run(args),
         Command::Prove(args) => prove::run(args),
