@@ -99,7 +99,7 @@ impl Arrays {
 
     /// Whether enough has been made since the last collection to pay for another.
     pub fn wants_collecting(&self) -> bool {
-        self.young.len() > 4096 + self.survivors * 3 / 2
+        self.young.len() > 4096 + self.survivors / 2
     }
 
     /// Frees nodes that none of `live` uses. All other arrays become invalid.
@@ -107,7 +107,7 @@ impl Arrays {
     /// Most nodes are soon replaced, and an old one never points to a young one. So this usually
     /// looks at the young alone, and what it frees is used again while it is still in the cache.
     pub fn collect(&mut self, live: impl IntoIterator<Item = Array>) {
-        let is_full = self.used() - self.young.len() > 4096 + self.survivors * 3 / 2;
+        let is_full = self.used() - self.young.len() > 4096 + self.survivors * 5 / 4;
         if is_full {
             self.is_old.clear();
             self.free.clear();
