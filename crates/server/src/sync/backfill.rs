@@ -81,7 +81,7 @@ impl<'a> Backfill<'a> {
         }
         let came: BTreeSet<_> = events.iter().map(Pdu::id).collect();
         self.frontier.retain(|(_, id)| !came.contains(id));
-        let events = self.server.keep_signed(events, self.archive.holder, true).await;
+        let events = self.server.keep_signed(events, self.archive.holder).await;
         self.save(events).await.map_err(ClientError::Refused)
     }
 

@@ -110,8 +110,10 @@ impl Sources {
             wanted.drain(..last.map_or(wanted.len(), |last| last + 1));
             received.extend(events);
         }
-        let checked =
-            self.server.keep_signed(received, name, self.room.pace(), self.verifier.clone()).await;
+        let checked = self
+            .server
+            .keep_signed_by(received, name, self.room.pace(), self.verifier.clone())
+            .await;
         copies.extend(checked.into_iter().map(|event| (event.id(), event)));
         Ok(())
     }
@@ -120,7 +122,11 @@ impl Sources {
 impl Server {
     /// Keeps the events that count: validly signed, and whole where they have to be. Unknown keys
     /// are sought first, beginning with the notary-signed ones that the events' `carrier` holds.
-    pub(super) async fn keep_signed(
+    pub(crate) async fn keep_signed(&self, events: Vec<Pdu>, carrier: &str) -> Vec<Pdu> {
+        self.keep_signed_by(events, carrier, Pace::Full, Arc::default()).await
+    }
+
+    async fn keep_signed_by(
         &self,
         mut events: Vec<Pdu>,
         carrier: &str,

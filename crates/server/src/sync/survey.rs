@@ -16,7 +16,6 @@ use serde_json::value::RawValue;
 use tokio::time::{sleep, timeout};
 
 use super::contacts::{Outcome, caught_up};
-use crate::unhurried::Pace;
 use crate::{AppState, Priority, Server, Standing};
 
 const PATH: &str = "/_roomstate/v1/rooms";
@@ -127,7 +126,7 @@ async fn survey(
         let mut creates: Vec<_> = page.creates.iter().filter_map(|it| parse_create(it)).collect();
         creates.retain(|create| server.rooms.get(create.room_id()).is_none());
         let new = creates.len();
-        let signed = server.keep_signed(creates, peer, Pace::Full, Arc::default()).await;
+        let signed = server.keep_signed(creates, peer).await;
         if signed.len() < new {
             complete = false;
             // Its key may turn up, so the list is to be read again.
