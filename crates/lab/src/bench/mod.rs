@@ -24,6 +24,7 @@ use clap::ValueEnum;
 use roomstate_event::RoomVersion;
 
 use self::harbor::Harbor;
+use self::joining::crowd::Visitors;
 use self::report::Report;
 use crate::generate::{Recipe, Shape, parse_scale, write_room};
 
@@ -48,6 +49,9 @@ pub struct Args {
     /// A Python that has `matrix-synapse` installed. Without it, Synapse is not timed.
     #[arg(long)]
     pub python: Option<PathBuf>,
+    /// Who comes to the resident of the joining suite. By default, each kind in turn.
+    #[arg(long, value_enum, value_delimiter = ',')]
+    pub visitors: Vec<Visitors>,
     /// Print one JSON object a line.
     #[arg(long)]
     pub json: bool,
@@ -112,7 +116,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Suite::Certificates => certificates::run(&harbor()?, &mut report)?,
             Suite::Disputes => disputes::run(&harbor()?, args.seed, &mut report)?,
             Suite::Serving => serving::run(args.scale, args.seed, &mut report)?,
-            Suite::Joining => joining::run(&harbor()?, args.seed, &mut report)?,
+            Suite::Joining => joining::run(&harbor()?, args.seed, &args.visitors, &mut report)?,
             Suite::Cliffs => cliffs::run(args.scale, args.seed, &mut report)?,
             Suite::Orders => orders::run(&harbor()?.events()?, args.seed, &mut report)?,
         }

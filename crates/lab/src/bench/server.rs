@@ -22,19 +22,19 @@ impl Server {
     /// An empty one that nobody can reach.
     pub fn start(keys: &Keys) -> Result<Self> {
         let arguments = ["--name", "bench.invalid", "--listen", "127.0.0.1:0"];
-        Self::start_in(tempfile::tempdir()?, keys, &arguments)
+        Self::start_in(tempfile::tempdir()?, keys, 0, &arguments)
     }
 
-    /// On one core, where `taskset` can arrange that.
-    pub fn start_in(folder: TempDir, keys: &Keys, arguments: &[&str]) -> Result<Self> {
+    /// On one core, counted from the last, where `taskset` can arrange that.
+    pub fn start_in(folder: TempDir, keys: &Keys, core: usize, arguments: &[&str]) -> Result<Self> {
         let program = std::env::current_exe()?.with_file_name("roomstate");
         ensure!(program.exists(), "build {} first", program.display());
-        let last_core = (thread::available_parallelism()?.get() - 1).to_string();
-        let can_pin = Command::new("taskset").args(["-c", &last_core, "true"]).status();
+        let core = thread::available_parallelism()?.get().saturating_sub(1 + core).to_string();
+        let can_pin = Command::new("taskset").args(["-c", &core, "true"]).status();
         let mut command = Command::new(&program);
         if can_pin.is_ok_and(|status| status.success()) {
             command = Command::new("taskset");
-            command.args([Path::new("-c"), Path::new(&last_core), &program]);
+            command.args([Path::new("-c"), Path::new(&core), &program]);
         }
         let api = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
         fs::write(folder.path().join("keys.json"), keys.to_json())?;
@@ -59,9 +59,7 @@ impl Server {
 
     /// The answer of its local API.
     pub fn get(&self, path: &str) -> Result<String> {
-        let mut response = agent().get(format!("{}{path}", self.url)).call()?;
-        ensure!(response.status().is_success(), "{path}: {}", response.status());
-        Ok(response.body_mut().with_config().read_to_string()?)
+        get(&format!("{}{path}", self.url))
     }
 
     /// One figure of `/metrics`.
@@ -79,6 +77,13 @@ impl Drop for Server {
     fn drop(&mut self) {
         let _ = self.child.kill().and_then(|()| self.child.wait());
     }
+}
+
+/// The answer at an address of a local API.
+pub fn get(url: &str) -> Result<String> {
+    let mut response = agent().get(url).call()?;
+    ensure!(response.status().is_success(), "{url}: {}", response.status());
+    Ok(response.body_mut().with_config().read_to_string()?)
 }
 
 /// A client for the local API.

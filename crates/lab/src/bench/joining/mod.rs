@@ -1,0 +1,125 @@
+//! How many verified joins one resident serves on one core, without network delay.
+//!
+//! Joins are timed from when they were due. The resident has no peer that would take copies.
+
+pub mod crowd;
+pub mod newcomer;
+pub mod scene;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::ValueEnum;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use roomstate_certificate::At;
+use roomstate_room::Room;
+use roomstate_store::FileLog;
+use tempfile::TempDir;
+use tokio::runtime::{Builder, Runtime};
+
+use self::crowd::{Crowd, NEVER, SECONDS, Visitors};
+use self::scene::{Scene, load};
+use super::harbor::Harbor;
+use super::report::{Report, Target, quantile};
+use super::server::Server;
+
+const RATES: [usize; 9] = [250, 500, 750, 1000, 1250, 1500, 2000, 2500, 3000];
+const P99: Duration = Duration::from_millis(50);
+/// Once a tenth are this late, the resident is past its limit, and no higher rate is tried.
+const OVERRUN: Duration = Duration::from_millis(200);
+/// Witnesses are asked about the parents of this many of the newest events.
+const QUESTIONS: usize = 64;
+
+/// The room as a data folder for residents, and a second time to check their answers.
+pub struct Stock {
+    /// Who takes part.
+    pub scene: Arc<Scene>,
+    /// The data folder.
+    pub folder: TempDir,
+    /// The second room.
+    pub oracle: Room<FileLog>,
+}
+
+pub fn run(harbor: &Harbor, seed: u64, only: &[Visitors], report: &mut Report) -> Result<()> {
+    let (mut random, runtime) = (ChaCha8Rng::seed_from_u64(seed), runtime()?);
+    let Stock { scene, folder, mut oracle } = Stock::new(harbor, &mut random)?;
+    let events = oracle.len();
+    let parents_of =
+        |position| At::heads(oracle.prev_events_at(position).map(|parent| oracle.id_at(parent)));
+    let questions: Vec<_> = (1..events).rev().take(QUESTIONS).map(parents_of).collect();
+    for &visitors in if only.is_empty() { Visitors::value_variants() } else { only } {
+        let server = scene.start(folder.path(), scene.resident.server(), 0)?;
+        let claims = runtime.block_on(async {
+            let crowd = Crowd::gather(&scene, oracle.room_ref(), visitors, questions.clone());
+            let mut crowd = crowd.await?;
+            grow(&mut crowd, visitors.name(), &server, &mut random, report).await?;
+            anyhow::Ok(crowd.claims)
+        })?;
+        newcomer::catch_up(&mut oracle, &server.url, events)?;
+        let name = format!("{}: all {} answers are true", visitors.name(), claims.len());
+        report.check(&name, !claims.is_empty() && claims.iter().all(|it| it.is_true(&mut oracle)));
+    }
+    Ok(())
+}
+
+/// For the newcomers, who take more processor time than the resident, and a socket each.
+pub fn runtime() -> Result<Runtime> {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let files = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+    Ok(Builder::new_multi_thread().worker_threads(8).enable_all().build()?)
+}
+
+impl Stock {
+    /// Resolves the room twice, side by side.
+    pub fn new(harbor: &Harbor, random: &mut impl Rng) -> Result<Self> {
+        let (scene, folder) = (Scene::new(harbor.keys.clone(), random)?, tempfile::tempdir()?);
+        let oracle = std::thread::scope(|scope| {
+            let oracle = scope.spawn(|| load(harbor, FileLog::scratch()?));
+            roomstate_server::preload(folder.path(), scene.keys.clone(), |log| load(harbor, log))?;
+            oracle.join().expect("no panic")
+        })?;
+        Ok(Self { scene: Arc::new(scene), folder, oracle })
+    }
+}
+
+/// Raises the rate until the resident is overrun, and then sees whether it has recovered.
+async fn grow(
+    crowd: &mut Crowd,
+    kind: &str,
+    server: &Server,
+    random: &mut impl Rng,
+    report: &mut Report,
+) -> Result<()> {
+    let mut measure = async |rate: usize, when: &str| {
+        let name = |what: &str| format!("{kind}, {rate} a second{when}: {what}");
+        let busy = server.busy();
+        let times = crowd.arrive(rate, random).await?;
+        let served: Vec<_> = times.iter().copied().filter(|took| *took != NEVER).collect();
+        report.time(&name("p50"), quantile(&times, 0.5));
+        report.time(&name("p99"), quantile(&times, 0.99));
+        if served.len() < times.len() {
+            report.figure(&name("served a second"), (served.len() / SECONDS) as f64, "");
+            report.time(&name("p99 of those"), quantile(&served, 0.99));
+        }
+        if let Some((before, after)) = busy.zip(server.busy()) {
+            report
+                .time(&name("processor time each"), (after - before) / served.len().max(1) as u32);
+        }
+        anyhow::Ok(times)
+    };
+    let mut best = 0;
+    for rate in RATES {
+        let times = measure(rate, "").await?;
+        best = if quantile(&times, 0.99) < P99 { rate } else { best };
+        if quantile(&times, 0.9) > OVERRUN {
+            break;
+        }
+    }
+    measure(RATES[1], " again").await?;
+    let name = format!("{kind}: a second with p99 under 50 ms");
+    report.aim(&name, best as f64, "", Target::AtLeast(1000.0));
+    Ok(())
+}
