@@ -2,8 +2,10 @@
 //!
 //! A missed target is reported. Only a wrong answer makes the command fail.
 
+mod balancer;
 mod certificates;
 mod cliffs;
+mod cost;
 mod disputes;
 mod harbor;
 mod intake;
@@ -15,6 +17,7 @@ mod report;
 mod rooms;
 mod server;
 mod serving;
+mod workload;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -76,6 +79,10 @@ pub enum Suite {
     Serving,
     /// A real resident on one core: verified joins a second.
     Joining,
+    /// What one join costs at this scale: processor time, bytes, stage 2, and a resident's memory.
+    Cost,
+    /// Two servers against one, behind HAProxy.
+    Balancer,
     /// Unusual shapes of history, beside an ordinary room.
     Cliffs,
     /// Finding a lie anywhere in the room, and proving it.
@@ -117,6 +124,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Suite::Disputes => disputes::run(&harbor()?, args.seed, &mut report)?,
             Suite::Serving => serving::run(args.scale, args.seed, &mut report)?,
             Suite::Joining => joining::run(&harbor()?, args.seed, &args.visitors, &mut report)?,
+            Suite::Cost => cost::run(&harbor()?, args.seed, &mut report)?,
+            Suite::Balancer => balancer::run(args.scale, args.seed, &mut report)?,
             Suite::Cliffs => cliffs::run(args.scale, args.seed, &mut report)?,
             Suite::Orders => orders::run(&harbor()?.events()?, args.seed, &mut report)?,
         }

@@ -10,9 +10,13 @@ use anyhow::{Context, Result, ensure};
 use roomstate_event::Keys;
 use tempfile::TempDir;
 
-/// A `roomstate serve` process. It is killed when this is dropped.
+use crate::loopback::{copy_folder, free_port};
+
+/// A `roomstate serve` process on one core. It is killed when this is dropped.
 pub struct Server {
     child: Child,
+    /// Its server name.
+    pub name: String,
     /// Of its local API.
     pub url: String,
     _folder: TempDir,
@@ -21,32 +25,54 @@ pub struct Server {
 impl Server {
     /// An empty one that nobody can reach.
     pub fn start(keys: &Keys) -> Result<Self> {
-        let arguments = ["--name", "bench.invalid", "--listen", "127.0.0.1:0"];
-        Self::start_in(tempfile::tempdir()?, keys, 0, &arguments)
+        let arguments = ["--listen", "127.0.0.1:0"];
+        Self::launch("bench.invalid", tempfile::tempdir()?, keys, 0, &arguments)?.ready()
     }
 
-    /// On one core, counted from the last, where `taskset` can arrange that.
-    pub fn start_in(folder: TempDir, keys: &Keys, core: usize, arguments: &[&str]) -> Result<Self> {
-        let program = std::env::current_exe()?.with_file_name("roomstate");
-        ensure!(program.exists(), "build {} first", program.display());
-        let core = thread::available_parallelism()?.get().saturating_sub(1 + core).to_string();
-        let can_pin = Command::new("taskset").args(["-c", &core, "true"]).status();
-        let mut command = Command::new(&program);
-        if can_pin.is_ok_and(|status| status.success()) {
-            command = Command::new("taskset");
-            command.args([Path::new("-c"), Path::new(&core), &program]);
-        }
+    /// Two that are each other's peers, empty or from copies of a data folder.
+    pub fn start_peers(keys: &Keys, stock: Option<&Path>) -> Result<[Self; 2]> {
+        let names = [free_port()?, free_port()?].map(|port| format!("127.0.0.1:{port}"));
+        let [first, second] = [0, 1].map(|core| {
+            let (folder, name) = (tempfile::tempdir()?, &names[core]);
+            stock.map(|stock| copy_folder(stock, &folder.path().join("data"))).transpose()?;
+            let peer = ["--peer", &names[1 - core], "--notary", &names[0]];
+            Self::launch(
+                name,
+                folder,
+                keys,
+                core,
+                &[&["--trial", "--listen", name], &peer[..]].concat(),
+            )
+        });
+        let both = [first?, second?];
+        let [first, second] = both.map(Self::ready);
+        Ok([first?, second?])
+    }
+
+    /// Starts one in a folder, on the core that [`pinned`] gives that number.
+    pub fn launch(
+        name: &str,
+        folder: TempDir,
+        keys: &Keys,
+        core: usize,
+        arguments: &[&str],
+    ) -> Result<Self> {
         let api = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
         fs::write(folder.path().join("keys.json"), keys.to_json())?;
-        command.arg("serve").args(arguments);
+        let mut command = pinned(core)?;
+        command.args(["serve", "--name", name]).args(arguments);
         command.args(["--api-listen", &api.to_string(), "--keys", "keys.json"]);
         let child = command.args(["--set", "log.level=warn"]).current_dir(&folder).spawn()?;
-        let mut server = Self { child, url: format!("http://{api}"), _folder: folder };
-        while server.get("/ready").is_err() {
-            ensure!(server.child.try_wait()?.is_none(), "the server has exited");
+        Ok(Self { child, name: name.into(), url: format!("http://{api}"), _folder: folder })
+    }
+
+    /// Waits until it is ready.
+    pub fn ready(mut self) -> Result<Self> {
+        while self.get("/ready").is_err() {
+            ensure!(self.child.try_wait()?.is_none(), "the server has exited");
             thread::sleep(Duration::from_millis(1));
         }
-        Ok(server)
+        Ok(self)
     }
 
     /// The processor time that it has used, where the system tells.
@@ -77,6 +103,20 @@ impl Drop for Server {
     fn drop(&mut self) {
         let _ = self.child.kill().and_then(|()| self.child.wait());
     }
+}
+
+/// `roomstate` on one core, counted from the last, where `taskset` can arrange that.
+pub fn pinned(core: usize) -> Result<Command> {
+    let program = std::env::current_exe()?.with_file_name("roomstate");
+    ensure!(program.exists(), "build {} first", program.display());
+    let core = thread::available_parallelism()?.get().saturating_sub(1 + core).to_string();
+    let can_pin = Command::new("taskset").args(["-c", &core, "true"]).status();
+    if !can_pin.is_ok_and(|status| status.success()) {
+        return Ok(Command::new(program));
+    }
+    let mut command = Command::new("taskset");
+    command.args(["-c", &core]).arg(program);
+    Ok(command)
 }
 
 /// The answer at an address of a local API.

@@ -32,7 +32,7 @@ pub enum Visitors {
     Quic,
     /// A new server for each join, over QUIC, that staples its key.
     Strangers,
-    /// A new QUIC connection that asks the resident as a witness: for its key and a statement.
+    /// The same, but it asks the resident as a witness: for a template, its key and a statement.
     Askers,
 }
 
@@ -118,8 +118,8 @@ impl Crowd {
         match self.visitors {
             Visitors::Kept => Ok(self.kept[acquaintance].clone()),
             Visitors::Tls => client(key, false),
-            Visitors::Quic | Visitors::Askers => client(key, true),
-            Visitors::Strangers => {
+            Visitors::Quic => client(key, true),
+            Visitors::Strangers | Visitors::Askers => {
                 let (key, document) = self.scene.stranger(random)?;
                 client(&key, true).inspect(|client| client.staple(&document))
             }

@@ -36,12 +36,7 @@ struct Place {
 
 /// Stage 1 for a new user, with every check but that of the witnesses' signatures.
 pub async fn join(client: &Client, resident: &SigningKey, room: &RoomRef) -> Result<Claimed> {
-    let user = format!("@u{}:{}", rand::random::<u64>(), client.signing_key().server());
-    let (room_id, version) = (escape(&room.room_id).to_string(), room.version.as_str());
-    let path =
-        format!("/_matrix/federation/v1/make_join/{room_id}/{}?ver={version}", escape(&user));
-    let request = client.get(resident.server(), path).lane(Lane::Join);
-    let Offer { event } = request.send().await?.json().await?;
+    let (user, event) = offer(client, resident, room).await?;
     let template = Template {
         room_id: room.room_id.clone(),
         sender: user.clone(),
@@ -54,7 +49,8 @@ pub async fn join(client: &Client, resident: &SigningKey, room: &RoomRef) -> Res
         origin_server_ts: now_ms(),
     };
     let join = template.build(room.version)?.sign(client.signing_key());
-    let request = client.put(resident.server(), format!("/_roomstate/v1/rooms/{room_id}/join"));
+    let path = format!("/_roomstate/v1/rooms/{}/join", escape(&room.room_id));
+    let request = client.put(resident.server(), path);
     let answer = request.lane(Lane::Join).bytes(join.to_json()).send().await?.bytes().await?;
 
     let (welcome, at) = (Welcome::from_bytes(&answer)?, At::Event(join.id()));
@@ -70,8 +66,9 @@ pub async fn join(client: &Client, resident: &SigningKey, room: &RoomRef) -> Res
     Ok(Claimed { statement, finding: Some(finding), bytes })
 }
 
-/// What a newcomer wants of a witness: its key, and its word on some parents.
+/// What a newcomer wants of a witness: a template, its key, and its word on some parents.
 pub async fn ask(client: &Client, witness: &SigningKey, room: &RoomRef, at: At) -> Result<Claimed> {
+    offer(client, witness, room).await?;
     let request = client.get(witness.server(), "/_matrix/key/v2/server").lane(Lane::Join);
     let document = request.send().await?.bytes().await?;
     KeyDocument::parse(str::from_utf8(&document)?).context("a bad key document")?;
@@ -103,6 +100,17 @@ impl Claimed {
         oracle.statement(&self.statement.claim.at()).is_ok_and(|it| it == self.statement)
             && self.finding.iter().all(|it| oracle.finding(&it.at).is_ok_and(|ours| ours == *it))
     }
+}
+
+/// A new user, and the place that the resident offers for their join.
+async fn offer(client: &Client, resident: &SigningKey, room: &RoomRef) -> Result<(String, Place)> {
+    let user = format!("@u{}:{}", rand::random::<u64>(), client.signing_key().server());
+    let (room_id, version) = (escape(&room.room_id).to_string(), room.version.as_str());
+    let path =
+        format!("/_matrix/federation/v1/make_join/{room_id}/{}?ver={version}", escape(&user));
+    let request = client.get(resident.server(), path).lane(Lane::Join);
+    let Offer { event } = request.send().await?.json().await?;
+    Ok((user, event))
 }
 
 fn public<const N: usize>(secrets: [&SigningKey; N]) -> Keys {

@@ -45,7 +45,7 @@ impl Scene {
     pub fn stranger(&self, random: &mut impl Rng) -> Result<(SigningKey, KeyDocument)> {
         let [a, b, c] = random.random::<[u8; 3]>();
         let key = key_of(&format!("127.{a}.{b}.{c}:{}", random.random_range(1000..2000)), random);
-        let document = KeyDocument::publishing(&key, now_ms() + WEEK_MS)
+        let document = KeyDocument::publishing(&key, &[], now_ms() + WEEK_MS)
             .and_then(|document| document.countersigned(&self.notary));
         Ok((key, document.context("no key document")?))
     }
@@ -56,10 +56,10 @@ impl Scene {
         let folder = tempfile::tempdir()?;
         copy_folder(stock, &folder.path().join("data"))?;
         std::fs::write(folder.path().join("signing.key"), self.resident.to_file_text())?;
-        let place = ["--trial", "--name", self.resident.server(), "--listen", listen];
+        let place = ["--trial", "--listen", listen];
         let keys = ["--signing-key", "signing.key", "--notary", self.notary.server()];
         let arguments = [&place[..], &keys, &["--set", "copies=0"]].concat();
-        Server::start_in(folder, &self.keys, core, &arguments)
+        Server::launch(self.resident.server(), folder, &self.keys, core, &arguments)?.ready()
     }
 }
 

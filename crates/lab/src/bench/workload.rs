@@ -1,0 +1,118 @@
+//! Many rooms of uneven size, and clients that send their events to a local API.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use roomstate_event::{Keys, RoomVersion};
+use roomstate_federation::escape;
+use roomstate_room::Room;
+use roomstate_store::FileLog;
+use serde_json::Value;
+
+use super::rooms::{begin, fill};
+use super::server::{agent, get};
+use crate::generate::{Recipe, Shape, generate};
+
+/// Refused clients come back much sooner than they are told to, as the worst ones do.
+const IMPATIENCE: Duration = Duration::from_millis(200);
+
+/// Rooms of sizes 1, 1/2, 1/3 and so on.
+pub struct Workload {
+    /// The keys that signed their events.
+    pub keys: Keys,
+    /// The rooms, resolved offline.
+    pub rooms: Vec<Room<FileLog>>,
+    /// The events of all of them, interleaved, each with its room's ID.
+    pub events: Vec<(String, String)>,
+    /// Each room's ID with its state hash after those.
+    finals: Vec<(String, String)>,
+}
+
+/// How sending a workload went.
+pub struct Sent {
+    /// Events a second.
+    pub rate: f64,
+    /// How long each request took to be acknowledged, with its retries.
+    pub times: Vec<Duration>,
+    /// How many were answered with 429.
+    pub refusals: usize,
+}
+
+impl Workload {
+    /// The largest room is the ordinary one at `scale`.
+    pub fn new(rooms: usize, scale: f64, seed: u64) -> Result<Self> {
+        let (keys, mut timeline) = (Keys::default(), Vec::new());
+        let mut workload = Self { keys, rooms: Vec::new(), events: Vec::new(), finals: Vec::new() };
+        for rank in 1..=rooms {
+            let (scale, seed) = (scale / rank as f64, seed + rank as u64);
+            let generated = generate(&Recipe::new(Shape::Ordinary, RoomVersion::V12, scale, seed))?;
+            let (mut room, events) = (begin(&generated.events)?, &generated.events);
+            fill(&mut room, events)?;
+            let state = room.state_after(&room.heads())?;
+            workload.finals.push((room.room_id().to_owned(), room.state_hash(state).to_string()));
+            for (server, key_id, key) in generated.servers.keys().iter() {
+                workload.keys.insert(server, key_id, *key);
+            }
+            timeline.extend(events.iter().enumerate().map(|(at, event)| {
+                ((at << 32) / events.len(), (room.room_id().to_owned(), event.to_json()))
+            }));
+            workload.rooms.push(room);
+        }
+        timeline.sort_by_key(|(moment, _)| *moment);
+        workload.events = timeline.into_iter().map(|(_, event)| event).collect();
+        Ok(workload)
+    }
+
+    /// Sends every event, as fast as that many clients can. A request names the room of its first
+    /// event, which is all that a load balancer looks at.
+    pub fn send(&self, url: &str, clients: usize, batch: usize) -> Result<Sent> {
+        let request = |events: &[(String, String)]| {
+            let lines: Vec<_> = events.iter().map(|(_, line)| line.as_str()).collect();
+            (format!("{url}/_roomstate/v1/events?room={}", escape(&events[0].0)), lines.join("\n"))
+        };
+        let requests: Vec<_> = self.events.chunks(batch).map(request).collect();
+        let (next, refusals) = (AtomicUsize::new(0), AtomicUsize::new(0));
+        let client = || {
+            let (agent, mut times) = (agent(), Vec::new());
+            while let Some((url, body)) = requests.get(next.fetch_add(1, Relaxed)) {
+                let start = Instant::now();
+                while !save(&agent, url, body)? {
+                    refusals.fetch_add(1, Relaxed);
+                    thread::sleep(IMPATIENCE);
+                }
+                times.push(start.elapsed());
+            }
+            anyhow::Ok(times)
+        };
+        let start = Instant::now();
+        let times = thread::scope(|scope| {
+            let clients: Vec<_> = (0..clients).map(|_| scope.spawn(client)).collect();
+            clients.into_iter().map(|it| it.join().expect("no panic")).collect::<Result<Vec<_>>>()
+        })?;
+        let rate = self.events.len() as f64 / start.elapsed().as_secs_f64();
+        Ok(Sent { rate, times: times.concat(), refusals: refusals.into_inner() })
+    }
+
+    /// Whether every room's current state at the local API is the offline one.
+    pub fn is_held_at(&self, url: &str) -> Result<bool> {
+        let mut right = true;
+        for (room_id, state_hash) in &self.finals {
+            let answer = get(&format!("{url}/_roomstate/v1/rooms/{room_id}/state?inline=false"))?;
+            right &= serde_json::from_str::<Value>(&answer)?["state_hash"] == **state_hash;
+        }
+        Ok(right)
+    }
+}
+
+/// Whether the events were acknowledged, or else refused with a retry hint.
+fn save(agent: &ureq::Agent, url: &str, body: &str) -> Result<bool> {
+    let mut response = agent.post(url).send(body)?;
+    let text = response.body_mut().read_to_string()?;
+    match response.status().as_u16() {
+        200 if text.ends_with(r#""refused":[]}"#) => Ok(true),
+        429 if response.headers().contains_key("retry-after") => Ok(false),
+        status => bail!("{status}: {text}"),
+    }
+}
