@@ -24,7 +24,7 @@ pub use gossip::{Gossip, MAX_MESSAGE_BYTES, Rumour, Validation};
 pub use keyring::{KeyDocument, KeyName, Keyring, RetiredKey, SaveDocument};
 pub use listener::{Limits, Listener, read_body};
 pub use name::ServerName;
-pub use signed::{Claim, Signed};
+pub use signed::{Claim, Signed, Unchecked};
 pub use tls::{Identity, TlsError};
 
 /// Milliseconds since the Unix epoch, which is how Matrix tells the time.

@@ -7,7 +7,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use bytes::Bytes;
 use hyper::upgrade::OnUpgrade;
 use roomstate_event::json::canonical_with_any_numbers;
-use roomstate_event::{SigningKey, base64};
+use roomstate_event::{SigningKey, VerifyingKey, base64};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use sha2::{Digest, Sha256};
@@ -49,30 +49,14 @@ where
     async fn from_request(request: Request, state: &S) -> Result<Self, MatrixError> {
         let keyring = Keyring::from_ref(state);
         let (mut parts, body) = request.into_parts();
-        let claim = Claim::parse(text(&parts.headers, header::AUTHORIZATION.as_str()))
-            .ok_or_else(|| MatrixError::unauthorized("no valid X-Matrix authorization header"))?;
-        let destination = keyring.own_name();
-        if claim.destination.as_ref().is_some_and(|named| named != destination) {
-            return Err(MatrixError::unauthorized("this request is meant for another server"));
-        }
-        let stapled = text(&parts.headers, STAPLED_KEY);
-        let Some(key) = keyring.request_key(&claim.origin, &claim.key_id, stapled).await else {
-            let message = format!(
-                "cannot get the key {} from {} or a notary: is it in reach, with a TLS certificate \
-                 that this server accepts?",
-                claim.key_id, claim.origin
-            );
-            let retry_after = Duration::from_secs(1).as_millis() as u64;
-            return Err(MatrixError::unauthorized(message).with("retry_after_ms", retry_after));
-        };
-
+        let (claim, key) = identify(&parts.headers, &keyring).await?;
         let body = read_body(body, MAX_BODY_BYTES).await?;
         let uri = parts.extensions.get::<OriginalUri>().map_or(&parts.uri, |original| &original.0);
         let covered = Covered {
             method: parts.method.as_str(),
             uri: uri.path_and_query().map_or("/", |path| path.as_str()),
             origin: &claim.origin,
-            destination,
+            destination: keyring.own_name(),
             body: &body,
             binary: text(&parts.headers, header::CONTENT_TYPE.as_str()) == BINARY,
         };
@@ -87,6 +71,54 @@ where
             upgrade: parts.extensions.remove(),
         })
     }
+}
+
+/// A request whose signature was **not** checked, for a body that has a signature of its own. The
+/// key that it names is now in the [`Keyring`], and is not retired.
+pub struct Unchecked {
+    /// The server that the request claims to come from.
+    pub origin: String,
+    /// The key that the body must be signed with.
+    pub key_id: String,
+    /// The body.
+    pub body: Bytes,
+}
+
+impl<S: Sync> FromRequest<S> for Unchecked
+where
+    Keyring: FromRef<S>,
+{
+    type Rejection = MatrixError;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, MatrixError> {
+        let (parts, body) = request.into_parts();
+        let (Claim { origin, key_id, .. }, _) =
+            identify(&parts.headers, &Keyring::from_ref(state)).await?;
+        Ok(Self { origin, key_id, body: read_body(body, MAX_BODY_BYTES).await? })
+    }
+}
+
+/// Who a request says that it is from, and their key.
+async fn identify(
+    headers: &HeaderMap,
+    keyring: &Keyring,
+) -> Result<(Claim, VerifyingKey), MatrixError> {
+    let claim = Claim::parse(text(headers, header::AUTHORIZATION.as_str()))
+        .ok_or_else(|| MatrixError::unauthorized("no valid X-Matrix authorization header"))?;
+    if claim.destination.as_ref().is_some_and(|named| named != keyring.own_name()) {
+        return Err(MatrixError::unauthorized("this request is meant for another server"));
+    }
+    let stapled = text(headers, STAPLED_KEY);
+    let Some(key) = keyring.request_key(&claim.origin, &claim.key_id, stapled).await else {
+        let message = format!(
+            "cannot get the key {} from {} or a notary: is it in reach, with a TLS certificate \
+                 that this server accepts?",
+            claim.key_id, claim.origin
+        );
+        let retry_after = Duration::from_secs(1).as_millis() as u64;
+        return Err(MatrixError::unauthorized(message).with("retry_after_ms", retry_after));
+    };
+    Ok((claim, key))
 }
 
 /// What a request's signature covers.

@@ -10,6 +10,7 @@ mod entry;
 mod log;
 mod proving;
 mod queries;
+mod recent;
 mod restore;
 mod room;
 mod servers;

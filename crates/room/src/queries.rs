@@ -109,7 +109,7 @@ impl<L: Log> Room<L> {
     /// The best copy of an event that has come, resolved or waiting.
     pub fn event(&mut self, id: &EventId) -> Result<Option<Pdu>, RoomError> {
         match self.dag.history.find(id) {
-            Some(event) => self.read_pdu(event).map(Some),
+            Some(event) => Ok(Some(self.read_again(event)?.1.clone())),
             None => self.dag.waiting.place(id).map(|place| self.read_waiting(place)).transpose(),
         }
     }

@@ -15,6 +15,7 @@ use crate::commitments::Commitments;
 use crate::entry::{self, Entry};
 use crate::log::Log;
 use crate::proving::PackedSubtrees;
+use crate::recent::Recent;
 use crate::servers::Servers;
 use crate::waiting::Waiting;
 
@@ -41,6 +42,7 @@ pub(crate) struct Dag {
     pub waiting: Waiting,
     pub servers: Servers,
     pub packed: PackedSubtrees,
+    pub recent: Recent,
 }
 
 /// What became of an event.
@@ -216,6 +218,7 @@ impl Dag {
             waiting: Waiting::default(),
             servers: Servers::default(),
             packed: PackedSubtrees::default(),
+            recent: Recent::default(),
         }
     }
 

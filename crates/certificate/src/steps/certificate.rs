@@ -9,6 +9,7 @@ use roomstate_event::{EventId, Keys, Pdu, SigningKey};
 use roomstate_resolve::Link;
 use roomstate_trie::Hash;
 
+use super::USUAL_NODES;
 use super::contents::{Draft, within_limits};
 use super::partial::Partial;
 use super::transcript::{Recorder, Source, Transcript};
@@ -61,6 +62,7 @@ pub fn prove(
     plan.steps = plan.steps.iter().map(|pdu| authorship::attested(pdu, keys, None)).collect();
     plan.steps.sort_unstable_by_key(Pdu::id);
     let mut recorder = Recorder { source, transcript: Transcript::default() };
+    recorder.transcript.nodes.reserve(USUAL_NODES);
     let (finding, _) = plan.run(room, at, &mut recorder)?;
     let draft = Draft { kind, finding, transcript: recorder.transcript, plan };
     within_limits(draft.sign(sender), &draft.transcript, &draft.plan)

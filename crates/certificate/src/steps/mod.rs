@@ -33,3 +33,5 @@ pub const MAX_NAMED: usize = 1 << 20;
 pub const MAX_NODES: usize = 3_500_000;
 /// How often nodes and records may be read, in all.
 pub const MAX_READS: usize = 1 << 25;
+/// About as many trie nodes as one step reads in a large room.
+const USUAL_NODES: usize = 200;

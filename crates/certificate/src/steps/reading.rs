@@ -26,7 +26,12 @@ pub(super) struct Tries<'a> {
 
 impl<'a> Tries<'a> {
     pub fn new(source: &'a mut dyn Source) -> Self {
-        Self { source, nodes: HashMap::new(), branches_opened: 0, reads: 0 }
+        Self {
+            source,
+            nodes: HashMap::with_capacity(super::USUAL_NODES),
+            branches_opened: 0,
+            reads: 0,
+        }
     }
 
     /// Counts one read of a node or a record. Making a node takes one too.

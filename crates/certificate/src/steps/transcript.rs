@@ -77,7 +77,7 @@ impl Transcript {
     /// before their parents, which then need not spell out their hashes.
     pub(super) fn write(&self, out: &mut Encoder) {
         out.list(by_id(&self.events), Encoder::event);
-        let mut heights = HashMap::new();
+        let mut heights = HashMap::with_capacity(self.nodes.len());
         let mut nodes: Vec<_> = self
             .nodes
             .iter()

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use roomstate_event::{
-    SigningKey, VerifyingKey, base64, json::canonical, sign_json, signable_json,
+    SigningKey, VerifyingKey, base64,
+    json::{self, canonical},
+    sign_json, signable_json,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -114,22 +116,21 @@ impl KeyDocument {
         find: impl Fn(&str) -> Option<VerifyingKey>,
     ) -> bool {
         let Ok(message) = signable_json(self.json().as_bytes()) else { return false };
-        let value = self.value();
-        let holds = |(id, signature): (&String, &Value)| {
-            Some(find(id)?.verify(message.as_bytes(), &base64::decode_array(signature.as_str()?)?))
-        };
-        let mut signatures = value["signatures"][signer].as_object().into_iter().flatten();
-        signatures.any(|signature| holds(signature) == Some(true))
+        self.signatures_of(signer).iter().any(|(id, signature)| {
+            let signed = find(id).zip(base64::decode_array(signature));
+            signed.is_some_and(|(key, signature)| key.verify(message.as_bytes(), &signature))
+        })
     }
 
     /// The IDs of the keys with which `signer` seems to have signed.
     pub(super) fn signature_ids(&self, signer: &str) -> Vec<String> {
-        let value = self.value();
-        value["signatures"][signer]
-            .as_object()
-            .into_iter()
-            .flat_map(|m| m.keys().cloned())
-            .collect()
+        self.signatures_of(signer).into_iter().map(|(id, _)| id).collect()
+    }
+
+    fn signatures_of(&self, signer: &str) -> Vec<(String, String)> {
+        let all = json::get(self.json(), "signatures");
+        let by_id = all.and_then(|all| json::get(all, signer)).into_iter().flat_map(json::members);
+        by_id.filter_map(|(id, text)| Some((id.into(), json::string(text)?.into()))).collect()
     }
 
     fn from_value(value: Value) -> Option<Self> {

@@ -110,6 +110,10 @@ impl Keyring {
 
     /// Learns from a document that anybody may have delivered, if one of our notaries signed it.
     pub async fn offer(&self, document: &KeyDocument) -> bool {
+        // A newcomer's comes with its requests, and again from each contact that spreads its join.
+        if self.notarised(document.server()).iter().any(|held| held.json() == document.json()) {
+            return true;
+        }
         for notary in &self.0.notaries {
             let ids = document.signature_ids(notary);
             let Some(first) = ids.first() else { continue };

@@ -73,7 +73,7 @@ impl<L: Log> Room<L> {
     /// What an event's seal is the hash of.
     pub fn record(&mut self, id: &EventId) -> Result<Record, RoomError> {
         let event = self.resolved(id)?;
-        let before = self.read_entry(event)?.roots;
+        let before = self.read_again(event)?.0.roots;
         Ok(self.dag.record(event, before))
     }
 

@@ -12,7 +12,7 @@ use roomstate_certificate::chunk::Range;
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Kind};
 use roomstate_event::{EventId, Pdu};
-use roomstate_federation::{KeyName, MatrixError, Signed};
+use roomstate_federation::{KeyName, MatrixError, Signed, Unchecked};
 use serde::Deserialize;
 
 use super::protocol::{MAX_RESIDENTS, Welcome, first_entries, read_statements};
@@ -27,22 +27,24 @@ pub(crate) fn routes() -> Router<AppState> {
         .route("/_roomstate/v1/rooms/{room_id}/state/{event_id}/chunk", get(serve_chunk))
 }
 
-/// Sending the same join again is harmless, and gets the same answer.
+/// Sending the same join again is harmless, and gets the same answer. The event's signature stands
+/// for the request's: whoever else has the event has also seen all that the answer shows.
 async fn serve_join(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
-    request: Signed,
+    Unchecked { origin, key_id, body }: Unchecked,
 ) -> Result<Vec<u8>, MatrixError> {
     let room = server.room(&room_id)?;
-    let join = Pdu::parse(&request.body, room.version()).map_err(MatrixError::bad_json)?;
-    server.accept_join(&room, &request.origin, &join).await?;
-    let copy = [Bytes::from(join.to_json())];
+    let join = Pdu::parse(&body, room.version()).map_err(MatrixError::bad_json)?;
+    if !join.signatures().any(|it| (it.server, it.key_id) == (&origin, &key_id)) {
+        return Err(MatrixError::forbidden("the join is not signed with the request's key"));
+    }
     let residents = server.circle(&room).residents(MAX_RESIDENTS);
     let (prover, create) = (server.clone(), room.create().to_json());
-    let welcome = room.run_admitted(Priority::Join, 1, move |room| {
-        room.welcome(&prover, &join, create, residents)
-    });
-    let (welcome, ()) = tokio::try_join!(welcome, server.save_copies(&copy))?;
+    let welcome =
+        move |room: &mut LiveRoom, join: &Pdu| room.welcome(&prover, join, create, residents);
+    let welcome = server.accept_join(&room, &origin, &join, welcome).await?;
+    server.save_copies(&[Bytes::from(join.to_json())]).await?;
     Ok(welcome.to_bytes())
 }
 
@@ -65,7 +67,13 @@ impl LiveRoom {
         {
             *proof = self.prove_entry(state, event_type, state_key)?;
         }
-        Ok(Welcome { certificate, statement: statement.sign(key), entries, create, residents })
+        Ok(Welcome {
+            certificate,
+            statement: server.sign_statement(statement),
+            entries,
+            create,
+            residents,
+        })
     }
 }
 

@@ -31,7 +31,11 @@ impl LiveRoom {
         let parents = self.parents_for_join()?;
         let present = self.state_after(&parents)?;
         self.check_acl_in(present, origin)?;
-        self.draft_from(parents, join_of(user))
+        let dealt = self.deal_left_over(&parents)?;
+        match dealt.and_then(|dealt| self.draft_on(dealt, join_of(user)).ok()) {
+            Some(template) => Ok(template),
+            None => self.draft_from(parents, join_of(user)),
+        }
     }
 
     /// The same on parents that witnesses are sure to have, if the user may join there.
@@ -63,13 +67,14 @@ impl LiveRoom {
 impl Server {
     /// Checks the signed join of one of `origin`'s users, saves it here and starts to spread it.
     /// It is accepted and durable when this returns. Before it is acknowledged, it also needs
-    /// [`save_copies`](Self::save_copies).
-    pub async fn accept_join(
+    /// [`save_copies`](Self::save_copies). `then` reads the room in the same job.
+    pub async fn accept_join<T: Send + 'static>(
         self: &Arc<Self>,
         room: &RoomHandle,
         origin: &str,
         join: &Pdu,
-    ) -> Result<(), MatrixError> {
+        then: impl FnOnce(&mut LiveRoom, &Pdu) -> Result<T, JobError> + Send + 'static,
+    ) -> Result<T, MatrixError> {
         let membership = json::get(join.content(), "membership");
         let is_join = join.event_type() == MEMBER && membership == Some(r#""join""#);
         if !is_join || join.state_key() != Some(join.sender()) || join.room_id() != room.room_id() {
@@ -93,16 +98,19 @@ impl Server {
                 if room.insert(&join)? == Inserted::Resolved {
                     room.note_join();
                 }
-                let verdict = room.position(&join.id()).map(|position| room.verdict_at(position));
-                Ok((join, verdict, first..room.len()))
+                let outcome = match room.position(&join.id()).map(|at| room.verdict_at(at)) {
+                    None => Err(errors::unavailable("the join has to wait")),
+                    Some(Err(rule)) => Err(MatrixError::forbidden(rule)),
+                    Some(Ok(())) => then(room, &join).map_err(|JobError(error)| error),
+                };
+                Ok((join, outcome, first..room.len()))
             };
-            let (join, verdict, resolved) = handle.run(Priority::Join, insert).await?;
+            let (join, outcome, resolved) = handle.run(Priority::Join, insert).await?;
             if !resolved.is_empty() {
                 server.circle(&handle).spread([join.id()]);
                 server.announce(handle, Source::Pushed(join.origin().into()), vec![join], resolved);
             }
-            let verdict = verdict.ok_or_else(|| errors::unavailable("the join has to wait"))?;
-            verdict.map_err(MatrixError::forbidden)
+            outcome
         })
         .await
     }
@@ -122,8 +130,11 @@ pub(super) async fn make_join(
         return Err(MatrixError::new(StatusCode::BAD_REQUEST, errcode, message)
             .with("room_version", version));
     }
+    let _turn = room.template_turn()?;
     let wants_ripe = is_roomstate && server.circle(&room).is_wide();
     let make = move |room: &mut LiveRoom| {
+        // A throng leaves heads faster than joins on ripe parents can merge them.
+        let wants_ripe = wants_ripe && !room.is_thronged();
         let ripe = wants_ripe.then(|| room.ripe_template(&origin, &user)).flatten();
         Ok((ripe.map_or_else(|| room.join_template(&origin, &user), Ok)?, room.events_in_use()))
     };
@@ -174,7 +185,7 @@ pub(super) async fn send_join(
         return Err(MatrixError::invalid_param("the event has another ID than the path says"));
     }
     let turn = (!omit_members).then(|| large_turn(&server)).transpose()?;
-    server.accept_join(&room, &request.origin, &join).await?;
+    server.accept_join(&room, &request.origin, &join, |_, _| Ok(())).await?;
     if !request.is_roomstate {
         outbox::follow(&server, &room, &request.origin, outbox::Share::Everything, id).await?;
     }

@@ -19,10 +19,6 @@ const OVERDUE: Duration = Duration::from_secs(3);
 const STRAGGLING: Duration = Duration::from_secs(10);
 /// A backlog of which nothing has come for this long has stalled, and is not waited for.
 const BACKLOG_SILENCE: Duration = Duration::from_secs(3);
-/// A choice of this many parents shows that joins come faster than they finish.
-const CROWD: usize = 4;
-/// How long one choice then serves all joins. Fewer than twenty must come in that time.
-const SHARING: Duration = Duration::from_millis(8);
 const MAX_DEPTH: u64 = (1 << 53) - 1;
 
 /// What the author of a new event chooses. The room supplies the rest.
@@ -50,10 +46,6 @@ pub(super) struct Parents {
     last_own: Option<EventId>,
     /// The last choice, and the number of resolved events when it was made.
     chosen: Option<(usize, Vec<EventId>)>,
-    /// When it was made.
-    chosen_at: Option<Instant>,
-    /// How many joins were let in here since.
-    joins_since: usize,
     /// The number of resolved events when the last backlog began.
     before_backlog: usize,
     /// Since when templates have found a merge due.
@@ -88,23 +80,6 @@ impl LiveRoom {
     pub fn draft(&mut self, draft: Draft) -> Result<Pdu, JobError> {
         let parents = self.choose_parents()?;
         self.draft_from(parents, draft)
-    }
-
-    /// The parents for another server's join. In a crowd they may lack the joins of the last few
-    /// milliseconds, but nothing else. Joins on the same parents share one resolution.
-    pub(crate) fn parents_for_join(&mut self) -> Result<Vec<EventId>, JobError> {
-        self.require_caught_up()?;
-        let shared = self.parents.chosen.as_ref().filter(|(length, chosen)| {
-            length + self.parents.joins_since == self.len()
-                && chosen.len() >= CROWD
-                && is_within(self.parents.chosen_at, SHARING)
-        });
-        shared.map(|(_, chosen)| chosen.clone()).map_or_else(|| self.choose_parents(), Ok)
-    }
-
-    /// Says that another server's join has just been resolved.
-    pub(crate) fn note_join(&mut self) {
-        self.parents.joins_since += 1;
     }
 
     /// Like [`draft`](Self::draft), given the choice of parents.
@@ -248,7 +223,6 @@ impl LiveRoom {
         let heads = self.defer_far_heads(heads);
         let chosen = self.choose_among(heads)?;
         self.parents.chosen = Some((self.len(), chosen.clone()));
-        (self.parents.chosen_at, self.parents.joins_since) = (Some(Instant::now()), 0);
         Ok(chosen)
     }
 

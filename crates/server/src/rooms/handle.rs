@@ -7,12 +7,16 @@ use std::time::Instant;
 use parking_lot::{Condvar, Mutex};
 use roomstate_event::{Pdu, RoomVersion};
 use roomstate_federation::MatrixError;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
 
 use super::queue::Queue;
 use super::{Context, LiveRoom, Priority, worker};
 use crate::unhurried::Pace;
 use crate::{JobError, Peers, errors};
+
+/// How many templates may be on their way through a room's queue and back. It is reached when the
+/// core is behind, or the room has stood still for a second of a storm.
+const MAX_TEMPLATES: usize = 128;
 
 /// A room that the server holds. Cheap to clone.
 #[derive(Clone)]
@@ -59,6 +63,7 @@ pub(super) struct Shared {
     /// Locked by the worker for as long as it runs. Empty until loaded, and after a failure.
     pub room: Mutex<Option<LiveRoom>>,
     pub summary: watch::Sender<Summary>,
+    templates: Semaphore,
     is_unhurried: AtomicBool,
 }
 
@@ -93,6 +98,7 @@ impl RoomHandle {
             has_job: Condvar::new(),
             room: Mutex::new(None),
             summary,
+            templates: Semaphore::new(MAX_TEMPLATES),
             is_unhurried: AtomicBool::new(false),
         }))
     }
@@ -153,6 +159,12 @@ impl RoomHandle {
     ) -> Result<T, MatrixError> {
         self.check_queue(priority)?;
         self.run_admitted(priority, 1, job).await
+    }
+
+    /// The right to begin a join, or 429. Refusing at its first request wastes the least, and
+    /// leaves the core to the joins that have begun.
+    pub(crate) fn template_turn(&self) -> Result<SemaphorePermit<'_>, MatrixError> {
+        self.0.templates.try_acquire().map_err(|_| errors::overloaded("too many are joining"))
     }
 
     /// Refuses with 429 if the queue is full.

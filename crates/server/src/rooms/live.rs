@@ -9,6 +9,7 @@ use roomstate_federation::MatrixError;
 use roomstate_room::{Inserted, Room, RoomError};
 use roomstate_store::Database;
 
+use super::crowd::Crowd;
 use super::draft::Parents;
 use super::ripe::Ripe;
 use super::{Context, Standing, Summary};
@@ -22,6 +23,7 @@ pub struct LiveRoom {
     room: Room<Database>,
     standing: Standing,
     pub(super) parents: Parents,
+    pub(super) crowd: Crowd,
     pub(super) ripe: Ripe,
     /// The waiting events that each stranger has left here, with their sizes.
     strangers: HashMap<Arc<str>, Vec<(EventId, usize)>>,
@@ -39,6 +41,7 @@ impl LiveRoom {
             room,
             standing,
             parents: Parents::default(),
+            crowd: Crowd::default(),
             ripe: Ripe::default(),
             strangers: HashMap::new(),
             settled_at: 0,

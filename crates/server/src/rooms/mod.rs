@@ -4,6 +4,7 @@
 //! sits behind a [`RoomHandle`], which queues jobs for it and borrows a thread only while there
 //! are some. An idle room costs no thread, and a busy one holds up nobody else.
 
+mod crowd;
 mod draft;
 mod handle;
 mod live;

@@ -47,6 +47,10 @@ impl<T> Queue<T> {
         self.lanes[priority as usize].weight
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.next().is_none()
+    }
+
     pub fn push(&mut self, priority: Priority, weight: usize, job: T) {
         let lane = &mut self.lanes[priority as usize];
         lane.entries.push_back(Entry { job, weight, ticket: self.pushed });

@@ -16,6 +16,8 @@ use crate::unhurried::Pace;
 
 /// How long a finished job may be kept waiting so that later ones can share its fsync.
 const GROUPING: Duration = Duration::from_millis(2);
+/// How long the worker of a thronged room rests when it has run out of jobs.
+const GATHERING: Duration = Duration::from_millis(3);
 /// How long the worker of a large room waits for another job. The allocator keeps what a large
 /// merge has freed for the thread that did it, so such a room should stay on one thread.
 const LINGERING: Duration = Duration::from_secs(1);
@@ -35,6 +37,9 @@ pub(super) fn work(shared: &Shared) {
 fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
     let mut slot = shared.room.lock();
     while shared.pace() == pace {
+        if slot.as_ref().is_some_and(LiveRoom::is_thronged) {
+            let_jobs_gather(shared);
+        }
         let Some(first) = next_or_retire(shared) else { return ControlFlow::Break(()) };
         if shared.context.stop.failure().is_some() {
             continue;
@@ -53,6 +58,13 @@ fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
         }
     }
     ControlFlow::Continue(())
+}
+
+/// Waking for each job, and syncing for each join, takes a fifth of a core that has none to spare.
+fn let_jobs_gather(shared: &Shared) {
+    if !crate::blocking::threads_are_simulated() && shared.inbox.lock().queue.is_empty() {
+        std::thread::sleep(GATHERING);
+    }
 }
 
 fn next_or_retire(shared: &Shared) -> Option<Job> {

@@ -4,6 +4,7 @@ mod disputes;
 mod panel;
 pub mod protocol;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,9 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::routing::post;
-use roomstate_certificate::{At, Statement};
+use parking_lot::Mutex;
+use roomstate_certificate::{At, Signed, Statement};
+use roomstate_event::MAX_PREV_EVENTS;
 use roomstate_federation::{MatrixError, read_body};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -32,12 +35,15 @@ const ANCIENT: usize = 200_000;
 const REST_AFTER_ANCIENT: Duration = Duration::from_secs(20);
 /// Of how many of the newest events a witness counts those that the asked events lack.
 const FRESHNESS_WINDOW: usize = 1024;
+const SIGNED_KEPT: usize = 16;
 
 /// What a server needs to act as a witness.
 pub(crate) struct Witnessing {
     questions: Semaphore,
     ancient: Arc<Semaphore>,
     disputes: Arc<Semaphore>,
+    /// The statements that were signed last.
+    signed: Mutex<VecDeque<Signed>>,
     pub convictions: Convictions,
 }
 
@@ -59,6 +65,7 @@ impl Witnessing {
             questions: Semaphore::new(MAX_WAITING_QUESTIONS),
             ancient: Arc::new(Semaphore::new(1)),
             disputes: Arc::new(Semaphore::new(disputes::MAX_AT_ONCE)),
+            signed: Mutex::default(),
             convictions,
         }
     }
@@ -100,10 +107,25 @@ async fn serve_statement(
             answering.await?
         }
     };
-    Ok(Word { signed: statement.sign(server.signing_key()), behind }.to_bytes())
+    Ok(Word { signed: server.sign_statement(statement), behind }.to_bytes())
 }
 
 impl Server {
+    /// Signs what we have computed. Newcomers that come together ask about the same parents.
+    pub(crate) fn sign_statement(&self, statement: Statement) -> Signed {
+        let mut recent = self.witnessing.signed.lock();
+        if let Some(signed) = recent.iter().find(|signed| signed.statement == statement) {
+            return signed.clone();
+        }
+        let signed = statement.sign(self.signing_key());
+        // The current state of a room can have thousands of heads.
+        if signed.statement.claim.links().len() <= MAX_PREV_EVENTS {
+            recent.push_front(signed.clone());
+            recent.truncate(SIGNED_KEPT);
+        }
+        signed
+    }
+
     /// Our statement about `at` and how far behind that is, once its events have come.
     pub(crate) async fn statement_when_resolved(
         &self,
