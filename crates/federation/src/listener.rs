@@ -41,6 +41,8 @@ const MAX_HANDLERS: usize = 8192;
 const MIN_BODY_BYTES_PER_SECOND: f64 = 16_384.0;
 /// When most places are taken, connections that were idle this long make room.
 const CROWDED_IDLE: Duration = Duration::from_secs(1);
+/// QUIC serves the first seconds of a join. An idle connection's pings soon cost more than a new one.
+const QUIC_IDLE: Duration = Duration::from_secs(4);
 /// How long a closing connection may take to finish its requests.
 const CLOSING: Duration = Duration::from_secs(3);
 
@@ -241,7 +243,7 @@ impl Shared {
                 }
                 Some(()) = exchanges.next() => active_at = Instant::now(),
                 () = self.stopping.cancelled(), if idle => return,
-                () = sleep_until(active_at + self.limits.header_timeout), if idle => return,
+                () = sleep_until(active_at + QUIC_IDLE), if idle => return,
                 () = self.crowded.notified(), if idle => {
                     if active_at.elapsed() >= CROWDED_IDLE {
                         return;

@@ -4,14 +4,17 @@
 //! stream of its own, so the same router answers it. This is not HTTP/3.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use quinn::congestion::CubicConfig;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use quinn::{ClientConfig, Connection, Endpoint, ServerConfig, TransportConfig, VarInt};
+use quinn::{
+    ClientConfig, Connection, Endpoint, EndpointConfig, ServerConfig, TokioRuntime,
+    TransportConfig, VarInt,
+};
 
 use crate::Identity;
 
@@ -22,10 +25,13 @@ const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// kilobytes leaves at once, the window has to be several times as large.
 const INITIAL_WINDOW_BYTES: u64 = 256 << 10;
 /// Nothing tells us that a peer was killed, except that it stops answering these pings.
-const PING_AFTER: Duration = Duration::from_secs(1);
+const PING_AFTER: Duration = Duration::from_millis(1500);
 const SILENCE_MS: u32 = 4000;
 const MAX_STREAMS: u32 = 32;
 const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
+/// The usual buffer holds a hundred packets. A burst of newcomers overflows it whenever the core is
+/// busy elsewhere, and each lost packet costs its join 300 ms.
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 
 /// Accepts connections on a UDP port.
 pub(crate) fn listen(address: SocketAddr, identity: &Identity) -> io::Result<Endpoint> {
@@ -34,7 +40,10 @@ pub(crate) fn listen(address: SocketAddr, identity: &Identity) -> io::Result<End
     let tls = QuicServerConfig::try_from(tls).map_err(io::Error::other)?;
     let mut config = ServerConfig::with_crypto(Arc::new(tls));
     config.transport_config(Arc::new(transport(MAX_STREAMS))).max_incoming(1024);
-    Endpoint::server(config, address)
+    let socket = UdpSocket::bind(address)?;
+    // The system may grant less.
+    let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES);
+    Endpoint::new(EndpointConfig::default(), Some(config), socket, Arc::new(TokioRuntime))
 }
 
 /// Opens connections, from one socket for each address family.

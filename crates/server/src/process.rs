@@ -31,6 +31,10 @@ pub fn run_with(
     // Every connection and room takes descriptors, and the usual soft limit is 1,024.
     #[cfg(unix)]
     let _ = rlimit::increase_nofile_limit(1 << 16);
+    // Once there are threads, Linux stops the process for tens of milliseconds whenever its table
+    // of descriptors doubles, which it does in the middle of a burst. So it is made large now.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), 4000);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(settings.thread_count())
         .max_blocking_threads(MAX_BLOCKING_THREADS)

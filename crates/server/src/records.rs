@@ -11,10 +11,15 @@ use crate::folder::Folder;
 use crate::metrics::Metrics;
 use crate::{Stop, errors};
 
+/// A shelf, a name and a value.
+type Blob = (&'static str, Vec<u8>, Vec<u8>);
+
 /// Durable blobs, by shelf and name.
 #[derive(Clone)]
 pub struct Records {
     database: Arc<Mutex<Database>>,
+    /// What the next transaction writes first. The network's threads must not wait for an fsync.
+    pending: Arc<Mutex<Vec<Blob>>>,
     stop: Stop,
 }
 
@@ -34,7 +39,7 @@ impl Records {
             }
             other => other?,
         };
-        Ok(Self { database: Arc::new(Mutex::new(database)), stop })
+        Ok(Self { database: Arc::new(Mutex::new(database)), pending: Arc::default(), stop })
     }
 
     /// Reads and writes in one transaction, which is durable once this returns. It blocks.
@@ -45,15 +50,20 @@ impl Records {
         work: impl FnOnce(&mut Database) -> io::Result<T>,
     ) -> Result<T, MatrixError> {
         let mut database = self.database.lock();
-        work(&mut database).and_then(|value| database.commit().map(|()| value)).map_err(|error| {
-            self.stop.fail(format!("server.db: {error}"));
-            errors::unavailable("the server is stopping")
-        })
+        let pending = std::mem::take(&mut *self.pending.lock());
+        let put =
+            pending.iter().try_for_each(|(shelf, name, value)| database.put(shelf, name, value));
+        put.and_then(|()| work(&mut database))
+            .and_then(|value| database.commit().map(|()| value))
+            .map_err(|error| {
+                self.stop.fail(format!("server.db: {error}"));
+                errors::unavailable("the server is stopping")
+            })
     }
 
     /// Writes a blob that becomes durable with the next transaction, which also reports any error.
-    pub(crate) fn put_soon(&self, shelf: &str, name: &[u8], value: &[u8]) {
-        let _ = self.database.lock().put(shelf, name, value);
+    pub(crate) fn put_soon(&self, shelf: &'static str, name: &[u8], value: &[u8]) {
+        self.pending.lock().push((shelf, name.into(), value.into()));
     }
 
     /// Makes all that was [put](Self::put_soon) durable, or else stops the server.

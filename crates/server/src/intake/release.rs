@@ -12,6 +12,8 @@ use crate::{Priority, Server, errors};
 
 const EVENTS_AT_ONCE: usize = 1024;
 const KEYS_AT_ONCE: usize = 5000;
+/// In a storm every join brings a key. Those that come this close together share an fsync.
+const BETWEEN_FLUSHES: Duration = Duration::from_millis(20);
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
@@ -63,7 +65,10 @@ impl Server {
             tokio::select! {
                 // What an event awaits can arrive between its screening and its parking.
                 () = self.parked.bell.notified() => {}
-                _ = learnt.changed() => self.records().flush().await,
+                _ = learnt.changed() => {
+                    self.records().flush().await;
+                    sleep(BETWEEN_FLUSHES).await;
+                }
             }
         }
     }

@@ -69,6 +69,8 @@ pub fn runtime() -> Result<Runtime> {
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let files = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+    // Or the table of descriptors would double, and stop every newcomer, while they are timed.
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), 16_000);
     Ok(Builder::new_multi_thread().worker_threads(8).enable_all().build()?)
 }
 
