@@ -107,7 +107,7 @@ impl Arrays {
     /// Most nodes are soon replaced, and an old one never points to a young one. So this usually
     /// looks at the young alone, and what it frees is used again while it is still in the cache.
     pub fn collect(&mut self, live: impl IntoIterator<Item = Array>) {
-        let is_full = self.used() - self.young.len() > 4096 + self.survivors * 5 / 4;
+        let is_full = self.used() - self.young.len() > 4096 + self.survivors * 3 / 2;
         if is_full {
             self.is_old.clear();
             self.free.clear();
