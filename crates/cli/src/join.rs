@@ -54,10 +54,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
             .with_context(|| format!("cannot use {}", settings.data.display()))?;
         settings.name = settings.listen.to_string();
     }
-    if !settings.name.is_empty() && settings.federation.notaries.is_empty() {
+    let has_lenders = !settings.peers.is_empty() || !settings.witnesses.servers.is_empty();
+    if !settings.name.is_empty() && settings.federation.notaries.is_empty() && !has_lenders {
         tell(format_args!(
-            "warning: with no --notary, a join stalls at any event whose server is gone. Later ones \
-             will stall at this one, unless you keep this server running (`roomstate serve`)."
+            "warning: with no --notary and no --witness, a join stalls at any event whose server is \
+             gone. Later ones like it will stall at this one, unless you keep this server running \
+             (`roomstate serve`)."
         ));
     }
     let defaults = Settings::default();
@@ -74,6 +76,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         server.spawn(async move {
             joining.listening().await;
             let _ = sender.send(follow(&joining, &args.room, request, args.json).await);
+            joining.leave_key_behind(&args.room).await;
             joining.stop().request();
         });
         routes
@@ -115,6 +118,7 @@ async fn follow(
         Err(error) => return refuse(&error.to_string()),
     };
     let (mut printed, mut told, mut missing) = (None, (0, 0), Vec::new());
+    let mut keys = Vec::new();
     while let Some(status) = statuses.next().await {
         if let Some(error) = &status.error {
             return refuse(error);
@@ -123,6 +127,15 @@ async fn follow(
             missing.clone_from(&status.missing);
             tell(format_args!("  no server has given a usable copy of {} yet", missing[0]));
         }
+        for (server, key_id) in status.missing_keys.iter().filter(|key| !keys.contains(*key)) {
+            tell(format_args!(
+                "  waiting for the key {} of {}, which does not give it: name a --notary that \
+                 knows it, or pin it with --keys",
+                Printable(key_id),
+                Printable(server)
+            ));
+        }
+        keys.clone_from(&status.missing_keys);
         let progress = (status.entries_fetched, status.events_fetched);
         if printed.replace(status.stage) != Some(status.stage) {
             let mut printer = Printer::new(json);

@@ -28,6 +28,11 @@ impl Keys {
         is_new
     }
 
+    /// Drops all keys of a server.
+    pub fn forget(&mut self, server: &str) {
+        self.0.remove(server);
+    }
+
     /// A server's key.
     pub fn get(&self, server: &str, key_id: &str) -> Option<&VerifyingKey> {
         self.0.get(server)?.get(key_id)

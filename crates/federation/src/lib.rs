@@ -6,6 +6,7 @@
 //! - [`Keyring`] learns other servers' keys, and only from sources that the operator chose.
 //! - [`Gossip`] is one room's gossipsub mesh, carried over the same port as everything else.
 
+mod addresses;
 mod client;
 mod error;
 mod gossip;
@@ -21,7 +22,7 @@ pub use client::{
 };
 pub use error::MatrixError;
 pub use gossip::{Gossip, MAX_MESSAGE_BYTES, Rumour, Validation};
-pub use keyring::{KeyDocument, KeyName, Keyring, RetiredKey, SaveDocument};
+pub use keyring::{KeyDocument, KeyName, Keyring, Lenders, RetiredKey, SaveDocument};
 pub use listener::{Limits, Listener, read_body};
 pub use name::ServerName;
 pub use signed::{Claim, Signed, Unchecked};

@@ -29,6 +29,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
+use crate::addresses::Addresses;
 use crate::{Identity, MatrixError};
 
 /// Connections that the kernel holds for us during a burst.
@@ -51,6 +52,8 @@ const CLOSING: Duration = Duration::from_secs(3);
 pub struct Limits {
     /// Open connections. Further ones wait in the kernel while idle ones are closed.
     pub connections: usize,
+    /// Open connections from one public address. Further ones are closed. 0 is no limit.
+    pub connections_per_address: usize,
     /// For the TLS handshake, and again for the first request's headers.
     pub header_timeout: Duration,
     /// For a request's body, plus a second for every 16 KiB of it that has arrived.
@@ -63,6 +66,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             connections: 512,
+            connections_per_address: 128,
             header_timeout: Duration::from_secs(10),
             body_timeout: Duration::from_secs(15),
             idle_timeout: Duration::from_secs(60),
@@ -108,6 +112,7 @@ impl Listener {
             tls: self.tls.map(|identity| TlsAcceptor::from(identity.0)),
             limits: self.limits,
             handlers: Arc::new(Semaphore::new(MAX_HANDLERS)),
+            addresses: Addresses::new(self.limits.connections_per_address),
             crowded: Notify::new(),
             made_room_at: Mutex::new(Instant::now()),
             stopping: CancellationToken::new(),
@@ -188,6 +193,7 @@ struct Shared {
     tls: Option<TlsAcceptor>,
     limits: Limits,
     handlers: Arc<Semaphore>,
+    addresses: Addresses,
     crowded: Notify,
     made_room_at: Mutex<Instant>,
     stopping: CancellationToken,
@@ -232,6 +238,8 @@ impl Shared {
     }
 
     async fn greet_quic(&self, connection: quinn::Connection) {
+        // Only the handshake proves the address. Counting before would let anybody use up another's.
+        let Some(_share) = self.addresses.admit(connection.remote_address().ip()) else { return };
         let (mut exchanges, mut active_at) = (FuturesUnordered::new(), Instant::now());
         loop {
             let idle = exchanges.is_empty();
@@ -254,6 +262,7 @@ impl Shared {
     }
 
     async fn greet(&self, stream: TcpStream, peer: SocketAddr) {
+        let Some(_share) = self.addresses.admit(peer.ip()) else { return };
         let _ = stream.set_nodelay(true);
         let Some(tls) = &self.tls else { return self.converse(stream, peer).await };
         if let Ok(Ok(stream)) = timeout(self.limits.header_timeout, tls.accept(stream)).await {

@@ -6,6 +6,7 @@
 //! rooms/HASH.db    one room's events and whatever was signed about them
 //! joins/HASH.db    the state at a join, until the room has been recomputed
 //! backup-keys.json from a backup: the keys that were known when it ended
+//! rebuilding       there from when a loss is noticed until every peer has been heard
 //! damaged/         files that failed a checksum, kept for the operator to look at or delete
 //! ```
 
@@ -65,8 +66,27 @@ impl Folder {
         Ok(files)
     }
 
+    /// Notes durably that this folder has lost something.
+    pub fn note_loss(&self) -> io::Result<()> {
+        fs::File::create(self.loss_file())?;
+        sync_folder_of(&self.loss_file())
+    }
+
+    pub fn has_loss(&self) -> bool {
+        self.loss_file().exists()
+    }
+
+    pub fn forget_loss(&self) -> io::Result<()> {
+        remove_if_there(&self.loss_file())
+    }
+
+    fn loss_file(&self) -> PathBuf {
+        self.0.join("rebuilding")
+    }
+
     /// Moves a damaged database out of the way, and leaves in its place what can still be trusted.
     pub fn repair(&self, file: &Path) -> io::Result<()> {
+        self.note_loss()?;
         // Until the last rename the damaged file stays where it is, so a crash only repeats this.
         let rescued = file.with_extension("rescued");
         remove_database(&rescued)?;

@@ -3,6 +3,7 @@
 use std::fs::{self, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rand::distr::{Alphanumeric, SampleString};
@@ -17,6 +18,12 @@ pub fn load_or_create_key(server: &str, path: &Path) -> Result<SigningKey> {
         Err(error) => Err(error.into()),
     }
     .with_context(|| format!("cannot use the signing key {}", path.display()))
+}
+
+/// Whether the key in this file was made within the last day.
+pub(crate) fn is_new(path: &Path) -> bool {
+    let age = fs::metadata(path).and_then(|file| file.modified()).map(|at| at.elapsed());
+    age.is_ok_and(|age| age.unwrap_or_default() < Duration::from_secs(24 * 3600))
 }
 
 /// Letters and digits that nobody has used before.

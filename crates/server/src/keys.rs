@@ -1,21 +1,26 @@
 //! Other servers' keys, kept across restarts. Certificates need them long after their events came.
 
+mod eviction;
+
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::{fs, io};
 
 use anyhow::{Context as _, Result};
 use parking_lot::Mutex;
 use roomstate_event::{Keys, SigningKey};
-use roomstate_federation::{Client, Keyring, now_ms};
+use roomstate_federation::{Client, KeyName, Keyring, Lenders, now_ms};
 use roomstate_store::Database;
 use tokio::sync::watch;
 
-use crate::Server;
+pub(crate) use self::eviction::keep_evicting;
 use crate::rooms::Context;
+use crate::{Server, Settings};
 
 const DOCUMENTS_SHELF: &str = "keys";
 const PINNED_SHELF: &str = "pinned";
 const RETIRED_SHELF: &str = "retired";
+const MAX_MISSING: usize = 256;
 
 /// A copy of the keyring's keys, made again only when more have been learnt.
 pub(crate) struct Snapshot(Mutex<(watch::Receiver<()>, Option<Arc<Keys>>)>);
@@ -26,7 +31,33 @@ impl Snapshot {
     }
 }
 
+/// Keys that were sought for a room's events and not found, each with that room's ID.
+#[derive(Default)]
+pub(crate) struct Missing(Mutex<BTreeSet<(String, KeyName)>>);
+
 impl Server {
+    /// The keys for want of which events of a room, or of any room, cannot be taken in.
+    pub fn missing_keys(&self, room_id: Option<&str>) -> Vec<KeyName> {
+        let mut missing = self.missing_keys.0.lock();
+        missing.retain(|(_, (server, key_id))| self.keyring().keys().get(server, key_id).is_none());
+        let in_room = missing.iter().filter(|(room, _)| room_id.is_none_or(|id| id == room));
+        Vec::from_iter(BTreeSet::from_iter(in_room.map(|(_, key)| key.clone())))
+    }
+
+    /// Seeks keys that a room's events need, and remembers those that cannot be found.
+    pub(crate) async fn seek_keys(&self, room_id: &str, keys: Vec<KeyName>, carrier: Option<&str>) {
+        let not_found = self.keyring().obtain(keys, carrier).await;
+        let mut missing = self.missing_keys.0.lock();
+        for (server, key_id) in not_found.into_iter().take(MAX_MISSING / 4) {
+            if missing.len() >= MAX_MISSING {
+                missing.pop_last();
+            }
+            if missing.insert((room_id.into(), (server.clone(), key_id.clone()))) {
+                tracing::warn!(room = room_id, server, key_id, "cannot find a signing key");
+            }
+        }
+    }
+
     /// The keys known now, for work that takes long. Holding the keyring's own guard that long
     /// would stall every request as soon as one more key is learnt.
     pub fn keys_snapshot(&self) -> Arc<Keys> {
@@ -60,12 +91,23 @@ pub(crate) fn open_keyring(context: &Context, client: Client) -> Result<Keyring>
     let keyring =
         Keyring::new(client, pinned, settings.federation.notaries.clone(), Box::new(save));
     retired.iter().for_each(|(key_id, expired_ms)| keyring.date_retirement(key_id, *expired_ms));
+    keyring.limit_spare_documents(settings.limits.stranger_keys_mib << 20);
     context.records.transact(|records| {
         records.each(DOCUMENTS_SHELF, |name, json| {
             keyring.restore(&String::from_utf8_lossy(name), &String::from_utf8_lossy(json));
         })
     })?;
     Ok(keyring)
+}
+
+/// Whoever names notaries has chosen whom to believe about keys, and borrows from nobody else.
+pub(crate) fn lenders(settings: &Settings, own_key_is_new: bool) -> Result<Lenders> {
+    if !settings.federation.borrow_keys || !settings.federation.notaries.is_empty() {
+        return Ok(Lenders::default());
+    }
+    let threshold = settings.witnesses.policy()?.map_or(1, |policy| policy.threshold());
+    let (peers, witnesses) = (settings.peers.clone(), settings.witnesses.servers.clone());
+    Ok(Lenders { peers, witnesses, threshold, own_key_is_new })
 }
 
 /// Adds to the keys that have ever been pinned here, and returns them all. Where two disagree,
@@ -94,6 +136,11 @@ fn retire(records: &mut Database, keys: &Keys, own: &SigningKey) -> io::Result<V
         retired.push((id.into(), expired_ms));
     }
     Ok(retired)
+}
+
+fn pinned(records: &mut Database) -> io::Result<Keys> {
+    let stored = records.get(PINNED_SHELF, b"")?.unwrap_or_else(|| b"{}".into());
+    Keys::from_json(&stored).map_err(io::Error::other)
 }
 
 fn add_missing(keys: &mut Keys, more: &Keys) {

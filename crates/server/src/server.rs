@@ -28,6 +28,7 @@ pub struct Server {
     client: Client,
     keyring: Keyring,
     pub(crate) keys_snapshot: keys::Snapshot,
+    pub(crate) missing_keys: keys::Missing,
     pub(crate) history_streams: Arc<Semaphore>,
     /// One at a time: a second would get a frozen file from before it was asked for.
     pub(crate) backups: Arc<Semaphore>,
@@ -86,9 +87,11 @@ impl Server {
         let key = identity::load_or_create_key(&settings.name, &key_file)?;
         let client = Client::new(key, &ClientSettings { carrier, ..client_settings(settings) })?;
         let keyring = keys::open_keyring(&context, client.clone())?;
+        keyring.borrow_from(keys::lenders(settings, identity::is_new(&key_file))?);
         let convictions = witness::Convictions::load(&context.records, &keyring.keys())?;
         Ok(Arc::new(Self {
             keys_snapshot: keys::Snapshot::new(&keyring),
+            missing_keys: keys::Missing::default(),
             history_streams: Arc::new(Semaphore::new(proving::MAX_HISTORY_STREAMS)),
             backups: Arc::new(Semaphore::new(1)),
             keyring,
@@ -129,6 +132,7 @@ impl Server {
         let settings = self.settings();
         let limits = roomstate_federation::Limits {
             connections: settings.limits.connections,
+            connections_per_address: settings.limits.connections_per_address,
             ..Default::default()
         };
         let bind = |address, tls| {
@@ -188,6 +192,7 @@ impl Server {
         self.spawn(self.clone().keep_releasing());
         self.spawn(self.clone().keep_seeking_keys());
         self.spawn(self.keyring.clone().keep_stapled());
+        self.spawn(keys::keep_evicting(self.clone()));
         sync::start(self);
         matrix::start(self);
     }
@@ -241,7 +246,7 @@ impl Server {
 
     /// Whether the list of rooms is known to be complete.
     pub fn has_surveyed(&self) -> bool {
-        self.surveyed.load(Ordering::Acquire)
+        self.surveyed.load(Ordering::Acquire) && !self.is_rebuilding()
     }
 
     /// Whether every room is loaded and caught up, but for those that are still being joined.

@@ -66,6 +66,8 @@ pub struct FederationSettings {
     pub quic: bool,
     /// Servers that are trusted to vouch for other servers' keys.
     pub notaries: Vec<String>,
+    /// Whether, without notaries, peers and witnesses may vouch for a vanished server's keys.
+    pub borrow_keys: bool,
 }
 
 /// The `[witnesses]` table.
@@ -84,6 +86,8 @@ pub struct WitnessSettings {
 pub struct Limits {
     /// Open connections, on each of the two addresses.
     pub connections: usize,
+    /// Open connections from one public IPv4 address or IPv6 /64. 0 means no limit.
+    pub connections_per_address: usize,
     /// Rooms that the server holds.
     pub rooms: usize,
     /// Rooms that get a gossip mesh, with connections of its own. The others only compare and pull.
@@ -96,10 +100,14 @@ pub struct Limits {
     pub stranger_waiting_mib: usize,
     /// Waiting events from all such servers together.
     pub all_strangers_waiting_mib: usize,
+    /// Key documents of servers that have no event here.
+    pub stranger_keys_mib: usize,
     /// Events from the operator and `peers` that wait for a key or for their create event.
     pub parked_mib: usize,
     /// How long an acknowledgement may wait for its copies.
     pub copy_timeout_ms: u64,
+    /// How long a server whose disk has lost something waits to hear from all of its `peers`.
+    pub rebuild_wait_s: u64,
 }
 
 /// The `[log]` table.
@@ -248,6 +256,7 @@ impl Default for FederationSettings {
             proxy: None,
             quic: true,
             notaries: Vec::new(),
+            borrow_keys: true,
         }
     }
 }
@@ -256,14 +265,17 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             connections: 2048,
+            connections_per_address: 128,
             rooms: 10_000,
             gossip_rooms: 128,
             room_queue: 4096,
             intake_events: 8192,
             stranger_waiting_mib: 4,
             all_strangers_waiting_mib: 64,
+            stranger_keys_mib: 32,
             parked_mib: 256,
             copy_timeout_ms: 5000,
+            rebuild_wait_s: 600,
         }
     }
 }

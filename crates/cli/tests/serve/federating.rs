@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::harness::{Node, eventually, lines, resolve, room_path};
 
 /// Servers that are not started yet. Each lists those as its peers for which `lists` says so.
-fn federation(size: usize, keys: &Keys, lists: impl Fn(usize, usize) -> bool) -> Vec<Node> {
+pub fn federation(size: usize, keys: &Keys, lists: impl Fn(usize, usize) -> bool) -> Vec<Node> {
     let nodes: Vec<_> = (0..size).map(|_| Node::new().with_keys(keys)).collect();
     let names: Vec<_> = nodes.iter().map(|node| node.name.clone()).collect();
     let introduce = |(own, node): (usize, Node)| {
@@ -22,12 +22,12 @@ fn federation(size: usize, keys: &Keys, lists: impl Fn(usize, usize) -> bool) ->
     nodes.into_iter().enumerate().map(introduce).collect()
 }
 
-fn through(network: &Network, node: Node) -> Node {
+pub fn through(network: &Network, node: Node) -> Node {
     let proxy = network.connect(&node.name).unwrap();
     node.with("--set", &proxy)
 }
 
-fn start(nodes: impl IntoIterator<Item = Node>) -> Vec<Node> {
+pub fn start(nodes: impl IntoIterator<Item = Node>) -> Vec<Node> {
     let nodes: Vec<_> = nodes.into_iter().map(Node::started).collect();
     nodes.iter().for_each(Node::wait_until_ready);
     nodes
@@ -55,7 +55,7 @@ pub fn assert_converge(nodes: &[Node], events: &[Pdu]) {
     }
 }
 
-fn metric(node: &Node, name: &str) -> u64 {
+pub fn metric(node: &Node, name: &str) -> u64 {
     let text = String::from_utf8(node.get("/metrics").bytes).unwrap();
     let line = text.lines().find(|line| line.starts_with("roomstate_") && line.contains(name));
     line.map_or(0, |line| line.rsplit(' ').next().unwrap().parse().unwrap())
@@ -195,7 +195,9 @@ fn a_lost_copy_of_a_waiting_event_is_made_again_when_its_holder_comes_back_in_re
     let room = hostile::room(13, RoomVersion::V12);
     let network = Network::new(|_, _| Duration::ZERO).unwrap();
     let nodes = federation(3, &room.keys, |_, _| true);
-    let mut nodes = start(nodes.into_iter().map(|node| through(&network, node)));
+    // As when a rebuild has given up waiting for a peer.
+    let nodes = nodes.into_iter().map(|node| node.with("--set", "limits.rebuild_wait_s=0"));
+    let mut nodes = start(nodes.map(|node| through(&network, node)));
     nodes[0].save(&room.pdus[..1]);
     assert_converge(&nodes, &room.pdus[..1]);
     let (waiting, parked) = (&room.pdus[9], &hostile::room(14, RoomVersion::V12).pdus[9]);
@@ -214,7 +216,8 @@ fn a_lost_copy_of_a_waiting_event_is_made_again_when_its_holder_comes_back_in_re
 
 #[test]
 fn a_wiped_server_does_not_deny_a_room_whose_creator_is_out_of_reach() {
-    let mut nodes = start(federation(3, &Keys::default(), |_, _| true));
+    let nodes = federation(3, &Keys::default(), |_, _| true).into_iter();
+    let mut nodes = start(nodes.map(|node| node.with("--set", "federation.borrow_keys=false")));
     let room_id = nodes[0].create_room(json!({"creator": nodes[0].user("ada")}));
     let current = room_path(&room_id, "state");
     eventually(|| nodes.iter().all(|node| node.get(&current).status == 200));

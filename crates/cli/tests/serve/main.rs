@@ -10,6 +10,7 @@ mod joining;
 mod maintaining;
 mod operating;
 mod proving;
+mod rebuilding;
 mod rogue;
 mod saving;
 mod settling;

@@ -88,6 +88,8 @@ impl Keyring {
             })
             .await;
         self.drop_known(&mut wanted);
+        self.borrow(&wanted).await;
+        self.drop_known(&mut wanted);
         wanted
     }
 
@@ -158,23 +160,31 @@ impl Keyring {
     /// only a notary's signature on a document counts.
     pub(super) async fn ask(&self, server: &str, path: &str, wanted: &[KeyName]) {
         for batch in wanted.chunks(MAX_QUERIED_SERVERS) {
-            let mut query = Query { server_keys: BTreeMap::new() };
-            for (name, key_id) in batch {
-                let criteria = query.server_keys.entry(name.clone()).or_default();
-                criteria.insert(key_id.clone(), Criteria::default());
-            }
-            let request = self.0.client.post(server, path).json(&query);
-            let answer = match async { request.send().await?.json::<ServerKeys>().await }.await {
-                Ok(answer) => answer,
-                Err(error) => return tracing::debug!(server, %error, "cannot query keys"),
-            };
-            let documents =
-                answer.server_keys.iter().filter_map(|raw| KeyDocument::parse(raw.get()));
-            for document in documents.filter(|d| query.server_keys.contains_key(d.server())) {
+            let Some(documents) = self.query(server, path, batch).await else { return };
+            for document in documents {
                 self.offer(&document).await;
                 tokio::task::coop::consume_budget().await;
             }
         }
+    }
+
+    /// What a server gives as the documents of the `wanted` servers, if it answers.
+    pub(super) async fn query(
+        &self,
+        server: &str,
+        path: &str,
+        wanted: &[KeyName],
+    ) -> Option<Vec<KeyDocument>> {
+        let mut query = Query { server_keys: BTreeMap::new() };
+        for (name, key_id) in wanted {
+            let criteria = query.server_keys.entry(name.clone()).or_default();
+            criteria.insert(key_id.clone(), Criteria::default());
+        }
+        let request = self.0.client.post(server, path).json(&query);
+        let answer = async { request.send().await?.json::<ServerKeys>().await }.await;
+        let answer = answer.inspect_err(|error| tracing::debug!(server, %error, "no keys")).ok()?;
+        let documents = answer.server_keys.iter().filter_map(|raw| KeyDocument::parse(raw.get()));
+        Some(documents.filter(|it| query.server_keys.contains_key(it.server())).collect())
     }
 
     /// Our notaries. Several servers may share one list, so it can name this one.

@@ -2,26 +2,28 @@
 //!
 //! A key comes from the pinned file, from its own server, or with the signature of one of our
 //! own notaries. Who *delivers* a notary-signed document does not matter, so such documents
-//! travel with requests and events. Nothing else is believed, and no key is ever replaced.
+//! travel with requests and events. Without notaries, a vanished server's keys are [borrowed](Lenders).
+//! Nothing else is believed, and no key is ever replaced.
 
+mod archive;
+mod borrow;
 mod document;
 mod fetch;
 mod notary;
 
-use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use roomstate_event::{Keys, VerifyingKey};
 use tokio::sync::watch;
 
+use self::archive::{Archive, Filed, Put};
+pub use self::borrow::Lenders;
 pub use self::document::{KeyDocument, RetiredKey};
 use self::fetch::Fetches;
 use crate::{Client, now_ms};
 
-/// Limits on what strangers can make us remember. Pinned keys do not count.
-const MAX_REMEMBERED_BYTES: usize = 32 << 20;
-const MAX_DOCUMENTS_PER_SERVER: usize = 32;
 const NOTARISED: &str = "notarised";
 
 /// A server name and a key ID.
@@ -38,6 +40,7 @@ pub struct Keyring(Arc<Inner>);
 struct Inner {
     client: Client,
     notaries: Vec<String>,
+    lenders: OnceLock<Lenders>,
     keys: RwLock<Keys>,
     /// By ID, when our own earlier keys went out of use.
     retirements: Mutex<HashMap<String, i64>>,
@@ -47,19 +50,6 @@ struct Inner {
     fetches: Mutex<Fetches>,
     save: SaveDocument,
     learnt: watch::Sender<()>,
-}
-
-/// The documents that the keys came in.
-#[derive(Default)]
-struct Archive {
-    by_server: HashMap<String, Vec<Filed>>,
-    retired: HashSet<KeyName>,
-    bytes: usize,
-}
-
-struct Filed {
-    name: String,
-    document: KeyDocument,
 }
 
 impl Keyring {
@@ -75,6 +65,7 @@ impl Keyring {
         Self(Arc::new(Inner {
             client,
             notaries,
+            lenders: OnceLock::new(),
             keys: RwLock::new(pinned),
             retirements: Mutex::default(),
             archive: Mutex::default(),
@@ -94,7 +85,7 @@ impl Keyring {
     /// Takes back what was given to the [`SaveDocument`] hook, without checking it again.
     pub fn restore(&self, name: &str, json: &str) {
         if let Some(document) = KeyDocument::parse(json) {
-            self.file(name.to_owned(), document, |_, _| ());
+            self.file(name.to_owned(), document, true);
         }
     }
 
@@ -166,7 +157,7 @@ impl Keyring {
 
     fn documents(&self, server: &str, wanted: impl Fn(&Filed) -> bool) -> Vec<KeyDocument> {
         let archive = self.0.archive.lock();
-        let filed = archive.by_server.get(server).into_iter().flatten();
+        let filed = archive.of(server).iter();
         filed.filter(|filed| wanted(filed)).map(|filed| filed.document.clone()).collect()
     }
 
@@ -176,10 +167,10 @@ impl Keyring {
         let ids: Vec<&str> = document.keys().iter().map(|listed| &*listed.id).collect();
         let source = if notarised { NOTARISED } else { "direct" };
         let name = format!("{} {} {source}", document.server(), ids.join(","));
-        document.is_self_signed() && self.file(name, document.clone(), &self.0.save)
+        document.is_self_signed() && self.file(name, document.clone(), false)
     }
 
-    fn file(&self, name: String, document: KeyDocument, save: impl Fn(&str, &str)) -> bool {
+    fn file(&self, name: String, document: KeyDocument, was_saved: bool) -> bool {
         let (server, mut archive) = (document.server(), self.0.archive.lock());
         let contradicts = |listed: &document::ListedKey| {
             self.key(server, &listed.id).is_some_and(|known| known != listed.key)
@@ -188,8 +179,9 @@ impl Keyring {
             tracing::warn!(server, "ignored a key document that gives a known key ID a new key");
             return false;
         }
-        match archive.put(&name, &document) {
-            Put::Stored => save(&name, document.json()),
+        match archive.put(&name, &document, was_saved) {
+            Put::Stored if was_saved => {}
+            Put::Stored => (self.0.save)(&name, document.json()),
             Put::NothingNew => return true,
             Put::Full => return false,
         }
@@ -202,36 +194,5 @@ impl Keyring {
         drop(keys);
         self.0.learnt.send_replace(());
         true
-    }
-}
-
-enum Put {
-    Stored,
-    NothingNew,
-    Full,
-}
-
-impl Archive {
-    fn put(&mut self, name: &str, document: &KeyDocument) -> Put {
-        let server = document.server();
-        let held = self.by_server.get(server).map_or(&[][..], Vec::as_slice);
-        let replaced = held.iter().position(|filed| filed.name == name);
-        let older = replaced.map(|place| &held[place].document);
-        if older.is_some_and(|older| older.valid_until_ms() >= document.valid_until_ms()) {
-            return Put::NothingNew;
-        }
-        let bytes = self.bytes + document.json().len() - older.map_or(0, |old| old.json().len());
-        if bytes > MAX_REMEMBERED_BYTES || older.is_none() && held.len() >= MAX_DOCUMENTS_PER_SERVER
-        {
-            tracing::warn!(server, "no room for another key document");
-            return Put::Full;
-        }
-        self.bytes = bytes;
-        let retired = document.keys().iter().filter(|listed| listed.retired);
-        self.retired.extend(retired.map(|listed| (server.to_owned(), listed.id.clone())));
-        let held = self.by_server.entry(server.to_owned()).or_default();
-        held.retain(|filed| filed.name != name);
-        held.push(Filed { name: name.to_owned(), document: document.clone() });
-        Put::Stored
     }
 }

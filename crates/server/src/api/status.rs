@@ -6,6 +6,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use roomstate_federation::MatrixError;
+use serde_json::json;
 
 use super::Error;
 use crate::{RoomHandle, Server, errors};
@@ -17,13 +18,21 @@ pub(super) async fn health() -> &'static str {
 }
 
 /// Whether every room is loaded and caught up
+///
+/// If not, `awaited_peers` are those that may hold what this server's disk has lost, and
+/// `missing_keys` are the signing keys that hold up a room, as pairs of server and key ID.
 #[utoipa::path(get, path = "/ready", responses((status = 200, body = String), (status = 503, body = Error)))]
 pub(super) async fn ready(State(server): State<Arc<Server>>) -> Result<&'static str, MatrixError> {
     if server.is_ready() {
-        Ok("OK")
-    } else {
-        Err(errors::unavailable("loading, or catching up with peers"))
+        return Ok("OK");
     }
+    let (peers, keys) = (server.awaited_peers(), server.missing_keys(None));
+    let reason = match (peers.is_empty(), keys.is_empty()) {
+        (_, false) => "signing keys cannot be found: pin them with `keys`, or name a notary",
+        (false, _) => "this disk has lost something, and some peers have yet to hand it back",
+        _ => "loading, or catching up with peers",
+    };
+    Err(errors::unavailable(reason).with("awaited_peers", peers).with("missing_keys", json!(keys)))
 }
 
 /// Prometheus metrics
@@ -37,6 +46,8 @@ pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoRespo
     metrics.parked_events.set(server.parked.len() as i64);
     metrics.peers.set(server.peers().ranked().len() as i64);
     metrics.convicted_servers.set(server.witnessing.convictions.all().len() as i64);
+    metrics.awaited_peers.set(server.awaited_peers().len() as i64);
+    metrics.missing_keys.set(server.missing_keys(None).len() as i64);
     metrics.ready.set(server.is_ready().into());
     let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     ([(header::CONTENT_TYPE, kind)], metrics.encode())

@@ -6,6 +6,20 @@ use parking_lot::Mutex;
 
 use crate::settings::Limits;
 
+/// What a server that is in the room may leave whatever the others have taken. The largest event fits.
+const RESERVED_BYTES: usize = 128 << 10;
+
+/// How good a stranger's claim to room is.
+#[derive(Clone, Copy)]
+pub(crate) enum Claim {
+    /// Nothing is known of it.
+    Unknown,
+    /// It has events in the room already, so fake servers must not be able to shut it out.
+    Member,
+    /// Its event was acknowledged earlier. It is too late to refuse.
+    Saved,
+}
+
 /// Servers are free to make, so there is a bound on all of them as well as on each.
 pub(crate) struct Allowance {
     bytes_each: usize,
@@ -28,11 +42,16 @@ impl Allowance {
         }
     }
 
-    /// Takes from a stranger's allowance, if there is that much left or it is to be done `anyway`.
-    pub fn charge(&self, stranger: &str, bytes: usize, anyway: bool) -> bool {
+    /// Takes from a stranger's allowance, if its claim goes that far.
+    pub fn charge(&self, stranger: &str, bytes: usize, claim: Claim) -> bool {
         let mut used = self.used.lock();
         let own = used.by_server.get(stranger).copied().unwrap_or(0) + bytes;
-        let fits = anyway || own <= self.bytes_each && used.together + bytes <= self.bytes_together;
+        let is_left = used.together + bytes <= self.bytes_together;
+        let fits = match claim {
+            Claim::Unknown => own <= self.bytes_each && is_left,
+            Claim::Member => own <= self.bytes_each && (is_left || own <= RESERVED_BYTES),
+            Claim::Saved => true,
+        };
         if fits {
             used.by_server.insert(stranger.into(), own);
             used.together += bytes;

@@ -20,7 +20,7 @@ use roomstate_room::{Inserted, RoomError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast};
 
-pub(crate) use self::allowance::Allowance;
+pub(crate) use self::allowance::{Allowance, Claim};
 pub(crate) use self::parked::{Parked, Wanting};
 use self::screen::Screened;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, Settings, errors};

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::Notify;
 
-use super::{Outcomes, Saved, Source};
+use super::{Claim, Outcomes, Saved, Source};
 use crate::errors;
 use crate::rooms::Context;
 
@@ -80,7 +80,7 @@ impl Parked {
                     split(stored).and_then(|(line, _)| serde_json::from_slice::<Entry>(line).ok());
                 if let (Ok(name), Some(entry)) = (name.try_into(), entry) {
                     if let Some(stranger) = &entry.stranger {
-                        context.allowance.charge(stranger, entry.bytes, true);
+                        context.allowance.charge(stranger, entry.bytes, Claim::Saved);
                     }
                     index.insert(name, entry);
                 }
@@ -134,7 +134,7 @@ impl Parked {
 
     fn charge(&self, index: &Index, entry: &Entry) -> bool {
         match &entry.stranger {
-            Some(stranger) => self.context.allowance.charge(stranger, entry.bytes, false),
+            Some(stranger) => self.context.allowance.charge(stranger, entry.bytes, Claim::Unknown),
             None => {
                 index.trusted_bytes + entry.bytes <= self.context.settings.limits.parked_mib << 20
             }

@@ -260,6 +260,7 @@ impl Joiner<'_> {
             missing: Vec::new(),
             entries_fetched: 0,
             events_fetched: 0,
+            missing_keys: Vec::new(),
             elapsed_ms: 0,
             error: None,
         };

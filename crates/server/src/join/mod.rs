@@ -141,6 +141,20 @@ impl Server {
         Ok(status::follow(saved.status, progress, until))
     }
 
+    /// For a server that is about to leave for good. Nobody can check its join without its key.
+    pub async fn leave_key_behind(&self, room_id: &str) {
+        let Some(saved) = self.joins.get(room_id).ok().and_then(|join| join.saved()) else {
+            return;
+        };
+        let settings = self.settings();
+        let mut keepers =
+            [&settings.federation.notaries[..], &settings.witnesses.servers, &saved.residents]
+                .concat();
+        keepers.sort_unstable();
+        keepers.dedup();
+        self.keyring().leave_own_key_with(&keepers).await;
+    }
+
     /// Takes up the joins that a restart has interrupted.
     pub(crate) fn resume_joins(self: &Arc<Self>) -> Result<(), MatrixError> {
         for saved in stored_joins(self.records())? {

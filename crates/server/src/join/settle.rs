@@ -26,7 +26,8 @@ pub(super) async fn run(
     let sender = join.status().map(|status| status.sender).unwrap_or_default();
     // A server that has never met a peer takes its disk to be complete when it restarts.
     server.peers().met(&sender).await?;
-    let room = server.hold_room(signed_create(server, verified).await, Standing::Joining).await?;
+    let room =
+        server.hold_room(signed_create(server, join, verified).await, Standing::Joining).await?;
     let is_behind = room.summary().standing != Standing::Current;
     room.set_unhurried(is_behind && verified.finding.entries >= LARGE_STATE);
     let residents =
@@ -36,7 +37,10 @@ pub(super) async fn run(
     let at = verified.finding.at.clone();
     let recomputed = loop {
         let summary = room.summary();
-        join.update(|saved| saved.status.events_fetched = summary.resolved as u64);
+        join.update(|saved| {
+            saved.status.events_fetched = summary.resolved as u64;
+            saved.status.missing_keys = server.missing_keys(Some(room.room_id()));
+        });
         if summary.standing == Standing::Current {
             room.set_unhurried(false);
             // Whoever we pulled from may lack the join, or have it only redacted.
@@ -63,23 +67,25 @@ pub(super) async fn run(
         .await;
         return Ok(());
     }
+    join.update(|saved| saved.status.missing_keys.clear());
     join.reach(server, Stage::Resident).await
 }
 
 /// A copy of the create event with a good signature. Stage 1 has checked only its ID.
-async fn signed_create(server: &Arc<Server>, verified: &Verified) -> Pdu {
+async fn signed_create(server: &Arc<Server>, join: &Join, verified: &Verified) -> Pdu {
     let (mut copy, mut residents) = (verified.create.clone(), verified.residents.iter().cycle());
     loop {
         let resident = residents.next().map(String::as_str);
         let checked = copy.verify(&server.keyring().keys());
         if let Err(SignatureError::UnknownKey { server: origin, key_id }) = checked {
-            server.keyring().obtain(vec![(origin, key_id)], resident).await;
+            server.seek_keys(copy.room_id(), vec![(origin, key_id)], resident).await;
         }
         if copy.verify(&server.keyring().keys()).is_ok() && (copy.is_whole() || !copy.needs_whole())
         {
             return copy;
         }
         tracing::warn!(room = copy.room_id(), "the create event's signature cannot be checked yet");
+        join.update(|saved| saved.status.missing_keys = server.missing_keys(Some(copy.room_id())));
         sleep(PAUSE).await;
         if let Ok(welcome) =
             attempt::send(server, resident.unwrap_or_default(), &verified.join).await

@@ -2,7 +2,7 @@
 
 use futures::{Stream, StreamExt, stream};
 use roomstate_event::{EventId, Pdu};
-use roomstate_federation::MatrixError;
+use roomstate_federation::{KeyName, MatrixError};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::sync::watch;
@@ -97,6 +97,11 @@ pub struct JoinStatus {
     pub entries_fetched: u64,
     /// The progress of stage 3.
     pub events_fetched: u64,
+    /// Signing keys that stage 3 cannot pass without, as pairs of server and key ID. Their servers
+    /// do not give them, and nobody whom this server trusts does. It goes on asking.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Vec<String>>)]
+    pub missing_keys: Vec<KeyName>,
     /// Since the join began, or since the restart that took it up again.
     pub elapsed_ms: u64,
     /// Why the join cannot go on, or what has shown stage 1 to be wrong.
@@ -129,6 +134,7 @@ impl JoinStatus {
             events: Vec::new(),
             entries_fetched: 0,
             events_fetched: 0,
+            missing_keys: Vec::new(),
             elapsed_ms: 0,
             error: None,
         }

@@ -13,6 +13,7 @@ use super::crowd::Crowd;
 use super::draft::Parents;
 use super::ripe::Ripe;
 use super::{Context, Standing, Summary};
+use crate::intake::Claim;
 use crate::notes::Origins;
 use crate::{errors, matrix, sync};
 
@@ -116,7 +117,12 @@ impl LiveRoom {
             return self.room.insert(event).map(Some);
         }
         let bytes = event.to_json().len();
-        let charge = |room: &Self| room.context.allowance.charge(stranger, bytes, anyway);
+        let claim = match anyway {
+            true => Claim::Saved,
+            false if self.room.has_heard_of(stranger) => Claim::Member,
+            false => Claim::Unknown,
+        };
+        let charge = |room: &Self| room.context.allowance.charge(stranger, bytes, claim);
         if !charge(self) {
             self.settle_with_strangers();
             if !charge(self) {

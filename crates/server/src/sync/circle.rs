@@ -11,7 +11,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
-use super::contacts::{Contacts, MAX_VISITS, Outcome, Visit};
+use super::contacts::{Contacts, MAX_CONTACTS, MAX_VISITS, Outcome, Visit};
 use super::{missing, pull, spread};
 use crate::{LiveRoom, Priority, RoomHandle, Server, Standing};
 
@@ -277,6 +277,15 @@ impl Rounds {
     fn is_level(&self, waited: Duration) -> bool {
         let mut contacts = self.circle.contacts.lock();
         if !contacts.caught_up(waited) {
+            return false;
+        }
+        // A peer that has answered here may be about to say that our disk has gone back.
+        let Self { server, .. } = self;
+        let may_know_more = |name: &String| {
+            server.peers().is_configured(name) && !server.sync.marks.has_examined(name)
+        };
+        let is_in_doubt = || contacts.answering(MAX_CONTACTS).iter().any(may_know_more);
+        if !server.has_surveyed() && (is_in_doubt() || server.is_rebuilding()) {
             return false;
         }
         if contacts.level_with_a_resident() {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use rand::seq::IteratorRandom;
 
 /// The same in a federation of any size, so connections and traffic are too.
-const MAX_CONTACTS: usize = 64;
+pub(super) const MAX_CONTACTS: usize = 64;
 /// Contacts that once answered and no longer do may be the far side of a partition. Nobody on our
 /// side will name them again, so this many are kept for as long as it lasts.
 const MAX_LOST: usize = 16;

@@ -8,21 +8,23 @@ mod backfill;
 pub mod chunk;
 mod circle;
 mod contacts;
+mod marks;
 mod missing;
 mod protocol;
 mod pull;
 mod readers;
+mod rebuild;
 mod sources;
 mod spread;
 mod survey;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, SetOnce};
 
 pub(crate) use self::backfill::Backfill;
 pub use self::circle::Circle;
@@ -51,6 +53,10 @@ pub(crate) struct Syncing {
     /// A configured peer that has asked about a room that we do not hold.
     mentioned_by: Mutex<Option<String>>,
     mention: Notify,
+    marks: marks::Marks,
+    /// The peers that a rebuild has yet to hear, and whether it has stopped waiting for them.
+    awaited: Mutex<BTreeSet<String>>,
+    gave_up: SetOnce<()>,
 }
 
 impl Syncing {
@@ -65,6 +71,9 @@ impl Syncing {
             epoch: rand::random(),
             mentioned_by: Mutex::default(),
             mention: Notify::new(),
+            marks: marks::Marks::default(),
+            awaited: Mutex::default(),
+            gave_up: SetOnce::new(),
         }
     }
 
@@ -101,6 +110,7 @@ pub(crate) fn routes() -> Router<AppState> {
 
 pub(crate) fn start(server: &Arc<Server>) {
     server.spawn(survey::keep_surveying(server.clone()));
+    server.spawn(rebuild::keep_rebuilding(server.clone()));
     server.spawn(spread::keep_spreading_own(server.clone()));
     server.spawn(keep_starting_circles(server.clone()));
 }

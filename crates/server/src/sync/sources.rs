@@ -138,7 +138,7 @@ impl Server {
         }
         let (mut keys, unknown) = self.keys_for(&events);
         if !unknown.is_empty() {
-            self.keyring().obtain(unknown, Some(carrier)).await;
+            self.seek_keys(events[0].room_id(), unknown, Some(carrier)).await;
             keys = self.keys_for(&events).0;
         }
         // The turn goes with the work, which runs on even if our caller does not wait for it.

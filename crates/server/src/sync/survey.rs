@@ -16,6 +16,7 @@ use serde_json::value::RawValue;
 use tokio::time::{sleep, timeout};
 
 use super::contacts::{Outcome, caught_up};
+use super::marks::Mark;
 use crate::{AppState, Priority, Server, Standing};
 
 const PATH: &str = "/_roomstate/v1/rooms";
@@ -37,6 +38,9 @@ struct PageQuery {
     after: String,
     /// The `version` that the asker last saw. While that is current, there is nothing to list.
     seen: u64,
+    /// The asker's new [`Mark`].
+    run: Option<u32>,
+    tick: Option<u64>,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -45,6 +49,8 @@ struct Page {
     next: Option<String>,
     version: u64,
     surveyed: bool,
+    /// The last mark that the asker left here.
+    mark: Option<Mark>,
 }
 
 pub(super) async fn keep_surveying(server: Arc<Server>) {
@@ -95,13 +101,20 @@ async fn survey_at_start(server: &Arc<Server>) {
     server.mark_surveyed();
 }
 
-async fn recover_from(server: &Arc<Server>, peer: &str) -> Outcome {
+pub(super) async fn recover_from(server: &Arc<Server>, peer: &str) -> Outcome {
     let recovered = async {
         let page = survey(server, peer, 0, Standing::Behind).await?;
         server.reclaim_copies(peer).await.map(|()| page)
     };
     match recovered.await {
-        Ok(page) => Outcome::Level { caught_up: page.surveyed },
+        Ok(Page { version, surveyed, .. }) => {
+            // Only now that its mark has been examined may it be given this run's.
+            let (marked, peer) = (server.clone(), peer.to_owned());
+            server.spawn(async move {
+                let _ = survey(&marked, &peer, version, Standing::Behind).await;
+            });
+            Outcome::Level { caught_up: surveyed }
+        }
         Err(error) => {
             tracing::debug!(peer, %error, "cannot ask for rooms");
             Outcome::Unreachable
@@ -117,11 +130,14 @@ async fn survey(
     standing: Standing,
 ) -> Result<Page, ClientError> {
     let (mut after, mut first_version, mut complete) = (String::new(), None, true);
+    let mark = server.mark_for(peer).await.map_err(ClientError::Refused)?;
+    let mark = mark.map(|Mark { run, tick }| format!("&run={run}&tick={tick}")).unwrap_or_default();
     for _ in 0..=server.settings().limits.rooms / ROOMS_PER_PAGE + 1 {
         let request =
-            server.client().get(peer, format!("{PATH}?seen={seen}&after={}", escape(&after)));
+            server.client().get(peer, format!("{PATH}?seen={seen}&after={}{mark}", escape(&after)));
         let request = request.timeout(TIMEOUT).max_response_bytes(MAX_PAGE_BYTES);
         let mut page: Page = request.send().await?.json().await?;
+        server.examine(peer, page.mark).await.map_err(ClientError::Refused)?;
         page.version = *first_version.get_or_insert(page.version);
         let mut creates: Vec<_> = page.creates.iter().filter_map(|it| parse_create(it)).collect();
         creates.retain(|create| server.rooms.get(create.room_id()).is_none());
@@ -169,7 +185,7 @@ fn parse_create(json: &RawValue) -> Option<Pdu> {
 /// Lists the rooms that the asker may read: for a configured peer, all of them.
 async fn serve_rooms(
     State(server): State<Arc<Server>>,
-    Query(PageQuery { after, seen }): Query<PageQuery>,
+    Query(PageQuery { after, seen, run, tick }): Query<PageQuery>,
     Signed { origin, .. }: Signed,
 ) -> Result<Json<Page>, MatrixError> {
     let (mut rooms, mut creates, mut next) = (server.rooms(), Vec::new(), None);
@@ -177,6 +193,8 @@ async fn serve_rooms(
     let configured = server.peers().is_configured(&origin);
     let version =
         if configured { u64::from(server.sync.epoch) << 20 | rooms.len() as u64 } else { 0 };
+    let new = run.zip(tick).map(|(run, tick)| Mark { run, tick });
+    let mark = if configured { server.swap_mark(origin.clone(), new).await? } else { None };
     rooms.retain(|room| room.room_id() > after.as_str() && (version == 0 || version != seen));
     for room in rooms {
         if configured || room.run_for(&origin, Priority::Bulk, |_| Ok(())).await.is_ok() {
@@ -187,5 +205,5 @@ async fn serve_rooms(
             break;
         }
     }
-    Ok(Json(Page { creates, next, version, surveyed: server.has_surveyed() }))
+    Ok(Json(Page { creates, next, version, surveyed: server.has_surveyed(), mark }))
 }

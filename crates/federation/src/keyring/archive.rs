@@ -1,0 +1,137 @@
+//! The documents that keys came in, and how much room strangers may take up with them.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashSet};
+
+use super::{KeyDocument, KeyName, Keyring};
+
+const MAX_DOCUMENTS_PER_SERVER: usize = 32;
+const DEFAULT_MAX_SPARE_BYTES: usize = 32 << 20;
+
+pub(super) struct Archive {
+    by_server: BTreeMap<String, Held>,
+    pub retired: HashSet<KeyName>,
+    /// The size of the documents that are not known to be needed, and its limit.
+    spare_bytes: usize,
+    max_spare_bytes: usize,
+    arrivals: u64,
+}
+
+#[derive(Default)]
+struct Held {
+    documents: Vec<Filed>,
+    is_needed: bool,
+    arrival: u64,
+}
+
+pub(super) struct Filed {
+    pub name: String,
+    pub document: KeyDocument,
+}
+
+pub(super) enum Put {
+    Stored,
+    NothingNew,
+    Full,
+}
+
+impl Keyring {
+    /// Limits the documents of servers that are not [needed](Self::keep). Anybody can make those.
+    pub fn limit_spare_documents(&self, bytes: usize) {
+        self.0.archive.lock().max_spare_bytes = bytes;
+    }
+
+    /// If documents are about to be refused for lack of room, the servers that had best be
+    /// [forgotten](Self::forget): those that take most of it, and the newest among equals.
+    pub fn crowding(&self) -> Vec<String> {
+        let archive = self.0.archive.lock();
+        if archive.spare_bytes <= archive.max_spare_bytes / 4 * 3 {
+            return Vec::new();
+        }
+        let mut spare: Vec<_> = archive.by_server.iter().filter(|(_, it)| !it.is_needed).collect();
+        spare.sort_by_cached_key(|(_, held)| Reverse((held.bytes() / 1024, held.arrival)));
+        let mut left = archive.spare_bytes;
+        let too_many = spare.into_iter().take_while(|(_, held)| {
+            let is_crowded = left > archive.max_spare_bytes / 4;
+            left -= held.bytes();
+            is_crowded
+        });
+        too_many.map(|(server, _)| server.clone()).collect()
+    }
+
+    /// Says that a server's keys are needed, so that they no longer count against the limit.
+    pub fn keep(&self, server: &str) {
+        let archive = &mut *self.0.archive.lock();
+        if let Some(held) = archive.by_server.get_mut(server).filter(|held| !held.is_needed) {
+            held.is_needed = true;
+            archive.spare_bytes -= held.bytes();
+        }
+    }
+
+    /// The names under which a server's documents were saved.
+    pub fn document_names(&self, server: &str) -> Vec<String> {
+        self.0.archive.lock().of(server).iter().map(|filed| filed.name.clone()).collect()
+    }
+
+    /// Drops all keys of a server that is not needed. They can be learnt again.
+    pub fn forget(&self, server: &str) {
+        self.keep(server);
+        let mut archive = self.0.archive.lock();
+        let held = archive.by_server.remove(server).unwrap_or_default();
+        for listed in held.documents.iter().flat_map(|filed| filed.document.keys()) {
+            archive.retired.remove(&(server.to_owned(), listed.id.clone()));
+        }
+        // Still under the archive's lock, or a document that comes now would lose its keys.
+        self.0.keys.write().forget(server);
+    }
+}
+
+impl Default for Archive {
+    fn default() -> Self {
+        Self {
+            by_server: BTreeMap::new(),
+            retired: HashSet::new(),
+            spare_bytes: 0,
+            max_spare_bytes: DEFAULT_MAX_SPARE_BYTES,
+            arrivals: 0,
+        }
+    }
+}
+
+impl Archive {
+    pub fn of(&self, server: &str) -> &[Filed] {
+        self.by_server.get(server).map_or(&[], |held| &held.documents)
+    }
+
+    /// What `was_saved` is never refused for lack of room: an event may need it.
+    pub fn put(&mut self, name: &str, document: &KeyDocument, was_saved: bool) -> Put {
+        let server = document.server();
+        let older = self.of(server).iter().find(|it| it.name == name).map(|it| &it.document);
+        if older.is_some_and(|older| older.valid_until_ms() >= document.valid_until_ms()) {
+            return Put::NothingNew;
+        }
+        let mut bytes = self.spare_bytes;
+        if self.by_server.get(server).is_none_or(|held| !held.is_needed) {
+            bytes = bytes + document.json().len() - older.map_or(0, |old| old.json().len());
+        }
+        let is_full = bytes > self.max_spare_bytes.max(self.spare_bytes) && !was_saved;
+        if is_full || older.is_none() && self.of(server).len() >= MAX_DOCUMENTS_PER_SERVER {
+            tracing::warn!(server, "no room for another key document");
+            return Put::Full;
+        }
+        (self.spare_bytes, self.arrivals) = (bytes, self.arrivals + 1);
+        let retired = document.keys().iter().filter(|listed| listed.retired);
+        self.retired.extend(retired.map(|listed| (server.to_owned(), listed.id.clone())));
+        let held = self.by_server.entry(server.to_owned()).or_default();
+        held.documents.retain(|filed| filed.name != name);
+        held.documents.push(Filed { name: name.to_owned(), document: document.clone() });
+        held.arrival = self.arrivals;
+        Put::Stored
+    }
+}
+
+impl Held {
+    fn bytes(&self) -> usize {
+        self.documents.iter().map(|filed| filed.document.json().len()).sum()
+    }
+}

@@ -1,0 +1,91 @@
+//! Keys that their own server can no longer give, for a server that has no notaries.
+//!
+//! Without this, one newcomer that joins and vanishes would stop every later one for good. Those
+//! who are asked come from our own settings, as notaries do, but they are believed far less: never
+//! about a server that has told us any key itself, and never about a witness.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::notary::{MAX_QUERIED_SERVERS, QUERY_PATH};
+use super::{KeyDocument, KeyName, Keyring};
+
+/// A notary takes up to 6 s to try the server itself.
+const PATIENCE: Duration = Duration::from_secs(7);
+const FAREWELL: Duration = Duration::from_secs(2);
+
+/// Whom to ask for a key that cannot be had from its own server.
+#[derive(Clone, Debug, Default)]
+pub struct Lenders {
+    /// The word of any one of these is enough.
+    pub peers: Vec<String>,
+    /// Of these, `threshold` must give the same keys.
+    pub witnesses: Vec<String>,
+    /// See `witnesses`.
+    pub threshold: usize,
+    /// Whether our own key is so new that an earlier one may have been lost.
+    pub own_key_is_new: bool,
+}
+
+impl Keyring {
+    /// Names those who stand in for notaries. Only the first call counts.
+    pub fn borrow_from(&self, lenders: Lenders) {
+        self.0.lenders.get_or_init(|| lenders);
+    }
+
+    /// Has these servers fetch and keep our key, so that our events outlast us.
+    pub async fn leave_own_key_with(&self, servers: &[String]) {
+        let own = [(self.own_name().to_owned(), self.0.client.signing_key().key_id().to_owned())];
+        let asking = servers.iter().map(|server| self.query(server, QUERY_PATH, &own));
+        let _ = tokio::time::timeout(FAREWELL, futures::future::join_all(asking)).await;
+    }
+
+    /// Asks the lenders for those of the keys that they may be believed about.
+    pub(super) async fn borrow(&self, wanted: &[KeyName]) {
+        let Some(lenders) = self.0.lenders.get() else { return };
+        let may_borrow = |(server, _): &&KeyName| match server == self.own_name() {
+            true => lenders.own_key_is_new,
+            false => !self.keys().knows(server) && !lenders.witnesses.contains(server),
+        };
+        let wanted: Vec<_> = wanted.iter().filter(may_borrow).cloned().collect();
+        for batch in wanted.chunks(MAX_QUERIED_SERVERS) {
+            let _ = tokio::time::timeout(PATIENCE, self.gather(lenders, batch)).await;
+        }
+    }
+
+    async fn gather(&self, lenders: &Lenders, wanted: &[KeyName]) {
+        let names: HashSet<_> = lenders.peers.iter().chain(&lenders.witnesses).collect();
+        let mut answers: FuturesUnordered<_> = names
+            .into_iter()
+            .filter(|name| *name != self.own_name())
+            .map(async |name| (name, self.vouched_by(name, wanted).await))
+            .collect();
+        // Copies of one document can differ in their dates, so it is the keys that are counted.
+        let mut support = BTreeMap::<_, HashSet<_>>::new();
+        while wanted.iter().any(|(server, key_id)| self.key(server, key_id).is_none())
+            && let Some((lender, documents)) = answers.next().await
+        {
+            for document in documents {
+                let keys = document.keys().iter().map(|it| (it.id.clone(), *it.key.as_bytes()));
+                let claim = (document.server().to_owned(), keys.collect::<Vec<_>>());
+                let supporters = support.entry(claim).or_default();
+                supporters.insert(lender);
+                if lenders.peers.contains(lender) || supporters.len() >= lenders.threshold {
+                    self.learn(&document, false);
+                }
+            }
+        }
+    }
+
+    async fn vouched_by(&self, lender: &str, wanted: &[KeyName]) -> Vec<KeyDocument> {
+        let mut documents = self.query(lender, QUERY_PATH, wanted).await.unwrap_or_default();
+        if let Some(key_id) = documents.first().and_then(|it| it.signature_ids(lender).pop()) {
+            self.obtain_one(lender, &key_id).await;
+        }
+        documents.retain(|document| document.is_signed_by(lender, |id| self.key(lender, id)));
+        documents
+    }
+}

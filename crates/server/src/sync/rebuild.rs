@@ -1,0 +1,94 @@
+//! Getting back all that a lost or damaged disk held.
+//!
+//! An ordinary restart is over once one peer that is caught up has nothing more. That is not enough
+//! after a loss, since any one peer may have the only copy of an event that was acknowledged. So a
+//! server that knows of a loss is not ready until it has taken in all that each of its peers has.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use tokio::time::{sleep, timeout};
+
+use super::contacts::{Outcome, Visit};
+use super::{pull, survey};
+use crate::{RoomHandle, Server, errors};
+
+const PAUSE: Duration = Duration::from_millis(250);
+const ROOMS_AT_ONCE: usize = 8;
+
+impl Server {
+    /// The peers that may still hold events which this server's disk has lost. While there are
+    /// any, no other disk should be given up.
+    pub fn awaited_peers(&self) -> Vec<String> {
+        self.sync.awaited.lock().iter().cloned().collect()
+    }
+
+    /// Whether the disk is known to have lost something, and peers are still waited for.
+    pub(crate) fn is_rebuilding(&self) -> bool {
+        self.folder().has_loss() && !self.sync.gave_up.initialized()
+    }
+}
+
+pub(super) async fn keep_rebuilding(server: Arc<Server>) {
+    loop {
+        sleep(PAUSE).await;
+        if !server.folder().has_loss() {
+            continue;
+        }
+        let repairs = server.metrics().damaged_files.get();
+        let mut hearing = std::pin::pin!(hear_every_peer(&server));
+        let patience = Duration::from_secs(server.settings().limits.rebuild_wait_s);
+        if timeout(patience, &mut hearing).await.is_err() {
+            let peers = server.awaited_peers().join(", ");
+            tracing::error!(peers, "going on without peers that may have the only copy of events");
+            let _ = server.sync.gave_up.set(());
+            hearing.await;
+        }
+        // Damage that came to light meanwhile may have cost what a peer had already given.
+        if repairs == server.metrics().damaged_files.get() {
+            let folder = server.folder().clone();
+            let forget = move || folder.forget_loss().map_err(errors::unavailable);
+            if errors::blocking(forget).await.is_ok() {
+                tracing::info!("rebuilt: every peer has handed over all that it has");
+            }
+        }
+    }
+}
+
+async fn hear_every_peer(server: &Arc<Server>) {
+    let peers = server.settings().peers.iter().filter(|peer| *peer != server.name());
+    let peers: BTreeSet<_> = peers.cloned().collect();
+    server.sync.awaited.lock().clone_from(&peers);
+    join_all(peers.iter().map(async |peer| {
+        hear(server, peer).await;
+        server.sync.awaited.lock().remove(peer);
+    }))
+    .await;
+}
+
+/// Ends once the peer's rooms are held here, and each has been level with it.
+async fn hear(server: &Arc<Server>, peer: &str) {
+    while survey::recover_from(server, peer).await == Outcome::Unreachable {
+        sleep(PAUSE).await;
+    }
+    let mut left = server.rooms();
+    while !left.is_empty() {
+        let visits = stream::iter(left.clone()).map(|room| level(server, room, peer));
+        let done: Vec<_> = visits.buffer_unordered(ROOMS_AT_ONCE).collect().await;
+        let done: HashSet<_> = done.iter().flatten().map(RoomHandle::room_id).collect();
+        left.retain(|room| !done.contains(room.room_id()));
+        if !left.is_empty() {
+            sleep(PAUSE).await;
+        }
+    }
+}
+
+/// Pulls from a peer, and gives the room back if the peer has no more of it.
+async fn level(server: &Arc<Server>, room: RoomHandle, peer: &str) -> Option<RoomHandle> {
+    let mut visit = Visit { name: peer.into(), cursor: None };
+    let (outcome, _) = pull::visit(server, &server.circle(&room), &mut visit).await;
+    matches!(outcome, Outcome::Level { .. } | Outcome::Absent).then_some(room)
+}
