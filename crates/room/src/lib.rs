@@ -3,6 +3,7 @@
 //! A [`Room`] takes events in any order and answers for any of them. It does no I/O of its own:
 //! what need not be in memory goes to a [`Log`], from which the room can also be restored.
 
+mod ancient;
 pub mod assumed;
 pub mod browse;
 mod commitments;

@@ -33,10 +33,13 @@ impl<L: Log> Room<L> {
         room.dag.history.finish_restoring();
         for place in waiting {
             let pdu = room.read_waiting(place)?;
-            let Err(missing) = room.dag.history.find_edges(&pdu) else {
-                return Err(DecodeError("an event waits though it lacks nothing").into());
-            };
-            room.dag.waiting.hold(pdu.id(), place, missing);
+            if room.position(&pdu.id()).is_some() {
+                return Err(DecodeError("an event waits though it is resolved").into());
+            }
+            match room.dag.history.find_edges(&pdu) {
+                Ok(_) => room.dag.postpone(pdu.id(), place),
+                Err(missing) => room.dag.waiting.hold(pdu.id(), place, missing),
+            }
         }
         Ok(room)
     }
@@ -58,6 +61,7 @@ impl Dag {
         }
         let pdu = entry.unpack(body, &self.history)?;
         let event = self.history.restore(&pdu, &entry.edges, entry.saved)?;
+        self.ancient.largest = self.ancient.largest.max(entry.roots.entries);
         self.note(event, entry.link.seal, place, &pdu);
         redacted.extend((!pdu.is_whole()).then(|| (pdu.id(), event)));
         Ok(())

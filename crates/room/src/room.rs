@@ -11,6 +11,7 @@ use roomstate_resolve::{
 };
 use roomstate_trie::Hash;
 
+use crate::ancient::Ancient;
 use crate::commitments::Commitments;
 use crate::entry::{self, Entry};
 use crate::log::Log;
@@ -40,6 +41,7 @@ pub(crate) struct Dag {
     pub redacted: BTreeSet<Event>,
     pub commitments: Commitments,
     pub waiting: Waiting,
+    pub ancient: Ancient,
     pub servers: Servers,
     pub packed: PackedSubtrees,
     pub recent: Recent,
@@ -50,7 +52,7 @@ pub(crate) struct Dag {
 pub enum Inserted {
     /// It is resolved, and so is whatever waited only for it.
     Resolved,
-    /// It is kept until its ancestors arrive.
+    /// It is kept until its ancestors arrive, or is [postponed](Room::postponed).
     Waiting,
     /// It was here already. A whole copy has replaced a redacted one.
     Duplicate,
@@ -111,6 +113,11 @@ impl<L: Log> Room<L> {
             return Ok(Inserted::Duplicate);
         }
         match self.dag.history.find_edges(pdu) {
+            Ok(edges) if self.should_postpone(&edges)? => {
+                let place = self.write_waiting(pdu)?;
+                self.dag.postpone(pdu.id(), place);
+                Ok(Inserted::Waiting)
+            }
             Ok(edges) => {
                 self.resolve(pdu, &edges)?;
                 self.wake(pdu.id())?;
@@ -145,11 +152,12 @@ impl<L: Log> Room<L> {
         self.log
     }
 
-    fn resolve(&mut self, pdu: &Pdu, edges: &Edges) -> Result<(), RoomError> {
+    pub(crate) fn resolve(&mut self, pdu: &Pdu, edges: &Edges) -> Result<(), RoomError> {
         let dag = &mut self.dag;
         let event = dag.history.add(pdu, edges)?;
         let before = dag.history.before(event);
         let roots = dag.commitments.roots(&mut dag.history, &dag.seals, before);
+        dag.ancient.largest = dag.ancient.largest.max(roots.entries);
         let link = dag.record(event, roots).link();
         let entry = Entry { link, roots, edges: edges.clone(), saved: dag.history.saved(event) };
         entry::write_resolved(&mut self.buffer, &entry, pdu);
@@ -158,12 +166,13 @@ impl<L: Log> Room<L> {
     }
 
     /// Resolves whatever waited only for `id`, and so on.
-    fn wake(&mut self, id: EventId) -> Result<(), RoomError> {
+    pub(crate) fn wake(&mut self, id: EventId) -> Result<(), RoomError> {
         let mut woken = Vec::new();
         self.dag.waiting.release(&id, &mut woken);
         while let Some(place) = woken.pop() {
             let pdu = self.read_waiting(place)?;
             match self.dag.history.find_edges(&pdu) {
+                Ok(edges) if self.should_postpone(&edges)? => self.dag.postpone(pdu.id(), place),
                 Ok(edges) => {
                     self.resolve(&pdu, &edges)?;
                     self.log.remove(place)?;
@@ -216,10 +225,16 @@ impl Dag {
             redacted: BTreeSet::new(),
             commitments: Commitments::default(),
             waiting: Waiting::default(),
+            ancient: Ancient::default(),
             servers: Servers::default(),
             packed: PackedSubtrees::default(),
             recent: Recent::default(),
         }
+    }
+
+    pub fn postpone(&mut self, id: EventId, place: u64) {
+        self.waiting.move_to(&id, place);
+        self.ancient.postponed.push(id);
     }
 
     /// Fills in the columns of the newest event.

@@ -104,6 +104,8 @@ pub struct Limits {
     pub stranger_keys_mib: usize,
     /// Events from the operator and `peers` that wait for a key or for their create event.
     pub parked_mib: usize,
+    /// A parent is ancient if its state lacks this many entries. Events on those are rationed.
+    pub ancient_entries: u64,
     /// How long an acknowledgement may wait for its copies.
     pub copy_timeout_ms: u64,
     /// How long a server whose disk has lost something waits to hear from all of its `peers`.
@@ -274,6 +276,7 @@ impl Default for Limits {
             all_strangers_waiting_mib: 64,
             stranger_keys_mib: 32,
             parked_mib: 256,
+            ancient_entries: 32_768,
             copy_timeout_ms: 5000,
             rebuild_wait_s: 600,
         }

@@ -1,6 +1,7 @@
 //! The server, from outside: real processes, spoken to over HTTP.
 #![cfg(unix)]
 
+mod abusing;
 mod authoring;
 mod browsing;
 mod deceiving;

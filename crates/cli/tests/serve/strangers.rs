@@ -20,14 +20,14 @@ use crate::harness::{Node, eventually, room_path};
 
 const V1: &str = "/_matrix/federation/v1";
 
-struct Stranger {
-    name: String,
-    client: Client,
+pub struct Stranger {
+    pub name: String,
+    pub client: Client,
     runtime: Runtime,
 }
 
 impl Stranger {
-    fn serving(routes: Router<Keyring>) -> Self {
+    pub fn serving(routes: Router<Keyring>) -> Self {
         let runtime = Runtime::new().unwrap();
         let _inside = runtime.enter();
         let tls = Some(Identity::self_signed("127.0.0.1").unwrap());
@@ -45,7 +45,7 @@ impl Stranger {
     }
 
     /// The answer, or the status and `errcode` of a refusal.
-    fn ask(&self, request: Request) -> Result<Value, String> {
+    pub fn ask(&self, request: Request) -> Result<Value, String> {
         self.runtime.block_on(async { request.send().await?.json().await }).map_err(|error| {
             match error {
                 ClientError::Refused(error) => {
@@ -60,7 +60,7 @@ impl Stranger {
         self.ask(self.client.get(&node.name, path))
     }
 
-    fn make_join(&self, node: &Node, room_id: &str, user: &str) -> Result<Pdu, String> {
+    pub fn make_join(&self, node: &Node, room_id: &str, user: &str) -> Result<Pdu, String> {
         let path = format!("{V1}/make_join/{}/{}?ver=11&ver=12", escape(room_id), escape(user));
         let answer = self.get(node, &path)?;
         let version = serde_json::from_value(answer["room_version"].clone()).unwrap();
@@ -68,7 +68,7 @@ impl Stranger {
         Ok(join.unwrap().sign(self.client.signing_key()))
     }
 
-    fn send_join(&self, node: &Node, join: &Pdu, omit_members: bool) -> Result<Value, String> {
+    pub fn send_join(&self, node: &Node, join: &Pdu, omit_members: bool) -> Result<Value, String> {
         let (room_id, id) = (escape(join.room_id()), join.id());
         let path =
             format!("/_matrix/federation/v2/send_join/{room_id}/{id}?omit_members={omit_members}");

@@ -173,6 +173,11 @@ impl History {
         self.states.peek(state).is_some()
     }
 
+    /// How many entries a state has, if it is ready to read.
+    pub fn live_entries(&self, state: StateId) -> Option<u64> {
+        self.states.peek(state).map(|snapshot| snapshot.entries())
+    }
+
     /// Frees memory if that is due, which makes every [`Snapshot`] invalid. [`Self::add`] does
     /// this by itself; whoever only reads should call it now and then.
     pub fn tidy(&mut self) {

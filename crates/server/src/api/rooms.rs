@@ -102,7 +102,7 @@ pub(super) struct Sent {
 #[utoipa::path(get, path = "/_roomstate/v1/rooms", responses((status = 200, body = RoomList)))]
 pub(super) async fn list(State(server): State<Arc<Server>>) -> Json<RoomList> {
     let describe = |room: &RoomHandle| {
-        let crate::Summary { loaded, standing, resolved, waiting } = room.summary();
+        let crate::Summary { loaded, standing, resolved, waiting, .. } = room.summary();
         let (room_id, room_version) = (room.room_id().into(), room.version());
         let create_event_id = room.create().id();
         RoomSummary { room_id, room_version, create_event_id, loaded, standing, resolved, waiting }

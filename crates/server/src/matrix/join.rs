@@ -93,9 +93,12 @@ impl Server {
         let (server, handle, join) = (self.clone(), room.clone(), join.clone());
         errors::detached(async move {
             let insert = move |room: &mut LiveRoom| {
-                room.vet_join(&join)?;
                 let first = room.len();
-                if room.insert(&join)? == Inserted::Resolved {
+                let vet_and_insert = |room: &mut LiveRoom| {
+                    room.vet_join(&join)?;
+                    Ok(room.insert(&join)?)
+                };
+                if room.rationed(&join, vet_and_insert)? == Inserted::Resolved {
                     room.note_join();
                 }
                 let outcome = match room.position(&join.id()).map(|at| room.verdict_at(at)) {

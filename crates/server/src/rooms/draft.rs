@@ -19,6 +19,9 @@ const OVERDUE: Duration = Duration::from_secs(3);
 const STRAGGLING: Duration = Duration::from_secs(10);
 /// A backlog of which nothing has come for this long has stalled, and is not waited for.
 const BACKLOG_SILENCE: Duration = Duration::from_secs(3);
+/// How long stragglers on ancient parents are left to gather. Anybody can make one, and its merge
+/// costs every server the whole room.
+const ANCIENT_STRAGGLING: Duration = Duration::from_secs(600);
 const MAX_DEPTH: u64 = (1 << 53) - 1;
 
 /// What the author of a new event chooses. The room supplies the rest.
@@ -52,6 +55,9 @@ pub(super) struct Parents {
     due_since: Option<Instant>,
     /// The heads that the last choice left out for being far from the others.
     deferred: Vec<(EventId, Strand)>,
+    /// Those that are not even to be merged soon, and since when there have been any.
+    ancient: Vec<EventId>,
+    ancient_since: Option<Instant>,
     /// When part of a backlog last came, unless that was its end.
     backlog_at: Option<Instant>,
     /// When a draft last took in the deferred heads, or a backlog began.
@@ -147,7 +153,9 @@ impl LiveRoom {
 
     /// Whether this head is soft-failed or deferred.
     pub(super) fn is_left_out(&self, head: &EventId) -> bool {
-        self.parents.soft_failed.contains(head) || self.deferred_heads().any(|it| it == *head)
+        self.parents.soft_failed.contains(head)
+            || self.parents.ancient.contains(head)
+            || self.deferred_heads().any(|it| it == *head)
     }
 
     /// Whether an event would not soft-fail against this state.
@@ -247,8 +255,37 @@ impl LiveRoom {
         });
         let (main, deferred): (Vec<_>, _) =
             heads.into_iter().zip(strands).partition(|(_, it)| *it == Strand::Main);
-        self.parents.deferred = deferred;
+        self.parents.deferred = self.set_ancient_aside(deferred);
         if main.is_empty() { followed } else { main.into_iter().map(|(head, _)| head).collect() }
+    }
+
+    fn set_ancient_aside(
+        &mut self,
+        mut deferred: Vec<(EventId, Strand)>,
+    ) -> Vec<(EventId, Strand)> {
+        let stragglers = deferred.iter().filter(|(_, strand)| *strand == Strand::Straggler);
+        let mut ancient: Vec<_> = stragglers.map(|(head, _)| *head).collect();
+        ancient.retain(|head| self.is_ancient(head).unwrap_or(false));
+        let since = self.parents.ancient_since.unwrap_or_else(Instant::now);
+        self.parents.ancient_since = (!ancient.is_empty()).then_some(since);
+        ancient.retain(|_| since.elapsed() < ANCIENT_STRAGGLING);
+        deferred.retain(|(head, _)| !ancient.contains(head));
+        self.parents.ancient = ancient;
+        deferred
+    }
+
+    /// Keeps new events off a stranger's costly merge, for which other servers may have had no turn
+    /// yet. They go on from its recent parents.
+    pub(super) fn shun(&mut self, merge: &Pdu) {
+        let is_recent =
+            |id: &&EventId| self.position(id).is_some_and(|it| it + MAX_RESCUE_STEPS > self.len());
+        let mut recent: Vec<_> = merge.prev_events().iter().filter(is_recent).copied().collect();
+        recent.retain(|id| self.is_ancient(id).is_ok_and(|is_ancient| !is_ancient));
+        if merge.prev_events().len() > 1 && self.position(&merge.id()).is_some() {
+            self.parents.soft_failed.insert(merge.id());
+            self.parents.rescued.extend(recent);
+            self.parents.chosen = None;
+        }
     }
 
     /// Of too many heads: our own first, since our users' memberships are there, then the newest

@@ -52,6 +52,8 @@ pub struct Summary {
     pub resolved: usize,
     /// Events that wait for ancestors.
     pub waiting: usize,
+    /// Those of them that only wait for their turn, because they have ancient parents.
+    pub postponed: usize,
 }
 
 pub(super) struct Shared {
@@ -89,7 +91,7 @@ pub(super) type Reply = Box<dyn FnOnce() + Send>;
 impl RoomHandle {
     pub(super) fn new(context: Arc<Context>, create: Pdu, standing: Standing) -> Self {
         let inbox = Mutex::new(Inbox { queue: Queue::new(), has_worker: false });
-        let summary = Summary { loaded: false, standing, resolved: 0, waiting: 0 };
+        let summary = Summary { loaded: false, standing, resolved: 0, waiting: 0, postponed: 0 };
         let summary = watch::Sender::new(summary);
         Self(Arc::new(Shared {
             context,

@@ -11,6 +11,7 @@ use roomstate_store::Database;
 
 use super::crowd::Crowd;
 use super::draft::Parents;
+use super::ration::Ration;
 use super::ripe::Ripe;
 use super::{Context, Standing, Summary};
 use crate::intake::Claim;
@@ -21,10 +22,11 @@ use crate::{errors, matrix, sync};
 ///
 /// `log_mut()` is the room's database. Blobs put there are committed together with the events.
 pub struct LiveRoom {
-    room: Room<Database>,
+    pub(super) room: Room<Database>,
     standing: Standing,
     pub(super) parents: Parents,
     pub(super) crowd: Crowd,
+    pub(super) ration: Ration,
     pub(super) ripe: Ripe,
     /// The waiting events that each stranger has left here, with their sizes.
     strangers: HashMap<Arc<str>, Vec<(EventId, usize)>>,
@@ -37,13 +39,15 @@ pub struct LiveRoom {
 }
 
 impl LiveRoom {
-    pub(super) fn new(room: Room<Database>, standing: Standing, context: Arc<Context>) -> Self {
+    pub(super) fn new(mut room: Room<Database>, standing: Standing, context: Arc<Context>) -> Self {
+        room.postpone_ancient(context.settings.limits.ancient_entries);
         Self {
             room,
             standing,
             parents: Parents::default(),
             crowd: Crowd::default(),
             ripe: Ripe::default(),
+            ration: Ration::default(),
             strangers: HashMap::new(),
             settled_at: 0,
             incarnation: rand::random(),
@@ -94,7 +98,13 @@ impl LiveRoom {
 
     pub(super) fn summary(&self) -> Summary {
         let (resolved, waiting) = (self.len(), self.waiting_len());
-        Summary { loaded: true, standing: self.standing, resolved, waiting }
+        Summary {
+            loaded: true,
+            standing: self.standing,
+            resolved,
+            waiting,
+            postponed: self.postponed().len(),
+        }
     }
 
     /// The waiting events that are not a stranger's. Peers share those, and a stranger's would
@@ -113,8 +123,10 @@ impl LiveRoom {
         anyway: bool,
     ) -> Result<Option<Inserted>, RoomError> {
         let mut cited = event.prev_events().iter().chain(event.auth_events());
-        if cited.all(|id| self.room.position(id).is_some()) {
-            return self.room.insert(event).map(Some);
+        if cited.all(|id| self.room.position(id).is_some())
+            && (self.position(&event.id()).is_some() || !self.is_costly(event.prev_events())?)
+        {
+            return self.insert(event).map(Some);
         }
         let bytes = event.to_json().len();
         let claim = match anyway {
@@ -136,7 +148,12 @@ impl LiveRoom {
             }
             _ => self.context.allowance.refund(stranger, bytes),
         }
-        inserted.map(Some)
+        let inserted = inserted?;
+        self.sort_postponed().map(|()| Some(inserted))
+    }
+
+    pub(super) fn is_a_stranger_s(&self, waiting: &EventId) -> bool {
+        self.strangers.values().flatten().any(|(id, _)| id == waiting)
     }
 
     /// Gives strangers back the allowance of their events that have resolved since.

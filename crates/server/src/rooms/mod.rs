@@ -10,6 +10,7 @@ mod handle;
 mod live;
 mod preload;
 mod queue;
+mod ration;
 mod ripe;
 mod strands;
 mod worker;

@@ -127,7 +127,10 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
     }
     let took_ms = start.elapsed().as_millis() as u64;
     tracing::info!(room = room_id, events = room.len(), took_ms, "loaded");
-    Ok(LiveRoom::new(room, shared.summary.borrow().standing, shared.context.clone()))
+    let mut room = LiveRoom::new(room, shared.summary.borrow().standing, shared.context.clone());
+    // Only a stranger's events are still postponed at a commit.
+    room.queue_postponed(|_, _| false).map_err(io::Error::other)?;
+    Ok(room)
 }
 
 /// Restores the room in a file, or starts it there.

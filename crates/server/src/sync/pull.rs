@@ -272,12 +272,16 @@ impl Pull<'_> {
             let inserted_before = self.inserted;
             while !events.is_empty() {
                 let (priority, mut skipped) = (class(events.len()).1, std::mem::take(unusable));
-                let is_backlog = self.lease.is_some();
+                let (is_backlog, leader) = (self.lease.is_some(), self.leader.name.to_owned());
                 let job = move |room: &mut LiveRoom| {
                     if is_backlog {
                         room.note_backlog(true);
                     }
-                    Ok((insert_some(room, slice, &mut events, &mut skipped)?, events, skipped))
+                    Ok((
+                        insert_some(room, &leader, slice, &mut events, &mut skipped)?,
+                        events,
+                        skipped,
+                    ))
                 };
                 let inserted;
                 (inserted, events, *unusable) = self.circle.room.run(priority, job).await?;
@@ -303,6 +307,7 @@ impl Pull<'_> {
 /// event whose ancestors are not all here, unless one of them is known to be `unusable`.
 fn insert_some(
     room: &mut LiveRoom,
+    leader: &str,
     slice: Duration,
     events: &mut VecDeque<Pdu>,
     unusable: &mut HashSet<EventId>,
@@ -315,7 +320,7 @@ fn insert_some(
         match cited.find(|id| room.position(id).is_none()) {
             Some(absent) if unusable.contains(absent) => drop(unusable.insert(event.id())),
             Some(_) => return Ok(None),
-            None => match room.insert(&event) {
+            None => match room.insert_pulled(&event, leader)? {
                 Ok(_) => inserted += 1,
                 Err(error @ RoomError::Log(_)) => return Err(error.into()),
                 Err(_) => drop(unusable.insert(event.id())),

@@ -1,0 +1,155 @@
+//! Strangers that try to use up what all others need: a room's time, and room for keys and events.
+
+use axum::routing::get;
+use axum::{Json, Router};
+use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template, base64, sign_json};
+use roomstate_federation::{Identity, Limits, Listener};
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::federating::metric;
+use crate::harness::{Node, eventually, room_path};
+use crate::strangers::Stranger;
+
+/// A stranger with a user in a room.
+struct Member {
+    stranger: Stranger,
+    join: Pdu,
+}
+
+impl Member {
+    fn of(node: &Node, room_id: &str) -> Self {
+        let stranger = Stranger::serving(Router::new());
+        let join = stranger.make_join(node, room_id, &format!("@eve:{}", stranger.name)).unwrap();
+        stranger.send_join(node, &join, true).unwrap();
+        Self { stranger, join }
+    }
+
+    fn message(&self, prev_events: Vec<EventId>) -> Pdu {
+        message(&self.join, self.stranger.client.signing_key(), prev_events)
+    }
+}
+
+fn message(join: &Pdu, key: &SigningKey, prev_events: Vec<EventId>) -> Pdu {
+    let template = Template {
+        room_id: join.room_id().into(),
+        sender: format!("@eve:{}", key.server()),
+        event_type: "m.room.message".into(),
+        content: format!(r#"{{"body":"{}"}}"#, rand::random::<u64>()),
+        prev_events,
+        auth_events: vec![join.id()],
+        ..Template::default()
+    };
+    template.build(RoomVersion::V12).unwrap().sign(key)
+}
+
+fn send(from: &Stranger, node: &Node, events: &[Pdu]) -> Result<Value, String> {
+    let parse = |event: &Pdu| serde_json::from_str::<Value>(&event.to_json()).unwrap();
+    let pdus: Vec<_> = events.iter().map(parse).collect();
+    let body = json!({"origin": from.name, "origin_server_ts": 0, "pdus": pdus});
+    let path = format!("/_matrix/federation/v1/send/{}", rand::random::<u64>());
+    from.ask(from.client.put(&node.name, path).json(&body))
+}
+
+fn export(node: &Node, room_id: &str) -> Vec<Pdu> {
+    let lines = String::from_utf8(node.get(&room_path(room_id, "export")).bytes).unwrap();
+    lines.lines().map(|line| Pdu::parse(line.as_bytes(), RoomVersion::V12).unwrap()).collect()
+}
+
+#[test]
+fn merges_with_ancient_parents_take_turns_and_get_the_right_answer() {
+    let mut node = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let eve = Member::of(&node, &room_id);
+    let add_member = |node: &Node, number: usize| {
+        let request = json!({"user_id": node.user(&format!("u{number}")), "membership": "join"});
+        assert_eq!(node.in_room(&room_id, "membership", request).status, 200);
+        export(node, &room_id).pop().unwrap()
+    };
+    let head = (0..30).map(|number| add_member(&node, number).id()).last().unwrap();
+
+    // They are stacked up behind one event, so that all could be resolved at one stroke.
+    let trigger = eve.message(vec![head]);
+    let merges: Vec<_> = (0..6).map(|_| eve.message(vec![trigger.id(), eve.join.id()])).collect();
+    let on_top = eve.message(vec![merges[5].id()]);
+    send(&eve.stranger, &node, &[&merges[..], std::slice::from_ref(&on_top)].concat()).unwrap();
+    send(&eve.stranger, &node, std::slice::from_ref(&trigger)).unwrap();
+    assert_eq!(metric(&node, "postponed_events_total"), 6);
+
+    // Some have to outlast a crash.
+    node.kill();
+    node.start();
+    eventually(|| merges.iter().chain([&on_top]).all(|it| node.state_at(it).status == 200));
+    node.assert_resolves(&export(&node, &room_id));
+
+    let head = add_member(&node, 30).id();
+    let merge = eve.message(vec![head, eve.join.id()]);
+    send(&eve.stranger, &node, std::slice::from_ref(&merge)).unwrap();
+    eventually(|| node.state_at(&merge).json["status"] == "accepted");
+    assert_eq!(add_member(&node, 31).prev_events(), [head]);
+}
+
+#[test]
+fn a_server_in_the_room_may_leave_waiting_events_when_strangers_have_taken_all() {
+    let node = Node::new().with("--set", "limits.all_strangers_waiting_mib=0").started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let (member, fake) = (Member::of(&node, &room_id), Stranger::serving(Router::new()));
+    let unknown = || vec![EventId::from_bytes(rand::random())];
+    let too_many = Err("429 M_LIMIT_EXCEEDED".into());
+    let from_fake = message(&member.join, fake.client.signing_key(), unknown());
+    assert_eq!(send(&fake, &node, &[from_fake]), too_many);
+
+    let send_one = || send(&member.stranger, &node, &[member.message(unknown())]);
+    assert!(send_one().is_ok());
+    assert!((0..1000).any(|_| send_one() == too_many));
+}
+
+/// A server that does nothing but publish a key document of nearly the largest size.
+fn bulky_server(runtime: &Runtime) -> SigningKey {
+    let _inside = runtime.enter();
+    let tls = Some(Identity::self_signed("127.0.0.1").unwrap());
+    let listener = Listener::bind(([127, 0, 0, 1], 0).into(), tls, Limits::default()).unwrap();
+    let name = listener.local_addr().unwrap().to_string();
+    let key = SigningKey::from_seed(&name, "ed25519:a", rand::random());
+    let mut document = json!({
+        "server_name": name,
+        "valid_until_ts": 1u64 << 50,
+        "verify_keys": {key.key_id(): {"key": base64::encode(key.verifying_key().as_bytes())}},
+        "padding": "x".repeat(15_000),
+    });
+    sign_json(&mut document, &key).unwrap();
+    let routes = Router::new().route("/_matrix/key/v2/server", get(async move || Json(document)));
+    runtime.spawn(listener.serve(routes, std::future::pending()));
+    key
+}
+
+#[test]
+fn fake_servers_lose_their_place_in_the_key_store_and_those_with_events_keep_it() {
+    let mut node = Node::new().with("--set", "limits.stranger_keys_mib=1").started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let (eve, runtime) = (Member::of(&node, &room_id), Runtime::new().unwrap());
+    let held = |node: &Node, keys: &[SigningKey]| {
+        let servers: serde_json::Map<_, _> =
+            keys.iter().map(|key| (key.server().into(), json!({}))).collect();
+        let query = eve.stranger.client.post(&node.name, "/_matrix/key/v2/query");
+        let answer = eve.stranger.ask(query.json(&json!({"server_keys": servers}))).unwrap();
+        answer["server_keys"].as_array().unwrap().len()
+    };
+    let servers: Vec<_> = (0..54).map(|_| bulky_server(&runtime)).collect();
+    let (fakes, with_events) = servers.split_at(48);
+    eventually(|| held(&node, fakes) == fakes.len());
+    // Rejected and waiting events need their keys too. These come last, and so would go first.
+    for (number, key) in with_events.iter().enumerate() {
+        let parent = if number % 2 == 0 { eve.join.id() } else { EventId::from_bytes([1; 32]) };
+        let event = message(&eve.join, key, vec![parent]);
+        node.save(std::slice::from_ref(&event));
+        eventually(|| node.state_at(&event).json["missing_keys"][0].is_null());
+    }
+
+    drop(runtime);
+    eventually(|| held(&node, fakes) < fakes.len() / 2);
+    node.kill();
+    node.start();
+    assert!(held(&node, fakes) < fakes.len() / 2);
+    assert_eq!(held(&node, with_events), with_events.len());
+}
