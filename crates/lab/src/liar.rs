@@ -11,14 +11,16 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail};
 use roomstate_certificate::history::HistoryWriter;
-use roomstate_certificate::steps::{Anchor, Draft, Plan, Transcript};
+use roomstate_certificate::steps::{self, Anchor, Draft, Plan, Transcript};
 use roomstate_certificate::{
     At, Claim, Finding, Hash, Kind, Link, Record, Roots, Signed, Statement, Testimony,
 };
 use roomstate_event::codec::Write;
-use roomstate_event::{EventId, Keys, SigningKey};
+use roomstate_event::{EventId, Keys, Pdu, SigningKey};
 use roomstate_resolve::RULE_SET;
 use roomstate_room::{Dispute, Log, Move, Room, StateId};
+
+use crate::tamper::Forgery;
 
 /// One false story about a room. Liars that begin with the same lie collude.
 #[derive(Clone, Debug)]
@@ -126,6 +128,24 @@ impl Liar {
         let anchors = vec![Anchor { claim: statement.claim, signatures }];
         let plan = Plan { anchors, ..Plan::default() };
         Ok(Draft { kind, finding: self.finding(room, at)?, transcript, plan }.sign(sender))
+    }
+
+    /// A certificate of one true step to `join` from its false statement on the parents, and that
+    /// statement. It has the very form of an honest contact's.
+    pub fn step_to(
+        &mut self,
+        room: &mut Room<impl Log>,
+        join: &Pdu,
+        keys: &Keys,
+        sender: &SigningKey,
+    ) -> Result<(Vec<u8>, Statement)> {
+        let statement = self.statement(room, &At::heads(join.prev_events().iter().copied()))?;
+        let anchors = vec![Anchor { claim: statement.claim.clone(), signatures: Vec::new() }];
+        let plan = Plan { anchors, steps: vec![join.clone()], ..Plan::default() };
+        let wanted = |id: &EventId| [self.first.id, join.id()].contains(id);
+        let source = &mut Forgery::with_states(room, wanted)?.store;
+        let (room, at) = (room.room_ref(), At::Event(join.id()));
+        Ok((steps::prove(Kind::Witnesses, &room, &at, plan, source, keys, sender)?, statement))
     }
 
     /// A certificate on the `history` basis: the true events under its own answer.

@@ -24,6 +24,8 @@ use serde::{Deserialize, Serialize};
 use crate::liar::Liar;
 
 const MAX_BODY_BYTES: usize = 64 << 20;
+/// A room begins with its create event, its creator, its power levels and its join rules.
+const FIRST_EVENTS: usize = 4;
 
 /// Arguments of `roomstate-lab misbehave`.
 #[derive(Debug, clap::Args)]
@@ -31,7 +33,8 @@ pub struct Args {
     /// What it does to other servers.
     #[arg(long)]
     conduct: Conduct,
-    /// Where the lies begin. Liars with the same event collude [default: the newest, when first asked].
+    /// Where the lies begin. Liars with the same event collude [default: the newest when
+    /// first asked, or for `forge` the one in the middle].
     #[arg(long, value_name = "EVENT_ID")]
     lie_at: Option<EventId>,
     /// The liar whose statements `vouch` signs as its own.
@@ -48,11 +51,14 @@ pub struct Args {
 pub enum Conduct {
     /// Tells one false story as a contact, as a witness and in disputes, and spoils chunks of state.
     Lie,
+    /// Like `lie`, but its welcome passes every check except the count of witnesses. It reads the
+    /// whole room for each join.
+    Forge,
     /// Gives a join template at once, so as to be chosen, and never answers anything else.
     Stall,
     /// Answers everything with 403.
     Refuse,
-    /// A fake witness: it holds no room, and signs whatever a liar says.
+    /// A fake witness: it needs no room, and signs whatever a liar says.
     Vouch,
 }
 
@@ -97,7 +103,7 @@ async fn intercept(State(rogue): State<Arc<Rogue>>, request: Request, next: Next
         _ if path.starts_with("/_matrix/key/") => next.run(request).await,
         (Conduct::Stall, _) if !path.contains("/make_join/") => std::future::pending().await,
         (Conduct::Refuse, _) => MatrixError::forbidden("go away").into_response(),
-        (Conduct::Lie, "join" | "statement" | "testimony" | "chunk")
+        (Conduct::Lie | Conduct::Forge, "join" | "statement" | "testimony" | "chunk")
         | (Conduct::Vouch, "statement") => match rogue.deceive(endpoint, request, next).await {
             Ok(response) => response,
             Err(error) => MatrixError::internal(format!("{error:#}")).into_response(),
@@ -154,14 +160,26 @@ impl Rogue {
         let liar = match liars.entry(room.create_id()) {
             Entry::Occupied(liar) => liar.into_mut(),
             Entry::Vacant(none) => {
-                let first = self.args.lie_at.unwrap_or_else(|| room.id_at(room.len() - 1));
+                let position = match self.args.conduct {
+                    // The false state must leave entries out, and yet let the newcomer in.
+                    Conduct::Forge => (room.len() / 2).max(FIRST_EVENTS).min(room.len() - 1),
+                    _ => room.len() - 1,
+                };
+                let first = self.args.lie_at.unwrap_or_else(|| room.id_at(position));
                 none.insert(Liar::new(room, &first)?)
             }
         };
         match endpoint {
             "join" => {
                 let join = Pdu::parse(asked, room.version())?;
-                Ok(false_welcome(liar, room, &join, Welcome::from_bytes(truth)?, key)?.to_bytes())
+                let mut welcome =
+                    false_welcome(liar, room, &join, Welcome::from_bytes(truth)?, key)?;
+                if self.args.conduct == Conduct::Forge {
+                    let keys = self.server.keys_snapshot();
+                    let (certificate, statement) = liar.step_to(room, &join, &keys, key)?;
+                    (welcome.certificate, welcome.statement) = (certificate, statement.sign(key));
+                }
+                Ok(welcome.to_bytes())
             }
             "statement" => {
                 let at = serde_json::from_slice::<Question>(asked)?.into();

@@ -58,6 +58,9 @@ pub struct Args {
     /// Print one JSON object a line.
     #[arg(long)]
     pub json: bool,
+    /// Fail if a target is missed, and not only if an answer is wrong.
+    #[arg(long)]
+    pub strict: bool,
     /// How the memory suite calls this program: the database to fill or restore.
     #[arg(long, hide = true, requires = "room")]
     pub footprint: Option<PathBuf>,
@@ -130,5 +133,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Suite::Orders => orders::run(&harbor()?.events()?, args.seed, &mut report)?,
         }
     }
-    Ok(if report.finish() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let fails_on_a_miss = args.strict && report.has_missed();
+    Ok(if report.finish() && !fails_on_a_miss { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

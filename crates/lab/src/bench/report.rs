@@ -25,6 +25,8 @@ pub struct Report {
     targets_met: usize,
     targets_missed: usize,
     wrong: usize,
+    /// Each missed target and wrong answer again, so that nobody has to look for them.
+    failures: Vec<String>,
 }
 
 impl Report {
@@ -57,8 +59,16 @@ impl Report {
 
     /// A figure with a target, which is set for the full size.
     pub fn aim(&mut self, name: &str, value: f64, unit: &str, target: Target) {
-        *if target.is_met_by(value) { &mut self.targets_met } else { &mut self.targets_missed } +=
-            1;
+        if target.is_met_by(value) {
+            self.targets_met += 1;
+        } else {
+            self.targets_missed += 1;
+            let (suite, (Target::AtLeast(bound) | Target::AtMost(bound))) = (&self.suite, target);
+            let by = (value / bound).max(bound / value);
+            self.failures.push(format!(
+                "MISSED in {suite}, by a factor of {by:.2}: {name} is {value:.2} {unit}, and should be {target}"
+            ));
+        }
         self.print(name, value, unit, Some(target));
     }
 
@@ -70,6 +80,7 @@ impl Report {
     /// Whether an answer was right.
     pub fn check(&mut self, name: &str, right: bool) {
         self.wrong += usize::from(!right);
+        self.failures.extend((!right).then(|| format!("WRONG in {}: {name}", self.suite)));
         if self.json {
             println!(
                 "{}",
@@ -80,13 +91,19 @@ impl Report {
         }
     }
 
-    /// Prints the last line. Returns whether every answer was right.
+    /// Whether any target was missed.
+    pub fn has_missed(&self) -> bool {
+        self.targets_missed > 0
+    }
+
+    /// Prints the sum, and all that failed. Returns whether every answer was right.
     pub fn finish(self) -> bool {
         let Self { targets_met, targets_missed, wrong, .. } = self;
         if self.json {
             println!("{}", serde_json::json!(self));
         } else {
             println!("\n{targets_met} targets met, {targets_missed} missed, {wrong} wrong answers");
+            self.failures.iter().for_each(|failure| println!("  {failure}"));
         }
         wrong == 0
     }

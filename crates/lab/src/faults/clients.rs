@@ -71,8 +71,9 @@ impl Clients {
         let liars: Vec<String> = liars.into_iter().map(|api| api.name).collect();
         let witnesses =
             servers[..residents].iter().map(|api| api.name.clone()).chain(liars.clone());
+        let threshold = THRESHOLD.max(liars.len() + 1);
         let policy =
-            Policy::new(witnesses, THRESHOLD.min(residents)).map_err(|error| anyhow!(error))?;
+            Policy::new(witnesses, threshold.min(residents)).map_err(|error| anyhow!(error))?;
         let record = Mutex::new(Record { residents, ..Record::default() });
         let (began, made) = (Instant::now(), Mutex::default());
         Ok(Self { servers, residents, liars, rooms, keys, founder, policy, began, record, made })

@@ -190,7 +190,7 @@ impl<'a> Load<'a> {
             sleep(Duration::from_millis(200));
         }
         locked(&self.unjoined).retain(|other| *other != pair);
-        for liar in self.clients.liars.iter().filter(|_| is_first) {
+        if let Some(liar) = self.clients.liars.first().filter(|_| is_first) {
             self.clients.join(server, room, &[liar], PATIENCE);
         }
         while self.goes_on() {

@@ -62,7 +62,13 @@ impl Federation {
             let hardware = Hardware::new(&home)?;
             let is_liar = number >= cast.residents + cast.newcomers;
             let mut command = Command::new(if is_liar { lab } else { binary });
-            command.args(if is_liar { &["misbehave", "--conduct", "lie"][..] } else { &["serve"] });
+            match number.checked_sub(cast.residents + cast.newcomers) {
+                None => command.arg("serve"),
+                Some(0) => command.args(["misbehave", "--conduct", "forge"]),
+                Some(_) => command
+                    .args(["misbehave", "--conduct", "vouch", "--vouch-for"])
+                    .arg(&names[count - cast.liars]),
+            };
             let own = [
                 format!("name={name}"),
                 format!("listen={name}"),
@@ -110,7 +116,7 @@ impl Cast {
         // The others use the `history` basis for joins, and `checkpoint` for answers.
         if number % 2 == 1 {
             settings.push(format!("witnesses.servers={mirrors}"));
-            settings.push(format!("witnesses.threshold={THRESHOLD}"));
+            settings.push(format!("witnesses.threshold={}", THRESHOLD.max(self.liars + 1)));
         }
         settings
     }

@@ -75,8 +75,9 @@ pub struct Args {
     /// Servers that join rooms during the run.
     #[arg(long, default_value_t = 4)]
     newcomers: u8,
-    /// Servers that lie as contacts, as witnesses and in disputes. Two would outvote the truth.
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(..2))]
+    /// Servers that lie as contacts, as witnesses and in disputes. A second one vouches for all that
+    /// the first says, and the threshold is then 3.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(..3))]
     liars: u8,
     /// Only these faults [default: all].
     #[arg(long, value_delimiter = ',', value_name = "FAULTS")]

@@ -27,12 +27,22 @@ pub struct Forgery {
 impl Forgery {
     /// The truth about a small room, to start from.
     pub fn of(room: &mut Room<impl Log>) -> Result<Self> {
+        Self::with_states(room, |_| true)
+    }
+
+    /// The same for a larger room, with the states before only some of its events.
+    pub fn with_states(
+        room: &mut Room<impl Log>,
+        wanted: impl Fn(&EventId) -> bool,
+    ) -> Result<Self> {
         let mut forgery = Self::default();
         for position in 0..room.len() {
             let pdu = room.event_at(position)?.unsigned_copy();
             let id = pdu.id();
-            let state = Self::state_before(room, &id)?;
-            forgery.commit(&state, &forgery.counts(&state));
+            if wanted(&id) {
+                let state = Self::state_before(room, &id)?;
+                forgery.commit(&state, &forgery.counts(&state));
+            }
             forgery.store.records.insert(id, room.record(&id)?);
             forgery.store.events.insert(id, if pdu.needs_whole() { pdu } else { pdu.redacted() });
         }
