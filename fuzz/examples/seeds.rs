@@ -7,6 +7,7 @@ use roomstate_certificate::Signed;
 use roomstate_event::codec::Write;
 use roomstate_event::{Pdu, base64};
 use roomstate_federation::KeyDocument;
+use roomstate_fuzz::servers::{Federation, ROOM, room_path, runtime};
 use roomstate_fuzz::{ROOMS, TARGETS};
 use roomstate_lab::hostile;
 use roomstate_room::{Log, MemoryLog, Room};
@@ -32,6 +33,15 @@ fn main() -> Result {
     let logs = ROOMS.iter().flat_map(|events| [4, 12, 30].map(|length| log_of(&events[..length])));
     write("log", &[], logs.collect::<Result<Vec<_>>>()?)?;
 
+    let federation = Federation::new();
+    runtime().block_on(federation.play());
+    let mut heard = std::mem::take(&mut *federation.wires.heard.lock().unwrap());
+    heard.extend(matrix_requests().map(String::into_bytes));
+    heard.sort();
+    heard.dedup();
+    (1..4).try_for_each(|sender| write("requests", &[sender], &heard))?;
+    write("requests", &[0], local_requests())?;
+
     for (room, (target, events)) in (0..).zip(TARGETS.iter().zip(ROOMS.iter())) {
         write("proofs", &[room], &target.specimens)?;
         write("messages", &[room], messages(events, &target.specimens, &document))?;
@@ -45,6 +55,57 @@ fn main() -> Result {
         write("contents", &[room], contents)?;
     }
     Ok(())
+}
+
+fn matrix_requests() -> impl Iterator<Item = String> {
+    let (room, event) = (&ROOM.manifest.room_id, &ROOM.events[ROOM.events.len() - 2]);
+    let (id, json, old) = (event.id(), event.to_json(), ROOM.events[9].id());
+    let v1 = "/_matrix/federation/v1";
+    let ends = format!(r#"{{"earliest_events":["{old}"],"latest_events":["{id}"],"limit":5}}"#);
+    [
+        format!("PUT {v1}/send/1\n{{\"pdus\":[{json}],\"edus\":[]}}"),
+        format!("PUT /_matrix/federation/v2/send_join/{room}/{id}?omit_members=true\n{json}"),
+        format!("POST {v1}/get_missing_events/{room}\n{ends}"),
+        format!("GET {v1}/event/{old}\n"),
+        format!("GET {v1}/event_auth/{room}/{old}\n"),
+        format!("GET {v1}/backfill/{room}?v={old}&limit=5\n"),
+        format!("GET {v1}/state/{room}?event_id={old}\n"),
+        format!("GET {v1}/state_ids/{room}?event_id={old}\n"),
+        format!("GET /_roomstate/v1/notes/{room}\n"),
+        format!("GET {}\n", room_path(&format!("waiting?after={old}"))),
+        format!("POST {}\n[\"{old}\"]", room_path("testimony")),
+        format!("POST {}\n", room_path("dispute")),
+    ]
+    .into_iter()
+}
+
+fn local_requests() -> Vec<String> {
+    let (old, older, event) = (ROOM.events[9].id(), ROOM.events[7].id(), ROOM.events[9].to_json());
+    let queries = [
+        format!("state?heads={old},{older}&since={older}&inline=true"),
+        format!("state/{old}"),
+        format!("events/{old}"),
+        format!("history?at={old}"),
+        format!("explain?at={old}&type=m.room.member&state_key="),
+        "entry?type=m.room.create&state_key=".into(),
+        "entries?from=0&events=true&proof=true".into(),
+        "export?from=3".into(),
+        "graph?position=9&newer=true".into(),
+        "search?text=a&skip=1&limit=5".into(),
+        "peers".into(),
+        "assumptions".into(),
+    ];
+    let mut requests = queries.map(|query| format!("GET {}\n", room_path(&query))).to_vec();
+    let posts = [
+        (room_path("membership"), r#"{"user_id":"@u:a.test","membership":"join"}"#),
+        (room_path("send"), r#"{"sender":"@u:a.test","type":"t","state_key":"","content":{}}"#),
+        ("/_roomstate/v1/rooms/!r/join".into(), r#"{"via":["b.test"],"until":"verified"}"#),
+        ("/_roomstate/v1/rooms".into(), r#"{"creator":"@u:a.test","room_version":"10"}"#),
+        ("/_roomstate/v1/events".into(), &event),
+        ("/_roomstate/v1/import".into(), &event),
+    ];
+    requests.extend(posts.map(|(path, body)| format!("POST {path}\n{body}")));
+    requests
 }
 
 /// The records of a room in which the last but one of these events is missing.

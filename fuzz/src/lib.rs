@@ -1,5 +1,8 @@
 //! What the fuzz targets share. The first byte of an input chooses the room version.
 
+pub mod mangle;
+pub mod servers;
+
 use std::sync::LazyLock;
 
 use roomstate_event::Pdu;

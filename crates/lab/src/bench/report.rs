@@ -63,7 +63,7 @@ impl Report {
             self.targets_met += 1;
         } else {
             self.targets_missed += 1;
-            let (suite, (Target::AtLeast(bound) | Target::AtMost(bound))) = (&self.suite, target);
+            let (suite, Target::AtLeast(bound) | Target::AtMost(bound)) = (&self.suite, target);
             let by = (value / bound).max(bound / value);
             self.failures.push(format!(
                 "MISSED in {suite}, by a factor of {by:.2}: {name} is {value:.2} {unit}, and should be {target}"

@@ -1,0 +1,172 @@
+//! Whole servers in this process, on one thread and with a clock that skips every wait. They let
+//! the fuzzer reach the parsers that are private to a handler.
+
+use std::collections::HashMap;
+use std::fs;
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock, Mutex};
+use std::time::Duration;
+
+use axum::body::{Body, Bytes, to_bytes};
+use axum::http::{Request, Response};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use roomstate_event::{Pdu, RoomVersion};
+use roomstate_federation::{Carry, ClientError};
+use roomstate_lab::generate::{GeneratedRoom, Recipe, Shape, generate};
+use roomstate_lab::hostile;
+use roomstate_server::{Routers, Server, Settings};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+use tokio::time::{sleep, timeout};
+use tower_service::Service;
+
+/// Two residents that mirror each other, a newcomer with a witness, and one without.
+pub const NAMES: [&str; 4] = ["a.test", "b.test", "c.test", "d.test"];
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// A small room that anybody may join.
+pub static ROOM: LazyLock<GeneratedRoom> = LazyLock::new(|| {
+    let recipe = Recipe::new(Shape::Ordinary, RoomVersion::V12, 0.0001, 1);
+    generate(&Recipe { members: 5, state_events: 40, ..recipe }).expect("this recipe is valid")
+});
+
+/// Changes the body of a response, given the path of its request.
+pub type Tamper = Box<dyn FnMut(&str, &mut Vec<u8>) + Send>;
+
+/// What runs, and what has been said.
+#[derive(Default)]
+pub struct Wires {
+    routers: Mutex<HashMap<String, Routers>>,
+    /// Each request between servers: its method and path, a line break, and its body.
+    pub heard: Mutex<Vec<Vec<u8>>>,
+    pub tamper: Mutex<Option<Tamper>>,
+}
+
+pub struct Federation {
+    pub wires: Arc<Wires>,
+    folder: TempDir,
+}
+
+struct Line(Arc<Wires>);
+
+/// Dropping it stops every server that was started on it.
+pub fn runtime() -> Runtime {
+    roomstate_server::simulate_threads(Duration::default);
+    tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build().unwrap()
+}
+
+pub fn room_path(rest: &str) -> String {
+    format!("/_roomstate/v1/rooms/{}/{rest}", ROOM.manifest.room_id)
+}
+
+impl Federation {
+    pub fn new() -> Self {
+        let (folder, mut keys) = (tempfile::tempdir().unwrap(), ROOM.servers.keys());
+        let known = hostile::signing_key(NAMES[1]);
+        keys.insert(known.server(), known.key_id(), known.verifying_key());
+        fs::write(folder.path().join("keys.json"), keys.to_json()).unwrap();
+        Self { wires: Arc::default(), folder }
+    }
+
+    pub fn data(&self, number: usize) -> PathBuf {
+        self.folder.path().join(NAMES[number])
+    }
+
+    /// Starts a server. `None` if it refuses its folder.
+    pub fn start(&self, number: usize) -> Option<Arc<Server>> {
+        let (name, key) = (NAMES[number], self.data(number).with_extension("key"));
+        fs::write(&key, hostile::signing_key(name).to_file_text()).unwrap();
+        let mut settings = Settings { name: name.into(), threads: 1, ..Settings::default() };
+        (settings.data, settings.signing_key) = (self.data(number), Some(key));
+        settings.keys = Some(self.folder.path().join("keys.json"));
+        settings.limits.gossip_rooms = 0;
+        match number {
+            0 | 1 => settings.peers = vec![NAMES[1 - number].into()],
+            2 => settings.witnesses.servers = vec![NAMES[1].into()],
+            _ => settings.federation.notaries = vec![NAMES[1].into()],
+        }
+        let server = Server::open_on(settings, Some(Arc::new(Line(self.wires.clone())))).ok()?;
+        let routers = server.start(server.federation_routes()).ok()?;
+        self.wires.routers.lock().unwrap().insert(name.into(), routers);
+        Some(server)
+    }
+
+    /// Fills the room, with an event that waits and one that is parked, and has the newcomers join.
+    pub async fn play(&self) -> Vec<Arc<Server>> {
+        let servers = (0..NAMES.len()).map(|number| self.start(number).unwrap()).collect();
+        let (last, events) = ROOM.events.split_last().unwrap();
+        let posted = events[..events.len() - 1].iter().chain([last, &crate::ROOMS[2][9]]);
+        let lines: Vec<_> = posted.map(Pdu::to_json).collect();
+        sleep(Duration::from_secs(1)).await;
+        self.ask(0, "POST", "/_roomstate/v1/events", lines.join("\n").into()).await;
+        sleep(Duration::from_secs(1)).await;
+        for (newcomer, until) in [(2, "whole_state"), (3, "resident")] {
+            let request = format!(r#"{{"via":["a.test"],"until":"{until}"}}"#);
+            self.ask(newcomer, "POST", &room_path("join"), request.into()).await;
+        }
+        self.look_around().await;
+        servers
+    }
+
+    /// Has each running server say what it holds.
+    pub async fn look_around(&self) {
+        for number in 0..NAMES.len() {
+            for rest in ["state", "history", "join", &format!("state/{}", crate::ROOMS[2][9].id())] {
+                self.ask(number, "GET", &room_path(rest), Bytes::new()).await;
+            }
+        }
+    }
+
+    /// The status of a request to a local API, if it is one and gets an answer in time.
+    pub async fn ask(&self, number: usize, method: &str, path: &str, body: Bytes) -> Option<u16> {
+        let request = Request::builder().method(method).uri(path).header("host", "localhost");
+        let request = request.body(Body::from(body)).ok()?;
+        let mut router = self.wires.routers.lock().unwrap().get(NAMES[number])?.local.clone();
+        let Ok(response) = timeout(PATIENCE, router.call(request)).await.ok()?;
+        let status = response.status().as_u16();
+        let _ = timeout(PATIENCE, to_bytes(response.into_body(), usize::MAX)).await;
+        Some(status)
+    }
+
+    /// Lets go of the servers, which the routers hold and which hold the routers.
+    pub fn unplug(&self) {
+        self.wires.routers.lock().unwrap().clear();
+    }
+}
+
+impl Drop for Federation {
+    fn drop(&mut self) {
+        self.unplug();
+    }
+}
+
+impl Carry for Line {
+    fn carry(
+        &self,
+        server: &str,
+        request: Request<Body>,
+    ) -> BoxFuture<'static, Result<Response<Body>, ClientError>> {
+        let router = self.0.routers.lock().unwrap().get(server).map(|it| it.federation.clone());
+        let wires = self.0.clone();
+        async move {
+            let (mut router, (head, body)) = (router.ok_or(ClientError::TimedOut)?, request.into_parts());
+            let (path, body) = (head.uri.to_string(), to_bytes(body, usize::MAX).await.unwrap());
+            let line = format!("{} {path}\n", head.method);
+            wires.heard.lock().unwrap().push([line.as_bytes(), &body].concat());
+            let Ok(response) = router.call(Request::from_parts(head, Body::from(body))).await;
+            let (mut head, body) = response.into_parts();
+            let mut body = to_bytes(body, usize::MAX).await.unwrap_or_default().to_vec();
+            wires.tamper.lock().unwrap().iter_mut().for_each(|tamper| tamper(&path, &mut body));
+            head.headers.remove("content-length");
+            Ok(Response::from_parts(head, body.into()))
+        }
+        .boxed()
+    }
+}
+
+impl std::fmt::Debug for Line {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Line")
+    }
+}
