@@ -19,7 +19,7 @@ type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 fn main() -> Result {
     let key = hostile::signing_key("a.test");
-    let document = KeyDocument::publishing(&key, 1).ok_or("no key document")?;
+    let document = KeyDocument::publishing(&key, &[], 1).ok_or("no key document")?;
     let signature = base64::encode([7; 64]);
     let header = format!(r#"X-Matrix origin="a.test:8448",key="ed25519:1",sig="{signature}""#);
     write("names", &[], [header, "[::1]:80".into(), ROOMS[0][0].id().to_string()])?;
@@ -71,7 +71,7 @@ fn matrix_requests() -> impl Iterator<Item = String> {
         format!("GET {v1}/backfill/{room}?v={old}&limit=5\n"),
         format!("GET {v1}/state/{room}?event_id={old}\n"),
         format!("GET {v1}/state_ids/{room}?event_id={old}\n"),
-        format!("GET /_roomstate/v1/notes/{room}\n"),
+        format!("GET /_roomstate/v1/note/{room}\n"),
         format!("GET {}\n", room_path(&format!("waiting?after={old}"))),
         format!("POST {}\n[\"{old}\"]", room_path("testimony")),
         format!("POST {}\n", room_path("dispute")),

@@ -25,7 +25,8 @@ const ENDPOINTS: [&str; 15] = [
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&endpoint, changes)) = input.split_first() else { return };
-    let (endpoint, changes) = (ENDPOINTS[usize::from(endpoint) % ENDPOINTS.len()], changes.to_vec());
+    let (endpoint, changes) =
+        (ENDPOINTS[usize::from(endpoint) % ENDPOINTS.len()], changes.to_vec());
     let federation = Federation::new();
     *federation.wires.tamper.lock().unwrap() = Some(Box::new(move |path, body| {
         if path.contains(endpoint) {

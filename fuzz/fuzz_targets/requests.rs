@@ -27,7 +27,8 @@ thread_local!(static WORLD: RefCell<Option<World>> = const { RefCell::new(None) 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&sender, request)) = input.split_first() else { return };
     let Some(end) = request.iter().position(|byte| *byte == b'\n') else { return };
-    let Some((method, path)) = str::from_utf8(&request[..end]).ok().and_then(|it| it.split_once(' '))
+    let Some((method, path)) =
+        str::from_utf8(&request[..end]).ok().and_then(|it| it.split_once(' '))
     else {
         return;
     };

@@ -8,7 +8,6 @@ use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use roomstate_certificate::OriginNote;
 use roomstate_fuzz::mangle::mangle;
 use roomstate_fuzz::servers::{Federation, NAMES, ROOM, runtime};
 use roomstate_lab::loopback::copy_folder;
@@ -43,9 +42,8 @@ static STOCK: LazyLock<(Federation, Vec<Blob>)> = LazyLock::new(|| {
     let stock = Federation::new();
     runtime().block_on(async {
         let room = stock.play().await[0].rooms().remove(0);
-        let keep = |room: &mut LiveRoom, note: &OriginNote| keep_note(room, note).is_ok();
-        let notes = move |room: &mut LiveRoom| Ok(ROOM.notes.iter().any(|note| keep(room, note)));
-        assert!(room.run(Priority::Live, notes).await.unwrap());
+        let keep = |room: &mut LiveRoom| Ok(keep_note(room, &ROOM.notes[0], &ROOM.servers.keys())?);
+        assert!(room.run(Priority::Live, keep).await.unwrap());
     });
     stock.unplug();
     let blobs = (0..NAMES.len()).flat_map(|server| blobs_of(&stock, server)).collect();
@@ -83,10 +81,17 @@ fn blobs_of(stock: &Federation, server: usize) -> Vec<Blob> {
     paths.sort();
     let mut blobs = Vec::new();
     for path in paths {
-        let (mut database, file) = (Database::open(&path).unwrap(), path.strip_prefix(&data).unwrap());
+        let (mut database, file) =
+            (Database::open(&path).unwrap(), path.strip_prefix(&data).unwrap());
         for shelf in SHELVES {
             let add = |name: &[u8], value: &[u8]| {
-                blobs.push(Blob { server, file: file.into(), shelf, name: name.into(), value: value.into() })
+                blobs.push(Blob {
+                    server,
+                    file: file.into(),
+                    shelf,
+                    name: name.into(),
+                    value: value.into(),
+                })
             };
             database.each(shelf, add).unwrap();
         }

@@ -112,7 +112,8 @@ impl Federation {
     /// Has each running server say what it holds.
     pub async fn look_around(&self) {
         for number in 0..NAMES.len() {
-            for rest in ["state", "history", "join", &format!("state/{}", crate::ROOMS[2][9].id())] {
+            for rest in ["state", "history", "join", &format!("state/{}", crate::ROOMS[2][9].id())]
+            {
                 self.ask(number, "GET", &room_path(rest), Bytes::new()).await;
             }
         }
@@ -150,7 +151,8 @@ impl Carry for Line {
         let router = self.0.routers.lock().unwrap().get(server).map(|it| it.federation.clone());
         let wires = self.0.clone();
         async move {
-            let (mut router, (head, body)) = (router.ok_or(ClientError::TimedOut)?, request.into_parts());
+            let (mut router, (head, body)) =
+                (router.ok_or(ClientError::TimedOut)?, request.into_parts());
             let (path, body) = (head.uri.to_string(), to_bytes(body, usize::MAX).await.unwrap());
             let line = format!("{} {path}\n", head.method);
             wires.heard.lock().unwrap().push([line.as_bytes(), &body].concat());

@@ -66,7 +66,8 @@ fn merges_with_ancient_parents_take_turns_and_get_the_right_answer() {
         assert_eq!(node.in_room(&room_id, "membership", request).status, 200);
         export(node, &room_id).pop().unwrap()
     };
-    let head = (0..30).map(|number| add_member(&node, number).id()).last().unwrap();
+    (0..29).for_each(|number| drop(add_member(&node, number)));
+    let head = add_member(&node, 29).id();
 
     // They are stacked up behind one event, so that all could be resolved at one stroke.
     let trigger = eve.message(vec![head]);

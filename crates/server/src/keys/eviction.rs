@@ -64,10 +64,7 @@ async fn unknown_to(
     for ids in waiting.chunks(EVENTS_PER_JOB).map(<[_]>::to_vec) {
         let without_signers = move |room: &mut LiveRoom| {
             for id in ids {
-                room.held(&id)?
-                    .required_signers()
-                    .into_iter()
-                    .for_each(|it| _ = servers.remove(&*it));
+                room.held(&id)?.required_signers().for_each(|it| _ = servers.remove(&*it));
             }
             Ok(servers)
         };
