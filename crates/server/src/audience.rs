@@ -76,7 +76,7 @@ impl Audience {
 }
 
 /// The rooms that the events name, each with whether all of its events are state events.
-fn rooms_of(events: &[Bytes]) -> BTreeMap<String, bool> {
+pub(crate) fn rooms_of(events: &[Bytes]) -> BTreeMap<String, bool> {
     let mut rooms = BTreeMap::new();
     for event in events.iter().filter_map(|it| json::canonical_with_any_numbers(it).ok()) {
         if let Some(room_id) = json::get(&event, "room_id").and_then(json::string) {

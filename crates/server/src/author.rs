@@ -54,9 +54,10 @@ impl Server {
         let is_join =
             draft.event_type == "m.room.member" && draft.state_key.as_ref() == Some(&draft.sender);
         let priority = if is_join { Priority::Join } else { Priority::Live };
-        let mut events = self.make_events(room, priority, vec![draft]).await?;
-        self.copy(&events).await?;
-        events.pop().ok_or_else(|| MatrixError::internal("no event was made"))
+        let event = self.make_events(room, priority, vec![draft]).await?.pop();
+        let event = event.ok_or_else(|| MatrixError::internal("no event was made"))?;
+        self.save_copies_with_past(&event).await?;
+        Ok(event)
     }
 
     async fn make_events(

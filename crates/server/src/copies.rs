@@ -9,14 +9,15 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use roomstate_event::base64;
+use roomstate_event::{Pdu, base64};
 use roomstate_federation::{ClientError, Lane, MatrixError, Signed, escape};
 use roomstate_room::Inserted;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::time::timeout;
 
-use crate::{AppState, Peer, Priority, Server, Source, errors};
+use crate::audience::rooms_of;
+use crate::{AppState, Peer, Priority, Server, Source, errors, sync};
 
 const PATH: &str = "/_roomstate/v1/copies";
 /// A peer is given twice its usual time and this much more, and then the next is asked as well.
@@ -25,11 +26,25 @@ const HEDGE_MARGIN: Duration = Duration::from_millis(50);
 pub(crate) const MAX_EVENTS: usize = 2048;
 const EVENTS_PER_PAGE: usize = 128;
 const MAX_PAGE_BYTES: usize = 64 << 20;
+/// How long a copy waits for parents that are on their way, and then for a pull from its sender.
+const OVERTAKEN: Duration = Duration::from_millis(100);
+const PULLING: Duration = Duration::from_secs(3);
 
 impl Server {
     /// Has events saved by as many other servers as the settings ask for, or refuses with a retry
     /// hint. Each event is one line of JSON, and together they are under 4 MiB.
     pub async fn save_copies(&self, events: &[Bytes]) -> Result<(), MatrixError> {
+        self.save_copies_on(events, "").await
+    }
+
+    /// The same for an event whose parents this server chose. Some ancestors may be on this disk
+    /// alone, and without those a copy would wait for ever. So the other servers must have them.
+    pub async fn save_copies_with_past(&self, event: &Pdu) -> Result<(), MatrixError> {
+        let terms = format!("&past_in={}", escape(event.room_id()));
+        self.save_copies_on(&[event.to_json().into()], &terms).await
+    }
+
+    async fn save_copies_on(&self, events: &[Bytes], terms: &str) -> Result<(), MatrixError> {
         if events.is_empty() || self.settings().copies == 0 || self.peers().is_empty() {
             return Ok(());
         }
@@ -39,7 +54,7 @@ impl Server {
             true => ": too few may see these events, so list more `peers` or lower `copies`",
             false => "",
         };
-        let placing = self.place_copies(peers, events.join(&b'\n').into());
+        let placing = self.place_copies(peers, events.join(&b'\n').into(), terms);
         if timeout(Duration::from_millis(limit), placing).await == Ok(true) {
             self.metrics().copy_seconds.observe(start.elapsed().as_secs_f64());
             return Ok(());
@@ -48,7 +63,7 @@ impl Server {
         Err(errors::overloaded(format!("too few other servers have saved a copy{advice}")))
     }
 
-    async fn place_copies(&self, peers: Vec<Peer>, body: Bytes) -> bool {
+    async fn place_copies(&self, peers: Vec<Peer>, body: Bytes, terms: &str) -> bool {
         let mut copies_needed = self.settings().copies;
         // Where there is another machine, a copy on this one is no answer to losing this one.
         let mut elsewhere_needed = peers.iter().any(|peer| peer.elsewhere);
@@ -59,7 +74,7 @@ impl Server {
             let useful = |peer: &&Peer| peer.elsewhere || !elsewhere_needed || copies_needed > 1;
             for peer in untried.by_ref().filter(useful).take(to_ask) {
                 patience = patience.min(patience_with(peer));
-                asked.push(self.ask_to_save(peer, body.clone()));
+                asked.push(self.ask_to_save(peer, body.clone(), terms));
             }
             to_ask = match timeout(patience, asked.next()).await {
                 Ok(None) => return false,
@@ -76,12 +91,17 @@ impl Server {
         }
     }
 
-    async fn ask_to_save<'peer>(&self, peer: &'peer Peer, body: Bytes) -> Option<&'peer Peer> {
+    async fn ask_to_save<'peer>(
+        &self,
+        peer: &'peer Peer,
+        body: Bytes,
+        terms: &str,
+    ) -> Option<&'peer Peer> {
         let mut attempt = Attempt { server: self, peer, start: Instant::now(), saved: None };
         // With an empty disk we would ask only the configured peers for what waits there. What
         // another server has resolved, it passes on by itself.
         let must_resolve = !peer.configured && !self.settings().peers.is_empty();
-        let path = format!("{PATH}?must_resolve={must_resolve}");
+        let path = format!("{PATH}?must_resolve={must_resolve}{terms}");
         let response = self.client().post(&peer.name, path).bytes(body).send().await;
         attempt.saved = Some(response.is_ok());
         response.inspect_err(|error| tracing::debug!(peer = peer.name, %error, "no copy")).ok()?;
@@ -135,14 +155,17 @@ pub(crate) fn routes() -> Router<AppState> {
 
 #[derive(Deserialize)]
 struct Terms {
+    /// The sender will not ask for the events again, so we must be able to pass them on.
     #[serde(default)]
     must_resolve: bool,
+    /// There is one event, of this room, and we must have its ancestors too.
+    past_in: Option<String>,
 }
 
 /// Succeeds only if every event is durable here.
 async fn save(
     State(server): State<Arc<Server>>,
-    Query(Terms { must_resolve }): Query<Terms>,
+    Query(Terms { must_resolve, past_in }): Query<Terms>,
     request: Signed,
 ) -> Result<&'static str, MatrixError> {
     let lines = request.body.split(|byte| *byte == b'\n');
@@ -151,13 +174,44 @@ async fn save(
     if events.len() > MAX_EVENTS {
         return Err(MatrixError::invalid_param("too many events"));
     }
-    let outcomes = server.submit(Source::Pushed(request.origin), Priority::Live, events).await?;
-    for outcome in outcomes {
-        if outcome?.inserted != Some(Inserted::Resolved) && must_resolve {
+    let source = Source::Pushed(request.origin.clone());
+    let mut are_resolved = true;
+    for outcome in server.submit(source, Priority::Live, events.clone()).await? {
+        are_resolved &= outcome?.inserted == Some(Inserted::Resolved);
+    }
+    if must_resolve {
+        if !are_resolved {
             return Err(errors::unavailable("not all of these events were resolved here"));
         }
+        // A mirror need not be in the room, and then it would never get them back from us.
+        for room_id in rooms_of(&events).keys() {
+            server.room(room_id)?.run_for(&request.origin, Priority::Join, |_| Ok(())).await?;
+        }
+    }
+    if let Some(room_id) = past_in.filter(|_| !are_resolved) {
+        get_parents(&server, &room_id, &request).await?;
     }
     Ok("{}")
+}
+
+/// Waits until the parents of the request's event have resolved here. A stranger's room that we do
+/// not hold is let off: all that we have of it is copies.
+async fn get_parents(
+    server: &Arc<Server>,
+    room_id: &str,
+    request: &Signed,
+) -> Result<(), MatrixError> {
+    let lacking = || errors::unavailable("the event's ancestors are not all here yet");
+    let Some(room) = server.rooms.get(room_id) else {
+        return if server.peers().is_configured(&request.origin) { Err(lacking()) } else { Ok(()) };
+    };
+    let event = Pdu::parse(&request.body, room.version()).map_err(MatrixError::bad_json)?;
+    let mut parents = [event.prev_events(), event.auth_events()].concat();
+    if let Ok(outcome) = timeout(OVERTAKEN, sync::resolved(&room, &mut parents)).await {
+        return outcome;
+    }
+    server.circle(&room).heard_from(&request.origin, true);
+    timeout(PULLING, sync::resolved(&room, &mut parents)).await.map_err(|_| lacking())?
 }
 
 #[derive(Deserialize)]

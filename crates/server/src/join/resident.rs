@@ -7,7 +7,6 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
-use bytes::Bytes;
 use roomstate_certificate::chunk::Range;
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Kind};
@@ -44,7 +43,7 @@ async fn serve_join(
     let welcome =
         move |room: &mut LiveRoom, join: &Pdu| room.welcome(&prover, join, create, residents);
     let welcome = server.accept_join(&room, &origin, &join, welcome).await?;
-    server.save_copies(&[Bytes::from(join.to_json())]).await?;
+    server.save_copies_with_past(&join).await?;
     Ok(welcome.to_bytes())
 }
 

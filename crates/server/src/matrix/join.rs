@@ -67,7 +67,9 @@ impl LiveRoom {
 impl Server {
     /// Checks the signed join of one of `origin`'s users, saves it here and starts to spread it.
     /// It is accepted and durable when this returns. Before it is acknowledged, it also needs
-    /// [`save_copies`](Self::save_copies). `then` reads the room in the same job.
+    /// [`save_copies_with_past`](Self::save_copies_with_past).
+    ///
+    /// `then` reads the room in the same job.
     pub async fn accept_join<T: Send + 'static>(
         self: &Arc<Self>,
         room: &RoomHandle,
@@ -193,7 +195,7 @@ pub(super) async fn send_join(
         outbox::follow(&server, &room, &request.origin, outbox::Share::Everything, id).await?;
     }
     let json = Bytes::from(join.to_json());
-    server.save_copies(std::slice::from_ref(&json)).await?;
+    server.save_copies_with_past(&join).await?;
 
     let origin = format!(r#"{{"origin":{},"event":"#, Value::from(server.name()));
     let mut pieces = vec![Piece::text(origin), Piece::Text(json)];

@@ -30,6 +30,7 @@ pub(crate) use self::backfill::Backfill;
 pub use self::circle::Circle;
 pub use self::protocol::{Heads, Remote, Tally, room_path};
 pub use self::spread::read_message;
+pub(crate) use self::spread::resolved;
 use crate::{AppState, RoomHandle, Server, Settings};
 
 const MAX_VISITS: usize = 128;

@@ -187,7 +187,10 @@ async fn have_parents(room: &RoomHandle, events: &[Pdu]) -> Result<bool, MatrixE
 }
 
 /// Waits until the events have resolved.
-async fn resolved(room: &RoomHandle, events: &mut Vec<EventId>) -> Result<(), MatrixError> {
+pub(crate) async fn resolved(
+    room: &RoomHandle,
+    events: &mut Vec<EventId>,
+) -> Result<(), MatrixError> {
     let mut changes = room.watch();
     while !events.is_empty() {
         let mut ids = events.clone();
