@@ -65,10 +65,13 @@ impl<'a> Load<'a> {
         let authors = join_all((0..cast.honest()).map(|server| self.author(server, fork())));
         let joins = (cast.residents..cast.honest()).flat_map(|it| [(it, POSTED), (it, MADE)]);
         let joiners = join_all(joins.map(|(server, room)| self.join(server, room, fork())));
-        join!(posters, readers, authors, joiners);
-        for event in self.withheld.take() {
-            self.insist(&[&event], &mut random).await;
-        }
+        let others = async {
+            join!(posters, readers, authors);
+            for event in self.withheld.take() {
+                self.insist(&[&event], &mut random).await;
+            }
+        };
+        join!(others, joiners);
     }
 
     /// A new event of the posted room. It merges an ancient parent, or else its parent is withheld.

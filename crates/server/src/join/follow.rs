@@ -10,11 +10,11 @@ use futures::{StreamExt, stream};
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{At, Finding, Policy, Trust, verify};
 use roomstate_event::EventId;
-use roomstate_federation::MatrixError;
+use roomstate_federation::{MatrixError, escape};
 use tokio::time::{Instant, timeout_at};
 
 use super::attempt::Failure;
-use super::{Saved, Stage, protocol};
+use super::{Saved, Stage, Trail, protocol};
 use crate::sync::{Heads, room_path};
 use crate::witness::Panel;
 use crate::{Server, Standing, errors};
@@ -40,6 +40,7 @@ struct Follower<'a> {
     room_id: &'a str,
     create: EventId,
     policy: Policy,
+    trail: &'a Trail,
 }
 
 impl Server {
@@ -56,17 +57,30 @@ impl Server {
         else {
             return Ok(None);
         };
+        let room = room_id.to_owned();
+        let trail = self.records().run(move |records| Trail::load(records, &room)).await?;
+        if trail.has_ended {
+            return Ok(None);
+        }
         let mut residents = saved.residents.clone();
         residents.reverse();
         residents.retain(|name| !self.witnessing.convictions.names(name));
-        let followed = Follower::new(self, room_id, &saved)?.freshest(residents).await;
+        let followed = Follower::new(self, room_id, &saved, &trail)?.freshest(residents).await;
         let failure = || errors::unavailable("no resident's heads could be verified just now");
-        followed.map(Some).ok_or_else(failure)
+        let followed = followed.ok_or_else(failure)?;
+        let (room, at) = (room_id.to_owned(), followed.finding.at.clone());
+        let extend = move |records: &mut _| Trail::extend(records, &room, &trail, at.events());
+        Ok(self.records().run(extend).await?.then_some(followed))
     }
 }
 
 impl<'a> Follower<'a> {
-    fn new(server: &'a Arc<Server>, room_id: &'a str, saved: &Saved) -> Result<Self, MatrixError> {
+    fn new(
+        server: &'a Arc<Server>,
+        room_id: &'a str,
+        saved: &Saved,
+        trail: &'a Trail,
+    ) -> Result<Self, MatrixError> {
         let not_yet = |why| errors::unavailable(format!("this server is no resident yet, {why}"));
         if saved.status.error.is_some() {
             return Err(not_yet("and its join has gone wrong"));
@@ -74,7 +88,7 @@ impl<'a> Follower<'a> {
         let policy = server.settings().witnesses.policy().map_err(MatrixError::internal)?;
         let policy = policy.ok_or_else(|| not_yet("and has no witnesses to ask"))?;
         let verified = saved.parse().ok_or_else(|| not_yet("and its saved join is unusable"))?;
-        Ok(Self { server, room_id, create: verified.create.id(), policy })
+        Ok(Self { server, room_id, create: verified.create.id(), policy, trail })
     }
 
     async fn freshest(&self, residents: Vec<String>) -> Option<Followed> {
@@ -98,7 +112,9 @@ impl<'a> Follower<'a> {
 
     async fn through(&self, resident: &str, deadline: Instant) -> Result<Followed, Failure> {
         let Self { server, room_id, policy, .. } = self;
-        let request = server.client().get(resident, room_path(room_id, "heads"));
+        let after = Vec::from_iter(self.trail.heads.iter().map(EventId::to_string)).join(",");
+        let endpoint = format!("heads?after={}", escape(&after));
+        let request = server.client().get(resident, room_path(room_id, &endpoint));
         let heads: Heads = request.max_response_bytes(MAX_HEADS_BYTES).send().await?.json().await?;
         if !heads.caught_up || heads.heads.is_empty() {
             return Err(Failure::Wrong("it is catching up itself"));

@@ -17,10 +17,11 @@ mod race;
 pub(crate) mod resident;
 mod settle;
 mod status;
+mod trail;
 mod turns;
 mod whole_state;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,11 +31,11 @@ use roomstate_event::{Pdu, RoomVersion, base64, server_of};
 use roomstate_federation::{MatrixError, ServerName};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 pub(crate) use self::follow::Followed;
-pub(crate) use self::plain::unverified_rooms;
 pub use self::status::{JoinRequest, JoinStatus, Stage};
+pub(crate) use self::trail::Trail;
 pub(crate) use self::whole_state::StateFile;
 use crate::{Records, Server, errors, folder};
 
@@ -47,6 +48,8 @@ const MAX_UPLOADS: usize = 32;
 /// Stage 3 begins beside stage 2 once that has taken this long, or got nothing for a `STALL`.
 const HEAD_START: Duration = Duration::from_secs(120);
 const STALL: Duration = Duration::from_secs(10);
+/// How long stages 2 and 3 rest after a failure that may pass.
+const SETBACK: Duration = Duration::from_secs(2);
 
 /// This server's joins, under way or done.
 pub(crate) struct Joins {
@@ -278,40 +281,44 @@ impl Join {
     }
 
     async fn carry_on(self: Arc<Self>, server: Arc<Server>) {
-        let Some(saved) = self
-            .saved()
-            .filter(|saved| saved.status.error.is_none() && saved.status.stage < Stage::Resident)
-        else {
-            return;
-        };
-        let later_stages = async {
-            if saved.status.stage == Stage::Unverified {
-                return plain::finish(&server, &self, &saved).await;
+        let goes_on = |it: &Saved| it.status.error.is_none() && it.status.stage < Stage::Resident;
+        while let Some(saved) = self.saved().filter(goes_on)
+            && let Err(error) = self.later_stages(&server, &saved).await
+        {
+            // Such as a disk that is full for a while. What has been fetched is not lost.
+            if error.retry_after().is_some() {
+                tracing::warn!(room = self.room_id, %error, "the join is held up");
+                *self.state.lock() = None;
+                sleep(SETBACK).await;
+                continue;
             }
-            let verified =
-                saved.parse().ok_or_else(|| MatrixError::internal("the saved join is unusable"))?;
-            self.wanted(Stage::WholeState).await?;
-            let stage_2 = async {
-                let state = whole_state::fetch(&server, &self, &verified).await?;
-                *self.state.lock() = Some(state);
-                self.reach(&server, Stage::WholeState).await?;
-                std::future::pending().await
-            };
-            let stage_3 = async {
-                self.give_stage_2_a_head_start().await;
-                self.wanted(Stage::Resident).await?;
-                settle::run(&server, &self, &verified).await
-            };
-            tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
-            *self.state.lock() = None;
-            let path = server.folder().state_file(&self.room_id);
-            errors::blocking(move || folder::remove_database(&path).map_err(errors::unavailable))
-                .await
-        };
-        if let Err(error) = later_stages.await {
             tracing::error!(room = self.room_id, %error, "the join cannot go on; a restart takes it up again");
             self.update(|saved| saved.status.error = Some(error.message));
         }
+    }
+
+    async fn later_stages(&self, server: &Arc<Server>, saved: &Saved) -> Result<(), MatrixError> {
+        if saved.status.stage == Stage::Unverified {
+            return plain::finish(server, self, saved).await;
+        }
+        let verified =
+            saved.parse().ok_or_else(|| MatrixError::internal("the saved join is unusable"))?;
+        self.wanted(Stage::WholeState).await?;
+        let stage_2 = async {
+            let state = whole_state::fetch(server, self, &verified).await?;
+            *self.state.lock() = Some(state);
+            self.reach(server, Stage::WholeState).await?;
+            std::future::pending().await
+        };
+        let stage_3 = async {
+            self.give_stage_2_a_head_start().await;
+            self.wanted(Stage::Resident).await?;
+            settle::run(server, self, &verified).await
+        };
+        tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
+        *self.state.lock() = None;
+        let path = server.folder().state_file(&self.room_id);
+        errors::blocking(move || folder::remove_database(&path).map_err(errors::unavailable)).await
     }
 
     /// Only liars have the chunks of a false state. If stage 3 waited for all of stage 2, they
@@ -375,6 +382,14 @@ impl Join {
             None => Ok(()),
         }
     }
+}
+
+/// The rooms whose history a join is still fetching. They have yet to catch up, whether or not this
+/// server has peers, and since that may never end, they do not keep it from being ready.
+pub(crate) fn unfinished_rooms(records: &Records) -> Result<HashSet<String>, MatrixError> {
+    let mut joins = stored_joins(records)?;
+    joins.retain(|it| it.until == Stage::Resident && it.status.stage < Stage::Resident);
+    Ok(joins.into_iter().map(|it| it.status.room_id).collect())
 }
 
 fn stored_joins(records: &Records) -> Result<Vec<Saved>, MatrixError> {

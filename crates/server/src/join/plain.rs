@@ -16,10 +16,10 @@ use roomstate_federation::{ClientError, MatrixError, ServerName};
 use tokio::time::{sleep, timeout};
 
 use super::protocol::MAX_RESIDENTS;
-use super::{Join, JoinRequest, JoinStatus, Saved, Stage, stored_joins};
+use super::{Join, JoinRequest, JoinStatus, Saved, Stage};
 use crate::matrix::{self, Change, Handshake, Proposal, Receipt};
 use crate::sync::Backfill;
-use crate::{LiveRoom, Priority, Records, RoomHandle, Server, Source, Standing};
+use crate::{LiveRoom, Priority, RoomHandle, Server, Source, Standing};
 
 /// Between rounds of asking every known server for what is still missing.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
@@ -85,13 +85,6 @@ fn begins(create: &Pdu, join: &Pdu) -> bool {
     let is_cited =
         join.version().room_id_is_create_id() || join.auth_events().contains(&create.id());
     create.is_create() && create.room_id() == join.room_id() && is_cited
-}
-
-/// The rooms that are held for a join which is not verified yet. They have yet to catch up,
-/// whether or not this server has peers.
-pub(crate) fn unverified_rooms(records: &Records) -> Result<HashSet<String>, MatrixError> {
-    let statuses = stored_joins(records)?.into_iter().map(|saved| saved.status);
-    Ok(statuses.filter(JoinStatus::is_unverified).map(|it| it.room_id).collect())
 }
 
 /// Fetches the history, from whoever has it and for as long as it takes.

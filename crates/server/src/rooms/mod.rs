@@ -66,9 +66,9 @@ impl Rooms {
         let rooms = Self { context, handles: RwLock::default(), adding: Mutex::new(()) };
         let Context { folder, records, .. } = &*rooms.context;
         let mut listed = HashSet::new();
-        let unverified = join::unverified_rooms(records)?;
+        let unfinished = join::unfinished_rooms(records)?;
         for create in records.transact(stored_creates)? {
-            let is_joining = unverified.contains(create.room_id());
+            let is_joining = unfinished.contains(create.room_id());
             let standing = if is_joining { Standing::Joining } else { standing };
             listed.insert(folder.room_file(create.room_id()));
             rooms.insert(create, standing);

@@ -13,6 +13,7 @@ use tokio::time::sleep_until;
 
 use super::contacts::{Contacts, MAX_CONTACTS, MAX_VISITS, Outcome, Visit};
 use super::{missing, pull, spread};
+use crate::join::Trail;
 use crate::{LiveRoom, Priority, RoomHandle, Server, Standing};
 
 /// Between regular rounds, each of which compares with two contacts.
@@ -310,12 +311,14 @@ impl Rounds {
         // Whatever its peers say, a newcomer knows from stage 1 that these events exist.
         let join =
             self.server.joins.get(self.circle.room.room_id()).ok().and_then(|it| it.status());
-        let proven =
-            join.filter(|it| it.error.is_none()).map(|it| it.prev_events).unwrap_or_default();
+        let join = join.filter(|it| it.error.is_none());
         let declare = move |room: &mut LiveRoom| {
             let epoch = room.tally().epoch;
+            let has = |id: &EventId| room.position(id).is_some();
+            let end_trail = |records: &mut _| Trail::end(records, room.room_id(), has);
             if level_at.is_some_and(|(level_at, _)| level_at == epoch)
-                && proven.iter().all(|id| room.position(id).is_some())
+                && join.iter().flat_map(|it| &it.prev_events).all(has)
+                && (join.is_none() || room.context.records.transact(end_trail)?)
             {
                 room.mark_caught_up();
             }

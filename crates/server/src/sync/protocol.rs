@@ -18,7 +18,7 @@ use roomstate_federation::{ClientError, Lane, MatrixError, Signed, escape};
 use serde::{Deserialize, Serialize};
 
 use super::chunk::{self, MAX_EVENTS, Packer, pack_ids, unpack_ids};
-use crate::errors::{blocking, overloaded};
+use crate::errors::{blocking, overloaded, unavailable};
 use crate::{AppState, LiveRoom, Priority, RoomHandle, Server};
 
 pub(super) const MAX_LISTED_IDS: usize = 32_768;
@@ -121,6 +121,9 @@ struct HeadsQuery {
     /// The end of the asker's log. If that is news, the asked will want to compare as well.
     /// Without it, the asker has nothing to offer yet, and does not become a contact.
     newest: Option<EventId>,
+    /// Events, separated by commas, without which the heads are too old for the asker.
+    #[serde(default)]
+    after: String,
 }
 
 #[derive(Deserialize)]
@@ -231,6 +234,10 @@ async fn serve_heads(
     let is_peer = server.peers().is_configured(&origin);
     let (heads, has_news) = room
         .run_for(&origin, Priority::Live, move |room| {
+            let has = |id: &str| id.parse().is_ok_and(|id| room.position(&id).is_some());
+            if !query.after.split_terminator(',').all(has) {
+                return Err(unavailable("this server's heads are older than that").into());
+            }
             let mut heads = room.heads();
             heads.sort_by_cached_key(|head| std::cmp::Reverse(room.position(head)));
             heads.truncate(MAX_HEADS);
