@@ -15,4 +15,5 @@ mod rebuilding;
 mod rogue;
 mod saving;
 mod settling;
+mod simulated;
 mod strangers;

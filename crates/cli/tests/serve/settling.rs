@@ -18,7 +18,7 @@ use crate::rogue::{Asked, Cast, Exchange, room_of};
 /// Enough for five chunks of state, and several of events.
 const MEMBERS: usize = 9000;
 
-fn not_now() -> Response {
+pub fn not_now() -> Response {
     MatrixError::overloaded("not now", std::time::Duration::from_millis(200)).into_response()
 }
 
@@ -35,7 +35,7 @@ fn sources(cast: &Cast, endpoint: &str) -> usize {
 }
 
 /// Asks for the rest of a join, and hangs up.
-fn let_it_go_on(cast: &Cast, node: &Node) {
+pub fn let_it_go_on(cast: &Cast, node: &Node) {
     let request = json!({"user": node.user("new"), "via": [cast.rogues[0].name]}).to_string();
     let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
     agent.post(format!("http://{}{}", node.api, cast.path("join"))).send(request).unwrap();

@@ -89,7 +89,12 @@ impl Hardware {
 
     /// Copies the data aside, for [`Hardware::go_back`].
     pub fn back_up(&self) -> Result<()> {
-        copy_folder(&self.data, &self.backup)
+        for path in files(&self.data)? {
+            let copy = self.backup.join(path.strip_prefix(&self.data)?);
+            fs::create_dir_all(copy.parent().unwrap_or(&self.backup))?;
+            fs::copy(path, copy)?;
+        }
+        Ok(())
     }
 
     pub fn go_back(&self) -> Result<()> {
@@ -128,16 +133,6 @@ impl<'a> Undo<'a> {
         };
         std::iter::from_fn(next).collect()
     }
-}
-
-/// Copies every file below one folder to its place below another.
-pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
-    for path in files(from)? {
-        let copy = to.join(path.strip_prefix(from)?);
-        fs::create_dir_all(copy.parent().unwrap_or(to))?;
-        fs::copy(path, copy)?;
-    }
-    Ok(())
 }
 
 /// See [`Hardware::damage`].

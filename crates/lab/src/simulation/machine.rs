@@ -16,8 +16,9 @@ use super::host::Host;
 use super::network::{Line, Network};
 use super::platform::{Defects, Platform};
 use super::trace;
-use crate::faults::hardware::{copy_folder, damage_a_file};
+use crate::faults::hardware::damage_a_file;
 use crate::hostile::signing_key;
+use crate::loopback::copy_folder;
 use crate::misbehave::{self, Conduct};
 
 /// How long a server whose disk has failed goes on with the requests that are open.
@@ -48,6 +49,7 @@ impl Machine {
         let key_file = PathBuf::from(format!("s{number}.key"));
         fs::write(&key_file, signing_key(&name).to_file_text())?;
         let data = format!("s{number}").into();
+        fs::create_dir(&data)?;
         Ok(Self {
             defects: Defects::default(),
             is_paused: false,
@@ -114,8 +116,8 @@ impl Machine {
     }
 
     pub fn wipe(&self) -> Result<()> {
-        fs::create_dir_all(&self.settings.data)?;
-        Ok(fs::remove_dir_all(&self.settings.data)?)
+        fs::remove_dir_all(&self.settings.data)?;
+        Ok(fs::create_dir(&self.settings.data)?)
     }
 
     pub fn damage(&mut self, random: &mut impl Rng) -> Result<()> {
@@ -125,7 +127,6 @@ impl Machine {
 
     fn put_in(&self, disk: &Path) -> Result<()> {
         self.wipe()?;
-        fs::create_dir_all(disk)?;
         Ok(fs::rename(disk, &self.settings.data)?)
     }
 }
