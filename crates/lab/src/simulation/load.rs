@@ -101,6 +101,10 @@ impl<'a> Load<'a> {
             }
             think(300.0, &mut random).await;
         }
+        while !self.is_healed.get() {
+            self.insist(&[&self.odd_event(false, &mut random)], &mut random).await;
+            think(1000.0, &mut random).await;
+        }
     }
 
     fn next_due(&self) -> Option<Duration> {

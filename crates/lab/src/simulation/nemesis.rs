@@ -49,14 +49,15 @@ impl<'a> Nemesis<'a> {
     }
 
     /// Injects faults for about so long, and leaves none behind.
-    pub async fn play(&self, length: Duration, mut random: Random) -> Result<()> {
-        let (end, mut fork) = (Instant::now() + length, || Random::from_rng(&mut random));
+    pub async fn play(&self, length: Duration, random: &mut Random) -> Result<()> {
+        let (end, mut fork) = (Instant::now() + length, || Random::from_rng(random));
         let [process, network, abuse] =
             [PROCESS, NETWORK, ABUSE].map(|it| self.lane(it, end, fork()));
         let disk = async {
             let mut random = fork();
             sleep(length.mul_f64(random.random_range(0.2..0.8))).await;
-            match DISK.get(random.random_range(0..=DISK.len())) {
+            let is_first = self.clients.record.borrow().disk_losses.is_empty();
+            match DISK.get(random.random_range(0..=DISK.len())).filter(|_| is_first) {
                 Some(&fault) => self.inject(fault, &mut random).await,
                 None => Ok(()),
             }

@@ -28,8 +28,9 @@ use crate::hostile;
 
 /// The file in the run's folder that has the trace.
 pub const TRACE_FILE: &str = "trace.log";
-/// How long faults keep beginning.
+/// How long faults keep beginning in one act.
 const LENGTH: Duration = Duration::from_secs(10);
+const MAX_ACTS: usize = 4;
 /// How long the servers then have to agree.
 const PATIENCE: Duration = Duration::from_secs(120);
 /// The clock moves by up to this much at once, and then each host runs until it has to wait.
@@ -107,11 +108,10 @@ async fn story(
     let mut loading = pin!(load.run(Random::from_rng(&mut random)));
     let run = async {
         tokio::select! {
-            played = nemesis.play(LENGTH, random) => played?,
+            played = play(clients, &nemesis, random) => played?,
             () = &mut loading => bail!("the clients have stopped early"),
         }
         load.is_healed.set(true);
-        clients.record.borrow_mut().healed = trace::now();
         let deadline = Instant::now() + PATIENCE;
         let all_is_in = timeout_at(deadline, loading).await;
         let converged = ending::converge(clients, deadline).await;
@@ -124,6 +124,21 @@ async fn story(
         ended = run => ended,
         failed = nemesis.supervise() => failed,
     }
+}
+
+/// Some draws leave no server that may answer, as when all restart within a long partition. Such a
+/// run has shown too little to pass, so it goes on with other faults, and is judged as a whole.
+async fn play(clients: &Clients, nemesis: &Nemesis<'_>, mut random: Random) -> Result<()> {
+    for _ in 0..MAX_ACTS {
+        nemesis.play(LENGTH, &mut random).await?;
+        let (mut record, mut findings) = (clients.record.borrow_mut(), check::Findings::default());
+        record.healed = trace::now();
+        check::enough_was_answered(&record, &mut findings);
+        if findings.broken.is_empty() {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Has the first resident create a room, as soon as it can.

@@ -69,7 +69,8 @@ pub fn check(record: &Record, oracles: &mut [Oracle]) -> Findings {
     findings
 }
 
-fn enough_was_answered(record: &Record, findings: &mut Findings) {
+/// Only whether the calls during the faults show anything.
+pub fn enough_was_answered(record: &Record, findings: &mut Findings) {
     let during = |call: &&Call| call.time.end <= record.healed;
     let mut require = |what: &str, kind: fn(&Asked) -> bool, answered: fn(&Got) -> bool| {
         let calls = record.calls.iter().filter(during).filter(|call| kind(&call.asked));
