@@ -17,8 +17,7 @@ USER 991
 # A container's loopback is out of reach, so the local API is not on it, and needs a token.
 ENV ROOMSTATE_DATA=/data \
     ROOMSTATE_SIGNING_KEY=/key/signing.key \
-    ROOMSTATE_API_LISTEN=0.0.0.0:8008 \
-    MALLOC_MMAP_THRESHOLD_=262144
+    ROOMSTATE_API_LISTEN=0.0.0.0:8008
 VOLUME ["/data", "/key"]
 EXPOSE 8448/tcp 8448/udp 8008/tcp
 ENTRYPOINT ["roomstate"]

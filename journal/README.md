@@ -36,5 +36,6 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [join-under-attack.md](join-under-attack.md): three holes in the verified join, and their fixes.
 - [faults.md](faults.md): checking the promises while servers fail, and the five bugs that it found.
 - [fuzzing.md](fuzzing.md): ten targets for what a server reads, and what they do not cover.
+- [inspector.md](inspector.md): browsing two million events without holding up a join; backups, new keys and upgrades.
 - [storm.md](storm.md): the join storm as an instrument, and why its figures can be trusted.
 - [storm-on-machines.md](storm-on-machines.md): the baseline, the heal that collapsed on real machines, and QUIC against TCP.
