@@ -30,18 +30,27 @@ pub struct RoomFiles {
 impl RoomFiles {
     /// Reads and resolves the room. Bad lines and progress go to standard error.
     pub fn import(&self) -> Result<Imported<FileLog>> {
-        self.import_into(FileLog::scratch().context("cannot make a scratch file in TMPDIR")?)
+        self.import_keeping(&[])
+    }
+
+    /// The same, and keeps the redacted copies of these events that the room refuses.
+    pub fn import_keeping(&self, redacted: &[EventId]) -> Result<Imported<FileLog>> {
+        self.read(FileLog::scratch().context("cannot make a scratch file in TMPDIR")?, redacted)
     }
 
     /// Like [`import`](Self::import), with the room kept in this empty log.
     pub fn import_into<L: Log>(&self, log: L) -> Result<Imported<L>> {
+        self.read(log, &[])
+    }
+
+    fn read<L: Log>(&self, log: L, keep_redacted: &[EventId]) -> Result<Imported<L>> {
         let keys = read_keys(&self.keys)?;
         let failure = || format!("cannot use {}", self.events.display());
         let mut file = EventsFile::open(&self.events).with_context(failure)?;
 
         let defaults = Import::new(&keys);
         let threads = self.threads.map_or(defaults.threads, |asked| asked.min(MAX_THREADS));
-        let import = Import { create: self.create, threads, ..defaults };
+        let import = Import { create: self.create, threads, keep_redacted, ..defaults };
         let mut reporter = Reporter::new(file.bytes());
         let imported = import.run(&mut file, log, &mut reporter);
         reporter.finish();

@@ -2,6 +2,8 @@
 //! [`entries`], [`progress`] and [`output`] for what they share.
 
 mod allocator;
+mod assume;
+mod assumed;
 mod completions;
 mod demo;
 mod entries;
@@ -9,6 +11,7 @@ mod files;
 mod import;
 mod input;
 mod join;
+mod local_api;
 mod output;
 mod place;
 mod progress;
@@ -49,10 +52,12 @@ enum Command {
     Import(import::Args),
     /// Print the completions for a shell.
     Completions(completions::Args),
+    /// Have a running server assume a state after a gap, or a redacted copy.
+    Assume(assume::Args),
 }
 
 const EXIT_CODES: &str = "Exit codes: 0 done; 1 refused; 2 unusable input or arguments; \
-                          3 an event that was asked about is not yet resolvable.";
+                          3 an event that was asked about is not yet resolvable, or only assumed.";
 
 /// The exit code for a certificate or proof that does not hold.
 const REFUSED: u8 = 1;
@@ -76,6 +81,7 @@ fn main() -> ExitCode {
         Command::Key(args) => vouch::key(args),
         Command::Serve(args) => serve::run(args),
         Command::Join(args) => join::run(args),
+        Command::Assume(args) => assume::run(args),
         Command::Import(args) => import::run(args),
         Command::Completions(args) => completions::run(args),
     };

@@ -10,6 +10,8 @@ use roomstate_room::Resolved;
 use roomstate_store::import::Lack;
 use serde::Serialize;
 
+use crate::assumed::Assumed;
+
 /// Writes a line to standard error. Names come from strangers, so control characters are escaped.
 pub fn tell(message: impl Display) {
     // If nobody is listening, the work should still go on.
@@ -72,6 +74,7 @@ pub enum Status {
         reason: &'static str,
     },
     NotYetResolvable(Missing),
+    Assumed(Assumed),
 }
 
 impl Status {
@@ -170,6 +173,7 @@ impl Display for EventAnswer {
                 write!(f, "rejected by rule {rule}: {reason}\n  state before it: {before}")
             }
             Status::NotYetResolvable(missing) => write!(f, "not yet resolvable{missing}"),
+            Status::Assumed(assumed) => assumed.fmt(f),
         }
     }
 }

@@ -5,12 +5,14 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use roomstate_event::{EventId, RoomVersion};
+use roomstate_room::assumed::Assumptions;
 use roomstate_room::{Answer, Room};
 use roomstate_store::FileLog;
 use roomstate_store::import::Imported;
 use serde::Serialize;
 
 use crate::NOT_YET_RESOLVABLE;
+use crate::assumed::{Assume, Assumed};
 use crate::input::RoomFiles;
 use crate::output::{EventAnswer, Missing, Printable, Printer, State, Status};
 
@@ -42,20 +44,30 @@ pub struct Args {
     /// Print one JSON object a line.
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    assume: Assume,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let mut imported = args.files.import()?;
+    let mut assumptions = args.assume.read_states()?;
+    let mut imported = args.files.import_keeping(&args.assume.assume_copy)?;
+    args.assume.complete(&mut assumptions, &mut imported)?;
     let mut printer = Printer::new(args.json);
     let mut all_resolved = true;
     if args.at.is_empty() && !args.all {
-        let current = current(&mut imported, args.with_state)?;
+        let current = current(&mut imported, &mut assumptions, args.with_state)?;
         all_resolved = matches!(current, Current::Resolved { .. });
         printer.print(&current)?;
     }
     for event_id in if args.all { all_events(&imported, args.at) } else { args.at } {
-        let status = status(&mut imported, &event_id, args.with_state)?;
+        let mut status = status(&mut imported, &event_id, args.with_state)?;
         all_resolved &= !matches!(status, Status::NotYetResolvable(_));
+        if let Some(room) = &mut imported.room
+            && let Some(assumed) = assumptions.answer(room, &event_id, args.with_state)?
+            && let Status::NotYetResolvable(missing) = status
+        {
+            status = Status::Assumed(Assumed::new(assumed, missing));
+        }
         printer.print(&EventAnswer { event_id, status })?;
     }
     printer.finish()?;
@@ -118,9 +130,14 @@ enum Current {
         missing: Missing,
     },
     NotYetResolvable(Missing),
+    Assumed(Assumed),
 }
 
-fn current(imported: &mut Imported<FileLog>, with_state: bool) -> Result<Current> {
+fn current(
+    imported: &mut Imported<FileLog>,
+    assumptions: &mut Assumptions,
+    with_state: bool,
+) -> Result<Current> {
     let unresolved = imported.unresolved();
     let mut missing = imported.missing_create.clone();
     if let Some(room) = &imported.room {
@@ -133,6 +150,9 @@ fn current(imported: &mut Imported<FileLog>, with_state: bool) -> Result<Current
     let missing = Missing::new(missing, |id| imported.lack(id));
 
     let Some(room) = &mut imported.room else { return Ok(Current::NotYetResolvable(missing)) };
+    if let Some(assumed) = assumptions.current(room, with_state)? {
+        return Ok(Current::Assumed(Assumed::new(assumed, missing)));
+    }
     let heads = room.heads();
     let after = room.state_after(&heads)?;
     let state = State {
@@ -166,6 +186,7 @@ impl Display for Current {
             Self::NotYetResolvable(missing) => {
                 write!(f, "not yet resolvable without the room's create event{missing}")
             }
+            Self::Assumed(assumed) => assumed.fmt(f),
         }
     }
 }

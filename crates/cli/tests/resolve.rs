@@ -250,3 +250,65 @@ fn unusable_input_exits_with_2() {
         );
     }
 }
+
+#[test]
+fn an_assumed_state_crosses_a_gap_and_is_labelled() {
+    for story in stories() {
+        let Story { topic, merge, rejoin, .. } = &story;
+        let truth = resolve_all(&story.lines());
+        let entries = truth.answer(merge.id())["state"].as_array().unwrap().clone();
+        let mut ids: Vec<_> = entries.iter().map(|entry| entry[2].clone()).collect();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let option = format!("--assume-state={}={}", merge.id(), file.path().display());
+        let assuming = |lines: &[String], state: serde_json::Value, options: &[&str]| {
+            std::fs::write(&file, state.to_string()).unwrap();
+            resolve(lines, &[&["--json", "--with-state", &option], options].concat())
+        };
+
+        let gapped = story.lines_without(topic);
+        let run = assuming(&gapped, json!({"pdu_ids": ids}), &["--all"]);
+        assert_eq!(run.code, 3);
+        for event in [merge, rejoin] {
+            let (found, real) = (run.answer(event.id()), truth.answer(event.id()));
+            assert_eq!((&found["status"], &found["verdict"]), (&json!("assumed"), &real["status"]));
+            assert_eq!(
+                (&found["state"], &found["state_hash"]),
+                (&real["state"], &real["state_hash"])
+            );
+            assert_eq!(found["assumptions"], json!([{"kind": "state", "event_id": merge.id()}]));
+            assert_eq!((&found["missing"], found.get("seal")), (&json!([topic.id()]), None));
+        }
+        assert_eq!(run.answer(story.ban.id()), truth.answer(story.ban.id()));
+        let current = assuming(&gapped, json!(ids), &[]);
+        let answer = &current.answers()[0];
+        assert_eq!((current.code, &answer["status"]), (3, &json!("assumed")));
+        assert_eq!(answer["heads"], json!([merge.id()]));
+
+        ids.push(json!(story.bob.id()));
+        let clash = assuming(&gapped, json!(ids), &[]);
+        assert!(clash.code == 2 && clash.stderr.contains("same type and state key"), "{clash:?}");
+        let whole = assuming(&story.lines(), json!(ids), &["--all"]);
+        assert_eq!((whole.code, whole.stdout), (0, truth.stdout), "the real answers win");
+        assert!(whole.stderr.contains("is not the one that was assumed"));
+    }
+}
+
+#[test]
+fn an_assumed_copy_counts_only_if_it_is_signed() {
+    for story in stories() {
+        let (truth, id) = (resolve_all(&story.lines()), story.power.id().to_string());
+        let with = |copy: String| {
+            let lines = [story.lines_without(&story.power), vec![copy]].concat();
+            resolve(&lines, &["--all", "--json", "--assume-copy", &id])
+        };
+        let run = with(story.power.redacted().to_json());
+        assert_eq!((run.code, &run.answer(story.alice.id())["status"]), (3, &json!("accepted")));
+        for event in &story.events()[2..] {
+            let (found, real) = (run.answer(event.id()), truth.answer(event.id()));
+            assert_eq!((&found["status"], &found["verdict"]), (&json!("assumed"), &real["status"]));
+            assert_eq!(found["state_hash"], real["state_hash"]);
+        }
+        assert_eq!(with(forged(&story.power.redacted())).code, 2);
+        assert_eq!(with(story.power.to_json()).code, 0);
+    }
+}

@@ -8,6 +8,7 @@
 //!   until all that it saw is durable, so nothing is reported that a crash could take back.
 
 mod api;
+mod assumed;
 mod audience;
 mod author;
 mod blocking;

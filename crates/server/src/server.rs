@@ -38,6 +38,7 @@ pub struct Server {
     pub(crate) intake: Intake,
     pub(crate) sync: sync::Syncing,
     pub(crate) matrix: matrix::Matrix,
+    pub(crate) redacted: crate::assumed::Redacted,
     pub(crate) joins: join::Joins,
     pub(crate) witnessing: witness::Witnessing,
     /// Whether peers have told us, since the start, which rooms we should be holding.
@@ -102,6 +103,7 @@ impl Server {
             audiences: Audiences::default(),
             sync: sync::Syncing::new(settings),
             matrix: matrix::Matrix::default(),
+            redacted: Default::default(),
             joins: join::Joins::default(),
             witnessing: witness::Witnessing::new(convictions),
             listening: SetOnce::new(),

@@ -2,6 +2,7 @@
 #![cfg(unix)]
 
 mod abusing;
+mod assuming;
 mod authoring;
 mod browsing;
 mod deceiving;
@@ -17,3 +18,6 @@ mod saving;
 mod settling;
 mod simulated;
 mod strangers;
+#[allow(dead_code, reason = "other tests use the rest")]
+#[path = "../support/mod.rs"]
+mod support;

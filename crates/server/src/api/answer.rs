@@ -63,12 +63,14 @@ pub(super) struct Resolved {
 #[expect(dead_code, reason = "it describes what `not_yet_resolvable` sends")]
 pub(super) struct NotYetResolvable {
     event_id: String,
-    /// "not_yet_resolvable".
+    /// "not_yet_resolvable". Or "assumed", and then it has the fields of an `AssumedAnswer` too.
     status: String,
     /// Ancestors that have not come. At most 64.
     missing: Vec<String>,
     /// Unknown signing keys of the event or its ancestors, as pairs of server and key ID.
     missing_keys: Vec<Vec<String>>,
+    /// The missing events of which a redacted copy has lately come, where only a whole one counts.
+    only_redacted: Option<Vec<String>>,
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -1,6 +1,7 @@
 //! The local API: plain HTTP, for the operator and for the programs that serve this server's users.
 
 mod answer;
+mod assumed;
 mod backup;
 mod browse;
 mod entries;
@@ -72,6 +73,9 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(state::at_event))
         .routes(routes!(state::history))
         .routes(routes!(state::keys))
+        .routes(routes!(assumed::list))
+        .routes(routes!(assumed::make, assumed::withdraw))
+        .routes(routes!(assumed::state))
         .routes(routes!(entries::one))
         .routes(routes!(entries::page))
         .routes(routes!(browse::graph))

@@ -10,10 +10,11 @@ use roomstate_certificate::At;
 use roomstate_event::EventId;
 use roomstate_federation::MatrixError;
 use roomstate_room::Answer;
+use roomstate_room::assumed::Subject;
 
-use super::Error;
 use super::answer::{NotYetResolvable, Resolved, Wishes, not_yet_resolvable};
 use super::place::{Place, parse_event_id};
+use super::{Error, assumed};
 use crate::{LiveRoom, Priority, Server, errors};
 
 /// How often an event is looked up while its ancestors keep arriving.
@@ -69,14 +70,17 @@ pub(super) async fn at_event(
 ) -> Result<Json<Resolved>, MatrixError> {
     let id = parse_event_id(&event_id)?;
     for _ in 0..LOOKS {
-        let waits_for = match find(&server, &room_id, id).await? {
+        let Wait { waits_for, has_assumptions } = match find(&server, &room_id, id).await? {
             Ok(answer) => {
                 return answer.certified(&server, &server.room(&room_id)?, wishes).await.map(Json);
             }
-            Err(waits_for) => waits_for,
+            Err(wait) => wait,
         };
         if let Some(answer) = explain_wait(&server, room_id.clone(), id, waits_for).await? {
-            return Err(answer);
+            return Err(match has_assumptions {
+                true => assumed::instead_of(answer, &server, &room_id, id).await?,
+                false => answer,
+            });
         }
         // All that it lacks may have been acknowledged, and be on its way into the room.
         server.release_parked().await?;
@@ -84,8 +88,14 @@ pub(super) async fn at_event(
     Err(errors::unavailable("the event's ancestors are arriving"))
 }
 
-/// The answer, or else the events that the room lacks for it.
-type Found = Result<Resolved, Vec<EventId>>;
+type Found = Result<Resolved, Wait>;
+
+/// Why there is no answer yet.
+struct Wait {
+    /// The events that the room lacks for it.
+    waits_for: Vec<EventId>,
+    has_assumptions: bool,
+}
 
 async fn find(server: &Server, room_id: &str, id: EventId) -> Result<Found, MatrixError> {
     // Parked first: an event leaves there only after it has entered its room, so it cannot slip
@@ -93,15 +103,20 @@ async fn find(server: &Server, room_id: &str, id: EventId) -> Result<Found, Matr
     let was_parked = server.parked.holds(room_id, &id);
     let room = match server.room(room_id) {
         Err(_) if was_parked => {
-            return Ok(Err([id].into_iter().chain(EventId::from_room_id(room_id)).collect()));
+            let waits_for = [id].into_iter().chain(EventId::from_room_id(room_id)).collect();
+            return Ok(Err(Wait { waits_for, has_assumptions: false }));
         }
         room => room?,
     };
-    let job = move |room: &mut LiveRoom| match room.answer(&id)? {
-        Answer::Resolved(_) => Resolved::new(room, At::Event(id)).map(Ok),
-        Answer::Waiting { missing } => Ok(Err(missing)),
-        Answer::Unknown if was_parked => Ok(Err(vec![id])),
-        Answer::Unknown => Err(room.unknown_event().into()),
+    let job = move |room: &mut LiveRoom| {
+        let waits_for = match room.answer(&id)? {
+            Answer::Resolved(_) => return Resolved::new(room, At::Event(id)).map(Ok),
+            Answer::Waiting { missing } => missing,
+            Answer::Unknown if was_parked => vec![id],
+            Answer::Unknown if room.assumed_subjects()?.contains(&Subject::Copy(id)) => vec![id],
+            Answer::Unknown => return Err(room.unknown_event().into()),
+        };
+        Ok(Err(Wait { waits_for, has_assumptions: !room.assumed_subjects()?.is_empty() }))
     };
     room.run(Priority::Live, job).await
 }
@@ -142,7 +157,11 @@ async fn explain_wait(
     missing.truncate(MAX_MISSING);
     let keys: Vec<_> = lacks.keys.into_iter().take(MAX_MISSING).collect();
     let is_stale = missing.is_empty() && keys.is_empty() || server.has_parked_due();
-    Ok((!is_stale).then(|| not_yet_resolvable(&id, &missing, &keys)))
+    let mut answer = not_yet_resolvable(&id, &missing, &keys);
+    if let redacted @ [_, ..] = &server.redacted.among(&missing)[..] {
+        answer = answer.with("only_redacted", serde_json::json!(redacted));
+    }
+    Ok((!is_stale).then_some(answer))
 }
 
 /// A certificate on the `history` basis

@@ -92,6 +92,7 @@ impl Server {
             room.check_queue(priority)?;
         }
         if event.needs_whole() && !event.is_whole() {
+            self.redacted.note(event.id());
             return Ok(Screened::Refused(MatrixError::invalid_param(HistoryError::NeedsWhole)));
         }
         let verdict = event.verify(&self.keyring().keys());

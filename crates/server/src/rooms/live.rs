@@ -16,7 +16,7 @@ use super::ripe::Ripe;
 use super::{Context, Standing, Summary};
 use crate::intake::Claim;
 use crate::notes::Origins;
-use crate::{errors, matrix, sync};
+use crate::{assumed, errors, matrix, sync};
 
 /// The [`Room`], to which it dereferences, and what the server keeps beside it.
 ///
@@ -35,6 +35,7 @@ pub struct LiveRoom {
     pub(crate) origins: Origins,
     pub(crate) tally: sync::Tally,
     pub(crate) matrix: matrix::Cache,
+    assumed: Option<assumed::Kept>,
     pub(crate) context: Arc<Context>,
 }
 
@@ -54,6 +55,7 @@ impl LiveRoom {
             origins: Origins::default(),
             tally: sync::Tally::default(),
             matrix: matrix::Cache::default(),
+            assumed: None,
             context,
         }
     }
@@ -94,6 +96,11 @@ impl LiveRoom {
             true => Ok(()),
             false => Err(errors::unavailable("the room was repaired meanwhile")),
         }
+    }
+
+    /// The operator's assumptions if they have been read, beside the room that they are about.
+    pub(crate) fn with_assumed(&mut self) -> (&mut Option<assumed::Kept>, &mut Room<Database>) {
+        (&mut self.assumed, &mut self.room)
     }
 
     pub(super) fn summary(&self) -> Summary {

@@ -102,6 +102,7 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
     let summary = room.summary();
     if summary.waiting < shared.summary.borrow().waiting {
         room.settle_with_strangers();
+        room.tidy_assumptions();
     }
     shared.summary.send_if_modified(|old| std::mem::replace(old, summary) != summary);
     replies.into_iter().for_each(|reply| reply());

@@ -37,6 +37,8 @@ pub struct Import<'a> {
     pub create: Option<EventId>,
     /// How many threads check signatures. With one, all is done on the calling thread.
     pub threads: NonZeroUsize,
+    /// The events whose redacted copies go into [`Imported::redacted_copies`].
+    pub keep_redacted: &'a [EventId],
 }
 
 /// Hears how an import goes.
@@ -71,6 +73,8 @@ pub struct Imported<L> {
     pub room: Option<Room<L>>,
     /// If there is no room, the event that it lacks. Rarely, several of which it is one.
     pub missing_create: Vec<EventId>,
+    /// Validly signed copies that were asked for, and that the room refuses for being redacted.
+    pub redacted_copies: HashMap<EventId, Pdu>,
     /// The events that are in the file but not in the room.
     left_out: HashMap<EventId, Arc<Lack>>,
 }
@@ -129,7 +133,7 @@ impl<'a> Import<'a> {
     /// An import on all cores.
     pub fn new(keys: &'a Keys) -> Self {
         let threads = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-        Self { keys, create: None, threads }
+        Self { keys, create: None, threads, keep_redacted: &[] }
     }
 
     /// Reads the file into a new room, which is kept in the empty `log`.
@@ -152,10 +156,18 @@ impl<'a> Import<'a> {
             Create::Among(ids) => (None, ids.clone()),
         };
 
-        let mut left_out = LeftOut::default();
-        let check = |line: &[u8]| subject.check_line(line, self.keys);
-        file.for_each_line(self.threads, check, |place, checked| {
+        let (mut left_out, mut redacted_copies) = (LeftOut::default(), HashMap::new());
+        let version = room.as_ref().map(Room::version);
+        let check = |line: &[u8]| match subject.check_line(line, self.keys) {
+            Err(LineError::Lacking(id, Lack::WholeCopy)) if self.keep_redacted.contains(&id) => {
+                let copy = version.and_then(|version| Pdu::parse(line, version).ok());
+                (Err(LineError::Lacking(id, Lack::WholeCopy)), copy.map(Box::new))
+            }
+            checked => (checked, None),
+        };
+        file.for_each_line(self.threads, check, |place, (checked, copy)| {
             observer.progress(Stage::Resolving, place.bytes_read);
+            redacted_copies.extend(copy.map(|copy| (copy.id(), *copy)));
             match (checked, &mut room) {
                 (Ok(pdu), Some(room)) => match room.insert(&pdu) {
                     Err(RoomError::Refused(error)) => observer.bad_line(place.number, error.into()),
@@ -181,7 +193,7 @@ impl<'a> Import<'a> {
                 .retain(|id| left_out.get(id).is_none_or(|lack| **lack != Lack::Create)),
         }
         missing_create.sort_unstable();
-        Ok(Imported { room, missing_create, left_out })
+        Ok(Imported { room, missing_create, redacted_copies, left_out })
     }
 
     /// Says what is wrong with each line of a file in which none looks like an event.

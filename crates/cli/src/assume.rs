@@ -1,0 +1,136 @@
+//! `roomstate assume`: making, listing and withdrawing a running server's assumptions.
+
+use std::fmt::{self, Display};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use roomstate_event::EventId;
+use roomstate_federation::escape;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::NOT_YET_RESOLVABLE;
+use crate::assumed::read_state;
+use crate::local_api::LocalApi;
+use crate::output::{Printable, Printer};
+
+#[derive(clap::Args)]
+#[command(after_help = "Answers that rest on an assumption are labelled \"assumed\", are never \
+                        signed, and give way once what was missing has come. Exit code 3 means \
+                        that a new assumption is kept, but not in force.")]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    server: LocalApi,
+    /// Print one JSON object a line.
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Assume the state before an event that lies after a gap.
+    State(Claim),
+    /// Assume that a redacted copy will do, of an event that counts only as a whole copy.
+    Copy(Claim),
+    /// Show a room's assumptions, and what has become of them.
+    List { room_id: String },
+    /// Take an assumption back.
+    Withdraw {
+        room_id: String,
+        #[arg(value_parser = ["state", "copy"])]
+        kind: String,
+        event_id: EventId,
+    },
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("source").required(true))]
+struct Claim {
+    room_id: String,
+    event_id: EventId,
+    /// Take it from this server, with the events that it needs.
+    #[arg(long, value_name = "SERVER", group = "source")]
+    from: Option<String>,
+    /// Take it from a JSON file: a list of event IDs or an answer to /state_ids, or the copy.
+    #[arg(long, group = "source")]
+    file: Option<PathBuf>,
+}
+
+/// As the local API describes it.
+#[derive(Serialize)]
+struct Listed(Value);
+
+#[derive(Deserialize)]
+struct Fields {
+    kind: String,
+    event_id: EventId,
+    from: Option<String>,
+    standing: String,
+    #[serde(default)]
+    missing: Vec<EventId>,
+    #[serde(default)]
+    only_redacted: Vec<EventId>,
+    flaw: Option<String>,
+    was_right: Option<bool>,
+}
+
+pub fn run(Args { action, server, json }: Args) -> Result<ExitCode> {
+    let all = |room_id: &str| format!("/rooms/{}/assumptions", escape(room_id));
+    let make = |kind: &str, claim: &Claim| {
+        let path = format!("{}/{kind}/{}", all(&claim.room_id), claim.event_id);
+        server.call("PUT", &path, Some(&claim.body(kind)?))
+    };
+    let shown = match &action {
+        Action::State(claim) => vec![make("state", claim)?],
+        Action::Copy(claim) => vec![make("copy", claim)?],
+        Action::List { room_id } => {
+            serde_json::from_value(server.call("GET", &all(room_id), None)?["assumptions"].take())?
+        }
+        Action::Withdraw { room_id, kind, event_id } => {
+            server.call("DELETE", &format!("{}/{kind}/{event_id}", all(room_id)), None)?;
+            Vec::new()
+        }
+    };
+    let is_idle = |it: &Value| it["standing"] == "incomplete" || it["standing"] == "unusable";
+    let in_vain = !matches!(action, Action::List { .. }) && shown.iter().any(is_idle);
+    let mut printer = Printer::new(json);
+    shown.into_iter().try_for_each(|assumption| printer.print(&Listed(assumption)))?;
+    printer.finish()?;
+    Ok(if in_vain { NOT_YET_RESOLVABLE.into() } else { ExitCode::SUCCESS })
+}
+
+impl Claim {
+    fn body(&self, kind: &str) -> Result<Value> {
+        Ok(match &self.file {
+            None => json!({"from": self.from}),
+            Some(file) if kind == "state" => json!({"state": read_state(file)?}),
+            Some(file) => {
+                let failure = || format!("cannot use {}", file.display());
+                let json = std::fs::read(file).with_context(failure)?;
+                json!({"event": serde_json::from_slice::<Value>(&json).with_context(failure)?})
+            }
+        })
+    }
+}
+
+impl Display for Listed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Ok(it) = Fields::deserialize(&self.0) else { return write!(f, "{}", self.0) };
+        let (kind, standing) = (Printable(&it.kind), it.standing.replace('_', " "));
+        write!(f, "{kind} {}: {}", it.event_id, Printable(&standing))?;
+        match it.was_right {
+            Some(true) => write!(f, ", and it was right")?,
+            Some(false) => write!(f, ", and it was WRONG")?,
+            None => {}
+        }
+        it.from.iter().try_for_each(|from| write!(f, "\n  on the word of {}", Printable(from)))?;
+        it.flaw.iter().try_for_each(|flaw| write!(f, "\n  {}", Printable(flaw)))?;
+        it.missing.iter().try_for_each(|id| match it.only_redacted.contains(id) {
+            true => write!(f, "\n  missing {id}: only a redacted copy has come"),
+            false => write!(f, "\n  missing {id}"),
+        })
+    }
+}

@@ -1,0 +1,152 @@
+//! Assumptions about a room in a file, and the answers that rest on them.
+
+use std::fmt::{self, Display};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail};
+use roomstate_event::EventId;
+use roomstate_room::assumed::{self, Assumption, Assumptions, Place, Standing, Subject};
+use roomstate_store::FileLog;
+use roomstate_store::import::Imported;
+use serde::ser::SerializeMap;
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::output::{Missing, State, tell};
+
+/// The arguments that make assumptions.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Assumptions (answers that rest on one are labelled \"assumed\")")]
+pub struct Assume {
+    /// Assume the state before an event that lies after a gap. FILE has a JSON list of event IDs,
+    /// or an answer to /state_ids. May be repeated.
+    #[arg(long, value_name = "EVENT_ID=FILE", value_parser = parse_pair)]
+    assume_state: Vec<(EventId, PathBuf)>,
+    /// Assume that the redacted copy of this event in EVENTS will do. May be repeated.
+    #[arg(long, value_name = "EVENT_ID")]
+    pub assume_copy: Vec<EventId>,
+}
+
+/// An answer that is right only if the assumptions are.
+#[derive(Serialize)]
+pub struct Assumed {
+    #[serde(flatten, serialize_with = "write_place")]
+    place: Place,
+    #[serde(flatten)]
+    state: State,
+    #[serde(serialize_with = "write_subjects")]
+    assumptions: Vec<Subject>,
+    /// What the real answer waits for.
+    #[serde(flatten)]
+    missing: Missing,
+}
+
+impl Assume {
+    /// Reads the assumed states. That comes first, since reading the room may take minutes.
+    pub fn read_states(&self) -> Result<Assumptions> {
+        let mut assumptions = Assumptions::default();
+        for (at, file) in &self.assume_state {
+            assumptions.make(Assumption::State { at: *at, state: read_state(file)? });
+        }
+        Ok(assumptions)
+    }
+
+    /// Adds the copies, and says which assumptions are of no use.
+    pub fn complete(
+        &self,
+        assumptions: &mut Assumptions,
+        imported: &mut Imported<FileLog>,
+    ) -> Result<()> {
+        let Some(room) = &mut imported.room else { return Ok(()) };
+        for &id in &self.assume_copy {
+            match imported.redacted_copies.remove(&id) {
+                Some(copy) => assumptions.make(Assumption::Copy(copy.into())),
+                None if Subject::Copy(id).is_superseded(room) => {}
+                None if assumptions.subjects().contains(&Subject::Copy(id)) => {}
+                None => bail!("there is no validly signed copy of {id} to assume"),
+            }
+        }
+        for subject in assumptions.subjects() {
+            match assumptions.standing(room, subject)? {
+                Some(Standing::Unusable(flaw)) => bail!("cannot assume {subject}: {flaw}"),
+                Some(Standing::Incomplete(missing)) => {
+                    let missing = Vec::from_iter(missing.iter().map(EventId::to_string)).join(" ");
+                    tell(format_args!("{subject} is not assumed, for want of {missing}"));
+                }
+                Some(Standing::Superseded { was_right: Some(false) }) => {
+                    tell(format_args!("{subject} is known, and is not the one that was assumed"));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads the IDs of a state's events.
+pub fn read_state(file: &Path) -> Result<Vec<EventId>> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected a list of event IDs, or an object with `pdu_ids`")]
+    enum Listing {
+        Plain(Vec<EventId>),
+        StateIds { pdu_ids: Vec<EventId> },
+    }
+
+    let failure = || format!("cannot use the state in {}", file.display());
+    let json = std::fs::read(file).with_context(failure)?;
+    let (Listing::Plain(ids) | Listing::StateIds { pdu_ids: ids }) =
+        serde_json::from_slice(&json).with_context(failure)?;
+    Ok(ids)
+}
+
+impl Assumed {
+    /// With what keeps the real answer from being known.
+    pub fn new(assumed: assumed::Assumed, missing: Missing) -> Self {
+        let assumed::Assumed { place, state_hash, entries, state, rests_on } = assumed;
+        let state = State { state_hash: state_hash.to_string(), entries, state };
+        Self { place, state, assumptions: rests_on, missing }
+    }
+}
+
+impl Display for Assumed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.place {
+            Place::Before(_, Ok(())) => write!(f, "assumed to be accepted\n  state before it")?,
+            Place::Before(_, Err(rule)) => {
+                let (number, reason) = (rule.number(), rule.reason());
+                write!(f, "assumed to be rejected by rule {number}: {reason}\n  state before it")?
+            }
+            Place::After(heads) => {
+                write!(f, "assumed")?;
+                heads.iter().try_for_each(|head| write!(f, "\n  head {head}"))?;
+                write!(f, "\n  current state")?
+            }
+        }
+        write!(f, ": {}", self.state)?;
+        self.assumptions.iter().try_for_each(|subject| write!(f, "\n  assumes {subject}"))?;
+        self.missing.fmt(f)
+    }
+}
+
+fn parse_pair(text: &str) -> Result<(EventId, PathBuf)> {
+    let (id, file) = text.split_once('=').context("expected EVENT_ID=FILE")?;
+    Ok((id.parse().map_err(|error| anyhow!("{error}"))?, file.into()))
+}
+
+fn write_place<S: Serializer>(place: &Place, serializer: S) -> Result<S::Ok, S::Error> {
+    let mut fields = serializer.serialize_map(None)?;
+    match place {
+        Place::After(heads) => fields.serialize_entry("heads", heads)?,
+        Place::Before(_, Ok(())) => fields.serialize_entry("verdict", "accepted")?,
+        Place::Before(_, Err(rule)) => {
+            fields.serialize_entry("verdict", "rejected")?;
+            fields.serialize_entry("rule", rule.number())?;
+            fields.serialize_entry("reason", rule.reason())?;
+        }
+    }
+    fields.end()
+}
+
+fn write_subjects<S: Serializer>(subjects: &[Subject], serializer: S) -> Result<S::Ok, S::Error> {
+    let name = |it: &Subject| serde_json::json!({"kind": it.kind(), "event_id": it.event()});
+    serializer.collect_seq(subjects.iter().map(name))
+}

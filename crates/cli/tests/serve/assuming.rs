@@ -1,0 +1,156 @@
+//! The operator's assumptions give labelled answers, and change nothing else.
+
+use std::fs;
+use std::process::Command;
+
+use roomstate_event::{Keys, Pdu, RoomVersion, SigningKey};
+use serde_json::{Value, json};
+
+use crate::harness::{BINARY, Node, Reply, eventually, lines, resolve, room_path};
+use crate::support::{SERVERS, Story, key};
+
+#[test]
+fn an_assumed_state_survives_a_crash_stays_here_and_gives_way() {
+    let story = Story::new(RoomVersion::V12, "", 0);
+    let Story { topic, ban, merge, rejoin, .. } = &story;
+    let (events, room) = (story.events().map(Pdu::clone), merge.room_id());
+    let mut whole = resolve(&events);
+    let real = whole.state_ids(whole.state_before(&merge.id()).unwrap());
+    // The operator is mistaken: Bob was banned by then.
+    let mistaken = real.iter().map(|&id| if id == ban.id() { story.bob.id() } else { id });
+
+    let (node, peer) = (node(), node());
+    let (names, at) = ([node.name.clone(), peer.name.clone()], merge.id().to_string());
+    let mut node = node.with("--peer", &names[1]).started();
+    let peer = peer.with("--peer", &names[0]).started();
+    [&node, &peer].map(Node::wait_until_ready);
+    node.save(&Vec::from_iter(events.iter().filter(|&event| event != topic).cloned()));
+    let public = |node: &Node| {
+        ["state?inline=false", "export"].map(|it| node.get(&room_path(room, it)).bytes)
+    };
+    eventually(|| node.get(&room_path(room, "state")).status == 200);
+    let before = public(&node);
+
+    fs::write(node.path("state"), json!(Vec::from_iter(mistaken)).to_string()).unwrap();
+    let (code, made) = assume(&node, &["state", room, &at, "--file", "state"]);
+    assert_eq!((code, &made[0]["standing"]), (0, &json!("in_force")));
+    let answer = node.state_at(rejoin);
+    assert_assumed(&answer, "state", merge);
+    assert_eq!(
+        (&answer.json["verdict"], &answer.json["missing"]),
+        (&json!("rejected"), &json!([topic.id()]))
+    );
+    let current = node.get(&room_path(room, "assumed?with_state=true"));
+    assert_assumed(&current, "state", merge);
+    assert!(
+        current.json["state"].as_array().unwrap().iter().any(|it| it[2] == json!(story.bob.id()))
+    );
+
+    node.kill();
+    node.start();
+    node.wait_until_ready();
+    assert_eq!(node.state_at(rejoin).json, answer.json);
+    assert_eq!(public(&node), before);
+    for endpoint in ["history", "entries"] {
+        let refusal = node.get(&room_path(room, &format!("{endpoint}?at={at}")));
+        assert_eq!((refusal.status, &refusal.json["status"]), (409, &json!("not_yet_resolvable")));
+    }
+    eventually(|| peer.state_at(rejoin).json["status"] == "not_yet_resolvable");
+    let join = json!({"user_id": node.user("new"), "membership": "join"});
+    let join = node.in_room(room, "membership", join).json;
+    assert_eq!(join["event"]["prev_events"], json!([ban.id()]), "it builds on nothing assumed");
+
+    peer.save(std::slice::from_ref(topic));
+    eventually(|| node.state_at(rejoin).status == 200);
+    node.assert_resolves(&events);
+    node.get(&room_path(room, "assumed")).assert_error(404, "M_NOT_FOUND");
+    let (_, listed) = assume(&node, &["list", room]);
+    assert_eq!(
+        (&listed[0]["standing"], &listed[0]["was_right"]),
+        (&json!("superseded"), &json!(false))
+    );
+    assert_eq!(assume(&node, &["state", room, &at, "--file", "state"]).0, 2, "there is no need");
+}
+
+#[test]
+fn a_redacted_copy_is_named_checked_assumed_and_withdrawn() {
+    let story = Story::new(RoomVersion::V10, "!room:a.example", 0);
+    let Story { power, merge, .. } = &story;
+    let (events, room) = (story.events().map(Pdu::clone), merge.room_id());
+    let mut node = node().started();
+    let copies = events.clone().map(|event| if event == *power { event.redacted() } else { event });
+    node.post("/_roomstate/v1/events", &lines(&copies));
+    let waiting = node.state_at(merge).json;
+    assert_eq!(
+        (&waiting["missing"], &waiting["only_redacted"]),
+        (&json!([power.id()]), &json!([power.id()]))
+    );
+
+    let id = power.id().to_string();
+    let put = |node: &Node, event: &Pdu| {
+        let (path, body) =
+            (format!("assumptions/copy/{id}"), format!(r#"{{"event":{}}}"#, event.to_json()));
+        node.try_request("PUT", &room_path(room, &path), &[], &body).unwrap()
+    };
+    let forged = power.redacted().sign(&SigningKey::from_seed(power.origin(), "1", [0; 32]));
+    put(&node, &forged).assert_error(403, "M_FORBIDDEN");
+    put(&node, &story.ban.redacted()).assert_error(400, "M_INVALID_PARAM");
+    assert_eq!(assume(&node, &["list", room]), (0, Vec::new()));
+
+    // A state that needs the copy has to wait for it.
+    let state = [&story.create, &story.alice, power].map(Pdu::id);
+    fs::write(node.path("state"), json!(state).to_string()).unwrap();
+    let at = story.rules.id().to_string();
+    let (code, made) = assume(&node, &["state", room, &at, "--file", "state"]);
+    assert_eq!(
+        (code, &made[0]["standing"], &made[0]["missing"]),
+        (3, &json!("incomplete"), &json!([id]))
+    );
+    assert_eq!(put(&node, &power.redacted()).json["standing"], "in_force");
+    assert_eq!(node.state_at(merge).json["assumptions"].as_array().unwrap().len(), 2);
+    assert_eq!(assume(&node, &["withdraw", room, "state", &at]).0, 0);
+
+    node.kill();
+    node.start();
+    let mut whole = resolve(&events);
+    for event in &events[2..] {
+        let (answer, real) = (node.state_at(event), whole.state_before(&event.id()).unwrap());
+        assert_assumed(&answer, "copy", power);
+        assert_eq!(answer.json["state_hash"], whole.state_hash(real).to_string());
+    }
+    assert_eq!(assume(&node, &["withdraw", room, "copy", &id]).0, 0);
+    assert_eq!(assume(&node, &["withdraw", room, "copy", &id]).0, 2);
+    assert_eq!(node.state_at(merge).json["status"], "not_yet_resolvable");
+
+    assert_eq!(put(&node, &power.redacted()).status, 200);
+    node.save(std::slice::from_ref(power));
+    node.assert_resolves(&events);
+    assert_eq!(assume(&node, &["list", room]).1[0]["standing"], "superseded");
+}
+
+fn node() -> Node {
+    let mut keys = Keys::default();
+    for key in SERVERS.map(key) {
+        keys.insert(key.server(), key.key_id(), key.verifying_key());
+    }
+    Node::new().with_keys(&keys)
+}
+
+/// The exit code and the output of `roomstate assume`, run in the node's folder.
+fn assume(node: &Node, arguments: &[&str]) -> (i32, Vec<Value>) {
+    let mut command = Command::new(BINARY);
+    command.arg("assume").args(arguments).args(["--json", "--api", &node.api]);
+    let output = command.current_dir(&node.folder).output().unwrap();
+    let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
+    (output.status.code().unwrap(), lines.map(Result::unwrap).collect())
+}
+
+#[track_caller]
+fn assert_assumed(answer: &Reply, kind: &str, event: &Pdu) {
+    let json = &answer.json;
+    assert_eq!((answer.status, &json["status"]), (409, &json!("assumed")), "{json}");
+    assert_eq!(json["assumptions"], json!([{"kind": kind, "event_id": event.id()}]));
+    for field in ["seal", "certificate", "history"] {
+        assert_eq!(json.get(field), None);
+    }
+}

@@ -1,0 +1,273 @@
+//! The operator's assumptions, and the answers that rest on them.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use roomstate_event::EventId;
+use roomstate_federation::{MatrixError, read_body};
+use roomstate_room::assumed::{Assumed, Place, Standing, Subject};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Error;
+use super::place::parse_event_id;
+use crate::assumed::{Claim, Listed};
+use crate::{JobError, LiveRoom, Priority, Server};
+
+/// Enough for the IDs of a million entries.
+const MAX_CLAIM_BYTES: usize = 64 << 20;
+
+/// What to assume: exactly one of these.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Assume {
+    /// The server to ask for the state or the copy. The events that a state needs come with it.
+    from: Option<String>,
+    /// The IDs of the state's events. They and their auth chains have to be saved here.
+    #[schema(value_type = Option<Vec<String>>)]
+    state: Option<Vec<EventId>>,
+    /// The redacted copy.
+    #[schema(value_type = Option<Object>)]
+    event: Option<Box<RawValue>>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Assumption {
+    /// "state" or "copy".
+    kind: &'static str,
+    #[schema(value_type = String)]
+    event_id: EventId,
+    /// The server whose word it is, or null if the operator gave it.
+    from: Option<String>,
+    made_at_ms: i64,
+    /// "in_force", "incomplete", "unusable", or "superseded" once what was missing has come.
+    standing: &'static str,
+    /// If it is incomplete, the events that it still needs. At most 64.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    missing: Vec<EventId>,
+    /// Those of them of which only a redacted copy has come.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    only_redacted: Vec<EventId>,
+    /// If it is unusable, why.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    flaw: Option<String>,
+    /// If a state is superseded, whether it was the real one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    was_right: Option<bool>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Assumptions {
+    assumptions: Vec<Assumption>,
+}
+
+/// A state that is right only if the assumptions are. It has no seal and no certificate, and may change.
+#[derive(ToSchema)]
+#[expect(dead_code, reason = "it describes what `labelled` sends")]
+pub(super) struct AssumedAnswer {
+    /// "assumed".
+    status: String,
+    /// The event before which this is the state.
+    event_id: Option<String>,
+    /// Its verdict: "accepted" or "rejected".
+    verdict: Option<String>,
+    /// The rule that rejects it.
+    reason: Option<String>,
+    /// Or the events whose states this resolves.
+    heads: Option<Vec<String>>,
+    state_hash: String,
+    entries: u64,
+    /// The `kind` and `event_id` of each assumption that it rests on.
+    #[schema(value_type = Vec<Object>)]
+    assumptions: Vec<Value>,
+    /// Type, state key and event ID of every entry, if that was asked for.
+    state: Option<Vec<Vec<String>>>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Wishes {
+    /// The state before this event. By default, the current state.
+    at: Option<String>,
+    /// `true` lists the entries.
+    #[serde(default)]
+    with_state: bool,
+}
+
+/// The assumptions about a room
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/assumptions",
+    params(("room_id" = String, Path)),
+    responses((status = 200, body = Assumptions), (status = 404, body = Error))
+)]
+pub(super) async fn list(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+) -> Result<Json<Assumptions>, MatrixError> {
+    let job = |room: &mut LiveRoom| {
+        room.assumed_subjects()?.into_iter().map(|subject| room.list_assumption(subject)).collect()
+    };
+    let listed: Vec<_> = server.room(&room_id)?.run(Priority::Bulk, job).await?;
+    let assumptions = listed.into_iter().map(|it| Assumption::new(&server, it)).collect();
+    Ok(Json(Assumptions { assumptions }))
+}
+
+/// Assume the state before an event, or that a redacted copy of it will do
+///
+/// Answers that rest on it are labelled "assumed", and no other server ever hears of them.
+#[utoipa::path(
+    put,
+    path = "/_roomstate/v1/rooms/{room_id}/assumptions/{kind}/{event_id}",
+    params(("room_id" = String, Path), ("kind" = String, Path, description = "`state` or `copy`"), ("event_id" = String, Path)),
+    request_body = Assume,
+    responses(
+        (status = 200, body = Assumption),
+        (status = 400, description = "There is no need, or that is not the event", body = Error),
+        (status = 403, description = "The copy is not validly signed", body = Error),
+        (status = 502, description = "The server in `from` did not give it", body = Error)
+    )
+)]
+pub(super) async fn make(
+    State(server): State<Arc<Server>>,
+    Path((room_id, kind, event_id)): Path<(String, String, String)>,
+    body: Body,
+) -> Result<Json<Assumption>, MatrixError> {
+    let (room, subject) = (server.room(&room_id)?, parse_subject(&kind, &event_id)?);
+    let body = read_body(body, MAX_CLAIM_BYTES).await?;
+    let Assume { from, state, event } =
+        serde_json::from_slice(&body).map_err(MatrixError::bad_json)?;
+    let claim = match (from, state, event) {
+        (Some(holder), None, None) => Claim::From(holder),
+        (None, Some(state), None) => Claim::State(state),
+        (None, None, Some(event)) => Claim::Copy(event.get().into()),
+        _ => return Err(MatrixError::bad_json("give one of `from`, `state` and `event`")),
+    };
+    Ok(Json(Assumption::new(&server, server.assume(&room, subject, claim).await?)))
+}
+
+/// Withdraw an assumption
+#[utoipa::path(
+    delete,
+    path = "/_roomstate/v1/rooms/{room_id}/assumptions/{kind}/{event_id}",
+    params(("room_id" = String, Path), ("kind" = String, Path), ("event_id" = String, Path)),
+    responses((status = 200, body = Object), (status = 404, body = Error))
+)]
+pub(super) async fn withdraw(
+    State(server): State<Arc<Server>>,
+    Path((room_id, kind, event_id)): Path<(String, String, String)>,
+) -> Result<Json<Value>, MatrixError> {
+    let subject = parse_subject(&kind, &event_id)?;
+    let job = move |room: &mut LiveRoom| room.withdraw_assumption(subject);
+    server.room(&room_id)?.run(Priority::Live, job).await?;
+    tracing::warn!(room = room_id, "no longer assuming {subject}");
+    Ok(Json(json!({})))
+}
+
+/// The current state under the assumptions, or the one before an event
+///
+/// It is never 200, so that no client takes it for a resolved state by mistake.
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/assumed",
+    params(("room_id" = String, Path), Wishes),
+    responses(
+        (status = 409, body = AssumedAnswer),
+        (status = 404, description = "No assumption gives a state there", body = Error)
+    )
+)]
+pub(super) async fn state(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    Query(Wishes { at, with_state }): Query<Wishes>,
+) -> Result<(), MatrixError> {
+    let at = at.as_deref().map(parse_event_id).transpose()?;
+    let job = move |room: &mut LiveRoom| -> Result<_, JobError> {
+        if let Some(id) = at {
+            return room.assuming(|all, room| all.answer(room, &id, with_state));
+        }
+        // A room whose history has a gap never stops joining, so that must not count.
+        if room.standing() == crate::Standing::Behind {
+            room.require_caught_up()?;
+        }
+        room.assuming(|all, room| all.current(room, with_state))
+    };
+    Err(match server.room(&room_id)?.run(Priority::Bulk, job).await? {
+        Some(assumed) => {
+            labelled(MatrixError::new(StatusCode::CONFLICT, "M_NOT_YET_RESOLVABLE", ""), assumed)
+        }
+        None => MatrixError::not_found("no assumption gives a state there"),
+    })
+}
+
+/// Turns "not yet resolvable" into the assumed answer, if there is one. It still says what is missing.
+pub(super) async fn instead_of(
+    waiting: MatrixError,
+    server: &Server,
+    room_id: &str,
+    id: EventId,
+) -> Result<MatrixError, MatrixError> {
+    let job = move |room: &mut LiveRoom| room.assuming(|all, room| all.answer(room, &id, false));
+    Ok(match server.room(room_id)?.run(Priority::Bulk, job).await? {
+        Some(assumed) => labelled(waiting, assumed),
+        None => waiting,
+    })
+}
+
+fn labelled(mut answer: MatrixError, assumed: Assumed) -> MatrixError {
+    let name = |subject: &Subject| json!({"kind": subject.kind(), "event_id": subject.event()});
+    answer.message = "this state rests on the operator's assumptions".into();
+    answer = answer
+        .with("status", "assumed")
+        .with("state_hash", assumed.state_hash.to_string())
+        .with("entries", assumed.entries)
+        .with("assumptions", Vec::from_iter(assumed.rests_on.iter().map(name)));
+    if let Some(state) = assumed.state {
+        answer = answer.with("state", json!(state));
+    }
+    match assumed.place {
+        Place::After(heads) => answer.with("heads", json!(heads)),
+        Place::Before(id, Ok(())) => answer.with("event_id", json!(id)).with("verdict", "accepted"),
+        Place::Before(id, Err(rule)) => answer
+            .with("event_id", json!(id))
+            .with("verdict", "rejected")
+            .with("reason", rule.to_string()),
+    }
+}
+
+impl Assumption {
+    fn new(server: &Server, Listed { subject, origin, standing }: Listed) -> Self {
+        let (standing, missing, flaw, was_right) = match standing {
+            Standing::InForce => ("in_force", Vec::new(), None, None),
+            Standing::Incomplete(missing) => ("incomplete", missing, None, None),
+            Standing::Unusable(flaw) => ("unusable", Vec::new(), Some(flaw.to_string()), None),
+            Standing::Superseded { was_right } => ("superseded", Vec::new(), None, was_right),
+        };
+        Self {
+            kind: subject.kind(),
+            event_id: subject.event(),
+            from: origin.from,
+            made_at_ms: origin.made_at_ms,
+            standing,
+            only_redacted: server.redacted.among(&missing),
+            missing,
+            flaw,
+            was_right,
+        }
+    }
+}
+
+fn parse_subject(kind: &str, event_id: &str) -> Result<Subject, MatrixError> {
+    match kind {
+        "state" => parse_event_id(event_id).map(Subject::State),
+        "copy" => parse_event_id(event_id).map(Subject::Copy),
+        _ => Err(MatrixError::not_found("only a `state` or a `copy` can be assumed")),
+    }
+}

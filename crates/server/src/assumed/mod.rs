@@ -1,0 +1,238 @@
+//! The operator's assumptions: making and keeping them. `docs/assumed.md` has the whole picture.
+//!
+//! Only the local API reads them. Nothing that signs, spreads or offers a join knows of them.
+
+mod fetch;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roomstate_event::{EventId, Pdu, RoomVersion};
+use roomstate_federation::{MatrixError, now_ms};
+use roomstate_room::assumed::{Assumption, Assumptions, Standing, Subject};
+use roomstate_room::{Room, RoomError};
+use roomstate_store::Database;
+use serde::{Deserialize, Serialize};
+
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Server};
+
+/// In the room's file, beside its log.
+const SHELF: &str = "assumptions";
+const MOST_REDACTED_KEPT: usize = 1024;
+
+/// A room's assumptions. They are read from its file when they are first needed.
+#[derive(Default)]
+pub(crate) struct Kept {
+    assumptions: Assumptions,
+    origins: BTreeMap<Subject, Origin>,
+}
+
+/// Where an assumption came from.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    /// The server whose word it is, unless the operator gave it.
+    pub from: Option<String>,
+    pub made_at_ms: i64,
+}
+
+/// An assumption, and what has become of it.
+pub(crate) struct Listed {
+    pub subject: Subject,
+    pub origin: Origin,
+    pub standing: Standing,
+}
+
+/// What the operator says should be assumed.
+pub(crate) enum Claim {
+    State(Vec<EventId>),
+    /// The event as JSON.
+    Copy(String),
+    /// Whatever this server says.
+    From(String),
+}
+
+/// The events of which a redacted copy was lately refused, to tell the operator so.
+#[derive(Default)]
+pub(crate) struct Redacted(Mutex<VecDeque<EventId>>);
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    origin: Origin,
+    event_id: EventId,
+    state: Vec<EventId>,
+    /// As JSON, if it is a copy that is assumed.
+    copy: Option<String>,
+}
+
+impl Server {
+    /// Makes an assumption, which is durable when this returns.
+    pub(crate) async fn assume(
+        self: &Arc<Self>,
+        room: &RoomHandle,
+        subject: Subject,
+        claim: Claim,
+    ) -> Result<Listed, MatrixError> {
+        let check = move |room: &mut LiveRoom| Ok(subject.is_superseded(room));
+        if room.run(Priority::Live, check).await? {
+            return Err(MatrixError::invalid_param(format!(
+                "there is no need to assume {subject}"
+            )));
+        }
+        let from = if let Claim::From(name) = &claim { Some(name.clone()) } else { None };
+        let assumption = match (subject, claim) {
+            (Subject::State(at), Claim::State(state)) => Assumption::State { at, state },
+            (Subject::State(at), Claim::From(holder)) => {
+                Assumption::State { at, state: fetch::state(self, room, &holder, at).await? }
+            }
+            (Subject::Copy(id), Claim::Copy(json)) => self.admit_copy(room, id, &json).await?,
+            (Subject::Copy(id), Claim::From(holder)) => {
+                self.admit_copy(room, id, fetch::event(self, &holder, id).await?.get()).await?
+            }
+            _ => {
+                return Err(MatrixError::bad_json(
+                    "give a `state` for a state, an `event` for a copy",
+                ));
+            }
+        };
+        let origin = Origin { from, made_at_ms: now_ms() };
+        tracing::warn!(room = room.room_id(), from = origin.from, "assuming {subject}");
+        room.run(Priority::Bulk, move |room| room.keep(assumption, origin)).await
+    }
+
+    /// Only the content is taken on trust. The ID, the room and the signatures are checked.
+    async fn admit_copy(
+        &self,
+        room: &RoomHandle,
+        id: EventId,
+        json: &str,
+    ) -> Result<Assumption, MatrixError> {
+        let event = Pdu::parse(json.as_bytes(), room.version()).map_err(MatrixError::bad_json)?;
+        if event.id() != id || event.room_id() != room.room_id() {
+            return Err(MatrixError::invalid_param(format!("that is not {id} of this room")));
+        }
+        if event.is_whole() || !event.needs_whole() {
+            return Err(MatrixError::invalid_param(
+                "that copy will do as it is: save it as an event",
+            ));
+        }
+        let mut verified = event.verify(&self.keyring().keys());
+        if let Err(roomstate_event::SignatureError::UnknownKey { server, key_id }) = &verified {
+            self.keyring().obtain_one(server, key_id).await;
+            verified = event.verify(&self.keyring().keys());
+        }
+        verified.map_err(MatrixError::forbidden)?;
+        Ok(Assumption::Copy(event.into()))
+    }
+}
+
+impl LiveRoom {
+    /// Asks the room's assumptions something.
+    pub(crate) fn assuming<T>(
+        &mut self,
+        ask: impl FnOnce(&mut Assumptions, &mut Room<Database>) -> Result<T, RoomError>,
+    ) -> Result<T, JobError> {
+        let (kept, room) = self.kept()?;
+        Ok(ask(&mut kept.assumptions, room)?)
+    }
+
+    /// What the room's assumptions are about.
+    pub(crate) fn assumed_subjects(&mut self) -> Result<Vec<Subject>, JobError> {
+        Ok(self.kept()?.0.origins.keys().copied().collect())
+    }
+
+    pub(crate) fn list_assumption(&mut self, subject: Subject) -> Result<Listed, JobError> {
+        let (kept, room) = self.kept()?;
+        let found = kept.assumptions.standing(room, subject)?.zip(kept.origins.get(&subject));
+        let (standing, origin) = found.ok_or_else(|| not_assumed(subject))?;
+        Ok(Listed { subject, origin: origin.clone(), standing })
+    }
+
+    pub(crate) fn withdraw_assumption(&mut self, subject: Subject) -> Result<(), JobError> {
+        let (kept, room) = self.kept()?;
+        kept.origins.remove(&subject).ok_or_else(|| not_assumed(subject))?;
+        kept.assumptions.withdraw(subject);
+        Ok(room.log_mut().delete(SHELF, &name_of(subject))?)
+    }
+
+    /// Frees what was worked out under assumptions that are no longer needed.
+    pub(crate) fn tidy_assumptions(&mut self) {
+        if let (Some(kept), room) = self.with_assumed() {
+            kept.assumptions.tidy(room);
+        }
+    }
+
+    fn keep(&mut self, assumption: Assumption, origin: Origin) -> Result<Listed, JobError> {
+        let ((kept, room), subject) = (self.kept()?, assumption.subject());
+        let stored = serde_json::to_vec(&Stored::of(&assumption, origin.clone()));
+        room.log_mut().put(SHELF, &name_of(subject), &stored.map_err(MatrixError::internal)?)?;
+        kept.assumptions.make(assumption);
+        kept.origins.insert(subject, origin);
+        self.list_assumption(subject)
+    }
+
+    fn kept(&mut self) -> Result<(&mut Kept, &mut Room<Database>), JobError> {
+        let (slot, room) = self.with_assumed();
+        let kept = match slot.take() {
+            Some(kept) => kept,
+            None => Kept::read(room)?,
+        };
+        Ok((slot.insert(kept), room))
+    }
+}
+
+impl Kept {
+    fn read(room: &mut Room<Database>) -> Result<Self, JobError> {
+        let (mut kept, version) = (Self::default(), room.version());
+        room.log_mut().each(SHELF, |_, json| {
+            if let Some((assumption, origin)) = Stored::parse(json, version) {
+                kept.origins.insert(assumption.subject(), origin);
+                kept.assumptions.make(assumption);
+            }
+        })?;
+        Ok(kept)
+    }
+}
+
+impl Stored {
+    fn of(assumption: &Assumption, origin: Origin) -> Self {
+        let (state, copy) = match assumption {
+            Assumption::State { state, .. } => (state.clone(), None),
+            Assumption::Copy(event) => (Vec::new(), Some(event.to_json())),
+        };
+        Self { origin, event_id: assumption.subject().event(), state, copy }
+    }
+
+    fn parse(json: &[u8], version: RoomVersion) -> Option<(Assumption, Origin)> {
+        let Self { origin, event_id, state, copy } = serde_json::from_slice(json).ok()?;
+        let assumption = match copy {
+            Some(json) => Assumption::Copy(Pdu::parse(json.as_bytes(), version).ok()?.into()),
+            None => Assumption::State { at: event_id, state },
+        };
+        Some((assumption, origin))
+    }
+}
+
+impl Redacted {
+    pub fn note(&self, id: EventId) {
+        let mut ids = self.0.lock();
+        if !ids.contains(&id) {
+            ids.truncate(MOST_REDACTED_KEPT - 1);
+            ids.push_front(id);
+        }
+    }
+
+    /// Those of `missing` that are missing for that reason.
+    pub fn among(&self, missing: &[EventId]) -> Vec<EventId> {
+        let ids = self.0.lock();
+        missing.iter().copied().filter(|id| ids.contains(id)).collect()
+    }
+}
+
+fn name_of(subject: Subject) -> Vec<u8> {
+    format!("{} {}", subject.kind(), subject.event()).into()
+}
+
+fn not_assumed(subject: Subject) -> MatrixError {
+    MatrixError::not_found(format!("{subject} is not assumed"))
+}
