@@ -15,10 +15,18 @@ use crate::assumed::read_state;
 use crate::local_api::LocalApi;
 use crate::output::{Printable, Printer};
 
+const EXAMPLES: &str = "\
+Answers that rest on an assumption are labelled \"assumed\", are never signed, and give way once what
+was missing has come. Exit code 3 means that a new assumption is kept, but is not in force.
+
+Examples:
+  roomstate assume state '!room' '$…' --from synapse.example
+  roomstate assume copy '!room' '$…' --file redacted.json
+  roomstate assume list '!room' --api http://127.0.0.1:8008
+  roomstate assume withdraw '!room' state '$…'";
+
 #[derive(clap::Args)]
-#[command(after_help = "Answers that rest on an assumption are labelled \"assumed\", are never \
-                        signed, and give way once what was missing has come. Exit code 3 means \
-                        that a new assumption is kept, but not in force.")]
+#[command(after_help = EXAMPLES)]
 pub struct Args {
     #[command(subcommand)]
     action: Action,

@@ -50,10 +50,10 @@ enum Command {
     Join(join::Args),
     /// Put a room into a server's data folder, offline.
     Import(import::Args),
-    /// Print the completions for a shell.
-    Completions(completions::Args),
     /// Have a running server assume a state after a gap, or a redacted copy.
     Assume(assume::Args),
+    /// Print the completions for a shell.
+    Completions(completions::Args),
 }
 
 const EXIT_CODES: &str = "Exit codes: 0 done; 1 refused; 2 unusable input or arguments; \

@@ -25,6 +25,7 @@ const EXAMPLES: &str =
 Examples:
   roomstate resolve events.jsonl --keys keys.json
   roomstate resolve events.jsonl --keys keys.json --at '$…' --with-state
+  roomstate resolve events.jsonl --keys keys.json --assume-state '$…=state_ids.json'
   roomstate resolve - --keys keys.json --all --json < events.jsonl";
 
 #[derive(clap::Args)]

@@ -23,7 +23,7 @@ fn an_assumed_state_survives_a_crash_stays_here_and_gives_way() {
     let (names, at) = ([node.name.clone(), peer.name.clone()], merge.id().to_string());
     let mut node = node.with("--peer", &names[1]).started();
     let peer = peer.with("--peer", &names[0]).started();
-    [&node, &peer].map(Node::wait_until_ready);
+    [&node, &peer].into_iter().for_each(Node::wait_until_ready);
     node.save(&Vec::from_iter(events.iter().filter(|&event| event != topic).cloned()));
     let public = |node: &Node| {
         ["state?inline=false", "export"].map(|it| node.get(&room_path(room, it)).bytes)

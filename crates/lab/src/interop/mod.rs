@@ -2,6 +2,7 @@
 //!
 //! Each room version has a [`Lab`] of its own, and all go through the [`SCENARIOS`] side by side.
 
+mod assumed;
 mod compare;
 mod joins;
 mod lab;
@@ -21,6 +22,8 @@ type Scenario = fn(&Lab) -> Result<()>;
 const SCENARIOS: &[(&str, Scenario)] = &[
     ("join-us", joins::synapse_joins_through_us),
     ("join-synapse", joins::we_join_through_synapse),
+    ("gap", assumed::gap),
+    ("redacted-copy", assumed::redacted_copy),
 ];
 
 /// Arguments of `roomstate-lab interop`.

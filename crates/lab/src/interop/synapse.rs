@@ -18,6 +18,7 @@ pub struct Synapse {
     pub key: SigningKey,
     /// Where its settings, its log and `homeserver.db` are.
     pub folder: PathBuf,
+    python: PathBuf,
     client_url: String,
     process: Process,
 }
@@ -71,7 +72,8 @@ impl Synapse {
         // JSON is YAML too.
         fs::write(folder.join("homeserver.yaml"), settings.to_string())?;
 
-        let mut command = Command::new(std::path::absolute(python)?);
+        let python = std::path::absolute(python)?;
+        let mut command = Command::new(&python);
         command.args(["-m", "synapse.app.homeserver", "-c", "homeserver.yaml"]).current_dir(folder);
         let mut process = Process::start(&mut command, &folder.join("log"))?;
         let client_url = format!("http://127.0.0.1:{client_port}/_matrix/client/v3");
@@ -80,7 +82,7 @@ impl Synapse {
             false => call("GET", &format!("{client_url}/login"), None, None).map(|_| true),
         })?;
         ensure!(is_up, "Synapse has ended at once: see {}", folder.join("log").display());
-        Ok(Self { key, folder: folder.into(), client_url, process })
+        Ok(Self { key, folder: folder.into(), python, client_url, process })
     }
 
     /// Its server name.
@@ -101,6 +103,30 @@ impl Synapse {
         let registered = call("POST", &format!("{client_url}/register"), None, Some(&account))?;
         let field = |name| registered[name].as_str().map(str::to_owned).context("no account");
         Ok(Account { id: field("user_id")?, token: field("access_token")?, client_url })
+    }
+
+    /// Makes a user one of the server's administrators, in its SQLite database.
+    pub fn make_administrator(&self, account: &Account) -> Result<()> {
+        let script = "import sqlite3, sys; sqlite3.connect('homeserver.db', 60, isolation_level=None)\
+                      .execute('UPDATE users SET admin = 1 WHERE name = ?', sys.argv[1:])";
+        let mut python = Command::new(&self.python);
+        let status = python.args(["-c", script, &account.id]).current_dir(&self.folder).status()?;
+        ensure!(status.success(), "cannot change Synapse's database");
+        Ok(())
+    }
+
+    /// Has an administrator delete the messages before an event.
+    pub fn purge_history(&self, administrator: &Account, room: &str, kept: &str) -> Result<()> {
+        let url = self.client_url.replace("_matrix/client/v3", "_synapse/admin/v1");
+        let token = Some(administrator.token.as_str());
+        let request = json!({"delete_local_events": true, "purge_up_to_event_id": kept});
+        let purge = call("POST", &format!("{url}/purge_history/{room}"), token, Some(&request))?;
+        let id = purge["purge_id"].as_str().context("no purge")?;
+        eventually("the history is purged", || {
+            let progress = call("GET", &format!("{url}/purge_history_status/{id}"), token, None)?;
+            ensure!(progress["status"] == "complete", "{progress}");
+            Ok(())
+        })
     }
 }
 

@@ -54,10 +54,11 @@ pub fn free_port() -> Result<u16> {
 /// A request with a JSON answer. Any status but 200 is an error.
 pub fn call(method: &str, url: &str, token: Option<&str>, body: Option<&Value>) -> Result<Value> {
     let body = body.map(Value::to_string).unwrap_or_default();
-    Ok(serde_json::from_str(&call_with_text(PATIENCE, method, url, token, &body)?)?)
+    Ok(serde_json::from_str(&call_expecting(200, PATIENCE, method, url, token, &body)?)?)
 }
 
-pub(super) fn call_with_text(
+pub(super) fn call_expecting(
+    status: u16,
     patience: Duration,
     method: &str,
     url: &str,
@@ -72,7 +73,7 @@ pub(super) fn call_with_text(
     }
     let mut response = agent.run(request.body(body)?)?;
     let text = response.body_mut().with_config().read_to_string()?;
-    ensure!(response.status() == 200, "{method} {url}: {} {text}", response.status());
+    ensure!(response.status() == status, "{method} {url}: {} {text}", response.status());
     Ok(text)
 }
 

@@ -11,7 +11,7 @@ use roomstate_event::{Pdu, RoomVersion, SigningKey};
 use roomstate_room::{MemoryLog, Room};
 use serde_json::{Value, json};
 
-use super::process::{PATIENCE, Process, call, call_with_text, eventually, free_port};
+use super::process::{PATIENCE, Process, call, call_expecting, eventually, free_port};
 
 /// The `roomstate` program: the one chosen, or else the one beside this program.
 pub fn roomstate_binary(chosen: &Option<PathBuf>) -> Result<PathBuf> {
@@ -114,7 +114,13 @@ impl Resident {
         path: &str,
         body: &str,
     ) -> Result<String> {
-        call_with_text(patience, method, &format!("{}{path}", self.api), None, body)
+        call_expecting(200, patience, method, &format!("{}{path}", self.api), None, body)
+    }
+
+    /// The answer to a `GET` below `/_roomstate/v1`, which must come with status 409.
+    pub fn conflict(&self, path: &str) -> Result<Value> {
+        let url = format!("{}/_roomstate/v1{path}", self.api);
+        Ok(serde_json::from_str(&call_expecting(409, PATIENCE, "GET", &url, None, "")?)?)
     }
 
     /// Posts to `/_roomstate/v1/rooms` and below, for as long as the server asks us to retry.

@@ -189,17 +189,19 @@ pub(super) async fn state(
     Query(Wishes { at, with_state }): Query<Wishes>,
 ) -> Result<(), MatrixError> {
     let at = at.as_deref().map(parse_event_id).transpose()?;
+    let room = server.room(&room_id)?;
+    let standing = room.summary().standing;
     let job = move |room: &mut LiveRoom| -> Result<_, JobError> {
         if let Some(id) = at {
             return room.assuming(|all, room| all.answer(room, &id, with_state));
         }
         // A room whose history has a gap never stops joining, so that must not count.
-        if room.standing() == crate::Standing::Behind {
+        if standing == crate::Standing::Behind {
             room.require_caught_up()?;
         }
         room.assuming(|all, room| all.current(room, with_state))
     };
-    Err(match server.room(&room_id)?.run(Priority::Bulk, job).await? {
+    Err(match room.run(Priority::Bulk, job).await? {
         Some(assumed) => {
             labelled(MatrixError::new(StatusCode::CONFLICT, "M_NOT_YET_RESOLVABLE", ""), assumed)
         }

@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roomstate_event::{EventId, Pdu, RoomVersion};
+use roomstate_event::{EventId, Pdu, RoomVersion, SignatureError};
 use roomstate_federation::{MatrixError, now_ms};
 use roomstate_room::assumed::{Assumption, Assumptions, Standing, Subject};
 use roomstate_room::{Room, RoomError};
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
+use self::fetch::Holder;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Server};
 
 /// In the room's file, beside its log.
@@ -83,11 +84,14 @@ impl Server {
         let assumption = match (subject, claim) {
             (Subject::State(at), Claim::State(state)) => Assumption::State { at, state },
             (Subject::State(at), Claim::From(holder)) => {
-                Assumption::State { at, state: fetch::state(self, room, &holder, at).await? }
+                Assumption::State { at, state: Holder::new(self, room, &holder)?.state(at).await? }
             }
-            (Subject::Copy(id), Claim::Copy(json)) => self.admit_copy(room, id, &json).await?,
+            (Subject::Copy(id), Claim::Copy(json)) => {
+                let event = Pdu::parse(json.as_bytes(), room.version());
+                self.admit_copy(room, id, event.map_err(MatrixError::bad_json)?).await?
+            }
             (Subject::Copy(id), Claim::From(holder)) => {
-                self.admit_copy(room, id, fetch::event(self, &holder, id).await?.get()).await?
+                self.admit_copy(room, id, Holder::new(self, room, &holder)?.copy(id).await?).await?
             }
             _ => {
                 return Err(MatrixError::bad_json(
@@ -105,9 +109,8 @@ impl Server {
         &self,
         room: &RoomHandle,
         id: EventId,
-        json: &str,
+        event: Pdu,
     ) -> Result<Assumption, MatrixError> {
-        let event = Pdu::parse(json.as_bytes(), room.version()).map_err(MatrixError::bad_json)?;
         if event.id() != id || event.room_id() != room.room_id() {
             return Err(MatrixError::invalid_param(format!("that is not {id} of this room")));
         }
@@ -117,7 +120,7 @@ impl Server {
             ));
         }
         let mut verified = event.verify(&self.keyring().keys());
-        if let Err(roomstate_event::SignatureError::UnknownKey { server, key_id }) = &verified {
+        if let Err(SignatureError::UnknownKey { server, key_id }) = &verified {
             self.keyring().obtain_one(server, key_id).await;
             verified = event.verify(&self.keyring().keys());
         }
@@ -214,11 +217,14 @@ impl Stored {
 }
 
 impl Redacted {
-    pub fn note(&self, id: EventId) {
-        let mut ids = self.0.lock();
-        if !ids.contains(&id) {
-            ids.truncate(MOST_REDACTED_KEPT - 1);
-            ids.push_front(id);
+    /// Notes those of the events that do not count for being redacted.
+    pub fn note_among(&self, events: &[Pdu]) {
+        for event in events.iter().filter(|it| it.needs_whole() && !it.is_whole()) {
+            let mut ids = self.0.lock();
+            if !ids.contains(&event.id()) {
+                ids.truncate(MOST_REDACTED_KEPT - 1);
+                ids.push_front(event.id());
+            }
         }
     }
 

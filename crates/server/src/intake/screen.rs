@@ -92,7 +92,7 @@ impl Server {
             room.check_queue(priority)?;
         }
         if event.needs_whole() && !event.is_whole() {
-            self.redacted.note(event.id());
+            self.redacted.note_among(std::slice::from_ref(&event));
             return Ok(Screened::Refused(MatrixError::invalid_param(HistoryError::NeedsWhole)));
         }
         let verdict = event.verify(&self.keyring().keys());

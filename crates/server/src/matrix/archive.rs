@@ -5,6 +5,7 @@ use std::time::Duration;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, Lane, escape};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
 use super::history::MAX_EVENTS;
@@ -26,9 +27,16 @@ pub(crate) struct Archive<'a> {
 
 #[derive(Deserialize)]
 struct Listing {
+    #[serde(default)]
     pdus: Vec<Box<RawValue>>,
     #[serde(default)]
     auth_chain: Vec<Box<RawValue>>,
+}
+
+#[derive(Deserialize)]
+struct StateIds {
+    pdu_ids: Vec<EventId>,
+    auth_chain_ids: Vec<EventId>,
 }
 
 impl Archive<'_> {
@@ -54,23 +62,51 @@ impl Archive<'_> {
         // Events that the holder has rejected, or has only as auth events, are in no such stretch.
         for id in ids {
             if !events.iter().any(|event| event.id() == *id) {
-                let single = self.page(format!("{V1}/event/{}", escaped(id))).await;
-                events.extend(single.unwrap_or_default());
+                events.extend(self.event(*id).await.unwrap_or_default());
             }
         }
         events.sort_by_key(Pdu::depth);
         Ok(events)
     }
 
+    /// One event, if the holder does as it should.
+    pub async fn event(&self, id: EventId) -> Result<Vec<Pdu>, ClientError> {
+        self.page(format!("{V1}/event/{}", escaped(&id))).await
+    }
+
     /// What the holder takes for the state before an event, and its auth chain.
     pub async fn state(&self, at: EventId) -> Result<Vec<Pdu>, ClientError> {
-        let path = format!("{V1}/state/{}?event_id={}", self.room_id(), escaped(&at));
-        let request = self.server.client().get(self.holder, path).lane(Lane::Bulk);
-        let request = request.timeout(STATE_TIMEOUT).max_response_bytes(MAX_STATE_BYTES);
-        let Listing { mut pdus, auth_chain } = request.send().await?.json().await?;
+        self.many(format!("{V1}/state/{}?event_id={}", self.room_id(), escaped(&at))).await
+    }
+
+    /// The IDs of the same two.
+    pub async fn state_ids(&self, at: EventId) -> Result<[Vec<EventId>; 2], ClientError> {
+        let path = format!("{V1}/state_ids/{}?event_id={}", self.room_id(), escaped(&at));
+        let StateIds { pdu_ids, auth_chain_ids } = self.large(path).await?;
+        Ok([pdu_ids, auth_chain_ids])
+    }
+
+    /// The auth chain of an event.
+    pub async fn auth_chain(&self, id: EventId) -> Result<Vec<Pdu>, ClientError> {
+        self.many(format!("{V1}/event_auth/{}/{}", self.room_id(), escaped(&id))).await
+    }
+
+    async fn many(&self, path: String) -> Result<Vec<Pdu>, ClientError> {
+        let Listing { mut pdus, auth_chain } = self.large(path).await?;
         pdus.extend(auth_chain);
         let room = self.room.clone();
         errors::blocking(move || Ok(of_room(&room, &pdus))).await.map_err(ClientError::Refused)
+    }
+
+    async fn large<T: DeserializeOwned>(&self, path: String) -> Result<T, ClientError> {
+        let request = self.server.client().get(self.holder, path).lane(Lane::Bulk);
+        request
+            .timeout(STATE_TIMEOUT)
+            .max_response_bytes(MAX_STATE_BYTES)
+            .send()
+            .await?
+            .json()
+            .await
     }
 
     async fn page(&self, path: String) -> Result<Vec<Pdu>, ClientError> {

@@ -27,7 +27,7 @@ pub(crate) use self::handshake::{Change, Handshake, Proposal, Receipt, all_faile
 pub(crate) use self::outbox::{joined_through, start};
 use crate::AppState;
 
-pub(crate) const V1: &str = "/_matrix/federation/v1";
+const V1: &str = "/_matrix/federation/v1";
 const V2: &str = "/_matrix/federation/v2";
 const MEMBER: &str = "m.room.member";
 /// The field in which a join of a restricted room names the member who vouches for it.

@@ -76,6 +76,7 @@ impl<'a> Backfill<'a> {
     async fn absorb(&mut self, seeds: &[EventId], events: Vec<Pdu>) -> Result<bool, ClientError> {
         let events = ancestry(seeds, events);
         self.was_given_redacted |= events.iter().any(|it| it.needs_whole() && !it.is_whole());
+        self.server.redacted.note_among(&events);
         for event in &events {
             self.frontier.extend(event.prev_events().iter().map(|id| (event.depth(), *id)));
         }

@@ -1,0 +1,218 @@
+//! Synapse carries on where we cannot: after purging its history, and after a redaction.
+//!
+//! An `archive` has joined early and holds everything. It is cut off while a newcomer joins, gets
+//! stuck and is given an assumption. After the heal, the newcomer has to find the rest by itself.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+use std::thread;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use roomstate_federation::{ClientError, escape};
+use serde_json::{Value, json};
+
+use super::Lab;
+use super::compare::{agree, agree_at, events, same};
+use super::joins::join_unverified;
+use super::user::{User, get, text};
+use crate::loopback::{Resident, eventually};
+
+/// A room on Synapse, and the roomstate servers that join it.
+struct Scene<'a> {
+    lab: &'a Lab<'a>,
+    room: String,
+    sam: User<'a>,
+    archive: Resident,
+    newcomer: Resident,
+}
+
+/// Synapse's administrator purges old messages. The state events between them stay.
+pub fn gap(lab: &Lab) -> Result<()> {
+    let scene = Scene::new(lab)?;
+    let Scene { room, sam, .. } = &scene;
+    scene.change_state()?;
+    let purged = sam.say(room, "Soon purged")?;
+    let kept = sam.say(room, "The first that stays")?;
+    scene.cut_archive_off()?;
+    let User::OfSynapse(account) = sam else { bail!("not a user of Synapse") };
+    lab.synapse.purge_history(account, room, &kept)?;
+
+    scene.play("state", &purged, |join| {
+        ensure!(!scene.answer(join)?["only_redacted"].is_array(), "no copy is redacted");
+        Ok(kept.clone())
+    })
+}
+
+/// A moderator redacts power levels, which Synapse then hands out only in that form.
+pub fn redacted_copy(lab: &Lab) -> Result<()> {
+    let scene = Scene::new(lab)?;
+    let Scene { room, sam, .. } = &scene;
+    let mut levels = sam.content(room, "m.room.power_levels", "")?;
+    levels["notifications"] = json!({"room": 20});
+    let levels = sam.set(room, "m.room.power_levels", levels)?;
+    scene.change_state()?;
+    scene.cut_archive_off()?;
+    let User::OfSynapse(account) = sam else { bail!("not a user of Synapse") };
+    account.call(
+        "PUT",
+        &format!("/rooms/{room}/redact/{}/1", escape(&levels)),
+        Some(&json!({})),
+    )?;
+
+    scene.play("copy", &levels, |join| {
+        let answer = scene.answer(join)?;
+        ensure!(answer["only_redacted"] == json!([levels]), "{answer}");
+        Ok(levels.clone())
+    })
+}
+
+impl<'a> Scene<'a> {
+    fn new(lab: &'a Lab) -> Result<Self> {
+        let sam = lab.synapse_user("sam")?;
+        let User::OfSynapse(account) = &sam else { bail!("not a user of Synapse") };
+        lab.synapse.make_administrator(account)?;
+        let room = sam.create_room(lab.version, "public")?;
+        let (archive, newcomer) = (lab.resident()?, lab.resident()?);
+        join_unverified(lab, &User::of(&archive, "archivist"), &room)?;
+        Ok(Self { lab, room, sam, archive, newcomer })
+    }
+
+    /// Returns the events.
+    fn change_state(&self) -> Result<Vec<String>> {
+        let Self { lab, room, sam, .. } = self;
+        let guest = lab.synapse_user("guest")?;
+        guest.join(room, lab.synapse.name())?;
+        Ok(vec![
+            guest.say(room, "Hello")?,
+            sam.set(room, "m.room.topic", json!({"topic": guest.id()}))?,
+            sam.set_level(room, guest.id(), 10)?,
+            sam.set_membership(room, guest.id(), "ban")?,
+            sam.say(room, "Goodbye")?,
+        ])
+    }
+
+    fn cut_archive_off(&self) -> Result<()> {
+        let last = self.sam.say(&self.room, "All is archived")?;
+        let path = format!("/rooms/{}/state/{}", self.room, escape(&last));
+        eventually("the archive has everything", || get(&self.archive, &path))?;
+        self.lab.cut(&[self.archive.name()]);
+        Ok(())
+    }
+
+    /// Once the join is stuck for want of `missing`, `choose` says what the assumption is about.
+    fn play(
+        &self,
+        kind: &str,
+        missing: &str,
+        choose: impl Fn(&str) -> Result<String>,
+    ) -> Result<()> {
+        let Self { lab, room, newcomer, .. } = self;
+        let ada = User::of(newcomer, "ada");
+        let assumed = thread::scope(|scope| {
+            let joining = scope.spawn(|| join_unverified(lab, &ada, room));
+            let assumed = self.assume_when_stuck(kind, missing, choose);
+            lab.cut(&[]);
+            let assumed = assumed?;
+            joining.join().map_err(|_| anyhow!("a panic"))?.context("the join after the heal")?;
+            anyhow::Ok(assumed)
+        })?;
+        lab.step(&format!("the assumed {kind} gives way to what we kept asking for"), || {
+            agree(room, &[&self.sam, &ada, &User::of(&self.archive, "archivist")])?;
+            for (id, hash) in &assumed {
+                let real = get(newcomer, &format!("/rooms/{room}/state/{}", escape(id)))?;
+                ensure!(real["state_hash"] == *hash && real["certificate"].is_string(), "{real}");
+            }
+            let listed = self.command(&["list", room])?;
+            ensure!(listed["standing"] == "superseded" && listed["was_right"] != false, "{listed}");
+            let mut held = events(lab, newcomer, room)?;
+            held.retain(|event| assumed.iter().any(|(id, _)| *id == event.id().to_string()));
+            agree_at(lab, newcomer, &held)
+        })
+    }
+
+    /// Returns the events that were asked about, with their assumed state hashes.
+    fn assume_when_stuck(
+        &self,
+        kind: &str,
+        missing: &str,
+        choose: impl Fn(&str) -> Result<String>,
+    ) -> Result<Vec<(String, Value)>> {
+        let Self { lab, room, newcomer, .. } = self;
+        let (join, subject) = eventually("the join says what it lacks", || {
+            let status = get(newcomer, &format!("/rooms/{room}/join"))?;
+            let join = text(&status, "event_id")?;
+            let answer = self.answer(&join)?;
+            ensure!(answer["status"] == "not_yet_resolvable", "{answer}");
+            for report in [&answer, &status] {
+                let named = report["missing"].as_array();
+                ensure!(named.is_some_and(|it| it.contains(&json!(missing))), "{report}");
+            }
+            Ok((join.clone(), choose(&join)?))
+        })?;
+        let mut assumed = Vec::new();
+        lab.step(&format!("we are stuck, and assume Synapse's {kind}"), || {
+            let made = self.command(&[kind, room, &subject, "--from", lab.synapse.name()])?;
+            ensure!(made["standing"] == "in_force", "{made}");
+            let rests_on = json!([{"kind": kind, "event_id": subject}]);
+            for id in [join].into_iter().chain(self.change_state()?) {
+                let hash = eventually("we follow Synapse", || self.compare(&id, &rests_on))?;
+                assumed.push((id, hash));
+            }
+            let current = newcomer.conflict(&format!("/rooms/{room}/assumed?with_state=true"))?;
+            same(&entries(&current)?, &self.sam.state(room)?)?;
+            self.assert_nothing_is_signed(&assumed[0].0)?;
+            Ok(format!("Synapse's /state_ids at {} events, all labelled assumed", assumed.len()))
+        })?;
+        Ok(assumed)
+    }
+
+    /// Holds an assumed answer against Synapse's, and returns its hash.
+    fn compare(&self, id: &str, rests_on: &Value) -> Result<Value> {
+        let Self { lab, room, newcomer, .. } = self;
+        let answer = self.answer(id)?;
+        let label = json!([answer["status"], answer["verdict"], answer["assumptions"]]);
+        ensure!(label == json!(["assumed", "accepted", rests_on]), "{answer}");
+        ensure!(answer["certificate"].is_null() && answer["seal"].is_null(), "{answer}");
+        let id = escape(id);
+        let ours = newcomer.conflict(&format!("/rooms/{room}/assumed?with_state=true&at={id}"))?;
+        let path = format!("/_matrix/federation/v1/state_ids/{}?event_id={id}", escape(room));
+        let theirs = lab.ask(&newcomer.key, lab.synapse.name(), &path)?;
+        same(&entries(&ours)?, &serde_json::from_value(theirs["pdu_ids"].clone())?)?;
+        Ok(answer["state_hash"].clone())
+    }
+
+    /// Another server gets neither that state nor a join.
+    fn assert_nothing_is_signed(&self, id: &str) -> Result<()> {
+        let (room, id, synapse) = (escape(&self.room), escape(id), &self.lab.synapse);
+        let user = format!("@late:{}", synapse.name());
+        let version = self.lab.version.as_str();
+        for path in [
+            format!("/_matrix/federation/v1/state_ids/{room}?event_id={id}"),
+            format!("/_matrix/federation/v1/make_join/{room}/{}?ver={version}", escape(&user)),
+            format!("/_roomstate/v1/rooms/{room}/state/{id}/history"),
+        ] {
+            let answer = self.lab.ask(&synapse.key, self.newcomer.name(), &path);
+            let refusal = answer.err().with_context(|| format!("{path} is answered"))?;
+            let is_refusal = matches!(refusal.downcast_ref(), Some(ClientError::Refused(_)));
+            ensure!(is_refusal, "{path}: {refusal}");
+        }
+        Ok(())
+    }
+
+    fn answer(&self, id: &str) -> Result<Value> {
+        self.newcomer.conflict(&format!("/rooms/{}/state/{}", self.room, escape(id)))
+    }
+
+    /// Runs `roomstate assume` against the newcomer.
+    fn command(&self, arguments: &[&str]) -> Result<Value> {
+        let mut command = Command::new(self.lab.binary);
+        command.arg("assume").args(arguments).args(["--json", "--api", self.newcomer.api()]);
+        let output = command.output()?;
+        serde_json::from_slice(&output.stdout).context(String::from_utf8(output.stderr)?)
+    }
+}
+
+fn entries(answer: &Value) -> Result<BTreeSet<String>> {
+    let state: Vec<[String; 3]> = serde_json::from_value(answer["state"].clone())?;
+    Ok(state.into_iter().map(|[.., id]| id).collect())
+}
