@@ -35,6 +35,7 @@ impl<'a> Homeserver<'a> {
         let key = course.notary.server().client().signing_key();
         let mut settings = trusting(key);
         settings["database"] = database.synapse_settings();
+        settings["federation"] = json!({});
         settings["federation_domain_whitelist"] =
             known.iter().map(String::as_str).chain([key.server()]).collect();
         let own_key = SigningKey::from_seed(&format!("127.0.0.1:{port}"), "lab", rand::random());
@@ -54,7 +55,7 @@ impl<'a> Homeserver<'a> {
 
     /// Joins, waits for the whole state, and checks it against `state` with the join added.
     pub fn join(&self, via: &str, residents: &[u32], state: &mut State) -> Result<Heat> {
-        wait_until_idle(&[residents, &self.processes()].concat());
+        wait_until_idle(&[residents, &self.processes()].concat())?;
         let meter = Meter::start(residents, &self.processes());
         let path = format!("/join/{}?via={via}", self.course.room_id());
         self.user.call("POST", &path, Some(&json!({})))?;

@@ -4,9 +4,12 @@ use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use anyhow::{Result, ensure};
+
 use super::results::Mark;
 
-const IDLE_PATIENCE: Duration = Duration::from_secs(300);
+const IDLE_PATIENCE: Duration = Duration::from_secs(3600);
+const IDLE_FOR: Duration = Duration::from_secs(3);
 /// The share of one core below which servers count as idle.
 const IDLE: f64 = 0.05;
 
@@ -31,15 +34,17 @@ impl Meter {
     }
 }
 
-/// Waits for a second in which the processes do next to nothing, though not for ever.
-pub fn wait_until_idle(processes: &[u32]) {
+/// Waits until the processes do next to nothing. Synapse goes on working for minutes after it has
+/// a room's whole state, and that must not count against the next join.
+pub fn wait_until_idle(processes: &[u32]) -> Result<()> {
     let start = Instant::now();
-    while start.elapsed() < IDLE_PATIENCE {
+    loop {
         let before = seconds_used(processes);
-        sleep(Duration::from_secs(1));
-        if seconds_used(processes) - before < IDLE {
-            return;
+        sleep(IDLE_FOR);
+        if seconds_used(processes) - before < IDLE * IDLE_FOR.as_secs_f64() {
+            return Ok(());
         }
+        ensure!(start.elapsed() < IDLE_PATIENCE, "the servers never come to rest");
     }
 }
 

@@ -65,7 +65,7 @@ impl<'a> Residents<'a> {
         let witnesses = format!("witnesses.servers={}", self.names()[1..].join(","));
         let newcomer = self.course.start(self.course.new_key()?, witnesses)?;
         let (residents, own) = (self.processes(), Vec::from_iter(newcomer.process_id()));
-        wait_until_idle(&[&residents[..], &own].concat());
+        wait_until_idle(&[&residents[..], &own].concat())?;
 
         let meter = Meter::start(&residents, &own);
         let (join, status) = self.join(&newcomer, Stage::Verified)?;
