@@ -105,6 +105,8 @@ fn a_stale_contact_gives_way_to_a_fresher_one_and_is_labelled_if_there_is_none()
     assert_eq!(status["sender"], fresh.name);
     cast.assert_right(&status, "verified");
 
+    // The witnesses would refer it to the fresh one.
+    fresh.on("join", |_| std::future::pending());
     let stale = cast.hermit(cast.room.events.len() - 600, None);
     let node = cast.newcomer(&honest_names(&cast), 2);
     assert!(cast.join(&node, &[&stale.name], "verified")["behind"].as_u64().unwrap() >= 600);

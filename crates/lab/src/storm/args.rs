@@ -85,7 +85,7 @@ pub struct Args {
     pub(super) host_index: Option<usize>,
     /// When the storm begins, in seconds since 1970.
     #[arg(long, value_name = "SECONDS", help_heading = "Across machines", requires = "hosts")]
-    pub(super) start_at: Option<u32>,
+    pub(super) start_at: Option<f64>,
     /// Each host's servers take three ports each, from this one on.
     #[arg(long, default_value_t = 10_000, value_name = "PORT", help_heading = "Across machines")]
     pub(super) first_port: u16,

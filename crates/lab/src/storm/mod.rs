@@ -112,7 +112,12 @@ fn play(args: &Args, hosts: Option<Vec<String>>, folder: &Path) -> Result<PathBu
         settings: &args.set,
         proxied,
     };
-    let start = args.start_at.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into()));
+    let start = args
+        .start_at
+        .map(Duration::try_from_secs_f64)
+        .transpose()
+        .context("--start-at is no time")?;
+    let start = start.and_then(|since| UNIX_EPOCH.checked_add(since));
     let (until, patience, share) = (args.until, args.patience(), args.host_index.zip(start));
     let host = Host { yard, recorder: &recorder, until, patience, share };
 
@@ -154,7 +159,7 @@ fn print_plan(args: &Args, schedule: &Schedule) {
         println!("site {site}: hosts {hosts:<9} round trips in ms, 200 Mbit/s: {round_trips:3?}");
     }
     let time = |ms: u64| {
-        let absolute = args.start_at.map(|at| format!(" ({:.1})", f64::from(at) + ms as f64 / 1e3));
+        let absolute = args.start_at.map(|at| format!(" ({:.1})", at + ms as f64 / 1e3));
         format!("{:6.1} s{}", ms as f64 / 1e3, absolute.unwrap_or_default())
     };
     if let Some(heal_ms) = schedule.heal_ms {

@@ -76,6 +76,11 @@ impl Failure {
         }
     }
 
+    /// Whether the server is there, and says that it may do better later.
+    pub fn is_not_yet(&self) -> bool {
+        matches!(self, Self::Request(ClientError::Refused(error)) if error.retry_after().is_some())
+    }
+
     /// The contact's own final error.
     pub fn refusal(&self) -> Option<&MatrixError> {
         match self {

@@ -17,6 +17,7 @@ use roomstate_certificate::Signed;
 use roomstate_federation::{MatrixError, ServerName};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::attempt::{self, Failure, Joiner};
 use super::offer::{self, Offer};
@@ -24,6 +25,7 @@ use super::protocol::Welcome;
 use super::turns::{Lead, Progress, SHORTEST_TURN, STALE, Turn};
 use super::{JoinRequest, Saved};
 use crate::Server;
+use crate::witness::Panel;
 
 /// No contact is asked again after this long.
 const DEADLINE: Duration = Duration::from_secs(30);
@@ -34,14 +36,17 @@ const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// Between two looks at what has become due.
 const GLANCE: Duration = Duration::from_millis(15);
-/// A stale answer is held back until the join is this old, if a fresher offer may still come.
-const WAIT_FOR_OFFERS: Duration = Duration::from_millis(850);
-/// It is held back this long for a fresher join that is under way.
-const WAIT_FOR_FRESHER: Duration = Duration::from_millis(600);
+/// A witness that has been silent for this long may lack the parents.
+const DOUBT: Duration = Duration::from_millis(400);
+/// While a fresher join is in sight, a stale answer is held back until the join is this old.
+const WAIT_FOR_FRESHER: Duration = Duration::from_millis(900);
+/// It is held back this long in any case.
+const LEAST_WAIT_FOR_FRESHER: Duration = Duration::from_millis(250);
 
 /// A turn is named by its place in [`Race::turns`].
 #[expect(clippy::large_enum_variant, reason = "a join has a handful")]
 enum News {
+    Spared { witness: String },
     Offered { by: String, took: Duration, offer: Result<Offer, Failure> },
     Welcomed { turn: usize, by: String, welcome: Result<Welcome, Failure> },
     Checked { turn: usize, by: String, saved: Result<Box<Saved>, Failure> },
@@ -54,6 +59,9 @@ struct Race<'a> {
     running: FuturesUnordered<BoxFuture<'a, News>>,
     /// Those whose offer is still to come.
     asked: BTreeSet<String>,
+    /// Once there is a template, witnesses that are still being connected to are spared the question.
+    has_template: CancellationToken,
+    spared: BTreeSet<String>,
     leads: Vec<Lead>,
     turns: Vec<Turn>,
     /// By contact, its last failure and the pause before it is asked again.
@@ -62,6 +70,8 @@ struct Race<'a> {
     claims: Vec<(usize, Signed)>,
     /// A verified answer that is stale, and its turn.
     stale: Option<(usize, Saved)>,
+    /// When to make do with that.
+    cutoff: Instant,
     refused_at: Option<Instant>,
 }
 
@@ -80,11 +90,14 @@ pub(super) async fn run(
         contacts: request.via.iter().map(String::as_str).collect(),
         running: FuturesUnordered::new(),
         asked: BTreeSet::new(),
+        has_template: CancellationToken::new(),
+        spared: BTreeSet::new(),
         leads: Vec::new(),
         turns: Vec::new(),
         failures: BTreeMap::new(),
         claims: Vec::new(),
         stale: None,
+        cutoff: joiner.began + WAIT_FOR_FRESHER,
         refused_at: None,
     };
     let witnesses = policy.iter().flat_map(|policy| policy.witnesses());
@@ -103,6 +116,7 @@ impl Race<'_> {
     async fn best(&mut self) -> Option<Saved> {
         loop {
             self.take_turn();
+            self.consult_doubters();
             self.follow_referrals();
             if self.is_over() {
                 return self.stale.take().map(|(_, saved)| saved);
@@ -121,6 +135,10 @@ impl Race<'_> {
     /// Returns the join once it is made.
     fn hear(&mut self, news: News) -> Option<Saved> {
         match news {
+            News::Spared { witness } => {
+                self.asked.remove(&witness);
+                self.spared.insert(witness);
+            }
             News::Offered { by, took, offer } => {
                 self.asked.remove(&by);
                 let is_contact = self.contacts.contains(&*by);
@@ -136,7 +154,8 @@ impl Race<'_> {
             }
             News::Welcomed { turn, by, welcome: Ok(welcome) } => self.check(turn, by, welcome),
             News::Welcomed { turn, by, welcome: Err(failure) } => {
-                self.end_attempt(turn, by, Progress::Refused, failure);
+                let end = if failure.is_not_yet() { Progress::Behind } else { Progress::Failed };
+                self.end_attempt(turn, by, end, failure);
             }
             News::Checked { turn, by, saved: Err(failure) } => {
                 self.end_attempt(turn, by, Progress::SavedInVain, failure);
@@ -146,6 +165,9 @@ impl Race<'_> {
             }
             News::Checked { turn, by, saved: Ok(saved) } => {
                 self.turns[turn].senders.insert(by, Progress::SavedInVain);
+                if self.stale.is_none() {
+                    self.cutoff = self.cutoff.max(Instant::now() + LEAST_WAIT_FOR_FRESHER);
+                }
                 let candidates = self.stale.take().into_iter().chain([(turn, *saved)]);
                 self.stale = candidates.min_by_key(|(_, saved)| saved.status.behind);
             }
@@ -159,12 +181,18 @@ impl Race<'_> {
         }
         let joiner = self.joiner;
         joiner.get_acquainted(&name);
+        let may_spare = !self.contacts.contains(&*name) && self.turns.is_empty();
+        let has_template = self.has_template.clone();
         let asking = async move {
             if !after.is_zero() {
                 sleep(after).await;
             }
             let asked = Instant::now();
-            let offer = offer::fetch(joiner, &name).await;
+            let offer = tokio::select! {
+                biased;
+                offer = offer::fetch(joiner, &name) => offer,
+                () = has_template.cancelled(), if may_spare => return News::Spared { witness: name },
+            };
             News::Offered { by: name, took: asked.elapsed(), offer }
         };
         self.running.push(asking.boxed());
@@ -180,6 +208,7 @@ impl Race<'_> {
         });
         let Some((_, index)) = due.min() else { return };
         let mut lead = self.leads.remove(index);
+        self.has_template.cancel();
         if let Some(earlier) = self.turns.iter().find(|it| it.lead.offer.has_place_of(&lead.offer))
         {
             lead.offer.join = earlier.lead.offer.join.clone();
@@ -204,30 +233,50 @@ impl Race<'_> {
         self.turns.iter().rfind(|turn| turn.is_under_way() && turn.lead.is_fresher_than(stale))
     }
 
+    /// Asks for the templates of witnesses that seem to know something else.
+    fn consult_doubters(&mut self) {
+        let is_late = self.turns.first().is_some_and(|turn| turn.began.elapsed() > DOUBT);
+        let is_late = is_late && self.turns.iter().any(Turn::is_saved);
+        let doubts = |witness: &&String| {
+            let mut words =
+                self.turns.iter().filter_map(|turn| turn.is_fresh_to(witness)).peekable();
+            (words.peek().is_some() || is_late) && words.all(|is_fresh| !is_fresh)
+        };
+        for witness in Vec::from_iter(self.spared.iter().filter(doubts).cloned()) {
+            self.spared.remove(&witness);
+            self.ask(witness, Duration::ZERO);
+        }
+    }
+
     /// The sender never counts as a witness, and those that can vouch may be on another strand
     /// than the contacts. Other residents then help, which the servers name with their templates.
+    /// Some contact must have done what it could.
     fn follow_referrals(&mut self) {
         let Some(policy) = self.joiner.policy.filter(|_| self.stale.is_none()) else { return };
-        let is_witness = |name: &String| policy.witnesses().contains(name);
         let is_plausible = |(turn, claim): &(usize, Signed)| {
             let panel = self.turns[*turn].panel.as_ref();
             panel.is_some_and(|panel| panel.has_support_for(&claim.statement))
         };
         let is_idle = !self.turns.iter().any(Turn::is_under_way);
-        let is_late = |turn: &Turn| turn.began.elapsed() > SHORTEST_TURN;
-        if !self.claims.iter().any(is_plausible) || !(is_idle || self.turns.iter().any(is_late)) {
-            return;
-        }
-        for turn in 0..self.turns.len() {
-            let named = std::mem::take(&mut self.turns[turn].lead.offer.residents);
-            let is_usable = |name: &String| {
+        let is_late = self.turns.first().is_some_and(|turn| turn.began.elapsed() > SHORTEST_TURN);
+        let lacks_witnesses = (is_idle || is_late) && self.claims.iter().any(is_plausible);
+        for number in 0..self.turns.len() {
+            let turn = &mut self.turns[number];
+            let lacks_sender = !turn.is_saved()
+                && turn.senders.values().any(|it| *it == Progress::Behind)
+                && turn.panel.as_ref().is_some_and(Panel::has_decided);
+            if !lacks_witnesses && !lacks_sender {
+                continue;
+            }
+            let mut named = std::mem::take(&mut turn.lead.offer.residents);
+            named.retain(|name| {
                 ServerName::parse(name).is_some()
-                    && !is_witness(name)
+                    && !policy.witnesses().contains(name)
                     && name != self.joiner.server.name()
-            };
-            for name in Vec::from_iter(named.into_iter().filter(is_usable).take(offer::REFERRALS)) {
+            });
+            for name in named.into_iter().take(offer::REFERRALS) {
                 self.joiner.get_acquainted(&name);
-                self.send(turn, name);
+                self.send(number, name);
             }
         }
     }
@@ -294,13 +343,8 @@ impl Race<'_> {
     /// Whether it is time to make do with what there is.
     fn is_over(&self) -> bool {
         if self.stale.is_some() {
-            return match self.fresher_turn() {
-                Some(turn) => turn.began.elapsed() > WAIT_FOR_FRESHER,
-                None => {
-                    self.asked.iter().all(|name| self.failures.contains_key(name))
-                        || self.joiner.began.elapsed() > WAIT_FOR_OFFERS
-                }
-            };
+            let may_come = self.asked.iter().any(|name| !self.failures.contains_key(name));
+            return Instant::now() > self.cutoff || !(may_come || self.fresher_turn().is_some());
         }
         let has_hope = self.leads.iter().any(|lead| lead.is_contact)
             || self.contacts.iter().any(|contact| self.asked.contains(*contact));
@@ -312,7 +356,7 @@ impl Race<'_> {
                     !is_refused || *sender == turn.lead.proposer || self.has_lead(sender)
                 }
                 Progress::Saved => true,
-                Progress::SavedInVain | Progress::Refused => false,
+                Progress::SavedInVain | Progress::Behind | Progress::Failed => false,
             })
         };
         (!has_hope || is_refused) && !self.turns.iter().any(is_pending)

@@ -2,7 +2,7 @@
 //!
 //! Each place that is tried makes a join event, so the first gets time to work. It fails if those
 //! that it is put to lack its parents, as after a heal. So the next place comes from a server that
-//! has shown itself alive, and yet has not confirmed any so far: it knows something else.
+//! is alive, and yet has not confirmed any so far: it knows something else.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,7 +14,8 @@ use crate::witness::Panel;
 
 /// A place that lacks this many of the witnesses' newest events is stale.
 pub(super) const STALE: usize = 512;
-/// However near the servers are that doubt a place, it gets this long.
+/// However near the servers are that doubt a place, it gets this long. Each further one gets so
+/// much more, since servers that are only busy look like doubters too.
 pub(super) const SHORTEST_TURN: Duration = Duration::from_millis(250);
 /// What an answer may take beyond a round trip, as for a second copy of the join.
 const MARGIN: Duration = Duration::from_millis(100);
@@ -51,7 +52,9 @@ pub(super) enum Progress {
     Saved,
     /// The same, but the check has ended without making the join.
     SavedInVain,
-    Refused,
+    /// It has answered that it cannot take the join yet.
+    Behind,
+    Failed,
 }
 
 impl Turn {
@@ -59,13 +62,17 @@ impl Turn {
         self.senders.values().any(|it| matches!(it, Progress::Sent | Progress::Saved))
     }
 
+    pub fn is_saved(&self) -> bool {
+        self.senders.keys().any(|sender| self.is_saved_by(sender))
+    }
+
     fn is_saved_by(&self, sender: &str) -> bool {
         matches!(self.senders.get(sender), Some(Progress::Saved | Progress::SavedInVain))
     }
 
-    fn is_confirmed_by(&self, witness: &str) -> bool {
-        let word = self.panel.as_ref().and_then(|panel| panel.word_of(witness));
-        word.is_some_and(|word| word.behind < STALE)
+    /// Whether a witness finds the place fresh, once it has said.
+    pub fn is_fresh_to(&self, witness: &str) -> Option<bool> {
+        Some(self.panel.as_ref()?.word_of(witness)?.behind < STALE)
     }
 }
 
@@ -73,25 +80,25 @@ impl Lead {
     /// When it should be tried, as things stand.
     pub fn due(&self, turns: &[Turn]) -> Option<Instant> {
         let Some(last) = turns.last() else { return Some(self.offered_at) };
-        let is_anything_saved =
-            turns.iter().any(|turn| turn.senders.keys().any(|it| turn.is_saved_by(it)));
+        let soonest = last.began + SHORTEST_TURN * turns.len() as u32;
         let margin = if !self.is_contact {
             // If no contact takes any join, no witness's place will change that.
-            let has_confirmed = turns.iter().any(|turn| turn.is_confirmed_by(&self.proposer));
-            (is_anything_saved && !has_confirmed).then_some(MARGIN)?
+            let has_confirmed =
+                turns.iter().any(|turn| turn.is_fresh_to(&self.proposer) == Some(true));
+            (turns.iter().any(Turn::is_saved) && !has_confirmed).then_some(Duration::ZERO)?
         } else if !turns.iter().any(Turn::is_under_way) {
             return Some(self.offered_at);
         } else if last.panel.is_none() {
             HISTORY_MARGIN
         } else if last.is_saved_by(&self.proposer) {
             CONFIRMED_MARGIN
-        } else if last.senders.get(&self.proposer) == Some(&Progress::Refused) {
-            return Some(last.began + SHORTEST_TURN);
+        } else if last.senders.get(&self.proposer) != Some(&Progress::Sent) {
+            return Some(soonest);
         } else {
             MARGIN
         };
         let answer_due = self.offered_at.max(last.began + self.round_trip) + margin;
-        Some(answer_due.max(last.began + SHORTEST_TURN))
+        Some(answer_due.max(soonest))
     }
 
     /// Whether it claims to have enough more than a stale place to be worth a join of its own.

@@ -39,12 +39,17 @@ impl LiveRoom {
     }
 
     /// The same on parents that witnesses are sure to have, if the user may join there.
-    fn ripe_template(&mut self, origin: &str, user: &str) -> Option<Pdu> {
-        let parents = self.ripe_parents().ok()??;
+    fn ripe_template(&mut self, origin: &str, user: &str, is_wide: bool) -> Option<Pdu> {
+        self.require_caught_up().ok()?;
+        let parents = match self.frozen_parents() {
+            Some(parents) => parents,
+            // A throng leaves heads faster than joins on ripe parents can merge them.
+            None if !is_wide || self.is_thronged() => return None,
+            None => self.ripe_parents().ok()?.filter(|_| !self.is_merge_overdue())?,
+        };
         let state = self.state_after(&parents).ok()?;
         let may_join = is_user_of(origin, user) && self.check_acl_in(state, origin).is_ok();
-        (may_join && !self.is_merge_overdue())
-            .then(|| self.draft_on(parents, join_of(user)).ok())?
+        may_join.then(|| self.draft_on(parents, join_of(user)).ok())?
     }
 
     /// Refuses a join that would wait, that would be rejected, or whose user has been banned
@@ -136,18 +141,16 @@ pub(super) async fn make_join(
             .with("room_version", version));
     }
     let _turn = room.template_turn()?;
-    let wants_ripe = is_roomstate && server.circle(&room).is_wide();
+    let is_wide = server.circle(&room).is_wide();
     let make = move |room: &mut LiveRoom| {
-        // A throng leaves heads faster than joins on ripe parents can merge them.
-        let wants_ripe = wants_ripe && !room.is_thronged();
-        let ripe = wants_ripe.then(|| room.ripe_template(&origin, &user)).flatten();
+        let ripe = is_roomstate.then(|| room.ripe_template(&origin, &user, is_wide)).flatten();
         Ok((ripe.map_or_else(|| room.join_template(&origin, &user), Ok)?, room.events_in_use()))
     };
     let (template, events) = room.run(Priority::Join, make).await?;
     let mut answer = serde_json::json!({"room_version": version, "event": unhashed(&template)?});
     if is_roomstate {
         answer["events"] = events.into();
-        answer["residents"] = server.circle(&room).residents(REFERRALS).into();
+        answer["residents"] = server.circle(&room).near_residents(REFERRALS).into();
     }
     Ok(Json(answer))
 }

@@ -49,8 +49,6 @@ pub(super) struct Parents {
     last_own: Option<EventId>,
     /// The last choice, and the number of resolved events when it was made.
     chosen: Option<(usize, Vec<EventId>)>,
-    /// The number of resolved events when the last backlog began.
-    before_backlog: usize,
     /// Since when templates have found a merge due.
     due_since: Option<Instant>,
     /// The heads that the last choice left out for being far from the others.
@@ -125,6 +123,7 @@ impl LiveRoom {
     /// Says that part of a backlog has come, and whether more will. Half a strand is not merged.
     pub(crate) fn note_backlog(&mut self, more: bool) {
         self.parents.backlog_at = more.then(Instant::now);
+        self.ripe.note_backlog();
         self.parents.chosen.take_if(|_| !more);
     }
 
@@ -132,15 +131,10 @@ impl LiveRoom {
     pub(crate) fn expect_backlog(&mut self) {
         if !self.parents.is_amid_backlog() {
             let _ = self.choose_parents();
-            self.parents.before_backlog = self.len();
+            self.freeze_ripe_parents();
             self.parents.merged_at = Some(Instant::now());
         }
         self.note_backlog(true);
-    }
-
-    /// How many events new ones are built on, roughly. Half a backlog does not count.
-    pub(crate) fn events_in_use(&self) -> usize {
-        if self.parents.is_amid_backlog() { self.parents.before_backlog } else { self.len() }
     }
 
     /// Whether a far strand has waited so long for our own users' events that a join must merge it.

@@ -4,8 +4,12 @@
 //! thousand residents, the newest events are still on their way to some of those. So a template
 //! leaves out the last second. All residents cut at the same moments, by the events' own times, so
 //! they mostly offer the same parents, and a burst of joins costs the room a few merges.
+//!
+//! While a partition heals, gossip is unreliable and only some hold both sides. Templates then stay
+//! where they were when the backlog began.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use roomstate_event::{EventId, MAX_PREV_EVENTS};
 use roomstate_federation::now_ms;
@@ -22,20 +26,81 @@ const SEASON_MS: i64 = 250;
 const MAX_UNRIPE: usize = 384;
 /// How many events are looked at to find the parents that are ancestors of others.
 const MAX_STEPS: usize = 4096;
+/// How long after our own backlog has come others may still be fetching theirs.
+const SETTLING: Duration = Duration::from_secs(6);
+/// Parents are never frozen for longer than this, nor twice in twice this time.
+const LONGEST_FREEZE: Duration = Duration::from_secs(24);
+/// How many of a backlog's first events are looked at to see where it has forked.
+const FIRST_OF_BACKLOG: usize = 512;
 
-/// The last choice, and the time before which it takes events.
+/// What templates are made on.
 #[derive(Default)]
-pub(super) struct Ripe(i64, Option<Vec<EventId>>);
+pub(super) struct Ripe {
+    /// The time before which `parents` takes events.
+    cut_ms: i64,
+    parents: Option<Vec<EventId>>,
+    frozen: Option<Frozen>,
+}
+
+/// The ripe parents from when a backlog began.
+struct Frozen {
+    parents: Vec<EventId>,
+    /// How many events the room had then.
+    length: usize,
+    since: Instant,
+    backlog_at: Instant,
+}
+
+impl Ripe {
+    pub fn note_backlog(&mut self) {
+        self.frozen.iter_mut().for_each(|frozen| frozen.backlog_at = Instant::now());
+    }
+}
 
 impl LiveRoom {
     /// The heads of a second ago, or `None` if they are far from the present ones.
     pub(crate) fn ripe_parents(&mut self) -> Result<Option<Vec<EventId>>, JobError> {
         self.require_caught_up()?;
         let cut_ms = (now_ms() - RIPENING_MS) / SEASON_MS * SEASON_MS;
-        if self.ripe.0 != cut_ms {
-            self.ripe = Ripe(cut_ms, self.choose_ripe_parents(cut_ms)?);
+        if self.ripe.cut_ms != cut_ms {
+            (self.ripe.parents, self.ripe.cut_ms) = (self.choose_ripe_parents(cut_ms)?, cut_ms);
         }
-        Ok(self.ripe.1.clone())
+        Ok(self.ripe.parents.clone())
+    }
+
+    /// While a partition heals, the parents from just before. All of our side has those.
+    pub(crate) fn frozen_parents(&self) -> Option<Vec<EventId>> {
+        self.frozen().map(|frozen| frozen.parents.clone())
+    }
+
+    /// How many events templates are built on, roughly.
+    pub(crate) fn events_in_use(&self) -> usize {
+        self.frozen().map_or(self.len(), |frozen| frozen.length)
+    }
+
+    pub(super) fn freeze_ripe_parents(&mut self) {
+        let is_heal_recent =
+            |it: &Frozen| it.since.elapsed() < 2 * LONGEST_FREEZE && self.is_heal(it);
+        if !self.ripe.frozen.as_ref().is_some_and(is_heal_recent) {
+            let (length, since) = (self.len(), Instant::now());
+            let parents = self.ripe_parents().ok().flatten();
+            self.ripe.frozen =
+                parents.map(|parents| Frozen { parents, length, since, backlog_at: since });
+        }
+    }
+
+    fn frozen(&self) -> Option<&Frozen> {
+        self.ripe.frozen.as_ref().filter(|it| {
+            it.since.elapsed() < LONGEST_FREEZE
+                && it.backlog_at.elapsed() < SETTLING
+                && self.is_heal(it)
+        })
+    }
+
+    /// Whether the backlog has forked from our strand long ago. Otherwise it was we who were behind.
+    fn is_heal(&self, frozen: &Frozen) -> bool {
+        let first = frozen.length..self.len().min(frozen.length + FIRST_OF_BACKLOG);
+        first.flat_map(|it| self.prev_events_at(it)).any(|it| it + strands::NEAR < frozen.length)
     }
 
     fn choose_ripe_parents(&mut self, cut_ms: i64) -> Result<Option<Vec<EventId>>, JobError> {

@@ -8,7 +8,7 @@
 use std::collections::HashMap;
 
 /// Heads that differ in fewer ancestors than this are cheap to merge.
-const NEAR: usize = 1024;
+pub(super) const NEAR: usize = 1024;
 /// Ancestors further back than this are not counted.
 const WINDOW: usize = 1 << 18;
 /// One bit of a `u64` each, and one more for the line that was followed so far.

@@ -83,9 +83,14 @@ impl Circle {
         self.contacts.lock().answering(count)
     }
 
-    /// Whether the room has so many servers that gossip takes several hops to reach them.
+    /// The same, but near ones.
+    pub fn near_residents(&self, count: usize) -> Vec<String> {
+        self.contacts.lock().near(count)
+    }
+
+    /// Whether gossip takes a noticeable time to reach the room's servers.
     pub fn is_wide(&self) -> bool {
-        self.contacts.lock().are_many()
+        self.contacts.lock().are_widespread()
     }
 
     /// Passes on events that entered the federation here. Only resolved ones go out.

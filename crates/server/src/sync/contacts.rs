@@ -17,6 +17,7 @@ const PARTNERS: usize = 4;
 const ROTATION: u32 = 16;
 /// A partner that has no free gossip link after this many dials makes room for another.
 const MAX_DIALS: u32 = 3;
+const FAR: Duration = Duration::from_millis(60);
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 /// However long a partition lasts, its end is noticed within this time.
 const LONGEST_PAUSE_UNREACHABLE: Duration = Duration::from_secs(4);
@@ -62,6 +63,8 @@ struct Contact {
     urgent: bool,
     partner_since: Option<Instant>,
     dials: u32,
+    /// The least that it has taken to answer.
+    round_trip: Option<Duration>,
 }
 
 impl Contacts {
@@ -93,9 +96,10 @@ impl Contacts {
         self.0.len() < MAX_VISITS
     }
 
-    /// Whether there are more than a server has gossip links with.
-    pub fn are_many(&self) -> bool {
-        self.0.len() > 4 * PARTNERS
+    /// Whether they are so many, or so far apart, that an event takes a while to reach them all.
+    pub fn are_widespread(&self) -> bool {
+        let far = self.0.values().filter(|it| it.round_trip >= Some(FAR));
+        self.0.len() > 4 * PARTNERS || (self.0.len() >= PARTNERS && far.count() > 1)
     }
 
     /// Has every partner visited soon, which tells it what is new here.
@@ -127,7 +131,7 @@ impl Contacts {
             let Some(name) = name.filter(|_| busy < at_once) else { return false };
             let contact = contacts.0.entry(name.clone()).or_default();
             (contact.visiting, contact.urgent) = (true, false);
-            visits.push(Visit { name, cursor: contact.cursor });
+            visits.push(Visit { name, cursor: contact.cursor, round_trip: None });
             true
         };
         while choose(self, self.any(|it| it.urgent && it.is_due(now))) {}
@@ -168,6 +172,7 @@ impl Contacts {
         contact.urgent |= outcome == Outcome::Ahead;
         (contact.cursor, contact.outcome) = (visit.cursor, Some(outcome));
         (contact.visiting, contact.visited_at) = (false, Some(now));
+        contact.round_trip = contact.round_trip.into_iter().chain(visit.round_trip).min();
 
         let wanted = partners < PARTNERS || far_ahead || rand::random_ratio(1, ROTATION);
         if matches!(outcome, Outcome::Absent | Outcome::Unreachable) || contact.dials > MAX_DIALS {
@@ -202,6 +207,13 @@ impl Contacts {
         answering.map(|(name, _)| name.clone()).choose_multiple(&mut rand::rng(), count)
     }
 
+    /// Some of the nearest of those. They are the likeliest to have the same events as we do.
+    pub fn near(&self, count: usize) -> Vec<String> {
+        let mut names = self.answering(MAX_CONTACTS);
+        names.sort_by_key(|name| self.0[name].round_trip.unwrap_or(Duration::MAX));
+        names.into_iter().take(2 * count).choose_multiple(&mut rand::rng(), count)
+    }
+
     /// Whether the visits so far show that we have caught up.
     pub fn caught_up(&self, waited: Duration) -> bool {
         caught_up(self.0.values().map(|contact| contact.outcome).collect(), waited)
@@ -233,6 +245,8 @@ impl Contacts {
 pub(super) struct Visit {
     pub name: String,
     pub cursor: Option<Cursor>,
+    /// How long the first answer took.
+    pub round_trip: Option<Duration>,
 }
 
 impl Contact {

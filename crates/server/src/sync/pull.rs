@@ -58,6 +58,7 @@ pub(super) async fn visit(
             return (Outcome::Unreachable, false);
         }
     };
+    visit.round_trip = Some(asked_at.elapsed());
     let _ = server.peers().met(&visit.name).await;
     server.peers().answered(&visit.name, asked_at.elapsed());
     theirs.contacts.iter().take(SHARED_CONTACTS).for_each(|name| circle.introduce(name));

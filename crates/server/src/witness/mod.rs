@@ -17,7 +17,7 @@ use roomstate_certificate::{At, Signed, Statement};
 use roomstate_event::MAX_PREV_EVENTS;
 use roomstate_federation::{MatrixError, read_body};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 pub(crate) use self::disputes::Convictions;
 pub(crate) use self::panel::Panel;
@@ -28,6 +28,9 @@ use crate::{AppState, JobError, LiveRoom, Priority, RoomHandle, Server, errors};
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Events that gossip has not brought by then are pulled from the server that the asker names.
 const GOSSIP: Duration = Duration::from_millis(300);
+/// Between two looks for those events. In a heal the room changes all the time, and many wait.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(160);
 const MAX_WAITING_QUESTIONS: usize = 2048;
 /// Heads further back than this many events can make the conflict most of the room. Anybody may
 /// ask, so only one such question is taken at a time, last in the queue, and with a rest after it.
@@ -134,13 +137,15 @@ impl Server {
     ) -> Result<(Statement, usize), MatrixError> {
         let (mut changes, at) = (room.watch(), Arc::new(at));
         let waiting = async {
-            let mut priority = Priority::Join;
+            let (mut priority, mut pause) = (Priority::Join, FIRST_PAUSE);
             loop {
                 let at = at.clone();
                 match room.run(priority, move |room| room.try_statement(&at, priority)).await? {
                     Readiness::Ready(statement, behind) => return Ok((statement, behind)),
                     Readiness::Unresolved => {
-                        changes.changed().await.map_err(MatrixError::internal)?
+                        let (changed, ()) = tokio::join!(changes.changed(), sleep(pause));
+                        changed.map_err(MatrixError::internal)?;
+                        pause = (2 * pause).min(LONGEST_PAUSE);
                     }
                     Readiness::Ancient => priority = self.take_ancient_turn()?,
                 }
@@ -160,7 +165,7 @@ impl Server {
             )
         })?;
         self.spawn(async move {
-            tokio::time::sleep(REST_AFTER_ANCIENT).await;
+            sleep(REST_AFTER_ANCIENT).await;
             drop(turn);
         });
         Ok(Priority::Bulk)
@@ -183,9 +188,11 @@ impl LiveRoom {
         Ok(Readiness::Ready(self.statement(at)?, self.newest_not_below(&positions)))
     }
 
-    /// How many of the newest events are neither at `positions` nor ancestors of those.
+    /// How many of the newest events are neither at `positions` nor ancestors of those. The far
+    /// side of a partition that has only just healed does not count.
     fn newest_not_below(&self, positions: &[usize]) -> usize {
-        let first = self.len().saturating_sub(FRESHNESS_WINDOW);
+        let window = self.events_in_use().saturating_sub(FRESHNESS_WINDOW)..self.events_in_use();
+        let first = window.start;
         let mut below = vec![false; self.len() - first];
         let mark = |below: &mut [bool], position: usize| {
             position.checked_sub(first).inspect(|&index| below[index] = true);
@@ -196,6 +203,6 @@ impl LiveRoom {
                 self.parents_at(first + index).for_each(|parent| mark(&mut below, parent));
             }
         }
-        below.iter().filter(|is_below| !**is_below).count()
+        below[..window.len()].iter().filter(|is_below| !**is_below).count()
     }
 }

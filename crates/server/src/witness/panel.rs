@@ -85,7 +85,12 @@ impl Panel {
         self.words.borrow().iter().find(|word| word.signed.signature.server == witness).cloned()
     }
 
-    /// Whether some witness has said this so far, and fewer have said otherwise.
+    /// Whether as many as must have answered so far.
+    pub fn has_decided(&self) -> bool {
+        self.words.borrow().len() >= self.threshold
+    }
+
+    /// Whether most of those that have answered so far have said this.
     pub fn has_support_for(&self, statement: &Statement) -> bool {
         let words = self.words.borrow();
         2 * words.iter().filter(|word| word.signed.statement == *statement).count() > words.len()
