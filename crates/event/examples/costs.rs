@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use roomstate_event::codec::Reader;
 use roomstate_event::{
-    BulkVerifier, EventId, Keys, Pdu, RoomVersion, SignatureBatch, SigningKey, Template,
+    BulkVerifier, EventId, Keys, Pdu, RoomVersion, SignatureBatch, SigningKey, Template, verify_all,
 };
 use sha2::{Digest, Sha256};
 
@@ -48,6 +48,11 @@ fn main() {
     time("verify in bulk, by 1,024", 1024, |start| {
         assert!(!verifier.verify(&joins[start..][..1024], &keys).contains(&false));
     });
+    for size in [128, 1024, 4096] {
+        time(&format!("strict batches of {size}"), size, |start| {
+            assert!(!verify_all(&joins[start..][..size], &keys, [7; 32]).contains(&false));
+        });
+    }
     for size in [64, 256, 1024, 4096, 16_384, EVENTS] {
         time(&format!("batches of {size}"), size, |start| {
             let mut batch = SignatureBatch::new();
@@ -57,14 +62,15 @@ fn main() {
     }
 }
 
-/// Signed joins, each with one parent and three auth events. Server n gets a share of about 1/n.
+/// Signed joins, each with one parent and three auth events. Server n gets a share of about 1/n,
+/// but for the first, which has a third.
 fn joins() -> (Vec<Pdu>, Keys) {
     let hash = |n: usize| -> [u8; 32] { Sha256::digest(n.to_le_bytes()).into() };
     let id = |n| EventId::from_bytes(hash(n));
     let mut keys = Keys::default();
     let join = |n: usize| {
         let uniform = f64::from(u16::from_le_bytes([hash(n)[0], hash(n)[1]])) / 65_536.0;
-        let server = (SERVERS as f64).powf(uniform) as usize;
+        let server = (SERVERS as f64).powf((1.4 * uniform - 0.4).max(0.0)) as usize;
         let key = SigningKey::from_seed(&format!("server{server}.example"), "a_XYZw", hash(server));
         keys.insert(key.server(), key.key_id(), key.verifying_key());
         let user = format!("@user{n}:{}", key.server());

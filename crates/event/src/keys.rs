@@ -142,11 +142,14 @@ impl VerifyingKey {
             && self.point.verify(message, &signature.into()).is_ok()
     }
 
-    /// Whether the key or R has a small order. Only a canonical R can pass, so its bytes tell.
+    /// Whether the key or R has a small order. Only a reduced y can pass, and its bytes tell.
     pub(crate) fn involves_small_order(&self, signature: &[u8; 64]) -> bool {
         static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> =
             LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
-        self.has_small_order || SMALL_ORDER.iter().any(|point| signature.starts_with(point))
+        let has_y_of = |point: &[u8; 32]| {
+            signature[..31] == point[..31] && (signature[31] ^ point[31]) & 0x7f == 0
+        };
+        self.has_small_order || SMALL_ORDER.iter().any(has_y_of)
     }
 
     /// The k of a signature: the hash of R, the key and the message.

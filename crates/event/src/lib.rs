@@ -34,7 +34,7 @@ mod pdu;
 mod signed_json;
 mod version;
 
-pub use batch::SignatureBatch;
+pub use batch::{SignatureBatch, verify_all};
 pub use bulk::BulkVerifier;
 pub use error::{EventError, KeyError, SignatureError};
 pub use id::EventId;

@@ -10,6 +10,8 @@
 //! The zᵢ have 128 bits and each key appears once, so a signature costs one decompression and half
 //! a term of a multiscalar multiplication.
 
+mod strict;
+
 use std::collections::HashMap;
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
@@ -18,13 +20,14 @@ use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use sha2::{Digest, Sha512};
 
+pub use self::strict::verify_all;
 use crate::{Keys, Pdu, SignatureError, VerifyingKey};
 
 /// Signatures that pass or fail together, in bounded memory however many there are.
 ///
 /// A batch proves authorship, and passes all that single checks pass. It also passes some
 /// signatures that only the key's owner can craft and that single checks refuse, so it must not
-/// decide which events a resident admits.
+/// decide which events a resident admits: [`verify_all`] is for that.
 #[derive(Default)]
 pub struct SignatureBatch {
     pending: Vec<Pending>,
