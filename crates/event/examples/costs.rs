@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use roomstate_event::codec::Reader;
 use roomstate_event::{
-    BulkVerifier, EventId, Keys, Pdu, RoomVersion, SignatureBatch, SigningKey, Template, verify_all,
+    EventId, Keys, Pdu, RoomVersion, SignatureBatch, SigningKey, Template, verify_all,
 };
 use sha2::{Digest, Sha256};
 
@@ -44,10 +44,6 @@ fn main() {
         Pdu::unpack_stored(&mut Reader::new(&whole[i]), VERSION, ROOM_ID, prev, auth, id).unwrap()
     });
     time_each("verify", |i| joins[i].verify(&keys).unwrap());
-    let verifier = BulkVerifier::default();
-    time("verify in bulk, by 1,024", 1024, |start| {
-        assert!(!verifier.verify(&joins[start..][..1024], &keys).contains(&false));
-    });
     for size in [128, 1024, 4096] {
         time(&format!("strict batches of {size}"), size, |start| {
             assert!(!verify_all(&joins[start..][..size], &keys, [7; 32]).contains(&false));

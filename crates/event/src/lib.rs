@@ -24,7 +24,6 @@
 
 pub mod base64;
 mod batch;
-mod bulk;
 pub mod codec;
 mod error;
 mod id;
@@ -35,7 +34,6 @@ mod signed_json;
 mod version;
 
 pub use batch::{SignatureBatch, verify_all};
-pub use bulk::BulkVerifier;
 pub use error::{EventError, KeyError, SignatureError};
 pub use id::EventId;
 pub use keys::{Keys, SigningKey, VerifyingKey};

@@ -37,8 +37,14 @@ pub fn verify_all(events: &[Pdu], keys: &Keys, secret: [u8; 32]) -> Vec<bool> {
 }
 
 impl SignatureBatch {
-    /// False, and nothing is added, if a single check would refuse the signature's very form.
-    fn push_strictly(&mut self, key: &VerifyingKey, message: &[u8], signature: &[u8; 64]) -> bool {
+    /// Adds a signature for [`Self::verify_strictly`]. False, and the batch is as it was, if a
+    /// single check would refuse its very form.
+    pub fn push_strictly(
+        &mut self,
+        key: &VerifyingKey,
+        message: &[u8],
+        signature: &[u8; 64],
+    ) -> bool {
         let y_is_reduced =
             signature[0] < 0xed || signature[1..31] != [0xff; 30] || signature[31] & 0x7f != 0x7f;
         y_is_reduced
@@ -46,8 +52,9 @@ impl SignatureBatch {
             && self.push(key, message, signature).is_some()
     }
 
-    /// If true, every signature would pass by itself.
-    fn verify_strictly(self, secret: [u8; 32]) -> bool {
+    /// If true, every signature would pass by itself. [`verify_all`] tells about the `secret`.
+    #[must_use]
+    pub fn verify_strictly(self, secret: [u8; 32]) -> bool {
         let points = self.pending.iter().map(|signature| &signature.r).chain(&self.keys);
         are_torsion_free(points, secret) && self.verify()
     }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use roomstate_event::RoomVersion::{V10, V11};
 use roomstate_event::{
-    BulkVerifier, Keys, Pdu, SignatureBatch, SignatureError, SigningKey, VerifyingKey, sign_json,
+    Keys, Pdu, SignatureBatch, SignatureError, SigningKey, VerifyingKey, sign_json, verify_all,
     verify_json,
 };
 use serde_json::{Value, json};
@@ -114,7 +114,7 @@ fn what_counts_as_signed() {
 }
 
 #[test]
-fn in_bulk_each_event_gets_its_own_verdict() {
+fn among_many_each_event_gets_its_own_verdict() {
     let content = json!({"membership": "join", "join_authorised_via_users_server": "@bob:b"});
     let signed = |depth: usize| {
         let event = parse(&event(json!({"depth": depth, "content": content})), V11);
@@ -128,25 +128,35 @@ fn in_bulk_each_event_gets_its_own_verdict() {
     let (events, keys) = (Vec::from_iter((0..700).map(signed)), keys(&["a", "b"]));
     let expected: Vec<_> = events.iter().map(|event| event.verify(&keys).is_ok()).collect();
     assert_eq!(expected.iter().filter(|passes| **passes).count(), 300);
-    assert_eq!(BulkVerifier::default().verify(&events, &keys), expected);
-    assert!(BulkVerifier::default().verify(&[], &keys).is_empty());
+    assert_eq!(verify_all(&events, &keys, [0; 32]), expected);
+    // Without forgeries the batch holds, and the lacking signatures must still count.
+    let unforged = (0..700).filter(|depth| depth % 5 != 1 && depth % 7 != 1);
+    let (events, expected): (Vec<_>, Vec<_>) =
+        unforged.map(|at| (signed(at), expected[at])).unzip();
+    assert_eq!(verify_all(&events, &keys, [0; 32]), expected);
 }
 
 #[test]
-fn in_bulk_no_flipped_bit_passes_and_no_second_form_of_s() {
-    let (key, bulk) = (key("a"), BulkVerifier::default());
-    let passes = |signature: &_| bulk.verify_signature(&key.verifying_key(), b"text", signature);
+fn in_a_strict_batch_no_flipped_bit_passes_and_no_second_form_of_s() {
+    let key = key("a");
+    let passes = |signature: &_| passes_strictly(&key.verifying_key(), b"text", signature);
     let good = key.sign(b"text");
+    assert!(passes(&good));
     for bit in 0..512 {
         let mut bad = good;
         bad[bit / 8] ^= 1 << (bit % 8);
-        assert!(passes(&good) && !passes(&bad));
+        assert!(!passes(&bad));
     }
     let half = |at| u128::from_le_bytes(good[at..at + 16].try_into().unwrap());
     let (low, carry) = half(32).overflowing_add(0x14de_f9de_a2f7_9cd6_5812_631a_5cf5_d3ed);
     let high = half(48) + (1 << 124) + u128::from(carry);
     let s_plus_order = [&good[..32], &low.to_le_bytes(), &high.to_le_bytes()].concat();
     assert!(!passes(&s_plus_order.try_into().unwrap()));
+}
+
+fn passes_strictly(key: &VerifyingKey, message: &[u8], signature: &[u8; 64]) -> bool {
+    let mut batch = SignatureBatch::new();
+    batch.push_strictly(key, message, signature) && batch.verify_strictly([0; 32])
 }
 
 fn batch_passes<'a>(events: impl IntoIterator<Item = &'a Pdu>, keys: &Keys) -> bool {
@@ -217,8 +227,7 @@ fn edge_cases_of_ed25519() {
         if key.verify(&message, &signature) {
             pass_singly.push(index);
         }
-        let (singly, bulk) = (pass_singly.contains(&index), BulkVerifier::default());
-        assert!((0..300).all(|_| bulk.verify_signature(&key, &message, &signature) == singly));
+        assert!(!passes_strictly(&key, &message, &signature), "only singly does 3 pass");
         let mut batch = SignatureBatch::new();
         if batch.add_signature(&key, &message, &signature) && batch.verify() {
             pass_in_a_batch.push(index);

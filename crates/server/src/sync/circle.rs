@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use roomstate_event::{BulkVerifier, EventId};
+use roomstate_event::EventId;
 use roomstate_federation::{Gossip, ServerName};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
@@ -40,8 +40,6 @@ pub struct Circle {
     /// A server with very many rooms has meshes for only some. The others rely on comparing.
     pub(super) gossip: Option<Gossip>,
     pub(super) suspects: missing::Suspects,
-    /// Shared by the pulls of one backlog, and replaced after it to free its tables.
-    pub(super) verifier: Mutex<Arc<BulkVerifier>>,
     own_name: String,
     unspread: mpsc::Sender<EventId>,
     wake: Notify,
@@ -57,7 +55,6 @@ impl Circle {
             contacts: Mutex::default(),
             gossip: with_gossip.then(|| spread::start_mesh(server, room)),
             suspects: missing::Suspects::default(),
-            verifier: Mutex::default(),
             own_name: server.name().to_owned(),
             unspread,
             wake: Notify::new(),
@@ -218,9 +215,6 @@ impl Rounds {
     }
 
     async fn begin_round(&self) {
-        if !self.circle.is_transferring() && !self.circle.room.is_unhurried() {
-            *self.circle.verifier.lock() = Arc::default();
-        }
         if let Some(peer) = self.server.peers().ranked().choose(&mut rand::rng()) {
             self.circle.introduce(&peer.name);
         }

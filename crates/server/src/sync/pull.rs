@@ -70,7 +70,7 @@ pub(super) async fn visit(
     let mut pull = Pull {
         leader,
         circle,
-        sources: Sources::new(server, circle, leader.name, helpers),
+        sources: Sources::new(server, &circle.room, leader.name, helpers),
         lease: None,
         theirs,
         position: cursor.map(|cursor| cursor.position),

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roomstate_event::{BulkVerifier, EventId, Keys, Pdu};
+use roomstate_event::{EventId, Keys, Pdu, verify_all};
 use roomstate_federation::{ClientError, KeyName};
 use tokio::time::{Instant, sleep};
 
-use super::circle::Circle;
 use super::protocol::Remote;
 use crate::unhurried::Pace;
 use crate::{RoomHandle, Server, errors};
@@ -24,7 +23,6 @@ pub(super) struct Sources {
     server: Arc<Server>,
     room: RoomHandle,
     leader: String,
-    verifier: Arc<BulkVerifier>,
     /// Each is used until it first falls short.
     helpers: Mutex<Vec<String>>,
 }
@@ -40,13 +38,12 @@ pub(super) struct Chunk {
 impl Sources {
     pub fn new(
         server: &Arc<Server>,
-        circle: &Circle,
+        room: &RoomHandle,
         leader: &str,
         helpers: Vec<String>,
     ) -> Arc<Self> {
-        let (server, room, helpers) = (server.clone(), circle.room.clone(), Mutex::new(helpers));
-        let verifier = circle.verifier.lock().clone();
-        Arc::new(Self { server, room, leader: leader.to_owned(), verifier, helpers })
+        let (server, room, helpers) = (server.clone(), room.clone(), Mutex::new(helpers));
+        Arc::new(Self { server, room, leader: leader.to_owned(), helpers })
     }
 
     /// Fetches the `number`th chunk of a list. The sources take turns. What one leaves out,
@@ -110,10 +107,7 @@ impl Sources {
             wanted.drain(..last.map_or(wanted.len(), |last| last + 1));
             received.extend(events);
         }
-        let checked = self
-            .server
-            .keep_signed_by(received, name, self.room.pace(), self.verifier.clone())
-            .await;
+        let checked = self.server.keep_signed_at(received, name, self.room.pace()).await;
         copies.extend(checked.into_iter().map(|event| (event.id(), event)));
         Ok(())
     }
@@ -123,16 +117,10 @@ impl Server {
     /// Keeps the events that count: validly signed, and whole where they have to be. Unknown keys
     /// are sought first, beginning with the notary-signed ones that the events' `carrier` holds.
     pub(crate) async fn keep_signed(&self, events: Vec<Pdu>, carrier: &str) -> Vec<Pdu> {
-        self.keep_signed_by(events, carrier, Pace::Full, Arc::default()).await
+        self.keep_signed_at(events, carrier, Pace::Full).await
     }
 
-    async fn keep_signed_by(
-        &self,
-        mut events: Vec<Pdu>,
-        carrier: &str,
-        pace: Pace,
-        verifier: Arc<BulkVerifier>,
-    ) -> Vec<Pdu> {
+    async fn keep_signed_at(&self, mut events: Vec<Pdu>, carrier: &str, pace: Pace) -> Vec<Pdu> {
         if events.is_empty() {
             return events;
         }
@@ -144,7 +132,7 @@ impl Server {
         // The turn goes with the work, which runs on even if our caller does not wait for it.
         let turn = self.sync.checking.clone().acquire_owned().await;
         let check = move || {
-            let mut is_signed = verifier.verify(&events, &keys).into_iter();
+            let mut is_signed = verify_all(&events, &keys, rand::random()).into_iter();
             events.retain(|it| {
                 is_signed.next() == Some(true) && (it.is_whole() || !it.needs_whole())
             });
