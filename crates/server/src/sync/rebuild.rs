@@ -88,7 +88,7 @@ async fn hear(server: &Arc<Server>, peer: &str) {
 
 /// Pulls from a peer, and gives the room back if the peer has no more of it.
 async fn level(server: &Arc<Server>, room: RoomHandle, peer: &str) -> Option<RoomHandle> {
-    let mut visit = Visit { name: peer.into(), cursor: None };
+    let mut visit = Visit { name: peer.into(), cursor: None, round_trip: None };
     let (outcome, _) = pull::visit(server, &server.circle(&room), &mut visit).await;
     matches!(outcome, Outcome::Level { .. } | Outcome::Absent).then_some(room)
 }
