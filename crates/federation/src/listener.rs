@@ -42,8 +42,8 @@ const MAX_HANDLERS: usize = 8192;
 const MIN_BODY_BYTES_PER_SECOND: f64 = 16_384.0;
 /// When most places are taken, connections that were idle this long make room.
 const CROWDED_IDLE: Duration = Duration::from_secs(1);
-/// QUIC serves the first seconds of a join. An idle connection's pings soon cost more than a new one.
-const QUIC_IDLE: Duration = Duration::from_secs(4);
+/// QUIC serves the first seconds of a join. The caller hears of the end before silence would tell it.
+const QUIC_IDLE: Duration = Duration::from_millis(3500);
 /// How long a closing connection may take to finish its requests.
 const CLOSING: Duration = Duration::from_secs(3);
 

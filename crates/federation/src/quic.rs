@@ -24,9 +24,11 @@ const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// Packets are paced to spread the window over a round trip. So that an answer of some tens of
 /// kilobytes leaves at once, the window has to be several times as large.
 const INITIAL_WINDOW_BYTES: u64 = 256 << 10;
-/// Nothing tells us that a peer was killed, except that it stops answering these pings.
+/// Nothing tells us that a peer was killed, except that it stops acknowledging. So we ping it while
+/// we wait for an answer, and only then: every packet costs a popular server its share of a core.
 const PING_AFTER: Duration = Duration::from_millis(1500);
 const SILENCE_MS: u32 = 4000;
+const MAX_PING_BYTES: usize = 64;
 const MAX_STREAMS: u32 = 32;
 const RECEIVE_WINDOW_BYTES: u32 = 2 << 20;
 /// The usual buffer holds a hundred packets. A burst of newcomers overflows it whenever the core is
@@ -56,9 +58,8 @@ impl Caller {
     pub fn new(mut tls: rustls::ClientConfig) -> io::Result<Self> {
         tls.alpn_protocols = vec![PROTOCOL.to_vec()];
         let tls = QuicClientConfig::try_from(tls).map_err(io::Error::other)?;
-        let (mut config, mut transport) = (ClientConfig::new(Arc::new(tls)), transport(0));
-        transport.keep_alive_interval(Some(PING_AFTER));
-        config.transport_config(Arc::new(transport));
+        let mut config = ClientConfig::new(Arc::new(tls));
+        config.transport_config(Arc::new(transport(0)));
         Ok(Self { config, sockets: Mutex::default() })
     }
 
@@ -80,6 +81,18 @@ impl Caller {
     }
 }
 
+/// Waits for an answer, and keeps its connection alive meanwhile.
+pub(crate) async fn pinging<T>(connection: &Connection, answer: impl Future<Output = T>) -> T {
+    let mut answer = std::pin::pin!(answer);
+    loop {
+        match tokio::time::timeout(PING_AFTER, &mut answer).await {
+            Ok(answer) => return answer,
+            // It is acknowledged, but never read. The next one pushes it out of the peer's buffer.
+            Err(_) => drop(connection.send_datagram(vec![0].into())),
+        }
+    }
+}
+
 fn transport(inbound_streams: u32) -> TransportConfig {
     let (mut transport, mut congestion) = (TransportConfig::default(), CubicConfig::default());
     congestion.initial_window(INITIAL_WINDOW_BYTES);
@@ -90,7 +103,7 @@ fn transport(inbound_streams: u32) -> TransportConfig {
         .max_concurrent_bidi_streams(inbound_streams.into())
         .max_concurrent_uni_streams(0u32.into())
         .receive_window(RECEIVE_WINDOW_BYTES.into())
-        .datagram_receive_buffer_size(None)
+        .datagram_receive_buffer_size(Some(MAX_PING_BYTES))
         .mtu_discovery_config(None);
     transport
 }

@@ -254,7 +254,9 @@ async fn the_join_lane_takes_quic_or_tcp_whichever_answers_and_a_proxy_rules_out
     listener.add_quic().unwrap();
     let name = listener.local_addr().unwrap().to_string();
     let version = async |request: Request| format!("{:?}", request.version()).repeat(10_000);
-    tokio::spawn(listener.serve(Router::new().route("/", get(version)), pending()));
+    let slow = async || tokio::time::sleep(Duration::from_secs(5)).await;
+    let routes = Router::new().route("/", get(version)).route("/slow", get(slow));
+    tokio::spawn(listener.serve(routes, pending()));
 
     // A name whose TCP port never gets to a handshake, and whose UDP port leads to the listener.
     let silent = TcpListener::bind(any_port).await.unwrap();
@@ -280,6 +282,8 @@ async fn the_join_lane_takes_quic_or_tcp_whichever_answers_and_a_proxy_rules_out
         assert_eq!(reply, "HTTP/1.1".repeat(10_000));
     }
     assert_eq!(client.connections(), 1);
+    // It takes longer than QUIC puts up with silence.
+    client.get(&udp_only, "/slow").lane(Lane::Join).send().await.unwrap();
 
     let (caller, tcp_only) = (node(2, &[], quic.clone()), node(3, &[], trial()));
     caller.client.post(&tcp_only.name, "/echo").lane(Lane::Join).send().await.unwrap();

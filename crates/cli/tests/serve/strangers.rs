@@ -75,6 +75,13 @@ impl Stranger {
         let event: Value = serde_json::from_str(&join.to_json()).unwrap();
         self.ask(self.client.put(&node.name, path).json(&event))
     }
+
+    /// Whether the first stage of a verified join gets its welcome.
+    fn put_join(&self, node: &Node, join: &Pdu) -> bool {
+        let path = format!("/_roomstate/v1/rooms/{}/join", escape(join.room_id()));
+        let request = self.client.put(&node.name, path).bytes(join.to_json());
+        self.runtime.block_on(request.send()).is_ok()
+    }
 }
 
 fn forbidden<T>() -> Result<T, String> {
@@ -210,4 +217,33 @@ fn peers_that_stall_or_forge_cost_only_time() {
     let honest = honest.with("--peer", &node.name).with("--set", "copies=0").started();
     import(&honest, &room.events);
     assert_converge(&[node], &room.events);
+}
+
+#[test]
+fn a_welcome_needs_the_join_to_be_signed_by_its_origin() {
+    let node = Node::new().started();
+    let [stranger, other] = [(); 2].map(|()| Stranger::serving(Router::new()));
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let join = stranger.make_join(&node, &room_id, &format!("@bo:{}", stranger.name)).unwrap();
+    let forger = SigningKey::from_seed(&stranger.name, "a", rand::random());
+    assert!(!stranger.put_join(&node, &join.unsigned_copy()));
+    assert!(!stranger.put_join(&node, &join.unsigned_copy().sign(&forger)));
+    assert!(!other.put_join(&node, &join.sign(other.client.signing_key())));
+    assert!(stranger.put_join(&node, &join));
+}
+
+#[test]
+fn joins_that_are_under_way_together_merge_all_the_heads_that_they_find() {
+    let (node, stranger) = (Node::new().started(), Stranger::serving(Router::new()));
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let heads_after = |users: std::ops::Range<usize>| {
+        let user = |number| format!("@u{number}:{}", stranger.name);
+        let joins = users.map(|number| stranger.make_join(&node, &room_id, &user(number)).unwrap());
+        assert!(Vec::from_iter(joins).iter().all(|join| stranger.put_join(&node, join)));
+        node.get(&room_path(&room_id, "state")).ids("heads").len()
+    };
+    assert_eq!(heads_after(0..200), 200);
+    // On one choice of twenty parents, they would leave 192.
+    let heads = heads_after(200..212);
+    assert!(heads < 150, "{heads} heads");
 }

@@ -186,7 +186,7 @@ impl Connection {
                     http1::handshake(TokioIo::new(tokio::io::join(input, output))).await?;
                 tokio::spawn(driver);
                 request.headers_mut().insert(header::HOST, host);
-                Ok(sender.send_request(request).await?)
+                Ok(quic::pinging(connection, sender.send_request(request)).await?)
             }
             Sender::Http1(sender) => {
                 request.headers_mut().insert(header::HOST, host);

@@ -45,14 +45,21 @@ impl Workload {
     pub fn new(rooms: usize, scale: f64, seed: u64) -> Result<Self> {
         let (keys, mut timeline) = (Keys::default(), Vec::new());
         let mut workload = Self { keys, rooms: Vec::new(), events: Vec::new(), finals: Vec::new() };
-        for rank in 1..=rooms {
-            let (scale, seed) = (scale / rank as f64, seed + rank as u64);
+        let mut seed = seed;
+        while workload.rooms.len() < rooms {
+            seed += 1;
+            let scale = scale / (workload.rooms.len() + 1) as f64;
             let generated = generate(&Recipe::new(Shape::Ordinary, RoomVersion::V12, scale, seed))?;
+            let keys = generated.servers.keys();
+            // Two seeds can make up the same name for different keys.
+            if keys.iter().any(|(server, key_id, _)| workload.keys.get(server, key_id).is_some()) {
+                continue;
+            }
             let (mut room, events) = (begin(&generated.events)?, &generated.events);
             fill(&mut room, events)?;
             let state = room.state_after(&room.heads())?;
             workload.finals.push((room.room_id().to_owned(), room.state_hash(state).to_string()));
-            for (server, key_id, key) in generated.servers.keys().iter() {
+            for (server, key_id, key) in keys.iter() {
                 workload.keys.insert(server, key_id, *key);
             }
             timeline.extend(events.iter().enumerate().map(|(at, event)| {

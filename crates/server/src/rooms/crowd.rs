@@ -97,7 +97,7 @@ impl LiveRoom {
     }
 
     fn find_left_over(&mut self, chosen: &[EventId]) {
-        let mut heads = if self.is_thronged() { self.heads() } else { Vec::new() };
+        let mut heads = if chosen.len() == MAX_PREV_EVENTS { self.heads() } else { Vec::new() };
         let dealt = &mut self.crowd.dealt;
         dealt.retain(|_, at| at.elapsed() < DEALT);
         dealt.extend(chosen.iter().map(|head| (*head, Instant::now())));
