@@ -14,6 +14,7 @@ mod inquiry;
 mod loss;
 mod replay;
 mod rollback;
+mod seals;
 mod summary;
 
 pub use explanation::{
@@ -21,3 +22,4 @@ pub use explanation::{
     Outcome, Phase, Read, Rollback, RollbackKind, Source, Step, TieBreak,
 };
 pub use inquiry::{ExplainError, Findings, Inquiry, Question, explain};
+pub use seals::{SealPage, seals_of};

@@ -115,7 +115,7 @@ impl<L: Log> Room<L> {
     }
 
     /// Resolved events of which only a redacted copy has come.
-    pub fn redacted(&self) -> impl Iterator<Item = EventId> {
+    pub fn redacted(&self) -> impl ExactSizeIterator<Item = EventId> {
         self.dag.redacted.iter().map(|&event| self.dag.history.id(event))
     }
 
@@ -146,6 +146,11 @@ impl<L: Log> Room<L> {
         let Some(key) = history.names().find(event_type, state_key) else { return Vec::new() };
         let has_key = |&at: &usize| history.gist_at(Event::from_index(at)).key() == Some(key);
         (start..history.len()).filter(has_key).collect()
+    }
+
+    /// The seal of the event at a position below [`Self::len`].
+    pub fn seal_at(&self, position: usize) -> Hash {
+        self.dag.seals[position]
     }
 
     /// The verdict of the event at a position below [`Self::len`].

@@ -24,6 +24,7 @@ mod keys;
 mod matrix;
 mod metrics;
 mod notes;
+pub mod overview;
 mod peers;
 mod process;
 mod proving;

@@ -32,6 +32,7 @@ pub struct Server {
     pub(crate) history_streams: Arc<Semaphore>,
     /// One at a time: a second would get a frozen file from before it was asked for.
     pub(crate) backups: Arc<Semaphore>,
+    pub(crate) explanations: Arc<Semaphore>,
     pub(crate) rooms: Rooms,
     pub(crate) parked: Parked,
     pub(crate) audiences: Audiences,
@@ -95,6 +96,7 @@ impl Server {
             missing_keys: keys::Missing::default(),
             history_streams: Arc::new(Semaphore::new(proving::MAX_HISTORY_STREAMS)),
             backups: Arc::new(Semaphore::new(1)),
+            explanations: Arc::new(Semaphore::new(api::explain::MAX_AT_ONCE)),
             keyring,
             client,
             rooms: Rooms::find(context.clone())?,

@@ -18,6 +18,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Error, json_body};
 use crate::join::{JoinRequest, JoinStatus};
+use crate::overview::Convicted;
 use crate::{Server, errors};
 
 /// Join a room that this server does not hold
@@ -140,24 +141,10 @@ pub(super) async fn state(
     .await
 }
 
-#[derive(Serialize, ToSchema)]
-pub(super) struct Convicted {
-    server: String,
-    /// The event at which its lie shows.
-    #[schema(value_type = String)]
-    event_id: EventId,
-}
-
 /// The servers that are proven to have lied
 #[utoipa::path(get, path = "/_roomstate/v1/fraud", responses((status = 200, body = Vec<Convicted>)))]
 pub(super) async fn convicted(State(server): State<Arc<Server>>) -> Json<Vec<Convicted>> {
-    let convictions = server.witnessing.convictions.all();
-    Json(
-        convictions
-            .iter()
-            .map(|it| Convicted { server: it.server().into(), event_id: it.event() })
-            .collect(),
-    )
+    Json(server.convicted())
 }
 
 /// The fraud proof against a server, for `roomstate verify`

@@ -6,10 +6,12 @@ mod backup;
 mod browse;
 mod entries;
 mod events;
+pub(crate) mod explain;
 mod guard;
 mod inspector;
 mod joins;
 mod lines;
+mod overview;
 mod place;
 mod rooms;
 mod state;
@@ -81,6 +83,10 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(browse::graph))
         .routes(routes!(browse::search))
         .routes(routes!(backup::backup))
+        .routes(routes!(explain::explain))
+        .routes(routes!(explain::seal_page, explain::seals))
+        .routes(routes!(overview::overview))
+        .routes(routes!(overview::peers))
         .routes(routes!(joins::join, joins::status))
         .routes(routes!(joins::state))
         .routes(routes!(joins::convicted))

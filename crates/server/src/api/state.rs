@@ -68,17 +68,24 @@ pub(super) async fn at_event(
     Path((room_id, event_id)): Path<(String, String)>,
     Query(wishes): Query<Wishes>,
 ) -> Result<Json<Resolved>, MatrixError> {
-    let id = parse_event_id(&event_id)?;
+    let answer = resolved(&server, &room_id, parse_event_id(&event_id)?).await?;
+    answer.certified(&server, &server.room(&room_id)?, wishes).await.map(Json)
+}
+
+/// The answer at an event, or else 409 with what it waits for.
+pub(super) async fn resolved(
+    server: &Arc<Server>,
+    room_id: &str,
+    id: EventId,
+) -> Result<Resolved, MatrixError> {
     for _ in 0..LOOKS {
-        let Wait { waits_for, has_assumptions } = match find(&server, &room_id, id).await? {
-            Ok(answer) => {
-                return answer.certified(&server, &server.room(&room_id)?, wishes).await.map(Json);
-            }
+        let Wait { waits_for, has_assumptions } = match find(server, room_id, id).await? {
+            Ok(answer) => return Ok(answer),
             Err(wait) => wait,
         };
-        if let Some(answer) = explain_wait(&server, room_id.clone(), id, waits_for).await? {
+        if let Some(answer) = explain_wait(server, room_id.into(), id, waits_for).await? {
             return Err(match has_assumptions {
-                true => assumed::instead_of(answer, &server, &room_id, id).await?,
+                true => assumed::instead_of(answer, server, room_id, id).await?,
                 false => answer,
             });
         }

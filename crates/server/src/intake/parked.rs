@@ -16,6 +16,7 @@ use tokio::sync::Notify;
 
 use super::{Claim, Outcomes, Saved, Source};
 use crate::errors;
+use crate::overview::ParkedOverview;
 use crate::rooms::Context;
 
 const SHELF: &str = "parked";
@@ -207,6 +208,29 @@ impl Parked {
 
     pub fn len(&self) -> usize {
         self.index.lock().entries.len()
+    }
+
+    /// What is parked for up to `most_rooms` of the `wanted` rooms, with `most_keys` keys for each.
+    pub fn overview(
+        &self,
+        wanted: impl Fn(&str) -> bool,
+        most_rooms: usize,
+        most_keys: usize,
+    ) -> Vec<ParkedOverview> {
+        let (index, mut rooms) = (self.index.lock(), BTreeMap::<_, ParkedOverview>::new());
+        for entry in index.entries.values().filter(|entry| wanted(&entry.room_id)) {
+            let room = rooms.entry(&entry.room_id).or_default();
+            room.events += 1;
+            match entry.awaits.key() {
+                None => room.needs_create = true,
+                Some(key) if room.missing_keys.len() < most_keys => {
+                    room.missing_keys.extend((!room.missing_keys.contains(&key)).then_some(key));
+                }
+                Some(_) => {}
+            }
+        }
+        let rooms = rooms.into_iter().take(most_rooms);
+        rooms.map(|(room_id, room)| ParkedOverview { room_id: room_id.clone(), ..room }).collect()
     }
 
     /// Whether an event of this room is parked.

@@ -37,6 +37,7 @@ pub(crate) use self::follow::Followed;
 pub use self::status::{JoinRequest, JoinStatus, Stage};
 pub(crate) use self::trail::Trail;
 pub(crate) use self::whole_state::StateFile;
+use crate::overview::JoinOverview;
 use crate::{Records, Server, errors, folder};
 
 /// Joins that have passed stage 1, by room ID.
@@ -240,6 +241,12 @@ impl Join {
     /// Where the join stands, once stage 1 has passed.
     pub fn status(&self) -> Option<JoinStatus> {
         self.saved().map(|saved| saved.status)
+    }
+
+    /// The same, in brief.
+    pub fn overview(&self) -> JoinOverview {
+        let status = self.status().map(JoinStatus::without_evidence);
+        JoinOverview { room_id: self.room_id.clone(), status }
     }
 
     /// The whole state at the join, once stage 2 has passed and until stage 3 has.

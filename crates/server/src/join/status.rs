@@ -144,6 +144,10 @@ impl JoinStatus {
     pub(super) fn is_unverified(&self) -> bool {
         self.stage == Stage::Unverified && self.error.is_none()
     }
+
+    pub(super) fn without_evidence(self) -> Self {
+        Self { certificate: None, statements: Vec::new(), events: Vec::new(), ..self }
+    }
 }
 
 impl std::str::FromStr for Stage {
@@ -164,9 +168,7 @@ pub(super) fn follow(
     let later = stream::unfold(goes_on(&first).then_some(progress), move |progress| async move {
         let mut progress = progress?;
         progress.changed().await.ok()?;
-        let status = progress.borrow_and_update().clone()?.ok()?.status;
-        let status =
-            JoinStatus { certificate: None, statements: Vec::new(), events: Vec::new(), ..status };
+        let status = progress.borrow_and_update().clone()?.ok()?.status.without_evidence();
         let progress = goes_on(&status).then_some(progress);
         Some((status, progress))
     });

@@ -23,7 +23,9 @@ const MAX_TEMPLATES: usize = 128;
 pub struct RoomHandle(Arc<Shared>);
 
 /// Whether a room may be missing events that this server once had, or has never had them all.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, utoipa::ToSchema)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, utoipa::ToSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
     /// New to this server, which is still fetching its history.

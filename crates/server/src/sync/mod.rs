@@ -4,6 +4,7 @@
 //! contacts, and pulls what it lacks. The same pull heals a partition, refills an empty disk and
 //! makes a newcomer a resident.
 
+mod agreement;
 mod backfill;
 pub mod chunk;
 mod circle;
@@ -26,6 +27,7 @@ use axum::Router;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, SetOnce};
 
+pub use self::agreement::{Agreement, PeerAgreement};
 pub(crate) use self::backfill::Backfill;
 pub use self::circle::Circle;
 pub use self::protocol::{Heads, Remote, Tally, room_path};

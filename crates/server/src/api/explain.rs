@@ -1,0 +1,153 @@
+//! Why a room has its state, and the seals by which to compare it with another's.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use roomstate_event::EventId;
+use roomstate_explain::{ExplainError, Explanation, Inquiry, Question, SealPage, seals_of};
+use roomstate_federation::{MatrixError, read_body};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::Error;
+use super::answer::NotYetResolvable;
+use super::place::{Place, parse_event_id};
+use super::state::resolved;
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, errors, unhurried};
+
+/// Each holds a copy of its conflict, and keeps a core busy.
+pub(crate) const MAX_AT_ONCE: usize = 2;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Focus {
+    /// Goes into one entry alone.
+    r#type: Option<String>,
+    /// The default is the empty one.
+    state_key: Option<String>,
+    /// How many keys, candidates and steps to list: 10, and at most 200.
+    limit: Option<usize>,
+}
+
+/// Why an event has its verdict, and how a merge chose each entry
+///
+/// The resolver runs again, on a copy of the conflict, so the room goes on with its work.
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/explain",
+    params(("room_id" = String, Path), Place, Focus),
+    responses(
+        (status = 200, body = Explanation),
+        (status = 404, body = Error),
+        (status = 409, body = NotYetResolvable)
+    )
+)]
+pub(super) async fn explain(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    Query(place): Query<Place>,
+    Query(focus): Query<Focus>,
+) -> Result<Json<Explanation>, MatrixError> {
+    let turn = server.explanations.clone().try_acquire_owned();
+    let turn = turn.map_err(|_| errors::overloaded("other explanations are being worked out"))?;
+    if let Some(id) = &place.at {
+        resolved(&server, &room_id, parse_event_id(id)?).await?;
+    }
+    let room = server.room(&room_id)?;
+    let begin = move |room: &mut LiveRoom| {
+        let key = focus.r#type.map(|it| (it, focus.state_key.unwrap_or_default()));
+        let limit = focus.limit.unwrap_or(Question::USUAL_LIMIT);
+        let question = Question { at: place.find(room)?, key, limit };
+        Ok((Inquiry::new(room, question)?, room.incarnation()))
+    };
+    let (inquiry, incarnation) = room.run(Priority::Bulk, begin).await?;
+    let inquiry = visit(&room, incarnation, inquiry, |it, room| it.gather(room)).await?;
+    // The turn goes along, since this work goes on even if the client hangs up.
+    let resolve = move || Ok((unhurried::run(|| inquiry.resolve()), turn));
+    let (findings, _turn) = errors::blocking(resolve).await?;
+    let findings = findings.map_err(|error| JobError::from(error).0)?;
+    let findings = visit(&room, incarnation, findings, |it, room| it.search(room)).await?;
+    let describe = move |room: &mut LiveRoom| {
+        room.require_incarnation(incarnation)?;
+        // The findings go back too: freeing a large trace is no work for the room.
+        Ok((findings.describe(room)?, findings))
+    };
+    Ok(Json(room.run(Priority::Bulk, describe).await?.0))
+}
+
+/// Takes short turns with the room, behind all other work, until one says that it was the last.
+async fn visit<T: Send + 'static>(
+    room: &RoomHandle,
+    incarnation: u64,
+    mut visitor: T,
+    advance: fn(&mut T, &mut LiveRoom) -> bool,
+) -> Result<T, MatrixError> {
+    loop {
+        let job = move |room: &mut LiveRoom| {
+            room.require_incarnation(incarnation)?;
+            Ok((advance(&mut visitor, room), visitor))
+        };
+        match room.run_admitted(Priority::Bulk, 1, job).await? {
+            (true, done) => return Ok(done),
+            (false, unfinished) => visitor = unfinished,
+        }
+    }
+}
+
+impl From<ExplainError> for JobError {
+    fn from(error: ExplainError) -> Self {
+        match error {
+            ExplainError::Room(error) => error.into(),
+            ExplainError::Heads => MatrixError::invalid_param(error).into(),
+            ExplainError::Incomplete => MatrixError::internal(error).into(),
+        }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Part {
+    /// The first position. This server's order has ancestors first; others have other orders.
+    from: usize,
+    /// The position after the last. A page ends after 16,384 events anyway.
+    to: usize,
+    /// `true` lists only the events that have no child in the page.
+    tips: Option<bool>,
+}
+
+/// Resolved events with their seals, in pages
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/seals",
+    params(("room_id" = String, Path), Part),
+    responses((status = 200, body = SealPage), (status = 404, body = Error))
+)]
+pub(super) async fn seal_page(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    Query(Part { from, to, tips }): Query<Part>,
+) -> Result<Json<SealPage>, MatrixError> {
+    let list = move |room: &mut LiveRoom| Ok(SealPage::of(room, from..to, tips == Some(true)));
+    server.room(&room_id)?.run(Priority::Bulk, list).await.map(Json)
+}
+
+/// The seals of up to 16,384 events, with null for each that is not resolved here
+#[utoipa::path(
+    post,
+    path = "/_roomstate/v1/rooms/{room_id}/seals",
+    params(("room_id" = String, Path)),
+    request_body = Vec<String>,
+    responses((status = 200, body = Vec<Option<String>>), (status = 404, body = Error))
+)]
+pub(super) async fn seals(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    body: Body,
+) -> Result<Json<Vec<Option<String>>>, MatrixError> {
+    let body = read_body(body, SealPage::EVENTS * 48).await?;
+    let ids: Vec<EventId> = serde_json::from_slice(&body).map_err(MatrixError::bad_json)?;
+    let look_up = move |room: &mut LiveRoom| Ok(seals_of(room, &ids));
+    server.room(&room_id)?.run(Priority::Bulk, look_up).await.map(Json)
+}

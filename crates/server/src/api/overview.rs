@@ -1,0 +1,46 @@
+//! What `roomstate status` shows.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use roomstate_federation::MatrixError;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::Error;
+use crate::Server;
+use crate::overview::Overview;
+use crate::sync::PeerAgreement;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Only {
+    /// Leaves out what concerns other rooms.
+    room_id: Option<String>,
+}
+
+/// Rooms, heads, what events wait for, peers, joins and fraud proofs
+#[utoipa::path(get, path = "/_roomstate/v1/status", params(Only), responses((status = 200, body = Overview)))]
+pub(super) async fn overview(
+    State(server): State<Arc<Server>>,
+    Query(only): Query<Only>,
+) -> Json<Overview> {
+    Json(server.overview(only.room_id.as_deref()).await)
+}
+
+/// Whether other servers agree on a room
+///
+/// Up to 16 are asked now, for their heads and for signed seals. A silent one takes five seconds.
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/peers",
+    params(("room_id" = String, Path)),
+    responses((status = 200, body = Vec<PeerAgreement>), (status = 404, body = Error))
+)]
+pub(super) async fn peers(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+) -> Result<Json<Vec<PeerAgreement>>, MatrixError> {
+    Ok(Json(server.agreements(&server.room(&room_id)?).await))
+}

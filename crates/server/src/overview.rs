@@ -1,0 +1,199 @@
+//! All that an operator wants to know of a server, at a glance.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use roomstate_event::{EventId, RoomVersion};
+use roomstate_federation::KeyName;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use utoipa::ToSchema;
+
+use crate::join::JoinStatus;
+use crate::{LiveRoom, Priority, RoomHandle, Server, Standing, Summary};
+
+/// Of rooms, joins and convictions each.
+const MOST_LISTED: usize = 100;
+/// Of heads, missing events and missing keys, for each room.
+const MOST_NAMED: usize = 20;
+/// A busy room is what an operator most needs to hear of, so the answer does not wait for one.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// What a server knows of itself. No other server is asked.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Overview {
+    /// Its server name.
+    pub name: String,
+    /// Its version of roomstate.
+    pub version: String,
+    /// The version of its rules. Seals of different versions cannot be compared.
+    pub rule_set: u8,
+    /// The key that it signs with.
+    pub key_id: String,
+    /// Whether every room is loaded and caught up.
+    pub ready: bool,
+    /// Up to 100 rooms: first those that are behind or have waiting events, then the largest.
+    pub rooms: Vec<RoomOverview>,
+    /// How many rooms are left out.
+    pub more_rooms: usize,
+    /// The events that cannot enter a room yet, by room.
+    pub parked: Vec<ParkedOverview>,
+    /// The servers that it catches up with and leaves copies on.
+    pub peers: Vec<PeerOverview>,
+    /// Its joins, the unfinished ones first.
+    pub joins: Vec<JoinOverview>,
+    /// The servers that are proven to have lied, the latest first.
+    pub fraud: Vec<Convicted>,
+}
+
+/// One room.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RoomOverview {
+    /// Its ID.
+    pub room_id: String,
+    /// Its version.
+    #[schema(value_type = String)]
+    pub room_version: RoomVersion,
+    /// Whether it is caught up.
+    pub standing: Standing,
+    /// Events that have a state.
+    pub resolved: usize,
+    /// Events that wait for ancestors.
+    pub waiting: usize,
+    /// Null if the room is loading, or busy for more than a second.
+    pub detail: Option<RoomDetail>,
+}
+
+/// What only the room itself can tell. Each list has at most 20 IDs.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RoomDetail {
+    /// How many heads it has.
+    pub head_count: usize,
+    /// Its heads.
+    #[schema(value_type = Vec<String>)]
+    pub heads: Vec<EventId>,
+    /// Ancestors that events wait for, and that have not come.
+    #[schema(value_type = Vec<String>)]
+    pub missing: Vec<EventId>,
+    /// Ancestors that count only as a whole copy, and that have lately come redacted.
+    #[schema(value_type = Vec<String>)]
+    pub missing_whole: Vec<EventId>,
+    /// How many events are resolved from a redacted copy, which will do for them.
+    pub redacted: usize,
+}
+
+/// The parked events of one room.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct ParkedOverview {
+    /// The room, which the server need not hold.
+    pub room_id: String,
+    /// How many there are.
+    pub events: usize,
+    /// Whether some wait for the room's create event.
+    pub needs_create: bool,
+    /// Up to 20 of the keys that others wait for, as pairs of server and key ID.
+    #[schema(value_type = Vec<Vec<String>>)]
+    pub missing_keys: Vec<KeyName>,
+}
+
+/// One peer.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PeerOverview {
+    /// Its server name.
+    pub name: String,
+    /// Whether the operator listed it.
+    pub configured: bool,
+    /// Whether its last answer was a failure, and a recent one.
+    pub failing: bool,
+    /// How long it has lately taken to answer.
+    pub round_trip_ms: u64,
+}
+
+/// One join.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct JoinOverview {
+    /// The room.
+    pub room_id: String,
+    /// Null while stage 1 is under way. The evidence is left out.
+    pub status: Option<JoinStatus>,
+}
+
+/// A server against which there is a fraud proof.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Convicted {
+    /// Its name.
+    pub server: String,
+    /// The event at which its lie shows.
+    #[schema(value_type = String)]
+    pub event_id: EventId,
+}
+
+impl Server {
+    /// How it is doing, in all its rooms or in the one that is named.
+    pub(crate) async fn overview(self: &Arc<Self>, only: Option<&str>) -> Overview {
+        let wanted = |room_id: &str| only.is_none_or(|only| only == room_id);
+        let mut rooms = self.rooms();
+        rooms.retain(|room| wanted(room.room_id()));
+        rooms.sort_by_cached_key(|room| {
+            let Summary { standing, resolved, waiting, .. } = room.summary();
+            (standing == Standing::Current && waiting == 0, std::cmp::Reverse(resolved))
+        });
+        let listed = rooms.iter().take(MOST_LISTED).map(|room| self.room_overview(room));
+        let peers = self.peers().ranked().into_iter().map(|peer| PeerOverview {
+            failing: peer.is_failing(),
+            configured: peer.configured,
+            round_trip_ms: peer.round_trip.as_millis() as u64,
+            name: peer.name,
+        });
+        let joins = self.joins.all().into_iter().map(|join| join.overview());
+        let mut joins = Vec::from_iter(joins.filter(|join| wanted(&join.room_id)));
+        joins.sort_by_key(|join| join.status.as_ref().map(|it| (it.error.is_none(), it.stage)));
+        joins.truncate(MOST_LISTED);
+        Overview {
+            name: self.name().into(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            rule_set: roomstate_room::RULE_SET,
+            key_id: self.signing_key().key_id().into(),
+            ready: self.is_ready(),
+            rooms: join_all(listed).await,
+            more_rooms: rooms.len().saturating_sub(MOST_LISTED),
+            parked: self.parked.overview(wanted, MOST_LISTED, MOST_NAMED),
+            peers: peers.collect(),
+            joins,
+            fraud: self.convicted().into_iter().rev().take(MOST_LISTED).collect(),
+        }
+    }
+
+    /// The servers that are proven to have lied.
+    pub(crate) fn convicted(&self) -> Vec<Convicted> {
+        let convictions = self.witnessing.convictions.all();
+        let convictions = convictions.iter();
+        convictions
+            .map(|it| Convicted { server: it.server().into(), event_id: it.event() })
+            .collect()
+    }
+
+    async fn room_overview(self: &Arc<Self>, room: &RoomHandle) -> RoomOverview {
+        let server = self.clone();
+        let look = move |room: &mut LiveRoom| {
+            let (mut heads, mut missing) = (room.heads(), room.missing(MOST_NAMED));
+            let missing_whole = server.redacted.among(&missing);
+            missing.retain(|id| !missing_whole.contains(id));
+            let head_count = heads.len();
+            heads.truncate(MOST_NAMED);
+            let redacted = room.redacted().len();
+            Ok(RoomDetail { head_count, heads, missing, missing_whole, redacted })
+        };
+        let detail = timeout(PATIENCE, room.run(Priority::Live, look)).await;
+        let Summary { standing, resolved, waiting, .. } = room.summary();
+        RoomOverview {
+            room_id: room.room_id().into(),
+            room_version: room.version(),
+            standing,
+            resolved,
+            waiting,
+            detail: detail.ok().and_then(Result::ok),
+        }
+    }
+}
