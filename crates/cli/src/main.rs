@@ -1,12 +1,15 @@
 //! The `roomstate` command: one module for each subcommand, and [`input`], [`files`], [`place`],
-//! [`entries`], [`progress`] and [`output`] for what they share.
+//! [`source`], [`api`], [`entries`], [`progress`] and [`output`] for what they share.
 
 mod allocator;
 mod assume;
 mod assumed;
+mod api;
 mod completions;
 mod demo;
+mod diff;
 mod entries;
+mod explain;
 mod files;
 mod import;
 mod input;
@@ -18,6 +21,8 @@ mod progress;
 mod prove;
 mod resolve;
 mod serve;
+mod source;
+mod status;
 mod verify;
 mod vouch;
 
@@ -34,6 +39,10 @@ enum Command {
     Demo(demo::Args),
     /// Give the verdict and state at events of a room, or its current state.
     Resolve(resolve::Args),
+    /// Say why an event was rejected or waits, and how a merge chose each entry.
+    Explain(explain::Args),
+    /// Find where two servers or exports differ, and which is at fault.
+    Diff(diff::Args),
     /// Make a certificate for the state at an event.
     Prove(prove::Args),
     /// Check a certificate or a fraud proof.
@@ -46,6 +55,8 @@ enum Command {
     Key(vouch::KeyArgs),
     /// Run a server.
     Serve(serve::Args),
+    /// Show how a running server is doing.
+    Status(status::Args),
     /// Join a room as a new server, and verify its state.
     Join(join::Args),
     /// Put a room into a server's data folder, offline.
@@ -74,12 +85,15 @@ fn main() -> ExitCode {
     let outcome = match command {
         Command::Demo(args) => demo::run(args),
         Command::Resolve(args) => resolve::run(args),
+        Command::Explain(args) => explain::run(args),
+        Command::Diff(args) => diff::run(args),
         Command::Prove(args) => prove::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Witness(args) => vouch::witness(args),
         Command::Checkpoint(args) => vouch::checkpoint(args),
         Command::Key(args) => vouch::key(args),
         Command::Serve(args) => serve::run(args),
+        Command::Status(args) => status::run(args),
         Command::Join(args) => join::run(args),
         Command::Assume(args) => assume::run(args),
         Command::Import(args) => import::run(args),

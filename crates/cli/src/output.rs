@@ -8,7 +8,7 @@ use roomstate_certificate::{At, Finding};
 use roomstate_event::{EventId, SignatureError};
 use roomstate_room::Resolved;
 use roomstate_store::import::Lack;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::assumed::Assumed;
 
@@ -136,15 +136,15 @@ pub struct State {
 }
 
 /// What must still come.
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Missing {
     /// Events of which there is no admissible copy.
     missing: Vec<EventId>,
     /// The servers and key IDs that the copies at hand of those events are signed with.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     missing_keys: Vec<(String, String)>,
     /// What is wrong with the copies at hand, for those that have one.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     reasons: BTreeMap<EventId, String>,
 }
 
@@ -161,6 +161,11 @@ impl Missing {
         missing_keys.sort_unstable();
         missing_keys.dedup();
         Self { missing, missing_keys, reasons }
+    }
+
+    /// Whether all that it says is that this event has not come.
+    pub fn is_only(&self, id: &EventId) -> bool {
+        self.missing == [*id] && self.missing_keys.is_empty() && self.reasons.is_empty()
     }
 }
 
@@ -195,8 +200,7 @@ impl Display for Found {
 
 impl Display for State {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let noun = if self.entries == 1 { "entry" } else { "entries" };
-        write!(f, "{} ({} {noun})", self.state_hash, self.entries)?;
+        write!(f, "{} ({})", self.state_hash, Count(self.entries as usize, "entry"))?;
         self.state.iter().flatten().try_for_each(|(event_type, state_key, id)| {
             write!(f, "\n    {id} {} {state_key:?}", Printable(event_type))
         })
@@ -209,18 +213,53 @@ impl Display for Missing {
         self.missing.iter().try_for_each(|id| match self.reasons.get(id) {
             Some(reason) => write!(f, "\n  missing {id}: {}", Printable(reason)),
             None => write!(f, "\n  missing {id}"),
-        })
+        })?;
+        let is_told = |key_id| self.reasons.values().any(|reason| reason.contains(key_id));
+        self.missing_keys.iter().filter(|(_, key_id)| !is_told(key_id)).try_for_each(
+            |(server, id)| {
+                write!(f, "\n  missing the key {} of {}", Printable(id), Printable(server))
+            },
+        )
     }
 }
 
-/// Text that cannot steer a terminal or fake a line.
+/// A number with its noun, such as "2 entries".
+pub struct Count(pub usize, pub &'static str);
+
+impl Display for Count {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self(1, noun) => write!(f, "1 {noun}"),
+            Self(count, "entry") => write!(f, "{count} entries"),
+            Self(count, noun) => write!(f, "{count} {noun}s"),
+        }
+    }
+}
+
+/// A type, and its state key unless that is empty.
+pub struct KeyName<'a>(pub &'a str, pub &'a str);
+
+impl Display for KeyName<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let space = if self.1.is_empty() { "" } else { " " };
+        write!(f, "{}{space}{}", Printable(self.0), Printable(self.1))
+    }
+}
+
+/// Text that cannot steer a terminal, fake a line or turn one round.
 pub struct Printable<'a>(pub &'a str);
 
 impl Display for Printable<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.chars().try_for_each(|character| match character.is_control() {
-            true => character.escape_debug().fmt(f),
-            false => character.fmt(f),
+        self.0.chars().try_for_each(|character| match character {
+            _ if character.is_control() => character.escape_debug().fmt(f),
+            // Line and paragraph separators, and what sets the direction of writing.
+            '\u{61c}'
+            | '\u{200e}'
+            | '\u{200f}'
+            | '\u{2028}'..='\u{202e}'
+            | '\u{2066}'..='\u{2069}' => character.escape_unicode().fmt(f),
+            _ => character.fmt(f),
         })
     }
 }

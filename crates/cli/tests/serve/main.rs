@@ -6,6 +6,7 @@ mod assuming;
 mod authoring;
 mod browsing;
 mod deceiving;
+mod explaining;
 mod federating;
 mod harness;
 mod joining;

@@ -5,9 +5,18 @@
 mod arrival;
 mod assumed;
 mod compare;
+mod explanations;
 mod partition;
+mod resets;
 mod templates;
 mod vectors;
+
+// Rooms written by hand, as for the certificates' tests.
+#[path = "../certificates/fixture.rs"]
+#[expect(dead_code, reason = "no certificate is made here")]
+mod fixture;
+#[path = "../certificates/script.rs"]
+mod script;
 
 use clap::ValueEnum;
 use rayon::prelude::*;

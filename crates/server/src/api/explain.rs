@@ -15,7 +15,8 @@ use super::Error;
 use super::answer::NotYetResolvable;
 use super::place::{Place, parse_event_id};
 use super::state::resolved;
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, errors, unhurried};
+use crate::unhurried::Pace;
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, errors};
 
 /// Each holds a copy of its conflict, and keeps a core busy.
 pub(crate) const MAX_AT_ONCE: usize = 2;
@@ -65,7 +66,7 @@ pub(super) async fn explain(
     let (inquiry, incarnation) = room.run(Priority::Bulk, begin).await?;
     let inquiry = visit(&room, incarnation, inquiry, |it, room| it.gather(room)).await?;
     // The turn goes along, since this work goes on even if the client hangs up.
-    let resolve = move || Ok((unhurried::run(|| inquiry.resolve()), turn));
+    let resolve = move || Ok((Pace::Polite.run(|| inquiry.resolve()), turn));
     let (findings, _turn) = errors::blocking(resolve).await?;
     let findings = findings.map_err(|error| JobError::from(error).0)?;
     let findings = visit(&room, incarnation, findings, |it, room| it.search(room)).await?;

@@ -1,0 +1,96 @@
+//! `roomstate diff`: where two copies of a room part, and whose fault that is.
+
+mod matrix;
+mod report;
+mod seals;
+mod step;
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use roomstate_event::EventId;
+
+use self::report::{DifferingEntry, Finding, Report};
+use crate::api::Api;
+use crate::output::{Entry, Printer};
+use crate::source::Access;
+use crate::{NOT_YET_RESOLVABLE, REFUSED};
+
+const EXAMPLES: &str = "\
+A side is an export, the URL of a roomstate server's local API, or matrix://NAME for any Matrix
+server, such as a Synapse. That one is asked over federation, in the name of a server that is in
+the room.
+
+Exit codes: 0 the same; 1 one has computed another result; 3 one only lacks events.
+
+Examples:
+  roomstate diff http://127.0.0.1:8008 http://10.0.0.2:8008 --room '!room'
+  roomstate diff ours.jsonl theirs.jsonl --keys keys.json
+  roomstate diff http://127.0.0.1:8008 matrix://synapse.example --signing-key data/signing.key";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// One side.
+    a: String,
+    /// The other.
+    b: String,
+    /// How many differing entries to list.
+    #[arg(long, value_name = "N", default_value_t = 20)]
+    limit: usize,
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    access: Access,
+    #[command(flatten, next_help_heading = "For matrix://")]
+    matrix: matrix::Args,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let names = [args.a.as_str(), &args.b];
+    let mut report = match names.map(|name| name.strip_prefix("matrix://")) {
+        [Some(_), Some(_)] => bail!("one side must be an export or a roomstate server"),
+        [None, Some(other)] => matrix::compare(&args, names, other)?,
+        [Some(other), None] => matrix::compare(&args, [names[1], names[0]], other)?.swapped(),
+        [None, None] => between_our_own(&args, names)?,
+    };
+    report.entries.truncate(args.limit);
+    let code = match report.status {
+        Finding::Same => ExitCode::SUCCESS,
+        Finding::LacksEvents => NOT_YET_RESOLVABLE.into(),
+        Finding::ComputedDifferently => REFUSED.into(),
+    };
+    let mut printer = Printer::new(args.json);
+    printer.print(&report)?;
+    printer.finish()?;
+    Ok(code)
+}
+
+/// Two sides that have seals.
+fn between_our_own(args: &Args, names: [&str; 2]) -> Result<Report> {
+    // An export tells which of a server's rooms is meant, so it is opened first.
+    if Api::is_url(names[0]) && !Api::is_url(names[1]) {
+        return between_our_own(args, [names[1], names[0]]).map(Report::swapped);
+    }
+    let mut a = args.access.open(names[0], 0, None)?;
+    let room_id = a.holding()?.room_id;
+    let b = args.access.open(names[1], Api::is_url(names[0]).into(), Some(&room_id))?;
+    seals::compare(names, [a, b])
+}
+
+/// Where two states differ, in the order of type and state key.
+fn differing(states: [Vec<Entry>; 2]) -> Vec<DifferingEntry> {
+    let mut keys = BTreeMap::<_, [Option<EventId>; 2]>::new();
+    for (side, other) in [(0, 1), (1, 0)] {
+        let own = states[side].iter().filter(|entry| states[other].binary_search(entry).is_err());
+        own.for_each(|(kind, key, id)| keys.entry((kind, key)).or_default()[side] = Some(*id));
+    }
+    let entry = |((kind, key), event_ids): ((&String, &String), _)| DifferingEntry {
+        event_type: Some(kind.clone()),
+        state_key: Some(key.clone()),
+        event_ids,
+    };
+    keys.into_iter().map(entry).collect()
+}

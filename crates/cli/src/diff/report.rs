@@ -1,0 +1,231 @@
+//! What a comparison has found, for people and as JSON. Pairs are in the order of the arguments.
+
+use std::fmt::{self, Display, Formatter};
+
+use console::style;
+use roomstate_event::EventId;
+use serde::Serialize;
+
+use crate::output::{Count, KeyName, Missing, Printable};
+use crate::source::{Answer, Holding};
+
+const LETTERS: [char; 2] = ['A', 'B'];
+
+#[derive(Serialize)]
+pub struct Report {
+    pub status: Finding,
+    room_id: String,
+    sides: [Side; 2],
+    split: Option<Split>,
+    /// Which states `entries` is about.
+    compared: Option<Compared>,
+    differing_entries: usize,
+    pub entries: Vec<DifferingEntry>,
+    /// With a side that has no seals: at how many events its state was looked at.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub states_compared: Option<usize>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Finding {
+    Same,
+    LacksEvents,
+    /// Whether or not one also lacks events.
+    ComputedDifferently,
+}
+
+#[derive(Serialize)]
+pub struct Side {
+    name: String,
+    resolved: Option<usize>,
+    unresolved: Option<usize>,
+    pub lacks: Option<Gap>,
+}
+
+/// The events that the other side has resolved, and this one has not.
+#[derive(Serialize)]
+pub struct Gap {
+    /// How many, if both have seals.
+    pub events: Option<usize>,
+    pub first: EventId,
+    /// What that one waits for here.
+    #[serde(flatten)]
+    pub why: Option<Missing>,
+}
+
+/// The first event for which the two have different results.
+#[derive(Serialize)]
+pub struct Split {
+    pub event_id: EventId,
+    pub answers: Option<[Answer; 2]>,
+    /// Whether each is wrong, by a step that this program has taken itself.
+    pub wrong: Option<[bool; 2]>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Compared {
+    Before(EventId),
+    After(EventId),
+    Current,
+}
+
+#[derive(Serialize)]
+pub struct DifferingEntry {
+    #[serde(rename = "type")]
+    pub event_type: Option<String>,
+    pub state_key: Option<String>,
+    pub event_ids: [Option<EventId>; 2],
+}
+
+impl Side {
+    pub fn of(name: &str, holding: &Holding) -> Self {
+        let (resolved, unresolved) = (Some(holding.resolved), Some(holding.unresolved));
+        Self { resolved, unresolved, ..Self::unknown(name) }
+    }
+
+    pub fn unknown(name: &str) -> Self {
+        Self { name: name.into(), resolved: None, unresolved: None, lacks: None }
+    }
+}
+
+impl Report {
+    pub fn new(room_id: &str, sides: [Side; 2]) -> Self {
+        let is_lacking = sides.iter().any(|side| side.lacks.is_some());
+        Self {
+            status: if is_lacking { Finding::LacksEvents } else { Finding::Same },
+            room_id: room_id.into(),
+            sides,
+            split: None,
+            compared: None,
+            differing_entries: 0,
+            entries: Vec::new(),
+            states_compared: None,
+        }
+    }
+
+    pub fn set_split(&mut self, split: Split) {
+        (self.status, self.split) = (Finding::ComputedDifferently, Some(split));
+    }
+
+    pub fn set_entries(&mut self, compared: Compared, entries: Vec<DifferingEntry>) {
+        (self.compared, self.differing_entries) = (Some(compared), entries.len());
+        self.entries = entries;
+    }
+
+    /// The same with A and B exchanged.
+    pub fn swapped(mut self) -> Self {
+        self.sides.reverse();
+        self.entries.iter_mut().for_each(|entry| entry.event_ids.reverse());
+        if let Some(Split { answers, wrong, .. }) = &mut self.split {
+            answers.iter_mut().for_each(|pair| pair.reverse());
+            wrong.iter_mut().for_each(|pair| pair.reverse());
+        }
+        self
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", style(Printable(&self.room_id)).bold())?;
+        for (letter, side) in LETTERS.iter().zip(&self.sides) {
+            write!(f, "\n  {letter}  {}", Printable(&side.name))?;
+            side.resolved.iter().try_for_each(|&it| write!(f, ": {}", Count(it, "event")))?;
+            if let Some(unresolved @ 1..) = side.unresolved {
+                write!(f, ", and {unresolved} not yet resolvable")?;
+            }
+        }
+        for (letter, side) in LETTERS.iter().zip(&self.sides) {
+            side.lacks.iter().try_for_each(|gap| write_gap(f, *letter, gap))?;
+        }
+        let agreement = match (self.status, self.states_compared) {
+            (Finding::Same, None) => {
+                "The same events, with the same verdict and state at each.".into()
+            }
+            (_, None) => "They agree on every event that both have.".into(),
+            (_, Some(count)) => {
+                format!("The same state wherever both were asked: at {}.", Count(count, "event"))
+            }
+        };
+        match (&self.split, self.compared) {
+            (Some(split), _) => write!(f, "\n\n{split}")?,
+            (None, Some(Compared::Before(_))) => {}
+            (None, _) => write!(f, "\n\n{}", style::<String>(agreement).green())?,
+        }
+        self.compared.iter().try_for_each(|&compared| self.write_entries(f, compared))
+    }
+}
+
+impl Report {
+    fn write_entries(&self, f: &mut Formatter<'_>, compared: Compared) -> fmt::Result {
+        let states = match compared {
+            Compared::Before(id) => format!("The states before {id}"),
+            Compared::After(id) => format!("The states after {id}"),
+            Compared::Current => "The current states".into(),
+        };
+        match self.differing_entries {
+            0 => write!(f, "\n\n{states} are the same.")?,
+            count => write!(f, "\n\n{states} differ in {}:", Count(count, "entry"))?,
+        }
+        for DifferingEntry { event_type, state_key, event_ids } in &self.entries {
+            match event_type.as_ref().zip(state_key.as_ref()) {
+                Some((event_type, state_key)) => {
+                    write!(f, "\n  {}", KeyName(event_type, state_key))?
+                }
+                None => write!(f, "\n  (a key that is not known)")?,
+            }
+            for (letter, id) in LETTERS.iter().zip(event_ids) {
+                write!(f, "\n    {letter}  {}", id.map_or("none".into(), |id| id.to_string()))?;
+            }
+        }
+        match self.differing_entries - self.entries.len() {
+            0 => Ok(()),
+            more => write!(f, "\n  ... and {more} more: raise --limit"),
+        }
+    }
+}
+
+fn write_gap(f: &mut Formatter<'_>, letter: char, gap: &Gap) -> fmt::Result {
+    let Gap { events, first, why } = gap;
+    let (headline, detail) = match (events, why) {
+        (Some(count), _) => (format!("{letter} lacks {}.", Count(*count, "event")), "The first is"),
+        (None, Some(_)) => (format!("{letter} lacks events."), "One is"),
+        (None, None) => {
+            (format!("{letter} lacks events, or has rejected them."), "It has no state at")
+        }
+    };
+    write!(f, "\n\n{} {detail} {first}", style(headline).yellow().bold())?;
+    why.iter().filter(|why| !why.is_only(first)).try_for_each(|why| write!(f, "{why}"))
+}
+
+impl Display for Split {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let headline = match self.wrong {
+            Some([true, false]) => "A has computed wrongly.",
+            Some([false, true]) => "B has computed wrongly.",
+            Some([true, true]) => "Both have computed wrongly.",
+            _ => "They have computed different results.",
+        };
+        write!(f, "{} They first differ at {}", style(headline).red().bold(), self.event_id)?;
+        for (letter, it) in LETTERS.iter().zip(self.answers.iter().flatten()) {
+            let (status, hash) = (Printable(&it.status), Printable(&it.state_hash));
+            write!(
+                f,
+                "\n  {letter}  {status}; state before it {hash} ({})",
+                Count(it.entries as usize, "entry")
+            )?;
+        }
+        match (&self.answers, self.wrong) {
+            (None, _) => write!(f, "\n  They have the same state before each of its parents.")?,
+            (_, None) => {
+                write!(f, "\n  They agree on all its ancestors. Neither proves its step.")?
+            }
+            _ => write!(
+                f,
+                "\n  They agree on all its ancestors. This program has taken the step from there."
+            )?,
+        }
+        write!(f, "\n  `roomstate explain --at '{}'` shows the resolver's reasons.", self.event_id)
+    }
+}

@@ -1,0 +1,197 @@
+//! `roomstate status`: how a running server is doing.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use console::style;
+use roomstate_server::Standing;
+use roomstate_server::join::Stage;
+use roomstate_server::overview::{JoinOverview, Overview, ParkedOverview, RoomOverview};
+use roomstate_server::sync::{Agreement, PeerAgreement, room_path};
+use serde::Serialize;
+
+use crate::REFUSED;
+use crate::api::Api;
+use crate::output::{Count, Printable, Printer};
+
+/// In how many rooms other servers are asked whether they agree.
+const ROOMS_COMPARED: usize = 8;
+/// Of a room's heads, and of what it lacks of each kind. `--json` has more.
+const FEW: usize = 5;
+
+const EXAMPLES: &str = "\
+The exit code is 1 if another server signs a different seal than this one, or if a join has
+failed after stage 1.
+
+Examples:
+  roomstate status
+  roomstate status http://10.0.0.2:8008 --token secret --room '!room' --json";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The server's local API.
+    #[arg(default_value = "http://127.0.0.1:8008")]
+    url: String,
+    /// Show this room alone.
+    #[arg(long, value_name = "ROOM_ID")]
+    room: Option<String>,
+    /// Do not have it ask other servers whether they agree, which it does in the first 8 rooms.
+    #[arg(long)]
+    local: bool,
+    /// The server's api_token.
+    #[arg(long, env = "ROOMSTATE_API_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Print one JSON object.
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    server: Overview,
+    /// By room, what other servers have just said.
+    agreement: BTreeMap<String, Vec<PeerAgreement>>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let api = Api::new(&args.url, args.token.as_deref())?;
+    let server = api.overview(args.room.as_deref())?;
+    let knows_room = server.rooms.len() + server.parked.len() + server.joins.len() > 0;
+    ensure!(args.room.is_none() || knows_room, "{} knows nothing of that room", api.url());
+
+    let ask = |room: &RoomOverview| {
+        Ok((room.room_id.clone(), api.get(&room_path(&room.room_id, "peers"))?))
+    };
+    let asked = server.rooms.iter().filter(|room| !args.local && room.detail.is_some());
+    let agreement: BTreeMap<_, Vec<PeerAgreement>> = std::thread::scope(|scope| {
+        let asking = Vec::from_iter(asked.take(ROOMS_COMPARED).map(|it| scope.spawn(|| ask(it))));
+        asking.into_iter().filter_map(|thread| thread.join().ok()).collect::<Result<_>>()
+    })?;
+
+    let is_broken = agreement.values().flatten().any(|it| it.agreement == Agreement::Disagrees)
+        || server.joins.iter().filter_map(|it| it.status.as_ref()).any(|it| it.error.is_some());
+    let mut printer = Printer::new(args.json);
+    printer.print(&Report { server, agreement })?;
+    printer.finish()?;
+    Ok(if is_broken { REFUSED.into() } else { ExitCode::SUCCESS })
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Overview { name, version, key_id, rooms, parked, peers, joins, fraud, .. } =
+            &self.server;
+        let readiness = match self.server.ready {
+            true => style("ready").green(),
+            false => style("not ready: loading, or catching up with its peers").yellow(),
+        };
+        write!(f, "{} is {readiness}", style(Printable(name)).bold())?;
+        write!(f, " (roomstate {}, key {})", Printable(version), Printable(key_id))?;
+
+        section(f, "Rooms", rooms, |f, room| self.room(f, room))?;
+        if self.server.more_rooms > 0 {
+            write!(f, "\n  ... and {}: see --room", Count(self.server.more_rooms, "more room"))?;
+        }
+        if !parked.is_empty() {
+            section(f, "Parked events, which cannot enter their room yet", parked, parked_events)?;
+        }
+        section(f, "Peers", peers, |f, peer| {
+            let kind = if peer.configured { "listed" } else { "met" };
+            let health = if peer.failing { style(", failing").red() } else { style("") };
+            write!(f, "\n  {}  {kind}{health}", Printable(&peer.name))
+        })?;
+        section(f, "Joins", joins, join)?;
+        section(f, "Fraud proofs", fraud, |f, it| {
+            write!(f, "\n  {} lied about {}", style(Printable(&it.server)).red(), it.event_id)
+        })
+    }
+}
+
+impl Report {
+    fn room(&self, f: &mut Formatter<'_>, room: &RoomOverview) -> fmt::Result {
+        let standing = match room.standing {
+            Standing::Current => style("caught up").green(),
+            Standing::Behind => style("catching up").yellow(),
+            Standing::Joining => style("joining").yellow(),
+        };
+        let (id, events) = (style(Printable(&room.room_id)).bold(), Count(room.resolved, "event"));
+        write!(f, "\n  {id}  version {}, {standing}, {events}", room.room_version)?;
+        if room.waiting > 0 {
+            write!(f, ", {}", style(format!("{} waiting", room.waiting)).yellow())?;
+        }
+        let Some(detail) = &room.detail else {
+            return write!(f, "\n    busy, or being read from disk");
+        };
+        list(f, "head", &detail.heads, detail.head_count)?;
+        list(f, "lacks the ancestor", &detail.missing, detail.missing.len())?;
+        list(f, "lacks a whole copy of", &detail.missing_whole, detail.missing_whole.len())?;
+        let peers = self.agreement.get(&room.room_id).into_iter().flatten();
+        peers.into_iter().try_for_each(|peer| agreement(f, peer, room.resolved))
+    }
+}
+
+fn agreement(f: &mut Formatter<'_>, peer: &PeerAgreement, ours: usize) -> fmt::Result {
+    let gap = Count(peer.resolved.unwrap_or(ours).abs_diff(ours), "event");
+    let at = peer.at.map(|id| id.to_string()).unwrap_or_default();
+    let finding = match peer.agreement {
+        Agreement::Agrees => style("agrees".into()).green(),
+        Agreement::Behind => style(format!("is {gap} behind")),
+        Agreement::Ahead => style(format!("is {gap} ahead")),
+        Agreement::Forked => {
+            style("has events that we lack, and lacks some of ours".into()).yellow()
+        }
+        Agreement::Disagrees => {
+            style(format!("DISAGREES at {at}: run `roomstate diff`")).red().bold()
+        }
+        Agreement::Unknown => style("does not say".into()).yellow(),
+    };
+    write!(f, "\n    {} {finding}", Printable(&peer.name))?;
+    peer.error.iter().try_for_each(|error| write!(f, " ({})", Printable(error)))
+}
+
+fn parked_events(f: &mut Formatter<'_>, parked: &ParkedOverview) -> fmt::Result {
+    write!(f, "\n  {}  {}", Printable(&parked.room_id), Count(parked.events, "event"))?;
+    if parked.needs_create {
+        write!(f, "\n    lacks the room's create event")?;
+    }
+    let keys = parked.missing_keys.iter().map(|(server, id)| format!("{id} of {server}"));
+    list(f, "lacks the key", &Vec::from_iter(keys), parked.missing_keys.len())
+}
+
+fn join(f: &mut Formatter<'_>, join: &JoinOverview) -> fmt::Result {
+    write!(f, "\n  {}  ", Printable(&join.room_id))?;
+    let Some(it) = &join.status else { return write!(f, "stage 1 is under way") };
+    let (basis, events) = (Printable(&it.basis), Count(it.events_fetched as usize, "event"));
+    match it.stage {
+        Stage::Unverified => write!(f, "{}; {events} fetched", style("unverified").yellow())?,
+        Stage::Verified => {
+            write!(f, "1. verified by {basis}; {} of {} entries", it.entries_fetched, it.entries)?;
+        }
+        Stage::WholeState => write!(f, "2. whole state; {events} recomputed")?,
+        Stage::Resident => write!(f, "3. resident")?,
+    }
+    write!(f, "\n    {} through {}", Printable(&it.user), Printable(&it.sender))?;
+    list(f, "lacks the ancestor", &it.missing, it.missing.len())?;
+    it.error.iter().try_for_each(|error| write!(f, "\n    {}", style(Printable(error)).red()))
+}
+
+fn section<T>(
+    f: &mut Formatter<'_>,
+    title: &str,
+    items: &[T],
+    item: impl Fn(&mut Formatter<'_>, &T) -> fmt::Result,
+) -> fmt::Result {
+    write!(f, "\n\n{}{}", style(title).bold(), if items.is_empty() { ": none" } else { "" })?;
+    items.iter().try_for_each(|it| item(f, it))
+}
+
+/// The first few of `total` things, each on a line.
+fn list(f: &mut Formatter<'_>, label: &str, items: &[impl Display], total: usize) -> fmt::Result {
+    for item in items.iter().take(FEW) {
+        write!(f, "\n    {label} {}", Printable(&item.to_string()))?;
+    }
+    if total > FEW { write!(f, ", and more") } else { Ok(()) }
+}
