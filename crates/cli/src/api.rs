@@ -14,6 +14,17 @@ const MAX_REPLY_BYTES: u64 = 256 << 20;
 /// How often a request is made while the server says that it is overloaded.
 const TRIES: usize = 10;
 
+/// The arguments that name a running server.
+#[derive(clap::Args)]
+pub struct LocalApi {
+    /// The server's local API.
+    #[arg(long, global = true, value_name = "URL", default_value = "http://127.0.0.1:8008")]
+    api: String,
+    /// Its token, if it has one.
+    #[arg(long, global = true, env = "ROOMSTATE_API_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+}
+
 /// One server's local API.
 pub struct Api {
     url: String,
@@ -28,19 +39,24 @@ pub struct Refusal {
     pub body: Value,
 }
 
+impl LocalApi {
+    pub fn open(&self) -> Api {
+        Api::new(&self.api, self.token.as_deref())
+    }
+}
+
 impl Api {
     /// Whether an argument names a server, and not a file.
     pub fn is_url(argument: &str) -> bool {
         argument.starts_with("http://") || argument.starts_with("https://")
     }
 
-    pub fn new(url: &str, token: Option<&str>) -> Result<Self> {
-        if !Self::is_url(url) {
-            bail!("{url} is not the URL of a local API, such as http://127.0.0.1:8008");
-        }
+    pub fn new(url: &str, token: Option<&str>) -> Self {
+        let scheme = if Self::is_url(url) { "" } else { "http://" };
         let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
-        let agent = config.max_redirects(0).timeout_global(Some(TIMEOUT)).build().new_agent();
-        Ok(Self { url: url.trim_end_matches('/').into(), token: token.map(Into::into), agent })
+        let agent = config.max_redirects(0).build().new_agent();
+        let url = format!("{scheme}{}", url.trim_end_matches('/'));
+        Self { url, token: token.map(Into::into), agent }
     }
 
     pub fn url(&self) -> &str {
@@ -50,11 +66,6 @@ impl Api {
     /// `GET`s a path. A status other than 200 is an error that holds a [`Refusal`].
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         self.call("GET", path, "")
-    }
-
-    /// The same for a `POST` of JSON.
-    pub fn post<T: DeserializeOwned>(&self, path: &str, body: &str) -> Result<T> {
-        self.call("POST", path, body)
     }
 
     /// The server's status, in all its rooms or in one.
@@ -69,13 +80,14 @@ impl Api {
             [] => bail!("{} holds no room", self.url),
             [only] => Ok(only.room_id.clone()),
             _ => bail!(
-                "{0} holds several rooms: choose a --room from `roomstate status {0}`",
+                "{0} holds several rooms: choose a --room from `roomstate status --api {0}`",
                 self.url
             ),
         }
     }
 
-    fn call<T: DeserializeOwned>(&self, method: &str, path: &str, body: &str) -> Result<T> {
+    /// Any request. It is repeated while the server is overloaded.
+    pub fn call<T: DeserializeOwned>(&self, method: &str, path: &str, body: &str) -> Result<T> {
         let mut reply = self.exchange(method, path, body);
         for _ in 1..TRIES {
             if matches!(reply, Ok((429, _))) {
@@ -97,7 +109,11 @@ impl Api {
         if let Some(token) = &self.token {
             request = request.header("Authorization", format!("Bearer {token}"));
         }
-        let mut reply = self.agent.run(request.uri(format!("{}{path}", self.url)).body(body)?)?;
+        let request = request.uri(format!("{}{path}", self.url)).body(body)?;
+        // What changes something is waited for, however long it takes.
+        let timeout = matches!(method, "GET" | "POST").then_some(TIMEOUT);
+        let request = self.agent.configure_request(request).timeout_global(timeout).build();
+        let mut reply = self.agent.run(request)?;
         let bytes = reply.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
         Ok((reply.status().as_u16(), bytes))
     }

@@ -6,13 +6,13 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use roomstate_event::EventId;
-use roomstate_federation::escape;
+use roomstate_server::sync::room_path;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::NOT_YET_RESOLVABLE;
+use crate::api::LocalApi;
 use crate::assumed::read_state;
-use crate::local_api::LocalApi;
 use crate::output::{Printable, Printer};
 
 const EXAMPLES: &str = "\
@@ -86,19 +86,19 @@ struct Fields {
 }
 
 pub fn run(Args { action, server, json }: Args) -> Result<ExitCode> {
-    let all = |room_id: &str| format!("/rooms/{}/assumptions", escape(room_id));
+    let (server, all) = (server.open(), |room_id: &str| room_path(room_id, "assumptions"));
     let make = |kind: &str, claim: &Claim| {
         let path = format!("{}/{kind}/{}", all(&claim.room_id), claim.event_id);
-        server.call("PUT", &path, Some(&claim.body(kind)?))
+        server.call::<Value>("PUT", &path, &claim.body(kind)?.to_string())
     };
     let shown = match &action {
         Action::State(claim) => vec![make("state", claim)?],
         Action::Copy(claim) => vec![make("copy", claim)?],
         Action::List { room_id } => {
-            serde_json::from_value(server.call("GET", &all(room_id), None)?["assumptions"].take())?
+            serde_json::from_value(server.get::<Value>(&all(room_id))?["assumptions"].take())?
         }
         Action::Withdraw { room_id, kind, event_id } => {
-            server.call("DELETE", &format!("{}/{kind}/{event_id}", all(room_id)), None)?;
+            server.call::<Value>("DELETE", &format!("{}/{kind}/{event_id}", all(room_id)), "")?;
             Vec::new()
         }
     };

@@ -2,9 +2,9 @@
 //! [`source`], [`api`], [`entries`], [`progress`] and [`output`] for what they share.
 
 mod allocator;
+mod api;
 mod assume;
 mod assumed;
-mod api;
 mod completions;
 mod demo;
 mod diff;
@@ -14,7 +14,6 @@ mod files;
 mod import;
 mod input;
 mod join;
-mod local_api;
 mod output;
 mod place;
 mod progress;

@@ -146,6 +146,9 @@ pub struct Missing {
     /// What is wrong with the copies at hand, for those that have one.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     reasons: BTreeMap<EventId, String>,
+    /// All that a server tells of that: those that count only whole, and have come redacted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    only_redacted: Vec<EventId>,
 }
 
 impl Missing {
@@ -160,12 +163,13 @@ impl Missing {
         }
         missing_keys.sort_unstable();
         missing_keys.dedup();
-        Self { missing, missing_keys, reasons }
+        Self { missing, missing_keys, reasons, only_redacted: Vec::new() }
     }
 
     /// Whether all that it says is that this event has not come.
     pub fn is_only(&self, id: &EventId) -> bool {
-        self.missing == [*id] && self.missing_keys.is_empty() && self.reasons.is_empty()
+        self.missing == [*id]
+            && self.missing_keys.len() + self.reasons.len() + self.only_redacted.len() == 0
     }
 }
 
@@ -212,6 +216,9 @@ impl Display for Missing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.missing.iter().try_for_each(|id| match self.reasons.get(id) {
             Some(reason) => write!(f, "\n  missing {id}: {}", Printable(reason)),
+            None if self.only_redacted.contains(id) => {
+                write!(f, "\n  missing {id}: only a redacted copy has come")
+            }
             None => write!(f, "\n  missing {id}"),
         })?;
         let is_told = |key_id| self.reasons.values().any(|reason| reason.contains(key_id));

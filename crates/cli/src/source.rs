@@ -68,7 +68,7 @@ impl Access {
     pub fn open(&self, argument: &str, nth: usize, room: Option<&str>) -> Result<Source> {
         if Api::is_url(argument) {
             let token = self.token.get(nth).or(self.token.first());
-            let api = Api::new(argument, token.map(String::as_str))?;
+            let api = Api::new(argument, token.map(String::as_str));
             let room = self.room.as_deref().or(room);
             let room = room.map_or_else(|| api.only_room(), |room| Ok(room.into()))?;
             return Ok(Source::Server(api, room));
@@ -182,7 +182,7 @@ impl Source {
         let seals = match self {
             Self::File(imported) => seals_of(room_of(imported)?, ids),
             Self::Server(api, room) => {
-                api.post(&room_path(room, "seals"), &serde_json::to_string(ids)?)?
+                api.call("POST", &room_path(room, "seals"), &serde_json::to_string(ids)?)?
             }
         };
         ensure!(seals.len() == ids.len(), "a server gave the wrong number of seals");

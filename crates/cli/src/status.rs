@@ -13,7 +13,7 @@ use roomstate_server::sync::{Agreement, PeerAgreement, room_path};
 use serde::Serialize;
 
 use crate::REFUSED;
-use crate::api::Api;
+use crate::api::LocalApi;
 use crate::output::{Count, Printable, Printer};
 
 /// In how many rooms other servers are asked whether they agree.
@@ -27,23 +27,19 @@ failed after stage 1.
 
 Examples:
   roomstate status
-  roomstate status http://10.0.0.2:8008 --token secret --room '!room' --json";
+  roomstate status --api http://10.0.0.2:8008 --token secret --room '!room' --json";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// The server's local API.
-    #[arg(default_value = "http://127.0.0.1:8008")]
-    url: String,
+    #[command(flatten)]
+    server: LocalApi,
     /// Show this room alone.
     #[arg(long, value_name = "ROOM_ID")]
     room: Option<String>,
     /// Do not have it ask other servers whether they agree, which it does in the first 8 rooms.
     #[arg(long)]
     local: bool,
-    /// The server's api_token.
-    #[arg(long, env = "ROOMSTATE_API_TOKEN", hide_env_values = true)]
-    token: Option<String>,
     /// Print one JSON object.
     #[arg(long)]
     json: bool,
@@ -58,7 +54,7 @@ struct Report {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let api = Api::new(&args.url, args.token.as_deref())?;
+    let api = args.server.open();
     let server = api.overview(args.room.as_deref())?;
     let knows_room = server.rooms.len() + server.parked.len() + server.joins.len() > 0;
     ensure!(args.room.is_none() || knows_room, "{} knows nothing of that room", api.url());
@@ -90,6 +86,9 @@ impl Display for Report {
         };
         write!(f, "{} is {readiness}", style(Printable(name)).bold())?;
         write!(f, " (roomstate {}, key {})", Printable(version), Printable(key_id))?;
+
+        let awaited = &self.server.awaited_peers;
+        list(f, "its disk has lost events, so it waits to hear from", awaited, awaited.len())?;
 
         section(f, "Rooms", rooms, |f, room| self.room(f, room))?;
         if self.server.more_rooms > 0 {
@@ -128,6 +127,18 @@ impl Report {
         list(f, "head", &detail.heads, detail.head_count)?;
         list(f, "lacks the ancestor", &detail.missing, detail.missing.len())?;
         list(f, "lacks a whole copy of", &detail.missing_whole, detail.missing_whole.len())?;
+        keys(f, &detail.missing_keys)?;
+        if detail.postponed > 0 {
+            let events = Count(detail.postponed, "event");
+            write!(f, "\n    {events} on very old parents put off, since each is a huge merge")?;
+        }
+        if detail.assumptions > 0 {
+            write!(
+                f,
+                "\n    {}: see `roomstate assume list`",
+                Count(detail.assumptions, "assumption")
+            )?;
+        }
         let peers = self.agreement.get(&room.room_id).into_iter().flatten();
         peers.into_iter().try_for_each(|peer| agreement(f, peer, room.resolved))
     }
@@ -157,8 +168,12 @@ fn parked_events(f: &mut Formatter<'_>, parked: &ParkedOverview) -> fmt::Result 
     if parked.needs_create {
         write!(f, "\n    lacks the room's create event")?;
     }
-    let keys = parked.missing_keys.iter().map(|(server, id)| format!("{id} of {server}"));
-    list(f, "lacks the key", &Vec::from_iter(keys), parked.missing_keys.len())
+    keys(f, &parked.missing_keys)
+}
+
+fn keys(f: &mut Formatter<'_>, missing: &[(String, String)]) -> fmt::Result {
+    let keys = missing.iter().map(|(server, id)| format!("{id} of {server}"));
+    list(f, "lacks the key", &Vec::from_iter(keys), missing.len())
 }
 
 fn join(f: &mut Formatter<'_>, join: &JoinOverview) -> fmt::Result {

@@ -33,6 +33,8 @@ pub struct Overview {
     pub key_id: String,
     /// Whether every room is loaded and caught up.
     pub ready: bool,
+    /// If its disk has lost events: the peers that it has yet to hear from.
+    pub awaited_peers: Vec<String>,
     /// Up to 100 rooms: first those that are behind or have waiting events, then the largest.
     pub rooms: Vec<RoomOverview>,
     /// How many rooms are left out.
@@ -79,6 +81,13 @@ pub struct RoomDetail {
     /// Ancestors that count only as a whole copy, and that have lately come redacted.
     #[schema(value_type = Vec<String>)]
     pub missing_whole: Vec<EventId>,
+    /// Keys for want of which fetched events could not be taken in, as pairs of server and key ID.
+    #[schema(value_type = Vec<Vec<String>>)]
+    pub missing_keys: Vec<KeyName>,
+    /// How many of the waiting events lack nothing, and are put off because their parents are so old.
+    pub postponed: usize,
+    /// How many assumptions the operator has made.
+    pub assumptions: usize,
     /// How many events are resolved from a redacted copy, which will do for them.
     pub redacted: usize,
 }
@@ -156,6 +165,7 @@ impl Server {
             rule_set: roomstate_room::RULE_SET,
             key_id: self.signing_key().key_id().into(),
             ready: self.is_ready(),
+            awaited_peers: self.awaited_peers(),
             rooms: join_all(listed).await,
             more_rooms: rooms.len().saturating_sub(MOST_LISTED),
             parked: self.parked.overview(wanted, MOST_LISTED, MOST_NAMED),
@@ -182,8 +192,20 @@ impl Server {
             missing.retain(|id| !missing_whole.contains(id));
             let head_count = heads.len();
             heads.truncate(MOST_NAMED);
-            let redacted = room.redacted().len();
-            Ok(RoomDetail { head_count, heads, missing, missing_whole, redacted })
+            let mut missing_keys = server.missing_keys(Some(room.room_id()));
+            missing_keys.truncate(MOST_NAMED);
+            let assumptions = room.assumed_subjects()?.len();
+            let (postponed, redacted) = (room.postponed().len(), room.redacted().len());
+            Ok(RoomDetail {
+                head_count,
+                heads,
+                missing,
+                missing_whole,
+                missing_keys,
+                postponed,
+                assumptions,
+                redacted,
+            })
         };
         let detail = timeout(PATIENCE, room.run(Priority::Live, look)).await;
         let Summary { standing, resolved, waiting, .. } = room.summary();

@@ -91,18 +91,16 @@ fn what_events_wait_for_is_named() {
 
     let (code, text) = run(&["explain", &url(&node), "--at", &last]);
     assert_eq!(code, 3, "{text}");
-    assert!(
-        text.contains(&format!("missing {}: this event counts only as a whole", stripped.id()))
-    );
+    assert!(text.contains(&format!("missing {}: only a redacted copy has come", stripped.id())));
     assert!(text.contains("missing the key ed25519:1 of b.test"), "{text}");
 
-    let (code, status) = ask(&["status", &url(&node)]);
+    let (code, status) = ask(&["status", "--api", &url(&node)]);
     assert_eq!(
         (code, &status["rooms"][0]["detail"]["missing_whole"]),
         (0, &json!([stripped.id()]))
     );
     assert_eq!(status["parked"][0]["missing_keys"], json!([["b.test", "ed25519:1"]]));
-    let (_, text) = run(&["status", &url(&node)]);
+    let (_, text) = run(&["status", "--api", &url(&node)]);
     assert!(text.contains(&format!("lacks a whole copy of {}", stripped.id())), "{text}");
     assert!(text.contains("lacks the key ed25519:1 of b.test"), "{text}");
 }
@@ -225,7 +223,7 @@ fn status_says_which_peers_agree_and_how_far_a_join_is() {
         peers.iter().find(|it| it["name"] == name).unwrap()["agreement"].clone()
     };
     honest[2].signal("STOP");
-    let (code, status) = ask(&["status", &url(&honest[0])]);
+    let (code, status) = ask(&["status", "--api", &url(&honest[0])]);
     honest[2].signal("CONT");
     let found = [&honest[1].name, &honest[2].name, &liar.name].map(|name| said(&status, name));
     assert_eq!((code, json!(found)), (1, json!(["agrees", "unknown", "disagrees"])), "{status}");
@@ -233,9 +231,11 @@ fn status_says_which_peers_agree_and_how_far_a_join_is() {
 
     let newcomer = cast.newcomer(&[&honest[0].name, &honest[1].name, &liar.name], 2);
     cast.join(&newcomer, &[&honest[2].name], "whole_state");
-    let (_, text) = run(&["status", &url(&newcomer), "--local"]);
+    let (_, text) = run(&["status", "--api", &url(&newcomer), "--local"]);
     assert!(text.contains("2. whole state"), "{text}");
     eventually(|| {
-        honest.iter().any(|node| run(&["status", &url(node), "--local"]).1.contains("lied about"))
+        honest
+            .iter()
+            .any(|node| run(&["status", "--api", &url(node), "--local"]).1.contains("lied about"))
     });
 }
