@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::course::{Course, State, check};
 use super::postgres::Postgres;
-use super::processor::{Meter, load, wait_until_idle};
+use super::processor::{Meter, load};
 use super::results::Heat;
 use crate::interop::synapse::{Account, Synapse, trusting};
 
@@ -36,6 +36,9 @@ impl<'a> Homeserver<'a> {
         let mut settings = trusting(key);
         settings["database"] = database.synapse_settings();
         settings["federation"] = json!({});
+        // Neither is part of a join, and both would keep it busy for minutes after one.
+        settings["stats"] = json!({"enabled": false});
+        settings["update_user_directory_from_worker"] = "nobody".into();
         settings["federation_domain_whitelist"] =
             known.iter().map(String::as_str).chain([key.server()]).collect();
         let own_key = SigningKey::from_seed(&format!("127.0.0.1:{port}"), "lab", rand::random());
@@ -55,8 +58,7 @@ impl<'a> Homeserver<'a> {
 
     /// Joins, waits for the whole state, and checks it against `state` with the join added.
     pub fn join(&self, via: &str, residents: &[u32], state: &mut State) -> Result<Heat> {
-        wait_until_idle(&[residents, &self.processes()].concat())?;
-        let meter = Meter::start(residents, &self.processes());
+        let meter = Meter::start_at_rest(residents, &self.processes())?;
         let path = format!("/join/{}?via={via}", self.course.room_id());
         self.user.call("POST", &path, Some(&json!({})))?;
         let join_s = meter.read().seconds;

@@ -1,7 +1,7 @@
 //! `roomstate-lab race`: Synapse and roomstate join the same generated room, on loopback.
 //!
-//! Each run has three heats, one after the other, and every server in a heat is a new process.
-//! The Synapse that has joined through roomstate is the resident of the last heat.
+//! The heats of a run come one after the other, and every newcomer is a new process. The Synapse
+//! that has joined through roomstate is the resident of the last heat.
 
 mod course;
 mod homeserver;

@@ -21,9 +21,11 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn start(residents: &[u32], newcomer: &[u32]) -> Self {
+    /// Starts once all these processes are idle.
+    pub fn start_at_rest(residents: &[u32], newcomer: &[u32]) -> Result<Self> {
+        wait_until_idle(&[residents, newcomer].concat())?;
         let before = [residents, newcomer].map(seconds_used);
-        Self { processes: [residents.into(), newcomer.into()], before, start: Instant::now() }
+        Ok(Self { processes: [residents.into(), newcomer.into()], before, start: Instant::now() })
     }
 
     pub fn read(&self) -> Mark {
@@ -34,9 +36,9 @@ impl Meter {
     }
 }
 
-/// Waits until the processes do next to nothing. Synapse goes on working for minutes after it has
-/// a room's whole state, and that must not count against the next join.
-pub fn wait_until_idle(processes: &[u32]) -> Result<()> {
+/// Synapse goes on working after it has a room's whole state. That must not count against the
+/// next join.
+fn wait_until_idle(processes: &[u32]) -> Result<()> {
     let start = Instant::now();
     loop {
         let before = seconds_used(processes);

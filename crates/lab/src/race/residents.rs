@@ -9,8 +9,8 @@ use roomstate_server::join::{JoinStatus, Stage};
 use serde_json::{Value, json};
 
 use super::course::{Course, State, check};
-use super::processor::{Meter, load, wait_until_idle};
-use super::results::{Heat, Mark};
+use super::processor::{Meter, load};
+use super::results::Heat;
 use crate::loopback::{Resident, eventually};
 
 const PATIENCE: Duration = Duration::from_secs(3600);
@@ -60,31 +60,38 @@ impl<'a> Residents<'a> {
         self.servers.iter().filter_map(Resident::process_id).collect()
     }
 
-    /// A newcomer takes the three stages. The clock stands still while its state is checked.
-    pub fn admit_roomstate(&self) -> Result<Heat> {
+    /// Two newcomers get the whole state, one after the other, and the first goes on to stage 3.
+    /// Its clock stands still meanwhile.
+    pub fn admit_roomstate(&mut self) -> Result<[Heat; 2]> {
+        let (newcomer, mut first) = self.admit()?;
+        let (other, next) = self.admit()?;
+        self.discard(other);
+
+        let meter = self.start_meter(&newcomer)?;
+        self.join(&newcomer, Stage::Resident)?;
+        first.stage_3 = Some(first.whole_state + meter.read());
+        let room_id = self.course.room_id();
+        eventually("the newcomer has it all", || check(&newcomer.state(room_id)?, &self.state))?;
+        self.discard(newcomer);
+        Ok([first, next])
+    }
+
+    fn admit(&mut self) -> Result<(Resident, Heat)> {
         let witnesses = format!("witnesses.servers={}", self.names()[1..].join(","));
         let newcomer = self.course.start(self.course.new_key()?, witnesses)?;
-        let (residents, own) = (self.processes(), Vec::from_iter(newcomer.process_id()));
-        wait_until_idle(&[&residents[..], &own].concat())?;
-
-        let meter = Meter::start(&residents, &own);
+        let meter = self.start_meter(&newcomer)?;
         let (join, status) = self.join(&newcomer, Stage::Verified)?;
         self.join(&newcomer, Stage::WholeState)?;
         let whole_state = meter.read();
         ensure!(status.basis == "witnesses", "the join rests on {}", status.basis);
         check(&self.state_at_join(&newcomer)?, &self.state)?;
+        self.state.insert(status.event_id.to_string());
+        let (join_s, entries) = (join.as_secs_f64(), self.state.len());
+        Ok((newcomer, Heat { join_s, whole_state, stage_3: None, entries, load: load() }))
+    }
 
-        let meter = Meter::start(&residents, &own);
-        self.join(&newcomer, Stage::Resident)?;
-        let stage_3: Mark = whole_state + meter.read();
-        let mut right = self.state.clone();
-        right.insert(status.event_id.to_string());
-        let room_id = self.course.room_id();
-        check(&eventually("the newcomer answers", || newcomer.state(room_id))?, &right)?;
-
-        self.discard(newcomer);
-        let (join_s, entries) = (join.as_secs_f64(), right.len());
-        Ok(Heat { join_s, whole_state, stage_3: Some(stage_3), entries, load: load() })
+    fn start_meter(&self, newcomer: &Resident) -> Result<Meter> {
+        Meter::start_at_rest(&self.processes(), newcomer.process_id().as_slice())
     }
 
     fn join(&self, newcomer: &Resident, until: Stage) -> Result<(Duration, JoinStatus)> {

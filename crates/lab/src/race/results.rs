@@ -34,18 +34,21 @@ pub struct Run {
     seed: u64,
     cores: usize,
     roomstate_through_roomstate: Heat,
+    /// Through residents that have kept what they packed for the first.
+    next_roomstate_newcomer: Heat,
     synapse_through_roomstate: Option<Heat>,
     synapse_through_synapse: Option<Heat>,
 }
 
 impl Run {
-    pub fn new(course: &Course, ours: Heat, theirs: Option<[Heat; 2]>) -> Self {
+    pub fn new(course: &Course, [ours, next]: [Heat; 2], theirs: Option<[Heat; 2]>) -> Self {
         Self {
             members: course.members,
             events: course.manifest.events,
             seed: course.args.seed,
             cores: std::thread::available_parallelism().map_or(1, Into::into),
             roomstate_through_roomstate: ours,
+            next_roomstate_newcomer: next,
             synapse_through_roomstate: theirs.map(|[heat, _]| heat),
             synapse_through_synapse: theirs.map(|[_, heat]| heat),
         }
@@ -62,6 +65,7 @@ impl Run {
             ("Synapse through Synapse", self.synapse_through_synapse),
             ("Synapse through roomstate", self.synapse_through_roomstate),
             ("roomstate through roomstate", Some(ours)),
+            ("  the next newcomer", Some(self.next_roomstate_newcomer)),
         ];
         for (name, heat) in heats.into_iter().filter_map(|(name, heat)| Some((name, heat?))) {
             let [join, whole_state, cpu] = heat.figures().map(time);
@@ -73,7 +77,7 @@ impl Run {
         }
         if let Some(theirs) = self.synapse_through_synapse {
             let ratio = |at: usize| format!("{:.0}×", theirs.figures()[at] / ours.figures()[at]);
-            row("roomstate's gain", [ratio(0), ratio(1), ratio(2), String::new()]);
+            row("gain of the first newcomer", [ratio(0), ratio(1), ratio(2), String::new()]);
             row("  target at 100,000 members", ["20×", "100×", "100×", ""].map(Into::into));
         }
     }
