@@ -7,6 +7,7 @@ mod certificates;
 mod cliffs;
 mod cost;
 mod disputes;
+mod explaining;
 mod harbor;
 mod intake;
 mod joining;
@@ -90,6 +91,8 @@ pub enum Suite {
     Cliffs,
     /// Finding a lie anywhere in the room, and proving it.
     Disputes,
+    /// Explaining merges on a real server, and finding where two servers differ.
+    Explaining,
     /// The same seals in any order of arrival, with and without reuse.
     Orders,
     /// Making and checking certificates on each basis, beside recomputing the room.
@@ -125,6 +128,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Suite::Memory => memory::run(&harbor()?, &mut report)?,
             Suite::Certificates => certificates::run(&harbor()?, &mut report)?,
             Suite::Disputes => disputes::run(&harbor()?, args.seed, &mut report)?,
+            Suite::Explaining => explaining::run(&harbor()?, &mut report)?,
             Suite::Serving => serving::run(args.scale, args.seed, &mut report)?,
             Suite::Joining => joining::run(&harbor()?, args.seed, &args.visitors, &mut report)?,
             Suite::Cost => cost::run(&harbor()?, args.seed, &mut report)?,

@@ -4,6 +4,7 @@
 
 mod assumed;
 mod compare;
+mod diff;
 mod joins;
 mod lab;
 pub(crate) mod synapse;
@@ -24,6 +25,7 @@ const SCENARIOS: &[(&str, Scenario)] = &[
     ("join-synapse", joins::we_join_through_synapse),
     ("gap", assumed::gap),
     ("redacted-copy", assumed::redacted_copy),
+    ("diff", diff::with_synapse),
 ];
 
 /// Arguments of `roomstate-lab interop`.
