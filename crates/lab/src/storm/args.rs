@@ -9,7 +9,7 @@ use clap::ValueEnum;
 use roomstate_server::join::Stage;
 
 use super::harborline::{Hardship, MIN_RESIDENTS, Weather};
-use super::records::Script;
+use super::records::{Script, place_of};
 use crate::generate::parse_scale;
 use crate::loopback::roomstate_binary;
 
@@ -110,7 +110,7 @@ impl Args {
     }
 
     pub(super) fn patience(&self) -> Duration {
-        Duration::from_secs(self.patience.unwrap_or([45, 90, 1200][self.until as usize]).into())
+        Duration::from_secs(self.patience.unwrap_or([45, 90, 1200][place_of(self.until)]).into())
     }
 
     pub(super) fn roomstate(&self) -> Result<PathBuf> {

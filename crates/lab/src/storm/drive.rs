@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::StreamExt;
 use futures::future::{FutureExt, LocalBoxFuture};
 use futures::stream::FuturesUnordered;
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use super::api::Api;
 use super::cast::Cast;
 use super::fleet::{Fleet, until_ready};
-use super::records::{Answer, Join, Outage, Record, Recorder, User};
+use super::records::{Answer, Join, Outage, Record, Recorder, User, place_of};
 use super::schedule::{Blow, Fault};
 
 const RETRY: Duration = Duration::from_millis(250);
@@ -109,12 +109,13 @@ impl Driver<'_> {
         while let Some(line) = lines.next().await? {
             let now_ms = self.clock.now_ms();
             let Status { stage, error } = serde_json::from_slice(&line)?;
+            ensure!(stage >= Stage::Verified, "the join is not verified");
             let answer: Answer = serde_json::from_slice(&line)?;
             if !join.answers.contains(&answer) {
                 join.answers.push(answer);
             }
-            let is_new = join.reached_ms[stage as usize].is_none();
-            for reached in &mut join.reached_ms[..=stage as usize] {
+            let is_new = join.reached_ms[place_of(stage)].is_none();
+            for reached in &mut join.reached_ms[..=place_of(stage)] {
                 reached.get_or_insert(now_ms);
             }
             if let Some(error) = error {

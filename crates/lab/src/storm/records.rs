@@ -71,6 +71,15 @@ impl Script {
     }
 }
 
+/// A stage's place among the three that a storm times. No resident here is a plain Matrix server.
+pub fn place_of(stage: Stage) -> usize {
+    match stage {
+        Stage::Unverified | Stage::Verified => 0,
+        Stage::WholeState => 1,
+        Stage::Resident => 2,
+    }
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Join {
     /// Its place in the schedule's `arrivals`.

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::outcome::{JoinRow, Outcome, was_down};
-use super::records::Usage;
+use super::records::{Usage, place_of};
 
 /// The time after the heal that is reported apart.
 const AFTERMATH_MS: u64 = 30_000;
@@ -342,7 +342,7 @@ impl Outcome {
 }
 
 fn time_to(stage: Stage, join: &JoinRow) -> Option<f64> {
-    [join.verified_ms, join.whole_state_ms, join.resident_ms][stage as usize]
+    [join.verified_ms, join.whole_state_ms, join.resident_ms][place_of(stage)]
 }
 
 fn sorted(values: impl IntoIterator<Item = Option<f64>>) -> Vec<f64> {
