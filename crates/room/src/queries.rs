@@ -153,6 +153,11 @@ impl<L: Log> Room<L> {
         self.dag.seals[position]
     }
 
+    /// Whether the event at a position has a state key.
+    pub fn is_state_at(&self, position: usize) -> bool {
+        self.dag.history.gist_at(Event::from_index(position)).key().is_some()
+    }
+
     /// The verdict of the event at a position below [`Self::len`].
     pub fn verdict_at(&self, position: usize) -> Verdict {
         self.dag.history.verdict(Event::from_index(position))

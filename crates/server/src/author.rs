@@ -8,7 +8,7 @@ use roomstate_federation::{MatrixError, now_ms};
 use serde_json::{Map, Value, json};
 
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle, Server, Source, Standing};
-use crate::{errors, identity};
+use crate::{errors, identity, matrix};
 
 /// A room to be created.
 #[derive(Clone, Debug)]
@@ -54,10 +54,22 @@ impl Server {
         let is_join =
             draft.event_type == "m.room.member" && draft.state_key.as_ref() == Some(&draft.sender);
         let priority = if is_join { Priority::Join } else { Priority::Live };
-        let event = self.make_events(room, priority, vec![draft]).await?.pop();
-        let event = event.ok_or_else(|| MatrixError::internal("no event was made"))?;
-        self.save_copies_with_past(&event).await?;
-        Ok(event)
+        let make = async |draft| {
+            let mut events = self.make_events(room, priority, vec![draft]).await?;
+            events.pop().ok_or_else(|| MatrixError::internal("no event was made"))
+        };
+        let event = match matrix::invited_server(&draft, self.name()) {
+            Some(invited) => self.invite(room, draft.clone(), invited).await?,
+            None => match make(draft.clone()).await {
+                Err(refused) => make(self.authorise(room, draft, refused).await?).await?,
+                Ok(event) => event,
+            },
+        };
+        self.tell_of_withdrawal(room, &event);
+        if is_join {
+            self.close_invites(room.room_id(), event.sender()).await?;
+        }
+        self.save_copies_with_past(&event).await.map(|()| event)
     }
 
     async fn make_events(
@@ -92,7 +104,7 @@ impl Server {
         self.save_copies(&Vec::from_iter(events.iter().map(|it| Bytes::from(it.to_json())))).await
     }
 
-    fn require_own_user(&self, user: &str) -> Result<(), MatrixError> {
+    pub(crate) fn require_own_user(&self, user: &str) -> Result<(), MatrixError> {
         if user.starts_with('@') && server_of(user) == Some(self.name()) {
             return Ok(());
         }
@@ -144,7 +156,7 @@ fn first_drafts(NewRoom { creator, version, join_rule, name, .. }: &NewRoom) -> 
     state.into_iter().map(draft).collect()
 }
 
-fn already_sent(room: &mut LiveRoom, draft: &Draft) -> Result<Option<Pdu>, JobError> {
+pub(crate) fn already_sent(room: &mut LiveRoom, draft: &Draft) -> Result<Option<Pdu>, JobError> {
     let Some(state_key) = &draft.state_key else { return Ok(None) };
     let parents = room.choose_parents()?;
     if room.deferred_heads().next().is_some() {

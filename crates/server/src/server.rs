@@ -104,7 +104,7 @@ impl Server {
             intake: Intake::new(settings),
             audiences: Audiences::default(),
             sync: sync::Syncing::new(settings),
-            matrix: matrix::Matrix::default(),
+            matrix: matrix::Matrix::load(&context.records)?,
             redacted: Default::default(),
             joins: join::Joins::default(),
             witnessing: witness::Witnessing::new(convictions),

@@ -30,6 +30,14 @@ impl Pdu {
         copy
     }
 
+    /// The event that this one redacts, if it is a redaction. Version 10 names it beside the content.
+    pub fn redacts(&self) -> Option<crate::EventId> {
+        let place =
+            if self.version.updated_redaction() { self.content() } else { self.str(self.extra) };
+        let target = json::get(place, "redacts").filter(|_| self.event_type() == REDACTION)?;
+        json::string(target)?.parse().ok()
+    }
+
     /// What redaction leaves, or `None` if it would leave everything.
     pub(super) fn strip(&self) -> Option<Stripped> {
         let (content, extra) = (self.redacted_content(), self.redacted_extra());

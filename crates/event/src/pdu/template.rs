@@ -1,7 +1,7 @@
 //! Making new events.
 
 use super::limits::{MAX_INPUT_BYTES, require};
-use super::{Fields, Pdu};
+use super::{Fields, Pdu, REDACTION};
 use crate::{EventError, EventId, RoomVersion, json};
 
 /// The fields of a new event.
@@ -37,6 +37,11 @@ impl Template {
         }
         let content = json::canonical_within(self.content.as_bytes(), json::MAX_NESTING - 1)?;
         require(content.starts_with('{'), "content", "be an object")?;
+        // Version 10 has a redaction's target beside the content.
+        let is_old_redaction = self.event_type == REDACTION && !version.updated_redaction();
+        let redacts =
+            json::get(&content, "redacts").filter(|it| is_old_redaction && it.starts_with('"'));
+        let extra = redacts.map(|id| format!(r#"{{"redacts":{id}}}"#)).unwrap_or_default();
         let fields = Fields {
             version,
             room_id: &self.room_id,
@@ -44,7 +49,7 @@ impl Template {
             event_type: &self.event_type,
             state_key: self.state_key.as_deref(),
             content: &[&content],
-            extra: "",
+            extra: &extra,
             prev_events: &self.prev_events,
             auth_events: &self.auth_events,
             origin_server_ts: self.origin_server_ts,

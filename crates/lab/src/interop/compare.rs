@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, ensure};
-use roomstate_event::Pdu;
+use anyhow::{Context, Result, bail, ensure};
+use roomstate_event::{Pdu, SigningKey};
 use roomstate_federation::escape;
 use serde_json::Value;
 
@@ -33,18 +33,42 @@ pub fn events(lab: &Lab, resident: &Resident, room: &str) -> Result<Vec<Pdu>> {
 /// states and their auth chains.
 pub fn agree_at(lab: &Lab, resident: &Resident, events: &[Pdu]) -> Result<String> {
     for event in events {
-        let (room, id) = (escape(event.room_id()), event.id().to_string());
-        let path = format!("/_matrix/federation/v1/state_ids/{room}?event_id={}", escape(&id));
+        let (room, id) = (event.room_id(), &event.id().to_string());
         let theirs = eventually("Synapse has the event", || {
-            lab.ask(&resident.key, lab.synapse.name(), &path).with_context(|| id.clone())
+            state_ids(lab, &resident.key, lab.synapse.name(), room, id).context(id.clone())
         })?;
-        let ours = lab.ask(&lab.synapse.key, resident.name(), &path)?;
-        for field in ["pdu_ids", "auth_chain_ids"] {
-            let ids = |answer: &Value| serde_json::from_value(answer[field].clone());
-            same(&ids(&theirs)?, &ids(&ours)?).with_context(|| format!("{field} at {id}"))?;
-        }
+        let ours = state_ids(lab, &lab.synapse.key, resident.name(), room, id)?;
+        same(&theirs[0], &ours[0]).with_context(|| format!("the state at {id}"))?;
+        same(&theirs[1], &ours[1]).with_context(|| format!("the auth chain at {id}"))?;
     }
     Ok(format!("the same /state_ids at {} events", events.len()))
+}
+
+/// What a server gives as the state before an event, and as that state's auth chain.
+pub fn state_ids(
+    lab: &Lab,
+    asker: &SigningKey,
+    server: &str,
+    room: &str,
+    id: &str,
+) -> Result<[BTreeSet<String>; 2]> {
+    let path = format!("/_matrix/federation/v1/state_ids/{}?event_id={}", escape(room), escape(id));
+    let answer = lab.ask(asker, server, &path)?;
+    let ids = |field: &str| serde_json::from_value(answer[field].clone());
+    Ok([ids("pdu_ids")?, ids("auth_chain_ids")?])
+}
+
+/// Waits until a user's server has an event, and returns it.
+pub fn arrives(user: &User, room: &str, id: &str) -> Result<Value> {
+    eventually(&format!("{} has {id}", user.server()), || user.event(room, id))
+}
+
+/// Succeeds only if the request was refused with 403.
+pub fn refused<T: std::fmt::Debug>(outcome: Result<T>) -> Result<()> {
+    match outcome {
+        Err(error) if format!("{error:#}").contains("403 ") => Ok(()),
+        other => bail!("this should have been forbidden: {other:?}"),
+    }
 }
 
 pub fn same(first: &BTreeSet<String>, second: &BTreeSet<String>) -> Result<()> {

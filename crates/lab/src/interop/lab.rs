@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use roomstate_event::{RoomVersion, SigningKey};
-use roomstate_federation::{Client, ClientSettings};
+use roomstate_federation::{Client, ClientSettings, escape};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -18,6 +18,8 @@ use super::Args;
 use super::synapse::{self, Synapse};
 use super::user::User;
 use crate::loopback::{Fate, Network, Resident, free_port};
+
+const LOCALHOST: &str = "127.0.0.1";
 
 /// The servers of one room version.
 pub struct Lab<'a> {
@@ -57,8 +59,9 @@ impl<'a> Lab<'a> {
             if side.contains(hop.from) == side.contains(hop.to) { Fate::Pass } else { Fate::Reset }
         });
 
-        let notary = Resident::start(binary, folder, new_key(&mut random)?, &[])?;
-        let (key, mut settings) = (new_key(&mut random)?, synapse::trusting(&notary.key));
+        let notary = Resident::start(binary, folder, new_key(LOCALHOST, &mut random)?, &[])?;
+        let (key, mut settings) =
+            (new_key(LOCALHOST, &mut random)?, synapse::trusting(&notary.key));
         let proxy = network.connect(key.server())?;
         settings["https_proxy"] = proxy.split_once('=').context("no proxy")?.1.into();
         let synapse = Synapse::start(python, &folder.join("synapse"), key, settings)?;
@@ -69,7 +72,12 @@ impl<'a> Lab<'a> {
 
     /// A key, whose server name is a free address.
     pub fn key(&self) -> Result<SigningKey> {
-        new_key(&mut self.random.lock())
+        self.key_at(LOCALHOST)
+    }
+
+    /// The same, at another loopback address.
+    pub fn key_at(&self, host: &str) -> Result<SigningKey> {
+        new_key(host, &mut self.random.lock())
     }
 
     /// A number below `bound`.
@@ -112,6 +120,12 @@ impl<'a> Lab<'a> {
         })
     }
 
+    /// The copy of an event that a server gives to another.
+    pub fn event(&self, asker: &SigningKey, server: &str, id: &str) -> Result<Value> {
+        let path = format!("/_matrix/federation/v1/event/{}", escape(id));
+        Ok(self.ask(asker, server, &path)?["pdus"][0].take())
+    }
+
     /// Runs and reports a step, which says what it has found.
     pub fn step(&self, what: &str, step: impl FnOnce() -> Result<String>) -> Result<()> {
         let (start, version) = (Instant::now(), self.version.as_str());
@@ -127,6 +141,6 @@ impl<'a> Lab<'a> {
     }
 }
 
-fn new_key(random: &mut ChaCha8Rng) -> Result<SigningKey> {
-    Ok(SigningKey::from_seed(&format!("127.0.0.1:{}", free_port()?), "lab", random.random()))
+fn new_key(host: &str, random: &mut ChaCha8Rng) -> Result<SigningKey> {
+    Ok(SigningKey::from_seed(&format!("{host}:{}", free_port()?), "lab", random.random()))
 }

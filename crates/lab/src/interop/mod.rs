@@ -5,8 +5,10 @@
 mod assumed;
 mod compare;
 mod diff;
+mod flows;
 mod joins;
 mod lab;
+mod partition;
 pub(crate) mod synapse;
 mod user;
 
@@ -23,6 +25,10 @@ type Scenario = fn(&Lab) -> Result<()>;
 const SCENARIOS: &[(&str, Scenario)] = &[
     ("join-us", joins::synapse_joins_through_us),
     ("join-synapse", joins::we_join_through_synapse),
+    ("both-ways", flows::both_ways),
+    ("gateway", flows::without_the_gateway),
+    ("withheld", flows::what_is_withheld),
+    ("partition", partition::cut_and_heal),
     ("gap", assumed::gap),
     ("redacted-copy", assumed::redacted_copy),
     ("diff", diff::with_synapse),

@@ -8,7 +8,7 @@ use roomstate_federation::escape;
 use serde_json::{Value, json};
 
 use super::synapse::Account;
-use crate::loopback::Resident;
+use crate::loopback::{Resident, eventually};
 
 /// Somebody who acts through Synapse's client API, or through roomstate's local one.
 pub enum User<'a> {
@@ -48,7 +48,7 @@ impl<'a> User<'a> {
             }
             Self::Ours(resident, id) => {
                 let room = json!({"creator": id, "room_version": version, "join_rule": join_rule});
-                resident.post("", room)?
+                post(resident, "/rooms", room)?
             }
         };
         text(&created, "room_id")
@@ -68,6 +68,52 @@ impl<'a> User<'a> {
                 Ok(lines.lines().map(serde_json::from_str).collect::<Result<_, _>>()?)
             }
         }
+    }
+
+    /// Joins a room that this user's server has been in before.
+    pub fn rejoin(&self, room: &str, via: &str) -> Result<()> {
+        self.change(room, "join", &[via], &format!("/join/{room}?via={via}"))
+    }
+
+    /// Knocks through another server.
+    pub fn knock(&self, room: &str, via: &str) -> Result<()> {
+        self.change(room, "knock", &[via], &format!("/knock/{room}?via={via}"))
+    }
+
+    /// Leaves a room, or declines an invite to it.
+    pub fn leave(&self, room: &str) -> Result<()> {
+        self.change(room, "leave", &[], &format!("/rooms/{room}/leave"))
+    }
+
+    fn change(&self, room: &str, membership: &str, via: &[&str], client_path: &str) -> Result<()> {
+        match self {
+            Self::OfSynapse(account) => account.call("POST", client_path, Some(&json!({}))),
+            Self::Ours(resident, id) => {
+                let change = json!({"user_id": id, "membership": membership, "via": via});
+                post(resident, &format!("/rooms/{room}/membership"), change)
+            }
+        }
+        .map(drop)
+    }
+
+    /// Whether the user's client would show an invite to the room, with the room's join rules.
+    pub fn is_invited(&self, room: &str) -> Result<bool> {
+        let preview = match self {
+            Self::OfSynapse(account) => {
+                // Synapse repeats its answer to the same request.
+                let filter = json!({"room": {"rooms": [room]}, "fresh": rand::random::<u32>()});
+                let path = format!("/sync?filter={}", escape(&filter.to_string()));
+                account.call("GET", &path, None)?["rooms"]["invite"][room]["invite_state"]["events"]
+                    .take()
+            }
+            Self::Ours(resident, id) => {
+                let listed = get(resident, "/invites")?;
+                let mut invites = listed["invites"].as_array().context("no list")?.iter();
+                let invite = invites.find(|it| it["room_id"] == room && it["user_id"] == *id);
+                invite.map(|it| it["room_state"].clone()).unwrap_or_default()
+            }
+        };
+        Ok(preview.as_array().into_iter().flatten().any(|it| it["type"] == "m.room.join_rules"))
     }
 
     /// Changes somebody's membership, in a room that this user's server is in.
@@ -109,6 +155,29 @@ impl<'a> User<'a> {
         self.send(room, "m.room.message", None, json!({"msgtype": "m.text", "body": body}))
     }
 
+    /// Redacts an event.
+    pub fn redact(&self, room: &str, id: &str) -> Result<String> {
+        let Self::OfSynapse(account) = self else {
+            return self.send(room, "m.room.redaction", None, json!({"redacts": id}));
+        };
+        let path = format!("/rooms/{room}/redact/{}/{}", escape(id), rand::random::<u64>());
+        text(&account.call("PUT", &path, Some(&json!({})))?, "event_id")
+    }
+
+    /// An event that the user's server has taken into the room.
+    pub fn event(&self, room: &str, id: &str) -> Result<Value> {
+        let id = escape(id);
+        match self {
+            Self::OfSynapse(account) => {
+                account.call("GET", &format!("/rooms/{room}/event/{id}"), None)
+            }
+            Self::Ours(resident, _) => {
+                get(resident, &format!("/rooms/{room}/state/{id}?inline=false"))?;
+                get(resident, &format!("/rooms/{room}/events/{id}"))
+            }
+        }
+    }
+
     /// Sends any event, and returns its ID.
     pub fn send(
         &self,
@@ -129,7 +198,7 @@ impl<'a> User<'a> {
                 let event = json!({
                     "sender": id, "type": event_type, "state_key": state_key, "content": content,
                 });
-                resident.post(&format!("/{room}/send"), event)?
+                post(resident, &format!("/rooms/{room}/send"), event)?
             }
         };
         text(&sent, "event_id")
@@ -155,6 +224,17 @@ impl<'a> User<'a> {
 /// A `GET` below `/_roomstate/v1` of the local API.
 pub fn get(resident: &Resident, path: &str) -> Result<Value> {
     Ok(serde_json::from_str(&resident.text("GET", &format!("/_roomstate/v1{path}"), "")?)?)
+}
+
+/// A `POST` there, which is repeated only if the server asks for that.
+fn post(resident: &Resident, path: &str, body: Value) -> Result<Value> {
+    let answer = eventually("a request is taken", || {
+        match resident.text("POST", &format!("/_roomstate/v1{path}"), &body.to_string()) {
+            Err(error) if error.to_string().contains("retry_after_ms") => Err(error),
+            answer => Ok(answer),
+        }
+    });
+    Ok(serde_json::from_str(&answer??)?)
 }
 
 /// A field that must be a string.

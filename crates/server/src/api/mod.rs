@@ -11,6 +11,7 @@ mod guard;
 mod inspector;
 mod joins;
 mod lines;
+mod members;
 mod overview;
 mod place;
 mod rooms;
@@ -70,7 +71,8 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(events::one))
         .routes(routes!(rooms::list, rooms::create))
         .routes(routes!(rooms::send))
-        .routes(routes!(rooms::membership))
+        .routes(routes!(members::change))
+        .routes(routes!(members::invites))
         .routes(routes!(state::current))
         .routes(routes!(state::at_event))
         .routes(routes!(state::history))

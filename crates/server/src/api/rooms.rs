@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, State};
-use roomstate_event::{EventId, RoomVersion};
+use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_federation::MatrixError;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -13,6 +13,7 @@ use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
 use super::{Error, json_body, raw_json};
+use crate::matrix::Stripped;
 use crate::{Draft, NewRoom, RoomHandle, Server, Standing};
 
 #[derive(Serialize, ToSchema)]
@@ -76,19 +77,6 @@ pub(super) struct SendEvent {
     content: Box<RawValue>,
 }
 
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub(super) struct ChangeMembership {
-    /// Whose membership changes.
-    user_id: String,
-    /// "join", "leave", "invite", "ban" or "knock".
-    membership: String,
-    /// The user of this server who changes it, by default `user_id`.
-    sender: Option<String>,
-    reason: Option<String>,
-    displayname: Option<String>,
-}
-
 #[derive(Serialize, ToSchema)]
 pub(super) struct Sent {
     #[schema(value_type = String)]
@@ -96,6 +84,9 @@ pub(super) struct Sent {
     /// The signed PDU.
     #[schema(value_type = Object)]
     event: Box<RawValue>,
+    /// After a knock through another server, what that says about the room. It is not verified.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    room_state: Vec<Stripped>,
 }
 
 /// The rooms that this server holds
@@ -134,6 +125,8 @@ pub(super) async fn create(
 ///
 /// The server chooses its parents, and answers once it is durable here and on a peer. If the state
 /// already has this content from this sender, that event is returned, so it is safe to retry.
+/// An invite of another server's user is first delivered to that server. A redaction names its
+/// event in `content.redacts`, in every room version.
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/rooms/{room_id}/send",
@@ -148,44 +141,11 @@ pub(super) async fn send(
 ) -> Result<Json<Sent>, MatrixError> {
     let SendEvent { sender, event_type, state_key, content } = json_body(body).await?;
     let draft = Draft { sender, event_type, state_key, content: content.get().into() };
-    send_draft(&server, &room_id, draft).await
+    Sent::of(&server.send(&server.room(&room_id)?, draft).await?, Vec::new())
 }
 
-/// Join, leave, invite, kick or ban
-///
-/// In a room that this server already holds. It is short for sending an `m.room.member` event.
-#[utoipa::path(
-    post,
-    path = "/_roomstate/v1/rooms/{room_id}/membership",
-    params(("room_id" = String, Path)),
-    request_body = ChangeMembership,
-    responses((status = 200, body = Sent), (status = 403, description = "The rules forbid it", body = Error))
-)]
-pub(super) async fn membership(
-    State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
-    body: Body,
-) -> Result<Json<Sent>, MatrixError> {
-    let ChangeMembership { user_id, membership, sender, reason, displayname } =
-        json_body(body).await?;
-    let fields =
-        [("membership", Some(membership)), ("reason", reason), ("displayname", displayname)];
-    let content: Value =
-        fields.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
-    let draft = Draft {
-        sender: sender.unwrap_or_else(|| user_id.clone()),
-        event_type: "m.room.member".into(),
-        state_key: Some(user_id),
-        content: content.to_string(),
-    };
-    send_draft(&server, &room_id, draft).await
-}
-
-async fn send_draft(
-    server: &Arc<Server>,
-    room_id: &str,
-    draft: Draft,
-) -> Result<Json<Sent>, MatrixError> {
-    let event = server.send(&server.room(room_id)?, draft).await?;
-    Ok(Json(Sent { event_id: event.id(), event: raw_json(&event)? }))
+impl Sent {
+    pub fn of(event: &Pdu, room_state: Vec<Stripped>) -> Result<Json<Self>, MatrixError> {
+        Ok(Json(Self { event_id: event.id(), event: raw_json(event)?, room_state }))
+    }
 }

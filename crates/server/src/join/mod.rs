@@ -266,6 +266,7 @@ impl Join {
                 outcome => outcome,
             }?;
             saved.status.elapsed_ms = self.began.elapsed().as_millis() as u64;
+            server.close_invites(&self.room_id, &user).await?;
             store(&server, &saved).await.map(|()| saved)
         };
         let outcome = verified.await;

@@ -164,7 +164,8 @@ async fn conclude(
             return Ok(false);
         }
     };
-    matrix::joined_through(server, room, contact, id).await?;
+    server.become_gateway(room, contact, id).await?;
+    server.enrol_everyone(room).await?;
     let events = room.summary().resolved as u64;
     tracing::info!(room = room.room_id(), events, "computed the state at the join");
     let record = |Saved { status, .. }: &mut Saved| {

@@ -23,7 +23,7 @@ use super::attempt::{self, Failure, Joiner};
 use super::offer::{self, Offer};
 use super::protocol::Welcome;
 use super::turns::{Lead, Progress, SHORTEST_TURN, STALE, Turn};
-use super::{JoinRequest, Saved};
+use super::{JoinRequest, Saved, plain};
 use crate::Server;
 use crate::witness::Panel;
 
@@ -384,7 +384,10 @@ impl Race<'_> {
             "no contact gave a join that could be verified ({})",
             self.passed_over().join("; ")
         );
-        match self.refusals().min_by_key(|error| error.status != StatusCode::FORBIDDEN) {
+        // A contact that speaks only Matrix may still take the join, whatever others have said.
+        let rank =
+            |it: &&MatrixError| (!plain::is_called_for(it), it.status != StatusCode::FORBIDDEN);
+        match self.refusals().min_by_key(rank) {
             Some(refusal) => {
                 let mut error = refusal.clone();
                 error.message = summary;

@@ -15,6 +15,7 @@ use roomstate_federation::{KeyName, MatrixError, Signed, Unchecked};
 use serde::Deserialize;
 
 use super::protocol::{MAX_RESIDENTS, Welcome, first_entries, read_statements};
+use crate::matrix::Change;
 use crate::{AppState, JobError, LiveRoom, Priority, Server, errors};
 
 pub(crate) fn routes() -> Router<AppState> {
@@ -38,11 +39,12 @@ async fn serve_join(
     if !join.signatures().any(|it| (it.server, it.key_id) == (&origin, &key_id)) {
         return Err(MatrixError::forbidden("the join is not signed with the request's key"));
     }
+    let join = server.countersign(&room, join).await?;
     let residents = server.circle(&room).residents(MAX_RESIDENTS);
     let (prover, create) = (server.clone(), room.create().to_json());
     let welcome =
         move |room: &mut LiveRoom, join: &Pdu| room.welcome(&prover, join, create, residents);
-    let welcome = server.accept_join(&room, &origin, &join, welcome).await?;
+    let welcome = server.accept(&room, &origin, Change::Join, &join, welcome).await?;
     server.save_copies_with_past(&join).await?;
     Ok(welcome.to_bytes())
 }

@@ -7,7 +7,7 @@ use roomstate_event::{EventId, Pdu, json};
 use roomstate_federation::MatrixError;
 use roomstate_room::StateId;
 
-use super::acl;
+use super::{MEMBER, acl, membership_of};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// How long a server may go on reading after it has left, because each look at the current state
@@ -62,6 +62,12 @@ impl LiveRoom {
         }
         self.matrix.admitted.0.insert(server.to_owned());
         Ok(())
+    }
+
+    /// Whether a server has a joined user, on any strand.
+    pub(super) fn is_in_room(&mut self, server: &str) -> Result<bool, JobError> {
+        let state = self.present_state()?;
+        Ok(self.has_joined_member(state, server) || self.has_joined_lately(state, server)?)
     }
 
     /// Whether a strand that is yet to be merged has a join from `server` that `present` would allow.
@@ -136,6 +142,16 @@ impl LiveRoom {
         event_type: &str,
     ) -> Result<Option<Pdu>, JobError> {
         self.get(state, event_type, "").map(|id| self.held(&id)).transpose()
+    }
+
+    /// A user's membership in a state, if there is any.
+    pub(super) fn membership(
+        &mut self,
+        state: StateId,
+        user: &str,
+    ) -> Result<Option<String>, JobError> {
+        let event = self.get(state, MEMBER, user).map(|id| self.held(&id)).transpose()?;
+        Ok(event.as_ref().and_then(membership_of).map(Into::into))
     }
 
     pub(super) fn check_acl_in(&mut self, state: StateId, server: &str) -> Result<(), JobError> {

@@ -1,5 +1,6 @@
 //! Joining, knocking and leaving through another server: `make_…`, and then `send_…`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -9,17 +10,19 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
+use super::invites::{Stripped, stripped};
 use super::{AUTHORISER, MEMBER, V1, V2, escaped, raw};
-use crate::Server;
+use crate::sync::Backfill;
+use crate::{Draft, Priority, RoomHandle, Server, Source};
 
+const MAX_RESIDENTS: usize = 16;
 const MAX_TEMPLATE_BYTES: usize = 128 << 10;
 /// A state without its members, and its auth chain.
 const MAX_RECEIPT_BYTES: usize = 64 << 20;
 const SEND_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The memberships that a server can ask another to make for its own users.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Change {
     Join,
     Knock,
@@ -27,6 +30,20 @@ pub(crate) enum Change {
 }
 
 impl Change {
+    pub fn named(membership: &str) -> Option<Self> {
+        [Self::Join, Self::Knock, Self::Leave].into_iter().find(|it| it.as_str() == membership)
+    }
+
+    pub fn draft(self, user: &str) -> Draft {
+        let content = format!(r#"{{"membership":"{}"}}"#, self.as_str());
+        Draft {
+            sender: user.into(),
+            event_type: MEMBER.into(),
+            state_key: Some(user.into()),
+            content,
+        }
+    }
+
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Join => "join",
@@ -76,6 +93,63 @@ struct Place {
     auth_events: Vec<EventId>,
     depth: u64,
     content: Map<String, Value>,
+}
+
+impl Server {
+    /// Has the first of some residents that will take a user's change. After a knock, it also
+    /// returns what that server says about the room.
+    pub(crate) async fn change_through(
+        self: &Arc<Self>,
+        residents: &[String],
+        room_id: &str,
+        user: &str,
+        change: Change,
+        content: Map<String, Value>,
+    ) -> Result<(Pdu, Vec<Stripped>), MatrixError> {
+        self.require_own_user(user)?;
+        let (room, mut failures) = (self.rooms.get(room_id), Vec::new());
+        if change == Change::Join && room.is_none() {
+            return Err(MatrixError::not_found("this server does not hold that room: use `join`"));
+        }
+        for resident in residents.iter().take(MAX_RESIDENTS) {
+            let handshake = Handshake { server: self, resident, room_id, user, change };
+            let attempt = async {
+                let Proposal { event, by_roomstate } = handshake.propose(content.clone()).await?;
+                Ok((handshake.send(event).await?, by_roomstate))
+            };
+            let ((event, receipt), by_roomstate) = match attempt.await {
+                Ok(taken) => taken,
+                Err(error) => {
+                    failures.push((resident.as_str(), error));
+                    continue;
+                }
+            };
+            self.close_invites(room_id, user).await?;
+            if let Some(room) = room.filter(|_| change == Change::Join) {
+                self.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
+                match by_roomstate {
+                    true => self.circle(&room).add_contact(resident),
+                    false => self.spawn(self.clone().come_back(room, resident.clone(), event.id())),
+                }
+            }
+            let preview = (change == Change::Knock).then(|| stripped(&receipt.state));
+            return Ok((event, preview.unwrap_or_default()));
+        }
+        let error = all_failed(&format!("the {}", change.as_str()), &failures);
+        // An invite that its own server will not hear declined is worth nothing.
+        if change == Change::Leave && error.status.is_client_error() {
+            self.close_invites(room_id, user).await?;
+        }
+        Err(error)
+    }
+
+    /// Fetches what has happened in a room while we were not in it.
+    async fn come_back(self: Arc<Self>, room: RoomHandle, resident: String, join: EventId) {
+        let _ = Backfill::new(&self, &room, &resident).run(|| ()).await;
+        self.circle(&room).ask_for_ancestors(&resident);
+        let _ = self.become_gateway(&room, &resident, join).await;
+        let _ = self.enrol_everyone(&room).await;
+    }
 }
 
 impl Handshake<'_> {

@@ -10,9 +10,9 @@ use roomstate_federation::{MatrixError, Signed};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use super::repeated;
 use super::transactions::Transaction;
-use crate::{JobError, LiveRoom, Priority, Server};
+use super::{raw, repeated};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Server};
 
 pub(super) const MAX_EVENTS: usize = 100;
 
@@ -26,15 +26,11 @@ pub(super) async fn event(
     let last = server.matrix.last_room_asked.lock().clone();
     rooms.sort_by_key(|room| room.room_id() != last);
     for room in rooms {
-        let reader = origin.clone();
-        let find = move |room: &mut LiveRoom| match room.position(&id) {
-            Some(position) => {
-                room.admit(&reader)?;
-                copies_for(room, &reader, [position]).map(Some)
-            }
-            None => Ok(None),
-        };
-        if let Some(pdus) = room.run(Priority::Bulk, find).await? {
+        if room.run(Priority::Bulk, move |room| Ok(room.position(&id).is_some())).await? {
+            let pdus = copies(&room, &origin, Priority::Bulk, move |room| {
+                Ok(Vec::from_iter(room.position(&id)))
+            })
+            .await?;
             *server.matrix.last_room_asked.lock() = room.room_id().into();
             return Ok(Json(Transaction::new(&server, pdus)));
         }
@@ -51,12 +47,8 @@ pub(super) async fn backfill(
     let limit = repeated(&query, "limit").find_map(|limit| limit.parse().ok());
     let limit = limit.ok_or_else(|| MatrixError::invalid_param("limit must be a number"))?;
     let from: Vec<EventId> = repeated(&query, "v").filter_map(|id| id.parse().ok()).collect();
-    let reader = origin.clone();
-    let walk = move |room: &mut LiveRoom| {
-        let positions = walk_back(room, &from, &HashSet::new(), limit)?;
-        copies_for(room, &reader, positions)
-    };
-    let pdus = server.room(&room_id)?.run_for(&origin, Priority::Bulk, walk).await?;
+    let walk = move |room: &mut LiveRoom| walk_back(room, &from, &HashSet::new(), limit);
+    let pdus = copies(&server.room(&room_id)?, &origin, Priority::Bulk, walk).await?;
     Ok(Json(Transaction::new(&server, pdus)))
 }
 
@@ -78,7 +70,6 @@ pub(super) async fn missing_events(
     request: Signed,
 ) -> Result<Json<Events>, MatrixError> {
     let Gap { earliest_events: mut known, latest_events, limit } = request.json()?;
-    let reader = request.origin.clone();
     let walk = move |room: &mut LiveRoom| {
         let mut from = Vec::new();
         for id in latest_events.iter().take(MAX_EVENTS) {
@@ -86,9 +77,9 @@ pub(super) async fn missing_events(
         }
         known.extend(latest_events);
         let positions = walk_back(room, &from, &known, limit.unwrap_or(10))?;
-        copies_for(room, &reader, positions.into_iter().rev())
+        Ok(positions.into_iter().rev().collect())
     };
-    let events = server.room(&room_id)?.run_for(&request.origin, Priority::Live, walk).await?;
+    let events = copies(&server.room(&room_id)?, &request.origin, Priority::Live, walk).await?;
     Ok(Json(Events { events }))
 }
 
@@ -114,15 +105,22 @@ fn walk_back(
     Ok(found)
 }
 
-fn copies_for(
-    room: &mut LiveRoom,
+/// The events at the positions that a job chooses, as far as the reader may see them.
+async fn copies(
+    room: &RoomHandle,
     reader: &str,
-    positions: impl IntoIterator<Item = usize>,
-) -> Result<Vec<Box<RawValue>>, JobError> {
-    let mut copies = Vec::new();
-    for position in positions {
-        let copy = room.event_for(reader, &room.id_at(position))?;
-        copies.extend(copy.and_then(|event| RawValue::from_string(event.to_json()).ok()));
-    }
-    Ok(copies)
+    priority: Priority,
+    choose: impl FnOnce(&mut LiveRoom) -> Result<Vec<usize>, JobError> + Send + 'static,
+) -> Result<Vec<Box<RawValue>>, MatrixError> {
+    while !room.run_for(reader, priority, LiveRoom::search_for_redactions).await? {}
+    let name = reader.to_owned();
+    let read = move |room: &mut LiveRoom| {
+        let mut copies = Vec::new();
+        for position in choose(room)? {
+            let copy = room.event_for(&name, &room.id_at(position))?;
+            copies.extend(copy.map(|event| raw(&room.censored(event))));
+        }
+        Ok(copies)
+    };
+    room.run_for(reader, priority, read).await
 }

@@ -8,26 +8,23 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use bytes::Bytes;
-use roomstate_event::{EventId, Pdu, SignatureError, json, server_of};
+use roomstate_event::{EventId, Pdu, SignatureError, server_of};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_room::Inserted;
 use serde::Deserialize;
 use serde_json::Value;
 
+use super::membership::read_event;
 use super::reply::{self, Piece, events_json, large_turn};
 use super::state::{self, PartialState};
-use super::{outbox, repeated};
+use super::{Change, MEMBER, membership_of, repeated};
 use crate::join::offer::REFERRALS;
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
-
-const MEMBER: &str = "m.room.member";
 
 impl LiveRoom {
     /// The unsigned join of one of `origin`'s users, or Matrix's error if it would not be let in.
     pub fn join_template(&mut self, origin: &str, user: &str) -> Result<Pdu, JobError> {
-        if !is_user_of(origin, user) {
-            return Err(MatrixError::forbidden("that is not a user of your server").into());
-        }
+        require_user_of(origin, user)?;
         let parents = self.parents_for_join()?;
         let present = self.state_after(&parents)?;
         self.check_acl_in(present, origin)?;
@@ -48,7 +45,8 @@ impl LiveRoom {
             None => self.ripe_parents().ok()?.filter(|_| !self.is_merge_overdue())?,
         };
         let state = self.state_after(&parents).ok()?;
-        let may_join = is_user_of(origin, user) && self.check_acl_in(state, origin).is_ok();
+        let may_join =
+            require_user_of(origin, user).is_ok() && self.check_acl_in(state, origin).is_ok();
         may_join.then(|| self.draft_on(parents, join_of(user)).ok())?
     }
 
@@ -70,32 +68,29 @@ impl LiveRoom {
 }
 
 impl Server {
-    /// Checks the signed join of one of `origin`'s users, saves it here and starts to spread it.
+    /// Checks the signed join, knock or leave of one of `origin`'s users, saves it and spreads it.
     /// It is accepted and durable when this returns. Before it is acknowledged, it also needs
     /// [`save_copies_with_past`](Self::save_copies_with_past).
     ///
     /// `then` reads the room in the same job.
-    pub async fn accept_join<T: Send + 'static>(
+    pub(crate) async fn accept<T: Send + 'static>(
         self: &Arc<Self>,
         room: &RoomHandle,
         origin: &str,
+        change: Change,
         join: &Pdu,
         then: impl FnOnce(&mut LiveRoom, &Pdu) -> Result<T, JobError> + Send + 'static,
     ) -> Result<T, MatrixError> {
-        let membership = json::get(join.content(), "membership");
-        let is_join = join.event_type() == MEMBER && membership == Some(r#""join""#);
-        if !is_join || join.state_key() != Some(join.sender()) || join.room_id() != room.room_id() {
-            return Err(MatrixError::bad_json("that is not a join of this room"));
+        let is_change = membership_of(join).as_deref() == Some(change.as_str());
+        if !is_change || join.state_key() != Some(join.sender()) || join.room_id() != room.room_id()
+        {
+            return Err(MatrixError::bad_json(format!(
+                "that is not a {} of this room",
+                change.as_str()
+            )));
         }
-        if join.origin() != origin {
-            return Err(MatrixError::forbidden("that is not a user of your server"));
-        }
-        let mut verified = join.verify(&self.keyring().keys());
-        if let Err(SignatureError::UnknownKey { server, key_id }) = &verified {
-            self.keyring().obtain_one(server, key_id).await;
-            verified = join.verify(&self.keyring().keys());
-        }
-        verified.map_err(MatrixError::forbidden)?;
+        require_user_of(origin, join.sender())?;
+        self.check_signatures(join).await?;
 
         let (server, handle, join) = (self.clone(), room.clone(), join.clone());
         errors::detached(async move {
@@ -106,7 +101,10 @@ impl Server {
                     Ok(room.insert(&join)?)
                 };
                 if room.rationed(&join, vet_and_insert)? == Inserted::Resolved {
-                    room.note_join();
+                    if change == Change::Join {
+                        room.note_join();
+                    }
+                    room.note_taken(join.id())?;
                 }
                 let outcome = match room.position(&join.id()).map(|at| room.verdict_at(at)) {
                     None => Err(errors::unavailable("the join has to wait")),
@@ -118,11 +116,22 @@ impl Server {
             let (join, outcome, resolved) = handle.run(Priority::Join, insert).await?;
             if !resolved.is_empty() {
                 server.circle(&handle).spread([join.id()]);
+                server.matrix.outbox.ring(&handle);
                 server.announce(handle, Source::Pushed(join.origin().into()), vec![join], resolved);
             }
             outcome
         })
         .await
+    }
+
+    /// Refuses an event that lacks a good signature. Unknown keys are sought first.
+    pub(super) async fn check_signatures(&self, event: &Pdu) -> Result<(), MatrixError> {
+        let mut verified = event.verify(&self.keyring().keys());
+        if let Err(SignatureError::UnknownKey { server, key_id }) = &verified {
+            self.keyring().obtain_one(server, key_id).await;
+            verified = event.verify(&self.keyring().keys());
+        }
+        verified.map_err(MatrixError::forbidden)
     }
 }
 
@@ -133,21 +142,26 @@ pub(super) async fn make_join(
     Signed { origin, is_roomstate, .. }: Signed,
 ) -> Result<Json<Value>, MatrixError> {
     let room = server.room(&room_id)?;
-    let version = room.version().as_str();
-    if !repeated(&query, "ver").any(|supported| supported == version) {
-        let (errcode, message) =
-            ("M_INCOMPATIBLE_ROOM_VERSION", "your server lacks this room's version");
-        return Err(MatrixError::new(StatusCode::BAD_REQUEST, errcode, message)
-            .with("room_version", version));
-    }
+    require_version(&room, &query)?;
     let _turn = room.template_turn()?;
     let is_wide = server.circle(&room).is_wide();
+    let (asker, joiner) = (origin.clone(), user.clone());
     let make = move |room: &mut LiveRoom| {
         let ripe = is_roomstate.then(|| room.ripe_template(&origin, &user, is_wide)).flatten();
         Ok((ripe.map_or_else(|| room.join_template(&origin, &user), Ok)?, room.events_in_use()))
     };
-    let (template, events) = room.run(Priority::Join, make).await?;
-    let mut answer = serde_json::json!({"room_version": version, "event": unhashed(&template)?});
+    let (template, events) = match room.run(Priority::Join, make).await {
+        Ok(made) => made,
+        Err(refused) => {
+            require_user_of(&asker, &joiner)?;
+            let vouched = server.authorise(&room, Change::Join.draft(&joiner), refused).await?;
+            let make =
+                move |it: &mut LiveRoom| Ok((it.template(&asker, vouched)?, it.events_in_use()));
+            room.run(Priority::Join, make).await?
+        }
+    };
+    let mut answer =
+        serde_json::json!({"room_version": room.version(), "event": unhashed(&template)?});
     if is_roomstate {
         answer["events"] = events.into();
         answer["residents"] = server.circle(&room).near_residents(REFERRALS).into();
@@ -155,20 +169,32 @@ pub(super) async fn make_join(
     Ok(Json(answer))
 }
 
-fn is_user_of(origin: &str, user: &str) -> bool {
-    user.starts_with('@') && server_of(user) == Some(origin)
+/// Refuses unless the query's `ver` lists the room's version.
+pub(super) fn require_version(
+    room: &RoomHandle,
+    query: &[(String, String)],
+) -> Result<(), MatrixError> {
+    let version = room.version().as_str();
+    if repeated(query, "ver").any(|supported| supported == version) {
+        return Ok(());
+    }
+    let (errcode, message) =
+        ("M_INCOMPATIBLE_ROOM_VERSION", "your server lacks this room's version");
+    Err(MatrixError::new(StatusCode::BAD_REQUEST, errcode, message).with("room_version", version))
 }
 
-fn join_of(user: &str) -> Draft {
-    Draft {
-        sender: user.into(),
-        event_type: MEMBER.into(),
-        state_key: Some(user.into()),
-        content: r#"{"membership":"join"}"#.into(),
+pub(super) fn require_user_of(origin: &str, user: &str) -> Result<(), MatrixError> {
+    match user.starts_with('@') && server_of(user) == Some(origin) {
+        true => Ok(()),
+        false => Err(MatrixError::forbidden("that is not a user of your server")),
     }
 }
 
-fn unhashed(template: &Pdu) -> Result<Value, MatrixError> {
+fn join_of(user: &str) -> Draft {
+    Change::Join.draft(user)
+}
+
+pub(super) fn unhashed(template: &Pdu) -> Result<Value, MatrixError> {
     let mut event: serde_json::Map<_, _> =
         serde_json::from_str(&template.to_json()).map_err(MatrixError::internal)?;
     event.retain(|field, _| field != "hashes" && field != "signatures");
@@ -188,14 +214,11 @@ pub(super) async fn send_join(
     request: Signed,
 ) -> Result<Response, MatrixError> {
     let room = server.room(&room_id)?;
-    let join = Pdu::parse(&request.body, room.version()).map_err(MatrixError::bad_json)?;
-    if join.id() != id {
-        return Err(MatrixError::invalid_param("the event has another ID than the path says"));
-    }
+    let join = server.countersign(&room, read_event(&request.body, &room, id)?).await?;
     let turn = (!omit_members).then(|| large_turn(&server)).transpose()?;
-    server.accept_join(&room, &request.origin, &join, |_, _| Ok(())).await?;
+    server.accept(&room, &request.origin, Change::Join, &join, |_, _| Ok(())).await?;
     if !request.is_roomstate {
-        outbox::follow(&server, &room, &request.origin, outbox::Share::Everything, id).await?;
+        server.become_gateway(&room, &request.origin, id).await?;
     }
     let json = Bytes::from(join.to_json());
     server.save_copies_with_past(&join).await?;

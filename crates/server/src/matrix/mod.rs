@@ -3,33 +3,39 @@
 mod access;
 mod acl;
 mod archive;
+mod followers;
 mod handshake;
 mod history;
+mod invites;
 mod join;
+mod membership;
 mod outbox;
+mod redactions;
 mod reply;
+mod restricted;
 mod state;
 mod transactions;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use parking_lot::Mutex;
-use roomstate_event::{EventId, Pdu};
-use roomstate_federation::escape;
+use roomstate_event::{EventId, Pdu, json};
+use roomstate_federation::{MatrixError, escape};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::archive::Archive;
 pub(crate) use self::handshake::{Change, Handshake, Proposal, Receipt, all_failed};
-pub(crate) use self::outbox::{joined_through, start};
-use crate::AppState;
+pub(crate) use self::invites::{Invite, Stripped, invited_server};
+use crate::{AppState, Records, Server};
 
 const V1: &str = "/_matrix/federation/v1";
 const V2: &str = "/_matrix/federation/v2";
-const MEMBER: &str = "m.room.member";
+pub(crate) const MEMBER: &str = "m.room.member";
 /// The field in which a join of a restricted room names the member who vouches for it.
 pub(crate) const AUTHORISER: &str = "join_authorised_via_users_server";
 /// Responses that list a whole state or auth chain, which can be hundreds of megabytes.
@@ -38,15 +44,20 @@ const MAX_LARGE_REPLIES: usize = 4;
 /// What all rooms share.
 pub(crate) struct Matrix {
     large_replies: Arc<Semaphore>,
-    followers: Mutex<outbox::Followers>,
+    outbox: outbox::Outbox,
+    pub invites: invites::Invites,
     /// Where the last event that was asked for by its ID alone was found.
     last_room_asked: Mutex<String>,
 }
 
-impl Default for Matrix {
-    fn default() -> Self {
-        let large_replies = Arc::new(Semaphore::new(MAX_LARGE_REPLIES));
-        Self { large_replies, followers: Mutex::default(), last_room_asked: Mutex::default() }
+impl Matrix {
+    pub fn load(records: &Records) -> Result<Self, MatrixError> {
+        Ok(Self {
+            large_replies: Arc::new(Semaphore::new(MAX_LARGE_REPLIES)),
+            outbox: outbox::Outbox::default(),
+            invites: invites::Invites::load(records)?,
+            last_room_asked: Mutex::default(),
+        })
     }
 }
 
@@ -54,6 +65,9 @@ impl Default for Matrix {
 #[derive(Default)]
 pub(crate) struct Cache {
     admitted: access::Admitted,
+    roster: Option<followers::Roster>,
+    redactions: redactions::Redactions,
+    listing: Option<state::Listing>,
     secrecy: access::Secrecy,
     partial_state: Option<Arc<state::PartialState>>,
 }
@@ -62,6 +76,9 @@ pub(crate) fn routes() -> Router<AppState> {
     let v1 = Router::new()
         .route("/version", get(version))
         .route("/make_join/{room_id}/{user_id}", get(join::make_join))
+        .route("/make_knock/{room_id}/{user_id}", get(membership::make_knock))
+        .route("/make_leave/{room_id}/{user_id}", get(membership::make_leave))
+        .route("/send_knock/{room_id}/{event_id}", put(membership::send_knock))
         .route("/send/{transaction_id}", put(transactions::receive))
         .route("/event/{event_id}", get(history::event))
         .route("/backfill/{room_id}", get(history::backfill))
@@ -69,13 +86,29 @@ pub(crate) fn routes() -> Router<AppState> {
         .route("/event_auth/{room_id}/{event_id}", get(state::event_auth))
         .route("/state_ids/{room_id}", get(state::state_ids))
         .route("/state/{room_id}", get(state::state));
-    Router::new()
-        .nest(V1, v1)
-        .route("/_matrix/federation/v2/send_join/{room_id}/{event_id}", put(join::send_join))
+    let v2 = Router::new()
+        .route("/send_join/{room_id}/{event_id}", put(join::send_join))
+        .route("/send_leave/{room_id}/{event_id}", put(membership::send_leave))
+        .route("/invite/{room_id}/{event_id}", put(invites::receive));
+    let ours =
+        Router::new().route("/_roomstate/v1/rooms/{room_id}/followers", post(followers::swap));
+    ours.nest(V1, v1).nest(V2, v2)
+}
+
+pub(crate) fn start(server: &Arc<Server>) {
+    server.spawn(followers::keep_watching(server.clone()));
+    server.spawn(followers::resume(server.clone()));
 }
 
 async fn version() -> Json<Value> {
     Json(json!({"server": {"name": "roomstate", "version": env!("CARGO_PKG_VERSION")}}))
+}
+
+/// The `membership` of a member event.
+fn membership_of(event: &Pdu) -> Option<Cow<'_, str>> {
+    json::get(event.content(), "membership")
+        .filter(|_| event.event_type() == MEMBER)
+        .and_then(json::string)
 }
 
 /// An event ID as a part of a path or a query.

@@ -1,213 +1,272 @@
-//! Transactions to *followers*: servers that speak only Matrix, and so hear no gossip.
+//! Transactions to [followers](super::followers).
 //!
 //! The queue is the room's log itself. A follower is just a place in it, saved with the room.
 
-use std::collections::HashSet;
-use std::sync::Arc;
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use roomstate_event::{EventId, base64};
-use roomstate_federation::MatrixError;
-use serde::{Deserialize, Serialize};
+use parking_lot::Mutex;
+use roomstate_event::{EventId, base64, server_of};
+use roomstate_federation::ClientError;
+use serde::Deserialize;
 use serde_json::value::RawValue;
-use tokio::time::sleep;
+use sha2::{Digest, Sha256};
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
 
-use super::V1;
+use super::followers::{Follower, Share};
 use super::transactions::{MAX_PDUS, Transaction};
+use super::{V1, raw};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Server};
 
-const SHELF: &str = "followers";
-/// In all rooms together.
-const MAX_FOLLOWERS: usize = 4096;
-/// Positions that one job looks through.
-const MAX_SCANNED: usize = 512;
+/// Positions that one job looks through. Only the events that are due are read.
+const MAX_SCANNED: usize = 4096;
+/// Each pause is a quarter longer, and so about a quarter of the time that the follower has been away.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
-const LONGEST_PAUSE: Duration = Duration::from_secs(20);
+const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+/// An idle sender looks at the room this often, in case it has missed the bell.
+const IDLE: Duration = Duration::from_secs(30);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The room IDs and servers that have a task.
-pub(super) type Followers = HashSet<(String, String)>;
-
-/// Which events a follower gets from us.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
-pub(super) enum Share {
-    /// Those of our own users, as from any Matrix server.
-    OwnEvents,
-    /// All: it joined through us, and most roomstate servers will never have heard of it.
-    Everything,
+/// The tasks that send, one for each room and follower.
+#[derive(Default)]
+pub(super) struct Outbox {
+    rooms: Mutex<HashMap<String, Senders>>,
+    lines: Mutex<HashMap<String, Weak<Line>>>,
 }
 
-#[derive(Clone, Copy, Deserialize, Serialize)]
-struct Follower {
-    share: Share,
-    /// The last event that was dealt with. An ID, since damage can change positions.
-    after: EventId,
+/// One room's tasks.
+#[derive(Default)]
+struct Senders {
+    names: HashSet<String>,
+    /// Rings for events that all followers get from us. Most sleep through the others.
+    bell: watch::Sender<()>,
 }
 
-/// Resumes sending to the followers of every room.
-pub(crate) fn start(server: &Arc<Server>) {
-    let resuming = server.clone();
-    server.spawn(async move {
-        for room in resuming.rooms() {
-            let list = |room: &mut LiveRoom| {
-                let mut names = Vec::<String>::new();
-                room.log_mut()
-                    .each(SHELF, |name, _| names.push(String::from_utf8_lossy(name).into()))?;
-                Ok(names)
-            };
-            for name in room.run_admitted(Priority::Bulk, 1, list).await.unwrap_or_default() {
-                resuming.circle(&room).ask_for_ancestors(&name);
-                start_sending(&resuming, &room, &name);
-            }
+/// What all rooms share of one follower.
+#[derive(Default)]
+struct Line {
+    /// Synapse refuses a server's transaction while it works on another.
+    turn: tokio::sync::Mutex<()>,
+    heard_from: Notify,
+}
+
+impl Outbox {
+    /// Says that the room has a new event for all its followers.
+    pub fn ring(&self, room: &RoomHandle) {
+        if let Some(senders) = self.rooms.lock().get(room.room_id()) {
+            senders.bell.send_replace(());
         }
-    });
-}
-
-/// Makes a server a follower from the event `after` on, or widens its share.
-pub(super) async fn follow(
-    server: &Arc<Server>,
-    room: &RoomHandle,
-    name: &str,
-    share: Share,
-    after: EventId,
-) -> Result<(), MatrixError> {
-    if server.matrix.followers.lock().len() >= MAX_FOLLOWERS {
-        tracing::warn!(server = name, "too many Matrix servers follow this one to add another");
-        return Ok(());
     }
-    let follower = name.to_owned();
-    let enrol = move |room: &mut LiveRoom| match load(room, &follower)? {
-        Some(known) if known.share >= share => Ok(()),
-        known => {
-            store(room, &follower, Follower { share, after: known.map_or(after, |it| it.after) })
+
+    /// Ends the pause after a failure, since the server is back.
+    pub fn heard_from(&self, name: &str) {
+        if let Some(line) = self.lines.lock().get(name).and_then(Weak::upgrade) {
+            line.heard_from.notify_waiters();
         }
-    };
-    room.run_admitted(Priority::Live, 1, enrol).await?;
-    start_sending(server, room, name);
-    Ok(())
-}
+    }
 
-/// Takes up sending to the Matrix server that has taken our join.
-pub(crate) async fn joined_through(
-    server: &Arc<Server>,
-    room: &RoomHandle,
-    contact: &str,
-    join: EventId,
-) -> Result<(), MatrixError> {
-    follow(server, room, contact, Share::Everything, join).await
-}
+    pub fn sends_to(&self, room: &RoomHandle, name: &str) -> bool {
+        self.rooms.lock().get(room.room_id()).is_some_and(|it| it.names.contains(name))
+    }
 
-fn start_sending(server: &Arc<Server>, room: &RoomHandle, name: &str) {
-    if server.matrix.followers.lock().insert((room.room_id().into(), name.into())) {
-        server.spawn(keep_sending(server.clone(), room.clone(), name.into()));
+    fn line(&self, name: &str) -> Arc<Line> {
+        let mut lines = self.lines.lock();
+        let line = lines.get(name).and_then(Weak::upgrade).unwrap_or_default();
+        if lines.len() == lines.capacity() {
+            lines.retain(|_, line| line.strong_count() > 0);
+        }
+        lines.insert(name.into(), Arc::downgrade(&line));
+        line
     }
 }
 
-async fn keep_sending(server: Arc<Server>, room: RoomHandle, name: String) {
-    let (mut summary, mut pause, mut after) = (room.watch(), FIRST_PAUSE, None);
-    loop {
-        summary.mark_unchanged();
-        let (own, follower) = (server.clone(), name.clone());
-        let next = room.run(Priority::Live, move |room| next_batch(&own, room, &follower, after));
-        let sent = match next.await {
-            Ok(Next::Gone) => return,
-            Ok(Next::Nothing) => summary.changed().await.is_ok(),
-            Ok(Next::Send(pdus, up_to)) => {
-                let sent = pdus.is_empty() || send(&server, &room, &name, pdus, up_to).await;
-                after = sent.then_some(up_to).or(after);
-                sent
-            }
-            Err(_) => false,
-        };
-        if !sent {
-            sleep(pause).await;
-        }
-        pause = if sent { FIRST_PAUSE } else { (pause * 2).min(LONGEST_PAUSE) };
+/// Starts a follower's task, or wakes it. After a restart, an empty transaction as a `greeting`
+/// tells Synapse that we are back, and it sends what we have missed.
+pub(super) fn start_sending(server: &Arc<Server>, room: &RoomHandle, name: &str, greeting: bool) {
+    let outbox = &server.matrix.outbox;
+    let mut rooms = outbox.rooms.lock();
+    let senders = rooms.entry(room.room_id().into()).or_default();
+    if !senders.names.insert(name.into()) {
+        senders.bell.send_replace(());
+        return;
     }
+    let (line, bell) = (outbox.line(name), senders.bell.subscribe());
+    let sender =
+        Sender { server: server.clone(), room: room.clone(), name: name.into(), line, bell };
+    server.spawn(sender.run(greeting));
+}
+
+struct Sender {
+    server: Arc<Server>,
+    room: RoomHandle,
+    name: String,
+    line: Arc<Line>,
+    bell: watch::Receiver<()>,
+}
+
+/// What the last transaction has achieved.
+#[derive(Clone, Copy)]
+enum Progress {
+    None,
+    DeliveredUpTo(EventId),
+    RunsRoomstate,
 }
 
 enum Next {
     /// These events, which deals with the log up to that one.
     Send(Vec<Box<RawValue>>, EventId),
-    Nothing,
+    LookFurther,
+    Wait(Share),
     /// The follower has left the room, and has been told all that it may know.
     Gone,
 }
 
-/// Saves the progress that `delivered` stands for, and looks at what comes after it.
-fn next_batch(
+impl Sender {
+    async fn run(mut self, greeting: bool) {
+        if greeting {
+            let _ = send_transaction(&self.server, &self.name, Vec::new()).await;
+        }
+        let (mut summary, mut pause, mut progress) =
+            (self.room.watch(), FIRST_PAUSE, Progress::None);
+        loop {
+            summary.mark_unchanged();
+            self.bell.mark_unchanged();
+            let (server, name) = (self.server.clone(), self.name.clone());
+            let look = move |room: &mut LiveRoom| next(&server, room, &name, progress);
+            let Ok(next) = self.room.run(Priority::Live, look).await else {
+                sleep(FIRST_PAUSE).await;
+                continue;
+            };
+            progress = Progress::None;
+            match next {
+                Next::Gone => return,
+                Next::LookFurther => {}
+                Next::Wait(Share::Everything) => drop(summary.changed().await),
+                Next::Wait(Share::OwnEvents) => drop(timeout(IDLE, self.bell.changed()).await),
+                Next::Send(pdus, up_to) => match self.send(pdus, up_to).await {
+                    Some(made) => (progress, pause) = (made, FIRST_PAUSE),
+                    None => {
+                        let woken = self.line.heard_from.notified();
+                        let _ = tokio::join!(timeout(pause, woken), sleep(FIRST_PAUSE));
+                        pause = pause.mul_f64(1.25).min(LONGEST_PAUSE);
+                    }
+                },
+            }
+        }
+    }
+
+    async fn send(&self, pdus: Vec<Box<RawValue>>, up_to: EventId) -> Option<Progress> {
+        let Self { server, room, name, .. } = self;
+        match send_transaction(server, name, pdus).await {
+            Ok(Answer { roomstate: false }) => Some(Progress::DeliveredUpTo(up_to)),
+            Ok(Answer { roomstate: true }) => {
+                server.circle(room).add_contact(name);
+                Some(Progress::RunsRoomstate)
+            }
+            Err(error) => {
+                tracing::info!(room = room.room_id(), server = name, %error, "cannot send a transaction");
+                None
+            }
+        }
+    }
+}
+
+/// Saves the progress, and looks at what comes after it.
+fn next(
     server: &Server,
     room: &mut LiveRoom,
     name: &str,
-    delivered: Option<EventId>,
+    progress: Progress,
 ) -> Result<Next, JobError> {
     room.require_caught_up()?;
-    let mut follower = load(room, name)?;
-    if let (Some(follower), Some(after)) = (&mut follower, delivered)
-        && follower.after != after
-    {
-        follower.after = after;
-        store(room, name, *follower)?;
-    }
-    let start = follower.and_then(|it| room.position(&it.after)).map_or(room.len(), |at| at + 1);
-    let present = room.present_state()?;
-    let done = start == room.len() && !room.has_joined_member(present, name);
-    let welcome = !done && room.check_acl(name).is_ok();
-    let Some(Follower { share, .. }) = follower.filter(|_| welcome) else {
-        room.log_mut().delete(SHELF, name.as_bytes())?;
+    let end = |room: &mut LiveRoom, mistaken| {
         // Inside the job, so that a join right after it finds no task and starts one.
-        server.matrix.followers.lock().remove(&(room.room_id().into(), name.into()));
-        return Ok(Next::Gone);
+        server.matrix.outbox.rooms.lock().get_mut(room.room_id()).map(|it| it.names.remove(name));
+        room.drop_follower(name, mistaken).map(|()| Next::Gone)
     };
+    let Some(mut follower) = room.roster()?.followers.get(name).copied() else {
+        return end(room, false);
+    };
+    match progress {
+        Progress::None => {}
+        Progress::RunsRoomstate => return end(room, true),
+        Progress::DeliveredUpTo(after) => {
+            follower.after = after;
+            room.store_follower(name, follower)?;
+        }
+    }
+    let start =
+        room.position(&follower.after).map_or(room.len().saturating_sub(MAX_SCANNED), |at| at + 1);
+    if start == room.len() {
+        return if room.is_in_room(name)? {
+            Ok(Next::Wait(follower.share))
+        } else {
+            end(room, false)
+        };
+    }
+    let (pdus, after) = batch(room, name, follower.share, start)?;
+    if !pdus.is_empty() {
+        return Ok(Next::Send(pdus, after));
+    }
+    // It is not worth a write: a restart only looks through these events again.
+    room.roster()?.followers.insert(name.into(), Follower { after, ..follower });
+    Ok(Next::LookFurther)
+}
 
-    let (mut pdus, mut last) = (Vec::new(), None);
+/// The events from a position on that are due to a follower, and the last one that was looked at.
+fn batch(
+    room: &mut LiveRoom,
+    name: &str,
+    share: Share,
+    start: usize,
+) -> Result<(Vec<Box<RawValue>>, EventId), JobError> {
+    let (context, present) = (room.context.clone(), room.present_state()?);
+    let is_allowed = room.check_acl_in(present, name).is_ok();
+    let is_joined = room.has_joined_member(present, name);
+    let (mut pdus, mut last) = (Vec::new(), start);
     for position in (start..room.len()).take(MAX_SCANNED) {
-        let event = room.event_at(position)?;
-        last = Some(event.id());
-        let shared = share == Share::Everything || event.origin() == server.name();
-        if shared && event.origin() != name && room.verdict_at(position).is_ok() {
-            let before = room.state_before(&event.id())?;
-            if room.has_joined_member(before, name) {
-                pdus.extend(RawValue::from_string(event.to_json()));
-            }
+        last = position;
+        let origin = server_of(room.sender_at(position)).unwrap_or_default().to_owned();
+        let roster = room.roster()?;
+        let is_due = origin == context.settings.name
+            || roster.taken.contains_key(&position) && origin != name
+            || share == Share::Everything && !roster.followers.contains_key(&origin);
+        if !is_due || !is_allowed || room.verdict_at(position).is_err() {
+            continue;
+        }
+        let id = room.id_at(position);
+        let before = room.state_before(&id)?;
+        if is_joined || room.has_joined_member(before, name) {
+            pdus.extend(room.event_for(name, &id)?.as_ref().map(raw));
         }
         if pdus.len() == MAX_PDUS {
             break;
         }
     }
-    Ok(last.map_or(Next::Nothing, |last| Next::Send(pdus, last)))
+    Ok((pdus, room.id_at(last)))
 }
 
-async fn send(
+/// The answer to a transaction. What became of each event is the receiver's business.
+#[derive(Deserialize)]
+pub(super) struct Answer {
+    #[serde(default)]
+    roomstate: bool,
+}
+
+pub(super) async fn send_transaction(
     server: &Server,
-    room: &RoomHandle,
     name: &str,
     pdus: Vec<Box<RawValue>>,
-    up_to: EventId,
-) -> bool {
+) -> Result<Answer, ClientError> {
     // The receiver drops a transaction whose ID it has seen, so the ID follows from the contents.
-    let id = format!(
-        "{}-{}",
-        base64::encode(&up_to.as_bytes()[..12]).replace(['+', '/'], "_"),
-        pdus.len()
-    );
+    let mut hash = Sha256::new();
+    pdus.iter().for_each(|pdu| hash.update(pdu.get()));
+    let id: [u8; 32] = if pdus.is_empty() { rand::random() } else { hash.finalize().into() };
+    let id = base64::encode(&id[..18]).replace(['+', '/'], "_");
+    let line = server.matrix.outbox.line(name);
+    let _turn = line.turn.lock().await;
     let request = server.client().put(name, format!("{V1}/send/{id}"));
-    let sent = async {
-        request.json(&Transaction::new(server, pdus)).timeout(TIMEOUT).send().await?.bytes().await
-    };
-    let sent = sent.await;
-    if let Err(error) = &sent {
-        tracing::info!(room = room.room_id(), server = name, %error, "cannot send a transaction");
-    }
-    sent.is_ok()
-}
-
-fn load(room: &mut LiveRoom, name: &str) -> Result<Option<Follower>, JobError> {
-    let stored = room.log_mut().get(SHELF, name.as_bytes())?;
-    Ok(stored.and_then(|json| serde_json::from_slice(&json).ok()))
-}
-
-fn store(room: &mut LiveRoom, name: &str, follower: Follower) -> Result<(), JobError> {
-    let json = serde_json::to_vec(&follower).map_err(MatrixError::internal)?;
-    Ok(room.log_mut().put(SHELF, name.as_bytes(), &json)?)
+    request.json(&Transaction::new(server, pdus)).timeout(TIMEOUT).send().await?.json().await
 }

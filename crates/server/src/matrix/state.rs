@@ -2,19 +2,23 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
+use roomstate_certificate::Hash;
 use roomstate_event::EventId;
 use roomstate_federation::{MatrixError, Signed};
-use roomstate_room::StateId;
+use roomstate_room::{Answer, StateId};
 use serde::Deserialize;
 
 use super::reply::{self, Piece, events_json, large_turn};
-use crate::{JobError, LiveRoom, Priority, Server};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Server};
 
 /// A partial state with more text than this is written out anew for each join.
 const MAX_KEPT_BYTES: usize = 4 << 20;
+/// A listing takes 64 bytes or so for each member, so it is not kept for good.
+const LISTING_LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Deserialize)]
 pub(super) struct At {
@@ -48,8 +52,11 @@ async fn list(
     form: fn(Ids) -> Piece,
 ) -> Result<Response, MatrixError> {
     let (room, turn) = (server.room(room_id)?, large_turn(server)?);
-    let (state, chain) =
-        room.run_for(reader, Priority::Bulk, move |it| whole(it, &event_id)).await?;
+    let (Listing { state, chain, hash }, is_new) =
+        room.run_for(reader, Priority::Bulk, move |it| Listing::before(it, &event_id)).await?;
+    if is_new {
+        server.spawn(Listing::forget_later(room.clone(), hash));
+    }
     let pieces = vec![
         Piece::text(format!(r#"{{"{state_field}":["#)),
         form(state),
@@ -78,6 +85,35 @@ pub(super) async fn event_auth(
 
 type Ids = Arc<[EventId]>;
 
+/// The last state that was listed. Synapse asks for a state's IDs and then for its events, and so
+/// does every other server that meets the same gap.
+#[derive(Clone)]
+pub(super) struct Listing {
+    hash: Hash,
+    state: Ids,
+    chain: Ids,
+}
+
+impl Listing {
+    /// Also says whether it had to be made.
+    fn before(room: &mut LiveRoom, event: &EventId) -> Result<(Self, bool), JobError> {
+        let Answer::Resolved(resolved) = room.answer(event)? else { return Err(unknown().into()) };
+        let hash = resolved.state_hash;
+        if let Some(kept) = room.matrix.listing.take().filter(|kept| kept.hash == hash) {
+            return Ok((room.matrix.listing.insert(kept).clone(), false));
+        }
+        let (state, chain) = whole(room, event)?;
+        Ok((room.matrix.listing.insert(Self { hash, state, chain }).clone(), true))
+    }
+
+    async fn forget_later(room: RoomHandle, hash: Hash) {
+        tokio::time::sleep(LISTING_LIFETIME).await;
+        let forget =
+            move |it: &mut LiveRoom| Ok(it.matrix.listing.take_if(|kept| kept.hash == hash));
+        let _ = room.run_admitted(Priority::Bulk, 1, forget).await;
+    }
+}
+
 /// The state before an event and that state's auth chain, which is read off its closure.
 pub(super) fn whole(room: &mut LiveRoom, event: &EventId) -> Result<(Ids, Ids), JobError> {
     let state = state_before(room, event)?;
@@ -85,9 +121,12 @@ pub(super) fn whole(room: &mut LiveRoom, event: &EventId) -> Result<(Ids, Ids), 
 }
 
 fn state_before(room: &mut LiveRoom, event: &EventId) -> Result<StateId, JobError> {
-    let unknown = || MatrixError::not_found("that event is unknown, or not yet resolvable");
     room.position(event).ok_or_else(unknown)?;
     Ok(room.state_before(event)?)
+}
+
+fn unknown() -> MatrixError {
+    MatrixError::not_found("that event is unknown, or not yet resolvable")
 }
 
 /// A state without its members, and its auth chain. One serves every join until the room's

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::outbox::{self, Share};
 use crate::{LiveRoom, Priority, RoomHandle, Server, Source, errors};
 
 pub(super) const MAX_PDUS: usize = 50;
@@ -46,6 +45,8 @@ pub(super) async fn receive(
     if pdus.len() > MAX_PDUS {
         return Err(MatrixError::bad_json(format!("a transaction has at most {MAX_PDUS} events")));
     }
+    server.matrix.outbox.heard_from(&request.origin);
+    server.note_withdrawals(&request.origin, &pdus).await?;
     let mut results = Results::new();
     for (room, events) in by_room(&server, &pdus)?.into_values() {
         results.extend(take_in(&server, &room, &request, events).await?);
@@ -56,7 +57,8 @@ pub(super) async fn receive(
             result.map_or_else(|error| json!({"error": error.message}), |()| json!({})),
         )
     });
-    Ok(Json(json!({"pdus": serde_json::Map::from_iter(results)})))
+    // The last field tells a roomstate server that it has taken us for a follower.
+    Ok(Json(json!({"pdus": serde_json::Map::from_iter(results), "roomstate": true})))
 }
 
 type ByRoom = BTreeMap<String, (RoomHandle, Vec<Pdu>)>;
@@ -97,26 +99,22 @@ async fn take_in(
     if let Err(error) = final_outcome(allowed)? {
         return Ok(events.iter().map(|event| (event.id(), Err(error.clone()))).collect());
     }
+    if !is_roomstate && !server.matrix.outbox.sends_to(room, origin) {
+        server.enrol(room, origin).await?;
+    }
     let outcomes =
         server.submit(Source::Pushed(origin.clone()), Priority::Live, events.clone()).await?;
 
     let (circle, mut results, mut to_copy) = (server.circle(room), Results::new(), Vec::new());
-    let mut resolved = None;
     for (event, outcome) in events.iter().zip(outcomes) {
         let outcome = final_outcome(outcome)?;
         match outcome.as_ref().map(|saved| saved.inserted) {
-            Ok(Some(Inserted::Resolved)) => {
-                circle.spread([event.id()]);
-                resolved = Some(event.id());
-            }
+            Ok(Some(Inserted::Resolved)) => circle.spread([event.id()]),
             Ok(Some(Inserted::Waiting) | None) => circle.ask_for_ancestors(origin),
             Ok(Some(Inserted::Duplicate)) | Err(_) => {}
         }
         to_copy.extend(outcome.is_ok().then(|| event.to_json().into()));
         results.insert(event.id(), outcome.map(drop));
-    }
-    if let Some(since) = resolved.filter(|_| !is_roomstate) {
-        outbox::follow(server, room, origin, Share::OwnEvents, since).await?;
     }
     server.save_copies(&to_copy).await?;
     Ok(results)

@@ -85,6 +85,11 @@ impl Circle {
         self.contacts.lock().near(count)
     }
 
+    /// Some servers that hold the room, even if they have only just turned up.
+    pub(crate) fn acquaintances(&self, count: usize) -> Vec<String> {
+        self.contacts.lock().hopeful(count)
+    }
+
     /// Whether gossip takes a noticeable time to reach the room's servers.
     pub fn is_wide(&self) -> bool {
         self.contacts.lock().are_widespread()

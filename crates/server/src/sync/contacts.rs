@@ -207,7 +207,14 @@ impl Contacts {
         answering.map(|(name, _)| name.clone()).choose_multiple(&mut rand::rng(), count)
     }
 
-    /// Some of the nearest of those. They are the likeliest to have the same events as we do.
+    /// The same, made up to the count with those that have not been asked yet.
+    pub fn hopeful(&self, count: usize) -> Vec<String> {
+        let untried = self.0.iter().filter(|(_, it)| it.outcome.is_none());
+        let untried = untried.map(|(name, _)| name.clone());
+        self.answering(count).into_iter().chain(untried).take(count).collect()
+    }
+
+    /// Some of the nearest of those that answered. They are the likeliest to have the same events as we do.
     pub fn near(&self, count: usize) -> Vec<String> {
         let mut names = self.answering(MAX_CONTACTS);
         names.sort_by_key(|name| self.0[name].round_trip.unwrap_or(Duration::MAX));

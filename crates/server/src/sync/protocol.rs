@@ -64,6 +64,9 @@ pub struct Heads {
     /// A digest of the waiting events that it keeps for its operator and its peers.
     #[serde(default)]
     pub waiting: u32,
+    /// A digest of the servers in the room that it knows to speak only Matrix.
+    #[serde(default)]
+    pub followers: u32,
     /// Other servers that hold the room.
     pub contacts: Vec<String>,
 }
@@ -244,7 +247,8 @@ async fn serve_heads(
             let caught_up = room.require_caught_up().is_ok();
             let has_news = query.newest.is_some_and(|id| room.position(&id).is_none());
             let waiting = if is_peer { room.waiting_digest() } else { 0 };
-            Ok((Heads { heads, caught_up, log: room.tally(), waiting, contacts }, has_news))
+            let (log, followers) = (room.tally(), room.followers_digest()?);
+            Ok((Heads { heads, caught_up, log, waiting, followers, contacts }, has_news))
         })
         .await?;
     if query.newest.is_some() {

@@ -92,6 +92,9 @@ pub(super) async fn visit(
         };
         let _ = circle.room.run(Priority::Live, end).await;
     }
+    if matches!(outcome, Outcome::Level { .. }) {
+        server.compare_followers(&circle.room, &visit.name, pull.theirs.followers).await;
+    }
     let far_ahead = pull.inserted > NEARBY;
     if far_ahead {
         let (events, took_ms) = (pull.inserted, pull.began.elapsed().as_millis() as u64);

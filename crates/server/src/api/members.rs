@@ -1,0 +1,93 @@
+//! Memberships of this server's users, in rooms that it holds and in those that it does not.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, State};
+use roomstate_federation::MatrixError;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+use utoipa::ToSchema;
+
+use super::rooms::Sent;
+use super::{Error, json_body};
+use crate::matrix::{Change, Invite, MEMBER};
+use crate::{Draft, Server};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ChangeMembership {
+    /// Whose membership changes.
+    user_id: String,
+    /// "join", "leave", "invite", "ban" or "knock".
+    membership: String,
+    /// The user of this server who changes it, by default `user_id`.
+    sender: Option<String>,
+    reason: Option<String>,
+    displayname: Option<String>,
+    /// Servers in the room, of which one is to take the user's own knock, leave or join.
+    #[serde(default)]
+    via: Vec<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct InviteList {
+    invites: Vec<Invite>,
+}
+
+/// Join, leave, knock, invite, kick or ban
+///
+/// In a room that this server holds, it is short for sending an `m.room.member` event. With `via`,
+/// another server takes the event. That is how to knock on a room that is not held, to come back to
+/// one that this server has left, and to join a restricted room where no user of ours may invite.
+/// To decline an invite, leave: `via` is then the inviting server by default.
+#[utoipa::path(
+    post,
+    path = "/_roomstate/v1/rooms/{room_id}/membership",
+    params(("room_id" = String, Path)),
+    request_body = ChangeMembership,
+    responses(
+        (status = 200, body = Sent),
+        (status = 403, description = "The rules forbid it", body = Error),
+        (status = 502, description = "The invited user's server, or all in `via`, cannot be reached", body = Error)
+    )
+)]
+pub(super) async fn change(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    body: Body,
+) -> Result<Json<Sent>, MatrixError> {
+    let ChangeMembership { user_id, membership, sender, reason, displayname, mut via } =
+        json_body(body).await?;
+    let sender = sender.unwrap_or_else(|| user_id.clone());
+    let own_change = Change::named(&membership).filter(|_| sender == user_id);
+    let fields =
+        [("membership", Some(membership)), ("reason", reason), ("displayname", displayname)];
+    let content: Map<_, _> =
+        fields.into_iter().filter_map(|(name, it)| Some((name.into(), it?.into()))).collect();
+    if via.is_empty() && own_change == Some(Change::Leave) {
+        via = server.matrix.invites.inviters(&room_id, &user_id);
+    }
+    if via.is_empty() {
+        let (event_type, content) = (MEMBER.into(), Value::Object(content).to_string());
+        let draft = Draft { sender, event_type, state_key: Some(user_id), content };
+        return Sent::of(&server.send(&server.room(&room_id)?, draft).await?, Vec::new());
+    }
+    let change = own_change.ok_or_else(|| {
+        MatrixError::invalid_param(
+            "only a user's own join, knock or leave can go `via` another server",
+        )
+    })?;
+    let (event, room_state) =
+        server.change_through(&via, &room_id, &user_id, change, content).await?;
+    Sent::of(&event, room_state)
+}
+
+/// The invites from other servers that this server's users have not answered
+///
+/// To accept one, join through the sender's server. To decline it, leave.
+#[utoipa::path(get, path = "/_roomstate/v1/invites", responses((status = 200, body = InviteList)))]
+pub(super) async fn invites(State(server): State<Arc<Server>>) -> Json<InviteList> {
+    Json(InviteList { invites: server.matrix.invites.all() })
+}

@@ -1,0 +1,340 @@
+//! *Followers*: the servers in a room that speak only Matrix, and so hear no gossip.
+//!
+//! Nothing in an event says what its server runs, and asking thousands of servers would cost what
+//! gossip saves. So a server counts as a follower once some roomstate server has met it, or its
+//! events, on Matrix's own API. Residents tell one another. A mistake costs one transaction, whose
+//! answer says that it comes from roomstate.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::{Path, State};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use roomstate_event::{EventId, server_of};
+use roomstate_federation::{MatrixError, ServerName, Signed};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use tokio::sync::broadcast::error::RecvError;
+use tokio::time::timeout;
+
+use super::outbox;
+use crate::sync::{self, room_path};
+use crate::{Arrival, JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
+
+const SHELF: &str = "followers";
+const TAKEN_SHELF: &str = "taken";
+/// In one room.
+const MAX_FOLLOWERS: usize = 4096;
+const MAX_TAKEN: usize = 4096;
+/// A follower that we learn of late gets what is due to it among this many of the newest events.
+const LOOK_BACK: usize = 1024;
+/// How long a list that we have read is not asked for again, if ours still differs.
+const LIST_MEMORY: Duration = Duration::from_secs(10);
+/// How many residents are told of a new follower at once. Its join is answered when one has heard.
+const TOLD_AT_ONCE: usize = 3;
+const TELLING_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Which events a follower gets from us.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+pub(super) enum Share {
+    /// Those of our own users and the memberships that we took for others, as from any server.
+    OwnEvents,
+    /// Those of all roomstate servers, since one of us joined through the other. So it also gets
+    /// the events of servers that have yet to hear of it, or that went down before they could send.
+    Everything,
+}
+
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub(super) struct Follower {
+    pub share: Share,
+    /// The last event that was dealt with. An ID, since damage can change positions.
+    pub after: EventId,
+}
+
+/// One room's followers. It is read from the room's file when it is first needed.
+#[derive(Default)]
+pub(super) struct Roster {
+    pub followers: BTreeMap<String, Follower>,
+    /// By position, the newest memberships that other servers have handed to us.
+    pub taken: BTreeMap<usize, EventId>,
+    /// Servers that were taken for followers, and have turned out to run roomstate.
+    mistaken: HashSet<String>,
+    lists_read: HashMap<u32, Instant>,
+    digest: u32,
+}
+
+impl LiveRoom {
+    pub(super) fn roster(&mut self) -> Result<&mut Roster, JobError> {
+        let roster = match self.matrix.roster.take() {
+            Some(roster) => roster,
+            None => self.read_roster()?,
+        };
+        Ok(self.matrix.roster.insert(roster))
+    }
+
+    fn read_roster(&mut self) -> Result<Roster, JobError> {
+        let (mut roster, mut taken) = (Roster::default(), Vec::new());
+        self.log_mut().each(SHELF, |name, json| {
+            if let Ok(follower) = serde_json::from_slice(json) {
+                roster.followers.insert(String::from_utf8_lossy(name).into(), follower);
+                roster.digest ^= digest_of(name);
+            }
+        })?;
+        self.log_mut()
+            .each(TAKEN_SHELF, |id, _| taken.extend(id.try_into().map(EventId::from_bytes)))?;
+        roster.taken.extend(taken.into_iter().filter_map(|id| Some((self.position(&id)?, id))));
+        Ok(roster)
+    }
+
+    /// Stands for the followers' names, and is 0 if there are none.
+    pub(crate) fn followers_digest(&mut self) -> Result<u32, JobError> {
+        Ok(self.roster()?.digest)
+    }
+
+    /// Notes that it is up to us to pass on this membership of another server's user.
+    pub(super) fn note_taken(&mut self, id: EventId) -> Result<(), JobError> {
+        let Some(position) = self.position(&id) else { return Ok(()) };
+        let Roster { followers, taken, .. } = self.roster()?;
+        if followers.is_empty() {
+            return Ok(());
+        }
+        taken.insert(position, id);
+        if let Some((_, oldest)) = (taken.len() > MAX_TAKEN).then(|| taken.pop_first()).flatten() {
+            self.log_mut().delete(TAKEN_SHELF, oldest.as_bytes())?;
+        }
+        Ok(self.log_mut().put(TAKEN_SHELF, id.as_bytes(), &[])?)
+    }
+
+    pub(super) fn store_follower(&mut self, name: &str, it: Follower) -> Result<(), JobError> {
+        let roster = self.roster()?;
+        if roster.followers.insert(name.into(), it).is_none() {
+            roster.digest ^= digest_of(name.as_bytes());
+            roster.mistaken.remove(name);
+        }
+        let json = serde_json::to_vec(&it).map_err(MatrixError::internal)?;
+        Ok(self.log_mut().put(SHELF, name.as_bytes(), &json)?)
+    }
+
+    pub(super) fn drop_follower(&mut self, name: &str, mistaken: bool) -> Result<(), JobError> {
+        let roster = self.roster()?;
+        if roster.followers.remove(name).is_some() {
+            roster.digest ^= digest_of(name.as_bytes());
+        }
+        roster.mistaken.extend(mistaken.then(|| name.to_owned()));
+        Ok(self.log_mut().delete(SHELF, name.as_bytes())?)
+    }
+
+    fn follower_names(&mut self) -> Result<Vec<String>, JobError> {
+        Ok(self.roster()?.followers.keys().cloned().collect())
+    }
+
+    /// Makes followers of those servers that have a joined user, and returns the new ones.
+    fn enrol(&mut self, mut names: Vec<String>, hearsay: bool) -> Result<Vec<String>, JobError> {
+        let (context, roster) = (self.context.clone(), self.roster()?);
+        let places = MAX_FOLLOWERS.saturating_sub(roster.followers.len());
+        names.retain(|name| {
+            let runs_roomstate =
+                roster.mistaken.contains(name) || context.peers.is_configured(name);
+            let is_known = roster.followers.contains_key(name) || hearsay && runs_roomstate;
+            !is_known && *name != context.settings.name && ServerName::parse(name).is_some()
+        });
+        let mut enrolled = Vec::new();
+        for name in BTreeSet::from_iter(names) {
+            let present = self.present_state()?;
+            let joins = self.joins_of(present, &name);
+            let first = joins.iter().filter_map(|id| self.position(id)).min();
+            let Some(first) = first.filter(|_| enrolled.len() < places) else { continue };
+            let after = self.id_at(first.max(self.len().saturating_sub(LOOK_BACK)));
+            self.store_follower(&name, Follower { share: Share::OwnEvents, after })?;
+            enrolled.push(name);
+        }
+        Ok(enrolled)
+    }
+}
+
+fn digest_of(name: &[u8]) -> u32 {
+    let [a, b, c, d, ..]: [u8; 32] = Sha256::digest(name).into();
+    u32::from_le_bytes([a, b, c, d])
+}
+
+impl Server {
+    /// Says that `name` speaks only Matrix, and that one of us has joined through the other.
+    pub(crate) async fn become_gateway(
+        self: &Arc<Self>,
+        room: &RoomHandle,
+        name: &str,
+        join: EventId,
+    ) -> Result<(), MatrixError> {
+        let follower = name.to_owned();
+        let enrol = move |room: &mut LiveRoom| {
+            let followers = &room.roster()?.followers;
+            let known = followers.get(&follower).map(|it| it.after);
+            if known.is_some() || followers.len() < MAX_FOLLOWERS {
+                let after = known.unwrap_or(join);
+                room.store_follower(&follower, Follower { share: Share::Everything, after })?;
+            }
+            Ok(vec![follower])
+        };
+        self.follow_with(room, enrol).await?;
+        // If we go down right after the join, they must know whom to send to.
+        let mut telling = FuturesUnordered::new();
+        for resident in self.circle(room).acquaintances(TOLD_AT_ONCE) {
+            let (server, room) = (self.clone(), room.clone());
+            let tell = async move { server.swap_followers(&room, &resident, Some(join)).await };
+            telling.push(tokio::spawn(tell));
+        }
+        while telling.next().await.is_some_and(|told| !matches!(told, Ok(Some(())))) {}
+        Ok(())
+    }
+
+    /// Says that we have got the room from Matrix servers, so that any server in it may be one.
+    pub(crate) async fn enrol_everyone(
+        self: &Arc<Self>,
+        room: &RoomHandle,
+    ) -> Result<(), MatrixError> {
+        let enrol = |room: &mut LiveRoom| {
+            let present = room.present_state()?;
+            let names = room.joined_servers(present);
+            room.enrol(names, true)
+        };
+        self.follow_with(room, enrol).await
+    }
+
+    /// Says that a request has shown `name` to speak only Matrix.
+    pub(super) async fn enrol(
+        self: &Arc<Self>,
+        room: &RoomHandle,
+        name: &str,
+    ) -> Result<(), MatrixError> {
+        let names = vec![name.to_owned()];
+        self.follow_with(room, move |room| room.enrol(names, false)).await
+    }
+
+    /// Swaps lists with a resident whose digest is this, unless there is nothing to learn.
+    pub(crate) async fn compare_followers(
+        self: &Arc<Self>,
+        room: &RoomHandle,
+        peer: &str,
+        theirs: u32,
+    ) {
+        let is_news = move |room: &mut LiveRoom| {
+            let Roster { lists_read, digest, .. } = room.roster()?;
+            lists_read.retain(|_, at| at.elapsed() < LIST_MEMORY);
+            let is_news = theirs != *digest && !lists_read.contains_key(&theirs);
+            lists_read.entry(theirs).or_insert_with(Instant::now);
+            Ok(is_news)
+        };
+        if theirs != 0 && room.run(Priority::Live, is_news).await.unwrap_or(false) {
+            self.swap_followers(room, peer, None).await;
+        }
+    }
+
+    async fn swap_followers(
+        self: &Arc<Self>,
+        room: &RoomHandle,
+        peer: &str,
+        after: Option<EventId>,
+    ) -> Option<()> {
+        let followers = room.run(Priority::Live, LiveRoom::follower_names).await.ok()?;
+        let request = self.client().post(peer, room_path(room.room_id(), "followers"));
+        let response =
+            request.json(&List { followers, after }).timeout(TELLING_TIMEOUT).send().await.ok()?;
+        self.hear_of(room, response.json().await.ok()?).await.ok()
+    }
+
+    async fn hear_of(
+        self: &Arc<Self>,
+        room: &RoomHandle,
+        mut names: Vec<String>,
+    ) -> Result<(), MatrixError> {
+        names.truncate(MAX_FOLLOWERS);
+        self.follow_with(room, move |room| room.enrol(names, true)).await
+    }
+
+    /// Runs a job that names followers, and sees to it that each is being sent to.
+    async fn follow_with(
+        self: &Arc<Self>,
+        room: &RoomHandle,
+        job: impl FnOnce(&mut LiveRoom) -> Result<Vec<String>, JobError> + Send + 'static,
+    ) -> Result<(), MatrixError> {
+        let (server, room) = (self.clone(), room.clone());
+        errors::detached(async move {
+            for name in room.run_admitted(Priority::Live, 1, job).await? {
+                outbox::start_sending(&server, &room, &name, false);
+            }
+            Ok(())
+        })
+        .await
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+struct List {
+    followers: Vec<String>,
+    /// The join of the newest, which may still be on its way.
+    after: Option<EventId>,
+}
+
+/// Takes a resident's list, and answers with ours.
+pub(super) async fn swap(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    request: Signed,
+) -> Result<Json<Vec<String>>, MatrixError> {
+    let room = server.room(&room_id)?;
+    let List { followers, after } = request.json()?;
+    let ours = room.run_for(&request.origin, Priority::Live, LiveRoom::follower_names).await?;
+    if let Some(join) = after {
+        server.circle(&room).heard_from(&request.origin, true);
+        let arrival = timeout(TELLING_TIMEOUT, sync::resolved(&room, &mut vec![join])).await;
+        arrival.map_err(|_| errors::unavailable("that join has not come yet"))??;
+    }
+    server.hear_of(&room, followers).await?;
+    Ok(Json(ours))
+}
+
+/// Resumes sending to the followers of every room.
+pub(super) async fn resume(server: Arc<Server>) {
+    for room in server.rooms() {
+        let list = |room: &mut LiveRoom| Ok(room.roster()?.followers.clone());
+        for (name, follower) in room.run_admitted(Priority::Bulk, 1, list).await.unwrap_or_default()
+        {
+            let is_gateway = follower.share == Share::Everything;
+            if is_gateway || room.summary().waiting > 0 {
+                server.circle(&room).ask_for_ancestors(&name);
+            }
+            outbox::start_sending(&server, &room, &name, is_gateway);
+        }
+    }
+}
+
+/// Wakes the senders for our own events, and enrols the servers whose events followers bring.
+pub(super) async fn keep_watching(server: Arc<Server>) {
+    let mut arrivals = server.arrivals();
+    loop {
+        match arrivals.recv().await {
+            Ok(Arrival { room, source: Source::Operator, .. }) => server.matrix.outbox.ring(&room),
+            Ok(Arrival {
+                room,
+                source: Source::Pushed(from) | Source::Fetched(from),
+                resolved,
+                ..
+            }) if !resolved.is_empty() && server.matrix.outbox.sends_to(&room, &from) => {
+                let enrol = move |room: &mut LiveRoom| {
+                    let positions = resolved.start..resolved.end.min(room.len());
+                    let origins = positions.filter_map(|at| server_of(room.sender_at(at)));
+                    let origins =
+                        BTreeSet::from_iter(origins).into_iter().map(Into::into).collect();
+                    room.enrol(origins, true)
+                };
+                let enrolling = server.clone();
+                server.spawn(async move { drop(enrolling.follow_with(&room, enrol).await) });
+            }
+            Ok(_) | Err(RecvError::Lagged(_)) => {}
+            Err(RecvError::Closed) => return,
+        }
+    }
+}

@@ -1,0 +1,280 @@
+//! Invites between servers. The invited user's server signs the event too, and keeps a note of it,
+//! since it may know nothing else of the room.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use parking_lot::Mutex;
+use roomstate_event::{EventId, Pdu, RoomVersion, json, server_of};
+use roomstate_federation::{ClientError, MatrixError, Signed, escape, now_ms};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_json::{Map, Value};
+use utoipa::ToSchema;
+
+use super::handshake::countersigned;
+use super::outbox::send_transaction;
+use super::{MEMBER, V2, all_failed, escaped, membership_of, raw};
+use crate::{Draft, JobError, LiveRoom, Priority, Records, RoomHandle, Server, Source, errors};
+
+const SHELF: &str = "invites";
+/// Past this, the oldest is forgotten.
+const MAX_INVITES: usize = 4096;
+/// Past this, a server's invites are refused.
+const MAX_FROM_ONE_SERVER: usize = 256;
+const MAX_PREVIEW_BYTES: usize = 8 << 10;
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// The pauses before each try at telling a server that an invite no longer stands.
+const WITHDRAWAL_PAUSES_S: [u64; 4] = [0, 2, 10, 60];
+
+/// An invite of one of this server's users that has not been answered.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub(crate) struct Invite {
+    room_id: String,
+    #[schema(value_type = String)]
+    room_version: RoomVersion,
+    user_id: String,
+    /// Who invites. That user's server is the one to join or decline through.
+    sender: String,
+    #[schema(value_type = String)]
+    event_id: EventId,
+    received_ts: i64,
+    /// What the sender's server says about the room. None of it is verified.
+    room_state: Vec<Stripped>,
+}
+
+/// A state event without its place in the room.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub(crate) struct Stripped {
+    #[serde(rename = "type")]
+    event_type: String,
+    state_key: String,
+    sender: String,
+    #[schema(value_type = Object)]
+    content: Map<String, Value>,
+}
+
+/// The room, the user and the inviting server. Any server can claim to invite to any room, so
+/// one's invite must not replace another's.
+type Key = [String; 3];
+
+/// The open invites.
+pub(crate) struct Invites(Mutex<BTreeMap<Key, Invite>>);
+
+impl Invite {
+    fn key(&self) -> Key {
+        [&self.room_id, &self.user_id, server_of(&self.sender).unwrap_or_default()].map(Into::into)
+    }
+}
+
+impl Invites {
+    pub fn load(records: &Records) -> Result<Self, MatrixError> {
+        let mut stored = Vec::<Invite>::new();
+        records
+            .transact(|it| it.each(SHELF, |_, json| stored.extend(serde_json::from_slice(json))))?;
+        Ok(Self(Mutex::new(stored.into_iter().map(|it| (it.key(), it)).collect())))
+    }
+
+    pub fn all(&self) -> Vec<Invite> {
+        self.0.lock().values().cloned().collect()
+    }
+
+    /// The servers that have invited a user to a room.
+    pub fn inviters(&self, room_id: &str, user: &str) -> Vec<String> {
+        let (invites, first) = (self.0.lock(), [room_id, user, ""].map(String::from));
+        let keys = invites.range(first..).map(|(key, _)| key);
+        keys.take_while(|key| key[0] == room_id && key[1] == user).map(|it| it[2].clone()).collect()
+    }
+}
+
+/// The content of `PUT invite`, and of its answer.
+#[derive(Deserialize, Serialize)]
+pub(super) struct Envelope {
+    event: Box<RawValue>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    room_version: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    invite_room_state: Vec<Box<RawValue>>,
+}
+
+pub(super) async fn receive(
+    State(server): State<Arc<Server>>,
+    Path((room_id, id)): Path<(String, EventId)>,
+    request: Signed,
+) -> Result<Json<Envelope>, MatrixError> {
+    let Envelope { event, room_version, invite_room_state } = request.json()?;
+    let version =
+        RoomVersion::ALL.into_iter().find(|it| Some(it.as_str()) == room_version.as_deref());
+    let version = version.ok_or_else(|| {
+        let message = "this server has only room versions 10, 11 and 12";
+        MatrixError::new(StatusCode::BAD_REQUEST, "M_INCOMPATIBLE_ROOM_VERSION", message)
+            .with("room_version", room_version)
+    })?;
+    let event = Pdu::parse(event.get().as_bytes(), version).map_err(MatrixError::bad_json)?;
+    let user =
+        event.state_key().filter(|it| it.starts_with('@') && server_of(it) == Some(server.name()));
+    let is_invite = membership_of(&event).as_deref() == Some("invite") && event.is_whole();
+    let Some(user) = user.filter(|_| is_invite && (event.room_id(), event.id()) == (&room_id, id))
+    else {
+        return Err(MatrixError::invalid_param("that is not this invite of one of our users"));
+    };
+    if event.origin() != request.origin || event.origin() == server.name() {
+        return Err(MatrixError::forbidden("that is not a user of your server"));
+    }
+    if let Some(room) = server.rooms.get(&room_id) {
+        let origin = request.origin.clone();
+        room.run(Priority::Live, move |room| room.check_acl(&origin)).await?;
+    }
+    server.check_signatures(&event).await?;
+    let invite = Invite {
+        room_id,
+        room_version: version,
+        user_id: user.into(),
+        sender: event.sender().into(),
+        event_id: id,
+        received_ts: now_ms(),
+        room_state: stripped(&invite_room_state),
+    };
+    server.keep_invite(invite).await?;
+    let event = raw(&event.sign(server.signing_key()));
+    Ok(Json(Envelope { event, room_version: None, invite_room_state: Vec::new() }))
+}
+
+/// As many of these events as there is room for.
+pub(crate) fn stripped(events: &[Box<RawValue>]) -> Vec<Stripped> {
+    let mut bytes_left = MAX_PREVIEW_BYTES;
+    let fits = |event: &Stripped| {
+        let bytes = serde_json::to_vec(event).map_or(usize::MAX, |json| json.len());
+        bytes_left.checked_sub(bytes).map(|left| bytes_left = left).is_some()
+    };
+    events.iter().filter_map(|json| serde_json::from_str(json.get()).ok()).filter(fits).collect()
+}
+
+impl Server {
+    async fn keep_invite(&self, invite: Invite) -> Result<(), MatrixError> {
+        let (key, json) =
+            (invite.key(), serde_json::to_vec(&invite).map_err(MatrixError::internal)?);
+        let oldest = {
+            let mut invites = self.matrix.invites.0.lock();
+            let others = invites.keys().filter(|other| other[2] == key[2] && **other != key);
+            if others.count() >= MAX_FROM_ONE_SERVER {
+                return Err(errors::overloaded("too many of your server's invites are unanswered"));
+            }
+            invites.insert(key.clone(), invite);
+            let all = invites.values().filter(|_| invites.len() > MAX_INVITES);
+            all.min_by_key(|it| it.received_ts).map(Invite::key)
+        };
+        self.records().run(move |it| it.put(SHELF, key.join("\n").as_bytes(), &json)).await?;
+        self.forget(Vec::from_iter(oldest)).await
+    }
+
+    /// Says that a user has answered all invites to a room.
+    pub(crate) async fn close_invites(&self, room_id: &str, user: &str) -> Result<(), MatrixError> {
+        let inviters = self.matrix.invites.inviters(room_id, user).into_iter();
+        self.forget(inviters.map(|name| [room_id.into(), user.into(), name]).collect()).await
+    }
+
+    /// Forgets the invites from `origin` that the events of its transaction take back.
+    pub(super) async fn note_withdrawals(
+        &self,
+        origin: &str,
+        pdus: &[Box<RawValue>],
+    ) -> Result<(), MatrixError> {
+        let withdrawn = pdus.iter().filter_map(|pdu| {
+            let event = json::canonical(pdu.get().as_bytes()).ok()?;
+            let text = |object, field| json::get(object, field).and_then(json::string);
+            let membership = text(json::get(&event, "content")?, "membership")?;
+            let key =
+                [text(&event, "room_id")?.into(), text(&event, "state_key")?.into(), origin.into()];
+            // An old leave, which comes late, does not cite the invite.
+            let invite = self.matrix.invites.0.lock().get(&key)?.event_id.to_string();
+            let cites = json::get(&event, "auth_events")?.contains(&invite);
+            (cites && matches!(&*membership, "leave" | "ban")).then_some(key)
+        });
+        if self.matrix.invites.0.lock().is_empty() {
+            return Ok(());
+        }
+        self.forget(withdrawn.collect()).await
+    }
+
+    async fn forget(&self, keys: Vec<Key>) -> Result<(), MatrixError> {
+        for key in keys {
+            self.matrix.invites.0.lock().remove(&key);
+            self.records().run(move |it| it.delete(SHELF, key.join("\n").as_bytes())).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes an invite of another server's user, and saves it once that server has signed it too.
+    pub(crate) async fn invite(
+        self: &Arc<Self>,
+        room: &RoomHandle,
+        draft: Draft,
+        invited: &str,
+    ) -> Result<Pdu, MatrixError> {
+        let key = self.signing_key().clone();
+        let make = move |room: &mut LiveRoom| {
+            if let Some(event) = crate::author::already_sent(room, &draft)? {
+                return Ok((event, None));
+            }
+            let event = room.draft(draft)?.sign(&key);
+            let before = room.state_after(event.prev_events())?;
+            let preview = room.preview(before, Some(event.sender()))?;
+            Ok((event, Some(preview)))
+        };
+        let (event, preview) = room.run(Priority::Live, make).await?;
+        let Some(invite_room_state) = preview else { return Ok(event) };
+        let deliver = async {
+            let path = format!("{V2}/invite/{}/{}", escape(room.room_id()), escaped(&event.id()));
+            let room_version = Some(room.version().as_str().into());
+            let envelope = Envelope { event: raw(&event), room_version, invite_room_state };
+            let request = self.client().put(invited, path).json(&envelope).timeout(TIMEOUT);
+            let answer: Envelope = request.send().await?.json().await?;
+            countersigned(self, invited, &event, Some(&answer.event)).await
+        };
+        let refused = |error: ClientError| all_failed("the invite", &[(invited, error)]);
+        let event = deliver.await.map_err(refused)?;
+        let outcomes = self.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
+        outcomes.into_iter().try_for_each(|outcome| outcome.map(drop)).map(|()| event)
+    }
+
+    /// If this event of ours ends another server's invite or knock, tells that server, which need
+    /// not be in the room.
+    pub(crate) fn tell_of_withdrawal(self: &Arc<Self>, room: &RoomHandle, event: &Pdu) {
+        let is_removal = matches!(membership_of(event).as_deref(), Some("leave" | "ban"));
+        let target = event.state_key().and_then(server_of).filter(|name| *name != self.name());
+        let Some(name) = target.filter(|_| is_removal).map(String::from) else { return };
+        let (server, room, event) = (self.clone(), room.clone(), event.clone());
+        self.spawn(async move {
+            let pdus = vec![raw(&event)];
+            let was_pending = room.run(Priority::Live, move |room| was_pending(room, &event));
+            if !was_pending.await.unwrap_or(false) {
+                return;
+            }
+            for pause in WITHDRAWAL_PAUSES_S {
+                tokio::time::sleep(Duration::from_secs(pause)).await;
+                if send_transaction(&server, &name, pdus.clone()).await.is_ok() {
+                    return;
+                }
+            }
+        });
+    }
+}
+
+fn was_pending(room: &mut LiveRoom, removal: &Pdu) -> Result<bool, JobError> {
+    let before = room.state_before(&removal.id())?;
+    let membership = room.membership(before, removal.state_key().unwrap_or_default())?;
+    Ok(matches!(membership.as_deref(), Some("invite" | "knock")))
+}
+
+/// The other server whose user a draft invites.
+pub(crate) fn invited_server<'a>(draft: &'a Draft, own_name: &str) -> Option<&'a str> {
+    let user = draft.state_key.as_deref().filter(|_| draft.event_type == MEMBER)?;
+    let server = server_of(user).filter(|name| *name != own_name)?;
+    let content = json::canonical(draft.content.as_bytes()).ok()?;
+    (json::get(&content, "membership") == Some(r#""invite""#)).then_some(server)
+}
