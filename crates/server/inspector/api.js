@@ -2,6 +2,7 @@
 
 // It is never a cookie, which other pages could make the browser send, and never in an address.
 const TOKEN = "roomstate-token";
+const MOST_RETRIES = 3;
 
 export function setToken(token) {
   sessionStorage.setItem(TOKEN, token);
@@ -14,7 +15,12 @@ export function hasToken() {
 /** The answer's text. An error has the `status`, and the `body` in Matrix's shape. */
 export async function getText(path, parameters, signal) {
   const headers = hasToken() ? { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {};
-  const response = await fetch(`_roomstate/v1/${path}?${query(parameters)}`, { headers, signal });
+  const ask = () => fetch(`_roomstate/v1/${path}?${query(parameters)}`, { headers, signal });
+  let response = await ask();
+  for (let retries = 0; response.status === 429 && retries < MOST_RETRIES; retries++) {
+    await new Promise((resume) => setTimeout(resume, 1000 * response.headers.get("retry-after")));
+    response = await ask();
+  }
   if (response.ok) return response.text();
   const body = await response.json().catch(() => ({}));
   const message = body.error ?? `the server answers ${response.status}`;

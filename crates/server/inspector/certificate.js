@@ -1,7 +1,7 @@
 // The certificate for the state before an event: what it rests on, and how to check it.
 
 import { getText, hasToken, inRoom } from "./api.js";
-import { badge, button, facts, h, notice } from "./dom.js";
+import { badge, button, facts, h, load, notice } from "./dom.js";
 import { count, eventLinks } from "./words.js";
 
 const BASES = new Map([
@@ -9,7 +9,20 @@ const BASES = new Map([
   ["checkpoint", { meaning: "It replays the step from the seals below. Those are this server's word, so it convinces only those who hold them already.", flag: "--checkpoint <(jq .checkpoint answer.json)" }],
 ]);
 
-export async function certificate({ room, event, signal }) {
+// Proving an old state of a large room has its hashes computed again, and that is done in one go.
+const LARGE_ROOM = 100_000;
+const FAR_BACK = 2000;
+
+export async function certificate({ room, event, resolved, signal }) {
+  const back = resolved - event.position;
+  if (resolved < LARGE_ROOM || back < FAR_BACK) return describe(room, event, signal);
+  const warning = `This event is ${count(back)} events back. Proving it can take the room a second or two, and joins wait meanwhile.`;
+  const prove = () => load(place, (signal) => describe(room, event, signal));
+  const place = h("div", notice("wait", warning), button("Make the certificate", prove, { class: "primary" }));
+  return place;
+}
+
+async function describe(room, event, signal) {
   const text = await getText(inRoom(room, "state", event.event_id), {}, signal);
   const answer = JSON.parse(text);
   const basis = BASES.get(answer.basis);

@@ -1,20 +1,16 @@
 // The chosen event: what it is, and a tab for each thing that can be asked about it.
 
-import { get, getText, inRoom, link } from "./api.js";
+import { get, inRoom, link } from "./api.js";
 import { certificate } from "./certificate.js";
-import { button, facts, fill, h, load, notice } from "./dom.js";
+import { facts, fill, h, load, notice } from "./dom.js";
 import { explanation } from "./explanation.js";
 import { state } from "./state.js";
 import { count, deed, eventLinks, name, statusBadge, time } from "./words.js";
 
-// Explaining or proving an event so far back keeps its room from all else for a noticeable time.
-const FAR_BACK = 100_000;
-const MOST_JSON = 200_000;
-
 const TABS = new Map([
-  ["explanation", { label: "Explanation", make: explanation, isCostly: true }],
+  ["explanation", { label: "Explanation", make: explanation }],
   ["state", { label: "State", make: state }],
-  ["certificate", { label: "Certificate", make: certificate, isCostly: true }],
+  ["certificate", { label: "Certificate", make: certificate }],
   ["event", { label: "Event", make: source }],
 ]);
 
@@ -38,20 +34,9 @@ export class Details {
       h("p.muted", h("span.id", event.event_id), ` · ${time(event.origin_server_ts)}`),
       h("nav.tabs", [...TABS].map(tab)),
     );
-    const { make, isCostly } = TABS.get(chosen);
-    const show = (content) => load(this.#body, (signal) => content({ ...place, room, event, signal }));
-    if (event.position == null && chosen !== "event") show(unresolved);
-    else if (isCostly && resolved - event.position > FAR_BACK) show(async () => warning(event, resolved, () => show(make)));
-    else show(make);
+    const make = event.position == null && chosen !== "event" ? unresolved : TABS.get(chosen).make;
+    load(this.#body, (signal) => make({ ...place, room, event, resolved, signal }));
   }
-}
-
-function warning(event, resolved, goOn) {
-  return [
-    event.reason && notice("bad", h("b", "Rejected. "), event.reason),
-    notice("plain", `This event is ${count(resolved - event.position)} events back. Working that out again can take the room a second or more, and joins wait meanwhile.`),
-    button("Work it out", goOn, { class: "primary" }),
-  ];
 }
 
 /** What an event waits for, or what has been assumed in place of that. */
@@ -66,6 +51,9 @@ async function unresolved({ room, event, signal }) {
   return [
     notice("wait", summary.get(answer.status) ?? "It has been resolved meanwhile. Reload to see it."),
     facts(
+      ["Verdict", answer.verdict && [answer.verdict, answer.reason && `: ${answer.reason}`]],
+      ["Entries", answer.entries != null && count(answer.entries)],
+      ["Rests on", list(answer.assumptions?.map((it) => [`an assumed ${it.kind} for `, h("span.id", it.event_id)]))],
       ["State hash", answer.state_hash && h("span.id", answer.state_hash)],
       ["Missing events", list(answer.missing?.map((id) => h("span.id", id)))],
       ["Missing keys", list(answer.missing_keys?.map((key) => name(key.join(" "))))],
@@ -74,13 +62,7 @@ async function unresolved({ room, event, signal }) {
 }
 
 async function source({ room, event, signal }) {
-  const text = await getText(inRoom(room, "events", event.event_id), {}, signal);
-  const { prev_events: prev, auth_events: auth } = JSON.parse(text);
-  return [facts(["prev_events", eventLinks(room, prev)], ["auth_events", eventLinks(room, auth)]), h("pre", indented(text))];
-}
-
-/** Indenting costs the square of the nesting, and an event can nest thousands deep. */
-function indented(json) {
-  const brackets = json.replace(/[^[{]/g, "").length;
-  return brackets ** 2 > MOST_JSON ? json : JSON.stringify(JSON.parse(json), null, 2);
+  const pdu = await get(inRoom(room, "events", event.event_id), {}, signal);
+  const cited = ["prev_events", "auth_events"].map((field) => [field, eventLinks(room, pdu[field])]);
+  return [facts(...cited), h("pre", JSON.stringify(pdu, null, 2))];
 }

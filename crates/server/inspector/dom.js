@@ -18,7 +18,7 @@ export function svg(selector, ...rest) {
 
 /** Replaces an element's children. */
 export function fill(element, ...children) {
-  const kept = children.flat(3).filter((child) => child != null && child !== false);
+  const kept = children.flat(Infinity).filter((child) => child != null && child !== false);
   element.replaceChildren(...kept.map((child) => (child instanceof Node ? child : visible(child))));
   return element;
 }

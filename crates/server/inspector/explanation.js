@@ -15,6 +15,11 @@ const OPEN_AT_FIRST = 3;
 export async function explanation({ room, event, type, key, signal }) {
   const at = event.event_id;
   const answer = await get(inRoom(room, "explain"), { at, type, state_key: key }, signal);
+  const alarm = "The room has stored another result than the resolver has just worked out. That is a bug, or a damaged store.";
+  return [answer.contradicts_store && notice("bad", h("b", alarm)), tell(room, at, answer)];
+}
+
+function tell(room, at, answer) {
   const teller = new Teller(room, at, answer.events);
   const failure = answer.checks.find((check) => check.failed)?.failed;
   const verdict = [h("h3", "Its verdict"), answer.checks.map((check) => teller.check(check))];

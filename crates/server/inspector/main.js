@@ -9,46 +9,53 @@ import { name } from "./words.js";
 const POLL_MS = 2000;
 
 const [main, banner] = [document.querySelector("main"), document.querySelector("#server")];
+// There is none until the server has let us in.
 let view;
-let status;
+let next;
 
 function route() {
-  if (!status) return;
   const place = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
   if (!view || view.room !== place.room) {
     view = place.room === undefined ? new Overview() : new RoomView(place.room);
     fill(main, view.element);
-    view.onStatus(status);
+    refresh();
   }
   view.show(place);
 }
 
-async function poll() {
+/** Asks for the status now, and again after a while. */
+async function refresh() {
+  clearTimeout(next);
+  const asking = view;
   try {
-    if (!document.hidden || !status) showStatus(await get("status"));
+    const status = await get("status", { room_id: view?.room });
+    if (view !== asking) return;
+    showServer(status);
+    if (!view) return route();
+    view.onStatus(status);
   } catch (error) {
+    if (view !== asking) return;
     if (error.status === 401) return askForToken();
     fill(banner, badge("bad", error.status ? error.message : "the server is out of reach"));
   }
-  setTimeout(poll, POLL_MS);
+  clearTimeout(next);
+  // A tab that is hidden gets no frames, and so asks nothing.
+  next = setTimeout(() => requestAnimationFrame(refresh), POLL_MS);
 }
 
-function showStatus(latest) {
-  status = latest;
-  document.title = `${status.name} · roomstate`;
-  const readiness = status.ready ? badge("good", "ready") : badge("wait", "loading, or catching up");
-  fill(banner, name(status.name), readiness, h("span.muted", `${status.version} · ${status.key_id}`));
-  if (view) view.onStatus(status);
-  else route();
+function showServer({ name: server, ready, version, key_id: key }) {
+  document.title = `${server} · roomstate`;
+  const readiness = ready ? badge("good", "ready") : badge("wait", "loading, or catching up");
+  fill(banner, name(server), readiness, h("span.muted", `${version} · ${key}`));
 }
 
 function askForToken() {
-  [view, status] = [];
+  view = undefined;
   const input = h("input", { type: "password", id: "token", required: "", autocomplete: "current-password", pattern: "[ -~]+" });
   const onsubmit = (event) => {
     event.preventDefault();
     setToken(input.value.trim());
-    poll();
+    refresh();
   };
   fill(
     main,
@@ -64,5 +71,5 @@ function askForToken() {
   input.focus();
 }
 
-addEventListener("hashchange", route);
-poll();
+addEventListener("hashchange", () => view && route());
+refresh();

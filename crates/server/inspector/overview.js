@@ -30,11 +30,12 @@ export class Overview {
     // Drawing the same again would only take away a selection.
     const [before, now] = [this.#shown, (this.#shown = JSON.stringify(status))];
     if (before === now) return;
-    const { rooms, more_rooms: more, joins, parked, peers, fraud } = status;
+    const { rooms, more_rooms: more, awaited_peers: awaited, joins, parked, peers, fraud } = status;
     const card = (title, headings, rows, otherwise) =>
       (rows.length > 0 || otherwise != null) && h("section.card", h("h2", title), rows.length > 0 ? table(headings, rows) : h("p.muted", otherwise));
     fill(
       this.element,
+      awaited.length > 0 && notice("wait", "Its disk has lost events. It has yet to hear from ", name(awaited.join(", ")), "."),
       card("Proven liars", ["Server", "At"], fraud.map((it) => [name(it.server), h("span.id", it.event_id)])),
       card("Rooms", ["Room", "Standing", "#Events", "#Waiting", "Heads", "Peers"], rooms.map((room, index) => [...roomRow(room), comparisons[index]]), "This server holds no room yet."),
       more > 0 && notice("plain", `And ${plural(more, "more room")}.`),
@@ -71,20 +72,24 @@ const roomLink = (room) => h("a", { href: link({ room }) }, name(room));
 
 function roomRow({ room_id: room, standing, resolved, waiting, detail }) {
   const heads = detail && [eventLinks(room, detail.heads.slice(0, 2)), detail.head_count > 2 && `+${count(detail.head_count - 2)}`];
-  return [roomLink(room), badge(standing === "current" ? "good" : "wait", standing), count(resolved), count(waiting), heads];
+  const badges = [badge(standing === "current" ? "good" : "wait", standing), detail?.assumptions > 0 && badge("wait", plural(detail.assumptions, "assumption"))];
+  const lacks = detail?.missing_keys.map((key) => h("div.muted", "lacks the key ", name(key.join(" "))));
+  return [[roomLink(room), lacks], badges, count(resolved), count(waiting), heads];
 }
 
 function joinRow({ room_id: room, status }) {
   const passed = STAGES.findIndex(([stage]) => stage === status?.stage);
-  const stages = STAGES.map(([, label], index) => badge(index <= passed ? "good" : "plain", `${index <= passed ? "✓ " : ""}${label}`));
+  const stages = STAGES.map(([, label], index) => (index <= passed ? badge("good", `✓ ${label}`) : badge("plain", label)));
   if (!status) return [name(room), stages, "asking contacts and witnesses", null];
-  const { entries, entries_fetched: fetched, events_fetched: events, error } = status;
+  const { stage, entries, entries_fetched: fetched, events_fetched: events, missing = [], missing_keys: keys = [] } = status;
+  const lacks = [...missing, ...keys.map((key) => key.join(" "))];
   const progress = [
-    h("progress", { value: passed > 0 ? entries : fetched, max: entries }),
-    ` ${count(fetched)} of ${count(entries)} entries, ${plural(events, "event")}`,
-    error && notice("bad", error),
+    stage === "verified" ? [h("progress", { value: fetched, max: entries }), ` ${count(fetched)} of ${count(entries)} entries`] : `${plural(events, "event")} fetched`,
+    lacks.length > 0 && notice("wait", "It waits for", lacks.map((it) => h("div", name(it)))),
+    status.error && notice("bad", status.error),
   ];
-  return [roomLink(room), stages, progress, h("span", { title: [status.assumes, ...status.witnesses].join("\n") }, status.basis)];
+  const basis = h("span", { title: [status.assumes, ...status.witnesses].join("\n") }, status.basis);
+  return [roomLink(room), stage === "unverified" ? badge("wait", stage) : stages, progress, basis];
 }
 
 function parkedRow({ room_id: room, events, needs_create: needsCreate, missing_keys: keys }) {
