@@ -82,6 +82,11 @@ impl MatrixError {
         self
     }
 
+    /// Whether the body has a field of this name.
+    pub fn has(&self, name: &str) -> bool {
+        self.fields.contains_key(name)
+    }
+
     /// How long the sender asks us to wait before we try again.
     pub fn retry_after(&self) -> Option<Duration> {
         self.fields.get("retry_after_ms")?.as_u64().map(Duration::from_millis)

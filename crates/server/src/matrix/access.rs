@@ -57,7 +57,7 @@ impl LiveRoom {
             && !self.has_joined_lately(state, server)?
         {
             // Its join may be among the events that we still lack.
-            self.require_caught_up()?;
+            self.require_caught_up().map_err(|error| error.with(crate::sync::UNDECIDED, true))?;
             return Err(MatrixError::forbidden("your server is not in this room").into());
         }
         self.matrix.admitted.0.insert(server.to_owned());

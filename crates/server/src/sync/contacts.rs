@@ -34,6 +34,8 @@ pub(super) enum Outcome {
     Ahead,
     /// It does not hold the room, or will not share it.
     Absent,
+    /// It will not share the room, but is catching up and may change its mind.
+    Undecided,
     /// It answers, but does not deliver what it claims to have.
     Unhelpful,
     /// It does not answer.
@@ -111,7 +113,10 @@ impl Contacts {
     pub fn heard_from(&mut self, name: &str, has_news: bool) {
         let Some(contact) = self.0.get_mut(name) else { return };
         contact.urgent |= has_news;
-        if matches!(contact.outcome, Some(Outcome::Unreachable | Outcome::Absent)) {
+        if matches!(
+            contact.outcome,
+            Some(Outcome::Unreachable | Outcome::Absent | Outcome::Undecided)
+        ) {
             contact.pause = contact.pause.min(FIRST_PAUSE);
         }
     }
@@ -161,7 +166,7 @@ impl Contacts {
         let doubled = (contact.pause * 2).max(FIRST_PAUSE);
         contact.pause = match outcome {
             Outcome::Level { .. } | Outcome::Ahead => FIRST_PAUSE,
-            Outcome::Unreachable => doubled.min(LONGEST_PAUSE_UNREACHABLE),
+            Outcome::Unreachable | Outcome::Undecided => doubled.min(LONGEST_PAUSE_UNREACHABLE),
             Outcome::Absent | Outcome::Unhelpful => doubled.min(LONGEST_PAUSE),
         };
         let answered_before = contact.outcome.is_some() && !contact.is_failing();
@@ -175,7 +180,9 @@ impl Contacts {
         contact.round_trip = contact.round_trip.into_iter().chain(visit.round_trip).min();
 
         let wanted = partners < PARTNERS || far_ahead || rand::random_ratio(1, ROTATION);
-        if matches!(outcome, Outcome::Absent | Outcome::Unreachable) || contact.dials > MAX_DIALS {
+        if matches!(outcome, Outcome::Absent | Outcome::Undecided | Outcome::Unreachable)
+            || contact.dials > MAX_DIALS
+        {
             (contact.partner_since, contact.dials) = (None, 0);
         } else if !contact.is_partner() && !contact.is_failing() && wanted {
             contact.partner_since = Some(now);
@@ -266,7 +273,7 @@ impl Contact {
     }
 
     fn is_failing(&self) -> bool {
-        matches!(self.outcome, Some(Outcome::Absent | Outcome::Unhelpful | Outcome::Unreachable))
+        self.outcome.is_some_and(|it| !matches!(it, Outcome::Level { .. } | Outcome::Ahead))
     }
 
     fn is_due(&self, now: Instant) -> bool {
@@ -285,7 +292,8 @@ pub(super) fn caught_up(outcomes: Vec<Option<Outcome>>, waited: Duration) -> boo
     }
     let silent = count(Outcome::Unreachable) + count(Outcome::Unhelpful);
     let with_us = 1 + count(Outcome::Level { caught_up: false });
-    silent == 0
+    // Two servers that have been put out of a room would wait for each other to decide for ever.
+    silent + count(Outcome::Undecided) == 0
         || count(Outcome::Level { caught_up: true }) > 0
         || (waited >= GRACE && with_us > silent)
 }
@@ -310,6 +318,8 @@ mod tests {
         assert!(!verdict(&[READY, Ahead], GRACE));
         assert!(!verdict(&[Unreachable], GRACE));
         assert!(!verdict(&[Absent, Unhelpful], GRACE));
+        assert!(!verdict(&[Absent, Undecided], Duration::ZERO));
+        assert!(verdict(&[Absent, Undecided], GRACE));
         assert!(!caught_up(vec![Some(READY), None], GRACE));
     }
 

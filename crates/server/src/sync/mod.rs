@@ -35,6 +35,8 @@ pub use self::spread::read_message;
 pub(crate) use self::spread::resolved;
 use crate::{AppState, RoomHandle, Server, Settings};
 
+/// The field of a 503 which says that the asker is not in the room, as far as we have caught up.
+pub(crate) const UNDECIDED: &str = "undecided";
 const MAX_VISITS: usize = 128;
 /// Large chunks being packed at once. Past this, a peer is told to come back.
 const MAX_UPLOADS: usize = 64;

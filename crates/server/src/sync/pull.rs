@@ -53,6 +53,9 @@ pub(super) async fn visit(
         Err(ClientError::Refused(error)) if matches!(error.status.as_u16(), 403 | 404) => {
             return (Outcome::Absent, false);
         }
+        Err(ClientError::Refused(error)) if error.has(super::UNDECIDED) => {
+            return (Outcome::Undecided, false);
+        }
         Err(error) => {
             tracing::debug!(peer = visit.name, %error, "cannot compare heads");
             return (Outcome::Unreachable, false);
