@@ -3,11 +3,14 @@
 use std::fs;
 use std::process::Command;
 
-use roomstate_event::{Keys, Pdu, RoomVersion, SigningKey};
+use axum::routing::get;
+use axum::{Json, Router};
+use roomstate_event::{Keys, Pdu, RoomVersion, SigningKey, Template};
 use serde_json::{Value, json};
 
 use crate::harness::{BINARY, Node, Reply, eventually, lines, resolve, room_path};
-use crate::support::{SERVERS, Story, key};
+use crate::strangers::Stranger;
+use crate::support::{ALICE, SERVERS, Story, key};
 
 #[test]
 fn an_assumed_state_survives_a_crash_stays_here_and_gives_way() {
@@ -126,6 +129,74 @@ fn a_redacted_copy_is_named_checked_assumed_and_withdrawn() {
     node.save(std::slice::from_ref(power));
     node.assert_resolves(&events);
     assert_eq!(assume(&node, &["list", room]).1[0]["standing"], "superseded");
+}
+
+#[test]
+fn a_state_comes_from_a_server_with_the_events_that_it_needs() {
+    let story = Story::new(RoomVersion::V11, "!room:a.example", 0);
+    let Story { create, alice, power, rules, bob, ban, rejoin, .. } = &story;
+    let other_room = Story::new(RoomVersion::V11, "!other:a.example", 0).create;
+    let pdus = |events: &[&Pdu]| Vec::from_iter(events.iter().map(|&event| as_value(event)));
+    let state = [create, alice, power, rules, bob];
+    let answers = [
+        ("state_ids/{room}", json!({"pdu_ids": state.map(Pdu::id), "auth_chain_ids": []})),
+        ("state/{room}", json!({"pdus": pdus(&state), "auth_chain": pdus(&[&other_room])})),
+        ("event/{event}", json!({"pdus": pdus(&[rejoin])})),
+        ("event_auth/{room}/{event}", json!({"auth_chain": pdus(&[ban])})),
+    ];
+    let routes = answers.into_iter().fold(Router::new(), |routes, (path, answer)| {
+        routes.route(&format!("/_matrix/federation/v1/{path}"), get(async move || Json(answer)))
+    });
+    let (holder, node) = (Stranger::serving(routes), node().started());
+    node.save(std::slice::from_ref(create));
+
+    let (room, at) = (create.room_id(), rejoin.id().to_string());
+    assert_eq!(assume(&node, &["state", room, &at, "--from", "127.0.0.1:1"]).0, 2);
+    let (code, made) = assume(&node, &["state", room, &at, "--from", &holder.name]);
+    assert_eq!((code, &made[0]["from"]), (0, &json!(holder.name)));
+    assert_assumed(&node.state_at(rejoin), "state", rejoin);
+    assert_eq!(node.state_at(rejoin).json["entries"], state.len());
+    assert_eq!(node.get("/_roomstate/v1/rooms").json["rooms"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn events_with_an_assumed_answer_take_up_no_allowance() {
+    let story = Story::new(RoomVersion::V12, "", 0);
+    let Story { alice, power, topic, merge, .. } = &story;
+    let node = node().with("--set", "limits.stranger_waiting_mib=1").started();
+    let events = story.events().map(Pdu::clone);
+    node.save(&Vec::from_iter(events.iter().filter(|&event| event != topic).cloned()));
+    let after = |parent: &Pdu| {
+        let message = Template {
+            room_id: merge.room_id().into(),
+            sender: ALICE.into(),
+            event_type: "m.room.message".into(),
+            content: json!({"body": "x".repeat(60_000)}).to_string(),
+            prev_events: vec![parent.id()],
+            auth_events: vec![power.id(), alice.id()],
+            ..Template::default()
+        };
+        Some(message.build(RoomVersion::V12).unwrap().sign(&key(merge.origin())))
+    };
+    let messages = Vec::from_iter(std::iter::successors(after(merge), after).take(60));
+    let sender = Stranger::serving(Router::new());
+    let is_taken = |event: &&Pdu| {
+        let request = sender.client.put(&node.name, "/_matrix/federation/v1/send/1");
+        sender.ask(request.json(&json!({"pdus": [as_value(event)]}))).is_ok()
+    };
+    let taken = messages.iter().take_while(is_taken).count();
+    assert!((1..20).contains(&taken), "{taken} were taken");
+
+    let mut whole = resolve(&events);
+    let state = whole.state_ids(whole.state_before(&merge.id()).unwrap());
+    let path = room_path(merge.room_id(), &format!("assumptions/state/{}", merge.id()));
+    node.try_request("PUT", &path, &[], &json!({"state": state}).to_string());
+    assert!(messages[taken..].iter().all(|event| is_taken(&event)));
+    assert_assumed(&node.state_at(&messages[59]), "state", merge);
+}
+
+fn as_value(event: &Pdu) -> Value {
+    serde_json::from_str(&event.to_json()).unwrap()
 }
 
 fn node() -> Node {

@@ -153,6 +153,18 @@ impl Assumptions {
         Ok(shadow.answer(id, with_state))
     }
 
+    /// Those of the events for which there is such an answer. It hashes no state.
+    pub fn answerable<L: Log>(
+        &mut self,
+        room: &mut Room<L>,
+        mut ids: Vec<EventId>,
+    ) -> Result<Vec<EventId>, RoomError> {
+        let Some((shadow, made)) = self.shadow(room)? else { return Ok(Vec::new()) };
+        shadow.work_out(room, made, ids.iter().copied())?;
+        ids.retain(|id| shadow.answerable(id).is_some());
+        Ok(ids)
+    }
+
     /// The current state, if the assumptions make a difference to the heads.
     pub fn current<L: Log>(
         &mut self,

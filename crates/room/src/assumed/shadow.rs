@@ -120,8 +120,14 @@ impl Shadow {
         Ok(())
     }
 
-    pub fn answer(&mut self, id: &EventId, with_state: bool) -> Option<Assumed> {
+    /// The event, if it has been worked out, has a state, and rests on some assumption.
+    pub fn answerable(&self, id: &EventId) -> Option<Event> {
         let event = self.fork.find(id).filter(|event| !self.outliers.contains(event))?;
+        self.bases.get(&event).filter(|basis| !basis.is_empty()).map(|_| event)
+    }
+
+    pub fn answer(&mut self, id: &EventId, with_state: bool) -> Option<Assumed> {
+        let event = self.answerable(id)?;
         let place = Place::Before(*id, self.fork.verdict(event));
         self.describe(place, &[event], self.fork.before(event), with_state)
     }

@@ -193,13 +193,13 @@ pub(super) async fn state(
     let standing = room.summary().standing;
     let job = move |room: &mut LiveRoom| -> Result<_, JobError> {
         if let Some(id) = at {
-            return room.assuming(|all, room| all.answer(room, &id, with_state));
+            return Ok(room.assuming(|all, room| all.answer(room, &id, with_state))?);
         }
         // A room whose history has a gap never stops joining, so that must not count.
         if standing == crate::Standing::Behind {
             room.require_caught_up()?;
         }
-        room.assuming(|all, room| all.current(room, with_state))
+        Ok(room.assuming(|all, room| all.current(room, with_state))?)
     };
     Err(match room.run(Priority::Bulk, job).await? {
         Some(assumed) => {
@@ -216,7 +216,8 @@ pub(super) async fn instead_of(
     room_id: &str,
     id: EventId,
 ) -> Result<MatrixError, MatrixError> {
-    let job = move |room: &mut LiveRoom| room.assuming(|all, room| all.answer(room, &id, false));
+    let job =
+        move |room: &mut LiveRoom| Ok(room.assuming(|all, room| all.answer(room, &id, false))?);
     Ok(match server.room(room_id)?.run(Priority::Bulk, job).await? {
         Some(assumed) => labelled(waiting, assumed),
         None => waiting,

@@ -5,6 +5,7 @@
 mod fetch;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -134,13 +135,13 @@ impl LiveRoom {
     pub(crate) fn assuming<T>(
         &mut self,
         ask: impl FnOnce(&mut Assumptions, &mut Room<Database>) -> Result<T, RoomError>,
-    ) -> Result<T, JobError> {
+    ) -> Result<T, RoomError> {
         let (kept, room) = self.kept()?;
-        Ok(ask(&mut kept.assumptions, room)?)
+        ask(&mut kept.assumptions, room)
     }
 
     /// What the room's assumptions are about.
-    pub(crate) fn assumed_subjects(&mut self) -> Result<Vec<Subject>, JobError> {
+    pub(crate) fn assumed_subjects(&mut self) -> io::Result<Vec<Subject>> {
         Ok(self.kept()?.0.origins.keys().copied().collect())
     }
 
@@ -174,7 +175,7 @@ impl LiveRoom {
         self.list_assumption(subject)
     }
 
-    fn kept(&mut self) -> Result<(&mut Kept, &mut Room<Database>), JobError> {
+    fn kept(&mut self) -> io::Result<(&mut Kept, &mut Room<Database>)> {
         let (slot, room) = self.with_assumed();
         let kept = match slot.take() {
             Some(kept) => kept,
@@ -185,7 +186,7 @@ impl LiveRoom {
 }
 
 impl Kept {
-    fn read(room: &mut Room<Database>) -> Result<Self, JobError> {
+    fn read(room: &mut Room<Database>) -> io::Result<Self> {
         let (mut kept, version) = (Self::default(), room.version());
         room.log_mut().each(SHELF, |_, json| {
             if let Some((assumption, origin)) = Stored::parse(json, version) {

@@ -144,6 +144,7 @@ impl LiveRoom {
         let charge = |room: &Self| room.context.allowance.charge(stranger, bytes, claim);
         if !charge(self) {
             self.settle_with_strangers();
+            self.settle_assumed()?;
             if !charge(self) {
                 return Ok(None);
             }
@@ -168,9 +169,25 @@ impl LiveRoom {
         if std::mem::replace(&mut self.settled_at, self.room.len()) == self.room.len() {
             return;
         }
+        self.refund_strangers(|room, id| room.position(id).is_some());
+    }
+
+    /// The same for events that have an assumed answer. Otherwise a room with a gap that never
+    /// closes could not be followed for long.
+    fn settle_assumed(&mut self) -> Result<(), RoomError> {
+        if !self.assumed_subjects()?.is_empty() {
+            let ids = Vec::from_iter(self.strangers.values().flatten().map(|(id, _)| *id));
+            let answered = self.assuming(|all, room| all.answerable(room, ids))?;
+            let answered: HashSet<_> = answered.into_iter().collect();
+            self.refund_strangers(|_, id| answered.contains(id));
+        }
+        Ok(())
+    }
+
+    fn refund_strangers(&mut self, is_settled: impl Fn(&Room<Database>, &EventId) -> bool) {
         self.strangers.retain(|stranger, events| {
-            let resolved = events.extract_if(.., |(id, _)| self.room.position(id).is_some());
-            self.context.allowance.refund(stranger, resolved.map(|(_, bytes)| bytes).sum());
+            let settled = events.extract_if(.., |(id, _)| is_settled(&self.room, id));
+            self.context.allowance.refund(stranger, settled.map(|(_, bytes)| bytes).sum());
             !events.is_empty()
         });
     }
