@@ -7,7 +7,7 @@ use roomstate_certificate::Signed;
 use roomstate_event::codec::Write;
 use roomstate_event::{Pdu, base64};
 use roomstate_federation::KeyDocument;
-use roomstate_fuzz::servers::{Federation, ROOM, room_path, runtime};
+use roomstate_fuzz::servers::{Federation, ROOM, assumptions, room_path, runtime};
 use roomstate_fuzz::{ROOMS, TARGETS};
 use roomstate_lab::hostile;
 use roomstate_room::{Log, MemoryLog, Room};
@@ -94,17 +94,23 @@ fn local_requests() -> Vec<String> {
         "search?text=a&skip=1&limit=5".into(),
         "peers".into(),
         "assumptions".into(),
+        "seals?from=1&to=9&tips=true".into(),
+        format!("assumed?at={}&with_state=true", ROOM.events[ROOM.events.len() - 1].id()),
     ];
     let mut requests = queries.map(|query| format!("GET {}\n", room_path(&query))).to_vec();
+    let ids = format!(r#"["{old}","{older}"]"#);
     let posts = [
         (room_path("membership"), r#"{"user_id":"@u:a.test","membership":"join"}"#),
         (room_path("send"), r#"{"sender":"@u:a.test","type":"t","state_key":"","content":{}}"#),
         ("/_roomstate/v1/rooms/!r/join".into(), r#"{"via":["b.test"],"until":"verified"}"#),
         ("/_roomstate/v1/rooms".into(), r#"{"creator":"@u:a.test","room_version":"10"}"#),
+        (room_path("seals"), &ids),
         ("/_roomstate/v1/events".into(), &event),
         ("/_roomstate/v1/import".into(), &event),
     ];
     requests.extend(posts.map(|(path, body)| format!("POST {path}\n{body}")));
+    requests.push("GET /_roomstate/v1/status\n".into());
+    requests.extend(assumptions().map(|(path, body)| format!("PUT {path}\n{body}")));
     requests
 }
 

@@ -9,12 +9,14 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use roomstate_fuzz::mangle::mangle;
-use roomstate_fuzz::servers::{Federation, NAMES, ROOM, runtime};
+use roomstate_fuzz::servers::{Federation, NAMES, ROOM, assumptions, runtime};
 use roomstate_lab::loopback::copy_folder;
 use roomstate_server::{LiveRoom, Priority, keep_note};
 use roomstate_store::Database;
 
-const SHELVES: [&str; 13] = [
+const SHELVES: [&str; 15] = [
+    "assumptions",
+    "trails",
     "create",
     "format",
     "keys",
@@ -42,6 +44,9 @@ static STOCK: LazyLock<(Federation, Vec<Blob>)> = LazyLock::new(|| {
     let stock = Federation::new();
     runtime().block_on(async {
         let room = stock.play().await[0].rooms().remove(0);
+        for (path, body) in assumptions() {
+            stock.ask(0, "PUT", &path, body.into()).await;
+        }
         let keep = |room: &mut LiveRoom| Ok(keep_note(room, &ROOM.notes[0], &ROOM.servers.keys())?);
         assert!(room.run(Priority::Live, keep).await.unwrap());
     });

@@ -52,12 +52,24 @@ struct Line(Arc<Wires>);
 
 /// Dropping it stops every server that was started on it.
 pub fn runtime() -> Runtime {
-    roomstate_server::simulate_threads(Duration::default);
+    roomstate_server::simulate_threads(|| None);
     tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build().unwrap()
 }
 
 pub fn room_path(rest: &str) -> String {
     format!("/_roomstate/v1/rooms/{}/{rest}", ROOM.manifest.room_id)
+}
+
+/// The paths and bodies of requests that assume what the waiting event lacks.
+pub fn assumptions() -> [(String, String); 2] {
+    let [.., withheld, last] = &ROOM.events[..] else { panic!("the room is not so short") };
+    let state =
+        serde_json::json!({"state": ROOM.events[..4].iter().map(Pdu::id).collect::<Vec<_>>()});
+    let copy = format!(r#"{{"event":{}}}"#, withheld.redacted().to_json());
+    [
+        (room_path(&format!("assumptions/state/{}", last.id())), state.to_string()),
+        (room_path(&format!("assumptions/copy/{}", withheld.id())), copy),
+    ]
 }
 
 impl Federation {
@@ -112,8 +124,9 @@ impl Federation {
     /// Has each running server say what it holds.
     pub async fn look_around(&self) {
         for number in 0..NAMES.len() {
-            for rest in ["state", "history", "join", &format!("state/{}", crate::ROOMS[2][9].id())]
-            {
+            let [waiting, parked] = [&ROOM.events[ROOM.events.len() - 1], &crate::ROOMS[2][9]]
+                .map(|event| format!("state/{}", event.id()));
+            for rest in ["state", "history", "join", &waiting, &parked] {
                 self.ask(number, "GET", &room_path(rest), Bytes::new()).await;
             }
         }
