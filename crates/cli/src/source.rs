@@ -1,5 +1,6 @@
 //! A room to ask about: an export, which is resolved here, or a running server's copy.
 
+use std::collections::HashSet;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -7,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use roomstate_certificate::At;
 use roomstate_event::{EventId, Pdu, RoomVersion};
-use roomstate_explain::{Explanation, Question, SealPage, explain, seals_of};
+use roomstate_explain::{Explanation, Question, SealPage, explain, keys_of, seals_of};
 use roomstate_federation::escape;
 use roomstate_room::{RULE_SET, Room};
 use roomstate_server::sync::room_path;
@@ -18,7 +19,7 @@ use serde_json::Value;
 
 use crate::api::{Api, Refusal};
 use crate::input::RoomFiles;
-use crate::output::{Entry, Missing};
+use crate::output::Missing;
 
 /// What it takes to open a source.
 #[derive(clap::Args)]
@@ -214,33 +215,30 @@ impl Source {
         }
     }
 
-    /// The whole state at a place, or the current one, in order.
-    pub fn state(&mut self, at: Option<&At>) -> Result<Vec<Entry>> {
-        #[derive(Deserialize)]
-        struct Page {
-            state: Vec<Entry>,
-            next: Option<String>,
-        }
+    /// The events of the state at a place, or of the current one.
+    pub fn state(&mut self, at: Option<&At>) -> Result<HashSet<EventId>> {
         match self {
             Self::File(imported) => {
                 let room = room_of(imported)?;
                 let state =
                     room.state_at(&at.cloned().unwrap_or_else(|| At::heads(room.heads())))?;
-                Ok(room.state(state))
+                Ok(room.state_ids(state).into_iter().collect())
             }
             Self::Server(api, room) => {
-                let mut next = Some(room_path(room, &format!("entries?{}", place(at))));
-                let mut state = Vec::new();
-                while let Some(path) = next {
-                    ensure!(path.starts_with('/'), "a page leads away from {}", api.url());
-                    let page: Page = api.get(&path)?;
-                    state.extend(page.state);
-                    next = page.next;
-                }
-                state.sort_unstable();
-                Ok(state)
+                api.get(&room_path(room, &format!("state_ids?{}", place(at))))
             }
         }
+    }
+
+    /// The type and state key of each event, if it is a resolved state event.
+    pub fn keys(&mut self, ids: &[EventId]) -> Result<Vec<Option<(String, String)>>> {
+        let pages = ids.chunks(SealPage::EVENTS).map(|ids| match self {
+            Self::File(imported) => Ok(keys_of(room_of(imported)?, ids)),
+            Self::Server(api, room) => {
+                api.call("POST", &room_path(room, "state_keys"), &serde_json::to_string(ids)?)
+            }
+        });
+        Ok(pages.collect::<Result<Vec<_>>>()?.concat())
     }
 }
 

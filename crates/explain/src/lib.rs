@@ -22,4 +22,4 @@ pub use explanation::{
     Outcome, Phase, Read, Rollback, RollbackKind, Source, Step, TieBreak,
 };
 pub use inquiry::{ExplainError, Findings, Inquiry, Question, explain};
-pub use seals::{SealPage, seals_of};
+pub use seals::{SealPage, keys_of, seals_of};

@@ -38,3 +38,14 @@ impl SealPage {
 pub fn seals_of(room: &Room<impl Log>, ids: &[EventId]) -> Vec<Option<String>> {
     ids.iter().map(|id| Some(room.seal_at(room.position(id)?).to_string())).collect()
 }
+
+/// The type and state key of each of these events that is a resolved state event.
+pub fn keys_of(room: &mut Room<impl Log>, ids: &[EventId]) -> Vec<Option<(String, String)>> {
+    let history = room.history();
+    let name = |id| {
+        let (event_type, state_key) =
+            history.names().name(history.gist_at(history.find(id)?).key()?);
+        Some((event_type.into(), state_key.into()))
+    };
+    ids.iter().map(name).collect()
+}

@@ -3,7 +3,7 @@
 //! It has no seals, so a difference does not pass to every descendant. The search starts where the
 //! two differ, at a head, and goes back to an event that differs although its parents do not.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -25,8 +25,6 @@ const MAX_QUESTIONS: usize = 400;
 const MAX_HEADS: usize = 20;
 const TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_REPLY_BYTES: usize = 1 << 30;
-/// How many of its entries that we lack are looked up one by one, for their keys.
-const MOST_LOOKED_UP: usize = 1000;
 
 #[derive(clap::Args)]
 #[group(id = "matrix")]
@@ -190,12 +188,8 @@ impl Search {
         );
         let probe = match self.their_state(id)? {
             None => Probe::Unknown,
-            Some(theirs) => {
-                let ours = self.ours.state(Some(&At::Event(*id)))?;
-                let is_same =
-                    ours.len() == theirs.len() && ours.iter().all(|it| theirs.contains(&it.2));
-                if is_same { Probe::Same } else { Probe::Differs }
-            }
+            Some(theirs) if theirs == self.ours.state(Some(&At::Event(*id)))? => Probe::Same,
+            Some(_) => Probe::Differs,
         };
         self.probes.insert(*id, probe);
         Ok(probe)
@@ -203,26 +197,9 @@ impl Search {
 
     /// It sends only IDs, so an event that we lack has no key.
     fn differing(&mut self, id: &EventId) -> Result<Vec<DifferingEntry>> {
-        let mut theirs = self.their_state(id)?.context("it no longer has the state")?;
-        let mut ours = self.ours.state(Some(&At::Event(*id)))?;
-        ours.retain(|entry| !theirs.remove(&entry.2));
-        let (mut known, mut unknown) = (Vec::new(), Vec::new());
-        for (number, id) in theirs.into_iter().enumerate() {
-            let event =
-                (number < MOST_LOOKED_UP).then(|| self.ours.event(&id, self.holding.version));
-            match event.transpose()?.flatten() {
-                Some(it) => {
-                    known.push((it.event_type().into(), it.state_key().unwrap_or("").into(), id))
-                }
-                None => unknown.push(DifferingEntry {
-                    event_type: None,
-                    state_key: None,
-                    event_ids: [None, Some(id)],
-                }),
-            }
-        }
-        known.sort_unstable();
-        Ok(super::differing([ours, known]).into_iter().chain(unknown).collect())
+        let theirs = self.their_state(id)?.context("it no longer has the state")?;
+        let states = [self.ours.state(Some(&At::Event(*id)))?, theirs];
+        super::differing(&states, |_, ids| self.ours.keys(ids))
     }
 
     fn parents(&mut self, id: &EventId) -> Result<Vec<EventId>> {
@@ -242,10 +219,10 @@ impl Search {
         bail!("the room has grown meanwhile: try again, or name an event with --at")
     }
 
-    fn their_state(&self, id: &EventId) -> Result<Option<BTreeSet<EventId>>> {
+    fn their_state(&self, id: &EventId) -> Result<Option<HashSet<EventId>>> {
         #[derive(Deserialize)]
         struct StateIds {
-            pdu_ids: BTreeSet<EventId>,
+            pdu_ids: HashSet<EventId>,
         }
         let (room, id) = (escape(&self.holding.room_id), id.to_string());
         match self.ask::<StateIds>(format!("state_ids/{room}?event_id={}", escape(&id))) {

@@ -5,7 +5,7 @@ mod report;
 mod seals;
 mod step;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::process::ExitCode;
 
 use anyhow::{Result, bail};
@@ -13,7 +13,7 @@ use roomstate_event::EventId;
 
 use self::report::{DifferingEntry, Finding, Report};
 use crate::api::Api;
-use crate::output::{Entry, Printer};
+use crate::output::Printer;
 use crate::source::Access;
 use crate::{NOT_YET_RESOLVABLE, REFUSED};
 
@@ -80,17 +80,22 @@ fn between_our_own(args: &Args, names: [&str; 2]) -> Result<Report> {
     seals::compare(names, [a, b])
 }
 
-/// Where two states differ, in the order of type and state key.
-fn differing(states: [Vec<Entry>; 2]) -> Vec<DifferingEntry> {
-    let mut keys = BTreeMap::<_, [Option<EventId>; 2]>::new();
+/// Where two states differ, in the order of type and state key. `keys` gives those of some of one
+/// side's events. Any whose key it does not know come last.
+fn differing(
+    states: &[HashSet<EventId>; 2],
+    mut keys: impl FnMut(usize, &[EventId]) -> Result<Vec<Option<(String, String)>>>,
+) -> Result<Vec<DifferingEntry>> {
+    let mut entries = BTreeMap::<Result<_, EventId>, [Option<EventId>; 2]>::new();
     for (side, other) in [(0, 1), (1, 0)] {
-        let own = states[side].iter().filter(|entry| states[other].binary_search(entry).is_err());
-        own.for_each(|(kind, key, id)| keys.entry((kind, key)).or_default()[side] = Some(*id));
+        let own = Vec::from_iter(states[side].difference(&states[other]).copied());
+        for (key, &id) in keys(side, &own)?.into_iter().zip(&own) {
+            entries.entry(key.ok_or(id)).or_default()[side] = Some(id);
+        }
     }
-    let entry = |((kind, key), event_ids): ((&String, &String), _)| DifferingEntry {
-        event_type: Some(kind.clone()),
-        state_key: Some(key.clone()),
-        event_ids,
+    let entry = |(key, event_ids): (Result<_, _>, _)| {
+        let (event_type, state_key) = key.ok().unzip();
+        DifferingEntry { event_type, state_key, event_ids }
     };
-    keys.into_iter().map(entry).collect()
+    Ok(entries.into_iter().map(entry).collect())
 }

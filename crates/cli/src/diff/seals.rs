@@ -3,15 +3,15 @@
 //! One side's events are taken in its own order, a page at a time. If the other has the same seals
 //! for a page's tips, they agree on the whole page, so only pages with a difference are listed.
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use roomstate_certificate::At;
 use roomstate_event::{EventId, RoomVersion};
 use roomstate_explain::SealPage;
 
-use super::report::{Compared, Gap, Report, Side, Split};
+use super::report::{Compared, DifferingEntry, Gap, Report, Side, Split};
 use super::{differing, step};
 use crate::api::Refusal;
-use crate::output::{Entry, tell};
+use crate::output::tell;
 use crate::source::Source;
 
 /// Once the smaller side is seen to lack more than this, the rest is arithmetic.
@@ -117,15 +117,15 @@ fn split(
         true => (Compared::After(event_id), At::heads([event_id])),
         false => (Compared::Before(event_id), At::Event(event_id)),
     };
-    report.set_entries(compared, differing(states(sources, Some(&at))?));
+    report.set_entries(compared, entries(sources, Some(&at))?);
     report.set_split(Split { event_id, answers: Some(answers), wrong });
     Ok(())
 }
 
 /// What the lacking events make of the current states.
 fn current(report: &mut Report, sources: &mut [Source; 2]) -> Result<()> {
-    match states(sources, None) {
-        Ok(states) => report.set_entries(Compared::Current, differing(states)),
+    match entries(sources, None) {
+        Ok(entries) => report.set_entries(Compared::Current, entries),
         Err(error) if Refusal::behind(&error).is_some_and(|it| it.status == 503) => {
             tell(format_args!("the current states are not compared: {error:#}"));
         }
@@ -134,10 +134,9 @@ fn current(report: &mut Report, sources: &mut [Source; 2]) -> Result<()> {
     Ok(())
 }
 
-/// Both sides' states, fetched side by side.
-fn states([a, b]: &mut [Source; 2], at: Option<&At>) -> Result<[Vec<Entry>; 2]> {
-    std::thread::scope(|scope| {
-        let of_b = scope.spawn(|| b.state(at));
-        Ok([a.state(at)?, of_b.join().map_err(|_| anyhow!("reading a state failed"))??])
-    })
+/// Where the two sides' states differ. Those are fetched side by side.
+fn entries(sources: &mut [Source; 2], at: Option<&At>) -> Result<Vec<DifferingEntry>> {
+    let [a, b] = sources;
+    let (of_a, of_b) = rayon::join(|| a.state(at), || b.state(at));
+    differing(&[of_a?, of_b?], |side, ids| sources[side].keys(ids))
 }

@@ -1,13 +1,11 @@
-//! Why a room has its state, and the seals by which to compare it with another's.
+//! Why a room has its state.
 
 use std::sync::Arc;
 
 use axum::Json;
-use axum::body::Body;
 use axum::extract::{Path, Query, State};
-use roomstate_event::EventId;
-use roomstate_explain::{ExplainError, Explanation, Inquiry, Question, SealPage, seals_of};
-use roomstate_federation::{MatrixError, read_body};
+use roomstate_explain::{ExplainError, Explanation, Inquiry, Question};
+use roomstate_federation::MatrixError;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -105,50 +103,4 @@ impl From<ExplainError> for JobError {
             ExplainError::Incomplete => MatrixError::internal(error).into(),
         }
     }
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct Part {
-    /// The first position. This server's order has ancestors first; others have other orders.
-    from: usize,
-    /// The position after the last. A page ends after 16,384 events anyway.
-    to: usize,
-    /// `true` lists only the events that have no child in the page.
-    tips: Option<bool>,
-}
-
-/// Resolved events with their seals, in pages
-#[utoipa::path(
-    get,
-    path = "/_roomstate/v1/rooms/{room_id}/seals",
-    params(("room_id" = String, Path), Part),
-    responses((status = 200, body = SealPage), (status = 404, body = Error))
-)]
-pub(super) async fn seal_page(
-    State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
-    Query(Part { from, to, tips }): Query<Part>,
-) -> Result<Json<SealPage>, MatrixError> {
-    let list = move |room: &mut LiveRoom| Ok(SealPage::of(room, from..to, tips == Some(true)));
-    server.room(&room_id)?.run(Priority::Bulk, list).await.map(Json)
-}
-
-/// The seals of up to 16,384 events, with null for each that is not resolved here
-#[utoipa::path(
-    post,
-    path = "/_roomstate/v1/rooms/{room_id}/seals",
-    params(("room_id" = String, Path)),
-    request_body = Vec<String>,
-    responses((status = 200, body = Vec<Option<String>>), (status = 404, body = Error))
-)]
-pub(super) async fn seals(
-    State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
-    body: Body,
-) -> Result<Json<Vec<Option<String>>>, MatrixError> {
-    let body = read_body(body, SealPage::EVENTS * 48).await?;
-    let ids: Vec<EventId> = serde_json::from_slice(&body).map_err(MatrixError::bad_json)?;
-    let look_up = move |room: &mut LiveRoom| Ok(seals_of(room, &ids));
-    server.room(&room_id)?.run(Priority::Bulk, look_up).await.map(Json)
 }

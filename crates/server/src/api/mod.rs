@@ -4,6 +4,7 @@ mod answer;
 mod assumed;
 mod backup;
 mod browse;
+mod compare;
 mod entries;
 mod events;
 pub(crate) mod explain;
@@ -86,7 +87,9 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(browse::search))
         .routes(routes!(backup::backup))
         .routes(routes!(explain::explain))
-        .routes(routes!(explain::seal_page, explain::seals))
+        .routes(routes!(compare::seal_page, compare::seals))
+        .routes(routes!(compare::state_ids))
+        .routes(routes!(compare::state_keys))
         .routes(routes!(overview::overview))
         .routes(routes!(overview::peers))
         .routes(routes!(joins::join, joins::status))

@@ -1,0 +1,110 @@
+//! What `roomstate diff` asks. None of it reads an event from disk.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use roomstate_event::EventId;
+use roomstate_explain::{SealPage, keys_of, seals_of};
+use roomstate_federation::{MatrixError, read_body};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::Error;
+use super::answer::NotYetResolvable;
+use super::place::Place;
+use crate::{LiveRoom, Priority, Server, errors};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Part {
+    /// The first position. This server's order has ancestors first; others have other orders.
+    from: usize,
+    /// The position after the last. A page ends after 16,384 events anyway.
+    to: usize,
+    /// `true` lists only the events that have no child in the page.
+    tips: Option<bool>,
+}
+
+/// Resolved events with their seals, in pages
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/seals",
+    params(("room_id" = String, Path), Part),
+    responses((status = 200, body = SealPage), (status = 404, body = Error))
+)]
+pub(super) async fn seal_page(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    Query(Part { from, to, tips }): Query<Part>,
+) -> Result<Json<SealPage>, MatrixError> {
+    let list = move |room: &mut LiveRoom| Ok(SealPage::of(room, from..to, tips == Some(true)));
+    server.room(&room_id)?.run(Priority::Bulk, list).await.map(Json)
+}
+
+/// The seals of up to 16,384 events, with null for each that is not resolved here
+#[utoipa::path(
+    post,
+    path = "/_roomstate/v1/rooms/{room_id}/seals",
+    params(("room_id" = String, Path)),
+    request_body = Vec<String>,
+    responses((status = 200, body = Vec<Option<String>>), (status = 404, body = Error))
+)]
+pub(super) async fn seals(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    body: Body,
+) -> Result<Json<Vec<Option<String>>>, MatrixError> {
+    let ids = event_ids(body).await?;
+    let look_up = move |room: &mut LiveRoom| Ok(seals_of(room, &ids));
+    server.room(&room_id)?.run(Priority::Bulk, look_up).await.map(Json)
+}
+
+/// The IDs of a state's events, in no order and with no proof
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/state_ids",
+    params(("room_id" = String, Path), Place),
+    responses((status = 200, body = Vec<String>), (status = 404, body = Error), (status = 409, body = NotYetResolvable))
+)]
+pub(super) async fn state_ids(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    Query(place): Query<Place>,
+) -> Result<impl IntoResponse, MatrixError> {
+    let list = move |room: &mut LiveRoom| {
+        let at = place.find(room)?;
+        let state = room.state_at(&at)?;
+        Ok(room.state_ids(state))
+    };
+    let ids = server.room(&room_id)?.run(Priority::Bulk, list).await?;
+    let json = errors::blocking(move || serde_json::to_vec(&ids).map_err(MatrixError::internal));
+    Ok(([(CONTENT_TYPE, "application/json")], json.await?))
+}
+
+/// The type and state key of up to 16,384 events, with null for any but resolved state events
+#[utoipa::path(
+    post,
+    path = "/_roomstate/v1/rooms/{room_id}/state_keys",
+    params(("room_id" = String, Path)),
+    request_body = Vec<String>,
+    responses((status = 200, body = Vec<Option<Vec<String>>>), (status = 404, body = Error))
+)]
+pub(super) async fn state_keys(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    body: Body,
+) -> Result<impl IntoResponse, MatrixError> {
+    let ids = event_ids(body).await?;
+    let look_up = move |room: &mut LiveRoom| Ok(keys_of(room, &ids));
+    server.room(&room_id)?.run(Priority::Bulk, look_up).await.map(Json)
+}
+
+/// A JSON array of up to a page of them.
+async fn event_ids(body: Body) -> Result<Vec<EventId>, MatrixError> {
+    let body = read_body(body, SealPage::EVENTS * 48).await?;
+    serde_json::from_slice(&body).map_err(MatrixError::bad_json)
+}
