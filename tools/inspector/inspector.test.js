@@ -96,7 +96,9 @@ test("a merge shows who won each entry, why the others lost, and a state reset",
   await visit(server.page({ room: tangle.room, at }), async (page) => {
     await settled(page);
     const text = await page.locator(".body").textContent();
-    for (const { why } of merge.keys.flatMap((key) => key.candidates)) assert.ok(text.includes(why), why);
+    for (const { why, place, event_id: id } of merge.keys.flatMap((key) => key.candidates)) {
+      assert.ok(text.includes(why) && text.includes(`#${place} ${id.slice(0, 9)}`), why);
+    }
     assert.ok(text.includes("State reset."));
     await page.getByText("in agreement").waitFor();
     await screenshot(page, "merge");
@@ -204,7 +206,7 @@ test("hostile content is shown as text, and stays in its place", async () => {
       for (const tab of ["Explanation", "Certificate", "Event", "State"]) {
         await openTab(page, tab);
         assert.equal(await page.locator(".notice.bad, main :is(img, script), [onload], main a[href]:not([href^='#'])").count(), 0, `${tab} at ${at}`);
-        assert.ok(await page.locator("main").evaluate((main) => main.scrollWidth <= main.clientWidth));
+        assert.ok(await page.locator("main, .body, .canvas").evaluateAll((all) => all.every((it) => it.scrollWidth <= it.clientWidth)));
       }
     }
     await screenshot(page, "hostile");

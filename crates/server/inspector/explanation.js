@@ -65,7 +65,7 @@ class Teller {
   merge(merge) {
     const { algorithm, parents, contested, replayed, refused, resets, keys, order } = merge;
     const totals = `${plural(contested, "entry", "entries")} contested, ${plural(replayed, "event")} replayed, ${count(refused)} refused`;
-    const step = (it) => [count(it.place), this.event(it.event_id), `${it.phase} ${it.rank}`, it.failed ? badge("bad", `rule ${it.failed.rule}`) : badge("good", "passes")];
+    const step = (it) => [`#${it.place}`, this.event(it.event_id), `${it.phase} ${it.rank}`, it.failed ? badge("bad", `rule ${it.failed.rule}`) : badge("good", "passes")];
     return [
       resets > 0 && notice("bad", h("b", "State reset. "), `This merge sets ${plural(resets, "entry", "entries")} back.`),
       h("h3", "The merge before it"),
@@ -79,8 +79,9 @@ class Teller {
   contest(key, open) {
     const { rollback, winner, candidates, more_candidates: more } = key;
     const isReset = rollback?.kind === "reset";
+    const reason = ({ failed, why, read }) => (failed ? h("details.aside", h("summary.muted", why), this.reads(read)) : h("div.muted", why));
     const candidate = (it) =>
-      h("div.candidate", badge(OUTCOMES.get(it.outcome) ?? "plain", it.outcome), h("div", this.event(it.event_id), h("div.muted", it.why), it.failed && this.reads(it.read)));
+      h("div.candidate", badge(OUTCOMES.get(it.outcome) ?? "plain", it.outcome), h("div", h("b", `#${it.place} `), this.event(it.event_id), reason(it)));
     return h(
       "details",
       { open },

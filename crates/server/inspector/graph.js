@@ -24,7 +24,7 @@ export function drawGraph(room, events) {
     const [start, end] = [rows[from].lane, rows[to].lane];
     const way = to === from + 1 ? bend(start, from, end) : `${bend(start, from, via)}V${y(to - 1)}${bend(via, to - 1, end)}`;
     const look = rows[from].event.position == null ? "unresolved" : `lane${via % COLOURS}`;
-    return svg(`path.edge.${look}`, { d: `M${x(start)} ${y(from)}${way}` });
+    return svg(`path.edge.${look}`, { d: `M${x(start)} ${y(from)}${way}`, "data-ends": [from, to].map((row) => rows[row].event.event_id) });
   };
   const drawEvent = ({ event, lane }, row) => {
     const stub = (direction) => svg("path.edge.stub", { d: `M${x(lane)} ${y(row)}l-7 ${12 * direction}` });
@@ -40,6 +40,13 @@ export function drawGraph(room, events) {
   const graph = h("div.graph", rows.map(({ event }) => line(room, event)), drawing);
   graph.style.setProperty("--indent", `${width}px`);
   return graph;
+}
+
+/** Marks an event's row and its edges, and gives the row. */
+export function choose(graph, id) {
+  for (const edge of graph.querySelectorAll("[data-ends]")) edge.classList.toggle("chosen", edge.dataset.ends.includes(id));
+  for (const row of graph.querySelectorAll(".row")) row.ariaCurrent = String(row.dataset.id === id);
+  return graph.querySelector('[aria-current="true"]');
 }
 
 /** What the markers mean. */

@@ -3,7 +3,7 @@
 import { get, inRoom, link } from "./api.js";
 import { Details } from "./details.js";
 import { button, fill, h, load } from "./dom.js";
-import { drawGraph, legend } from "./graph.js";
+import { choose, drawGraph, legend } from "./graph.js";
 import { agreement } from "./overview.js";
 import { count, name, plural } from "./words.js";
 
@@ -34,10 +34,7 @@ export class RoomView {
     this.#place = { tab: this.#place.tab, ...place };
     const event = this.#graph.events.find((it) => it.event_id === place.at);
     if (!event) return this.#go({ at: place.at }, { replace: true });
-    for (const row of this.#canvas.querySelectorAll(".row")) {
-      row.ariaCurrent = String(row.dataset.id === place.at);
-    }
-    this.#chosenRow().scrollIntoView({ block: "nearest" });
+    choose(this.#canvas, place.at).scrollIntoView({ block: "nearest" });
     this.#slider.value = event.position ?? this.#graph.resolved;
     this.details.show(event, this.#place, this.#graph.resolved);
   }
@@ -73,11 +70,7 @@ export class RoomView {
       // The view may have been left meanwhile.
       if (this.element.isConnected) history[replace ? "replaceState" : "pushState"](null, "", link(place));
       await this.show(place);
-      this.#chosenRow().scrollIntoView({ block: "center" });
+      choose(this.#canvas, at).scrollIntoView({ block: "center" });
     });
-  }
-
-  #chosenRow() {
-    return this.#canvas.querySelector('[aria-current="true"]');
   }
 }

@@ -1,6 +1,6 @@
 //! `roomstate-lab interop`: real Synapse and roomstate processes in the same rooms, on loopback.
 //!
-//! Each room version has a [`Lab`] of its own, and all go through the [`SCENARIOS`] side by side.
+//! Each room version has a `Lab` of its own, and all go through the `SCENARIOS` side by side.
 
 mod assumed;
 mod compare;

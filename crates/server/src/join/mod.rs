@@ -1,11 +1,11 @@
 //! The verified join. `docs/joining.md` has the whole picture.
 //!
-//! 1. [`race`] and [`attempt`]: a contact saves the join, and the state hash at it is verified.
-//! 2. [`whole_state`]: every entry comes from many residents, checked against that hash.
-//! 3. [`settle`]: all history is fetched and recomputed, and must give the same hash.
+//! 1. `race` and `attempt`: a contact saves the join, and the state hash at it is verified.
+//! 2. `whole_state`: every entry comes from many residents, checked against that hash.
+//! 3. `settle`: all history is fetched and recomputed, and must give the same hash.
 //!
-//! Until then, [`follow`] gives the current state. Through a server without certificates, the join
-//! is a [`plain`] one.
+//! Until then, `follow` gives the current state. Through a server without certificates, the join
+//! is a `plain` one.
 
 mod attempt;
 mod follow;
