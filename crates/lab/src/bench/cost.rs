@@ -14,7 +14,7 @@ use super::joining::newcomer::catch_up;
 use super::joining::{Stock, runtime};
 use super::report::{Report, quantile};
 use super::rooms::resolved;
-use super::server::{Server, pinned};
+use super::server::pinned;
 
 /// Few enough that joins seldom share any work.
 const RATE: usize = 200;
@@ -58,10 +58,10 @@ pub fn run(harbor: &Harbor, seed: u64, report: &mut Report) -> Result<()> {
 
 /// `roomstate join` on one core, through two residents that have not served the state before.
 fn whole_state(stock: &mut Stock, events: usize, report: &mut Report) -> Result<()> {
-    let [contact, witness] = Server::start_peers(&stock.scene.keys, Some(stock.folder.path()))?;
+    let [contact, _witness] = stock.scene.start_pair(stock.folder.path())?;
     let (folder, mut command) = (tempfile::tempdir()?, pinned(2)?);
     command.args(["join", stock.oracle.room_id(), "--trial", "--json", "--until", "whole-state"]);
-    command.args(["--via", &contact.name, "--notary", &contact.name, "--witness", &witness.name]);
+    command.args(["--via", stock.scene.resident.server(), "--witness", stock.scene.peer.server()]);
     let output = command.current_dir(&folder).output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     let statuses = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();

@@ -1,7 +1,6 @@
 //! The real server that a suite measures.
 
 use std::net::TcpListener;
-use std::path::Path;
 use std::process::{Child, Command};
 use std::time::Duration;
 use std::{fs, thread};
@@ -10,13 +9,9 @@ use anyhow::{Context, Result, ensure};
 use roomstate_event::Keys;
 use tempfile::TempDir;
 
-use crate::loopback::{copy_folder, free_port};
-
 /// A `roomstate serve` process on one core. It is killed when this is dropped.
 pub struct Server {
     child: Child,
-    /// Its server name.
-    pub name: String,
     /// Of its local API.
     pub url: String,
     _folder: TempDir,
@@ -27,26 +22,6 @@ impl Server {
     pub fn start(keys: &Keys) -> Result<Self> {
         let arguments = ["--listen", "127.0.0.1:0"];
         Self::launch("bench.invalid", tempfile::tempdir()?, keys, 0, &arguments)?.ready()
-    }
-
-    /// Two that are each other's peers, empty or from copies of a data folder.
-    pub fn start_peers(keys: &Keys, stock: Option<&Path>) -> Result<[Self; 2]> {
-        let names = [free_port()?, free_port()?].map(|port| format!("127.0.0.1:{port}"));
-        let [first, second] = [0, 1].map(|core| {
-            let (folder, name) = (tempfile::tempdir()?, &names[core]);
-            stock.map(|stock| copy_folder(stock, &folder.path().join("data"))).transpose()?;
-            let peer = ["--peer", &names[1 - core], "--notary", &names[0]];
-            Self::launch(
-                name,
-                folder,
-                keys,
-                core,
-                &[&["--trial", "--listen", name], &peer[..]].concat(),
-            )
-        });
-        let both = [first?, second?];
-        let [first, second] = both.map(Self::ready);
-        Ok([first?, second?])
     }
 
     /// Starts one in a folder, on the core that [`pinned`] gives that number.
@@ -63,7 +38,7 @@ impl Server {
         command.args(["serve", "--name", name]).args(arguments);
         command.args(["--api-listen", &api.to_string(), "--keys", "keys.json"]);
         let child = command.args(["--set", "log.level=warn"]).current_dir(&folder).spawn()?;
-        Ok(Self { child, name: name.into(), url: format!("http://{api}"), _folder: folder })
+        Ok(Self { child, url: format!("http://{api}"), _folder: folder })
     }
 
     /// Waits until it is ready.
@@ -109,7 +84,7 @@ impl Drop for Server {
 pub fn pinned(core: usize) -> Result<Command> {
     let program = std::env::current_exe()?.with_file_name("roomstate");
     ensure!(program.exists(), "build {} first", program.display());
-    let core = thread::available_parallelism()?.get().saturating_sub(1 + core).to_string();
+    let core = allowed_cores().into_iter().nth_back(core).unwrap_or(0).to_string();
     let can_pin = Command::new("taskset").args(["-c", &core, "true"]).status();
     if !can_pin.is_ok_and(|status| status.success()) {
         return Ok(Command::new(program));
@@ -117,6 +92,17 @@ pub fn pinned(core: usize) -> Result<Command> {
     let mut command = Command::new("taskset");
     command.args(["-c", &core]).arg(program);
     Ok(command)
+}
+
+#[cfg(target_os = "linux")]
+fn allowed_cores() -> Vec<usize> {
+    let allowed = rustix::thread::sched_getaffinity(None).unwrap_or_default();
+    (0..rustix::thread::CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn allowed_cores() -> Vec<usize> {
+    Vec::new()
 }
 
 /// The answer at an address of a local API.

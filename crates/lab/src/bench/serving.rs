@@ -4,9 +4,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use roomstate_event::Keys;
 
+use super::joining::scene::Scene;
 use super::report::{Report, Target, quantile};
 use super::server::Server;
 use super::workload::Workload;
@@ -36,11 +37,15 @@ pub fn run(scale: f64, seed: u64, report: &mut Report) -> Result<()> {
     let share = alone(1000, 100, report)? / peak;
     report.aim("useful work under overload", share, "of the peak", Target::AtLeast(0.8));
 
-    let [server, peer] = Server::start_peers(&workload.keys, None)?;
+    let scene = Scene::new(workload.keys.clone(), &mut rand::rng())?;
+    let [server, peer] = scene.start_pair(tempfile::tempdir()?.path())?;
     let rate = load(&workload, &server, "with a peer", [64, 1], report)?;
     report.aim("events a second, one a request, each copied to a peer", rate, "", TARGET);
-    let copied = eventually("the peer has caught up", || workload.is_held_at(&peer.url))?;
-    report.check("every room's state on the peer is the offline one", copied);
+    let caught_up = || workload.is_held_at(&peer.url)?.then_some(()).context("a state differs");
+    report.check(
+        "the peer has the same states",
+        eventually("the peer has caught up", caught_up).is_ok(),
+    );
     Ok(())
 }
 

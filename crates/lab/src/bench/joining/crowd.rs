@@ -28,7 +28,9 @@ pub enum Visitors {
     Kept,
     /// The same, with a new TLS connection for each join.
     Tls,
-    /// The same, with a new QUIC connection.
+    /// The same, at a resident that has each join copied by a peer.
+    Copied,
+    /// Known servers, with a new QUIC connection for each join.
     Quic,
     /// A new server for each join, over QUIC, that staples its key.
     Strangers,
@@ -53,6 +55,7 @@ impl Visitors {
         match self {
             Self::Kept => "kept connections",
             Self::Tls => "new TLS connections",
+            Self::Copied => "new TLS connections and a peer",
             Self::Quic => "new QUIC connections",
             Self::Strangers => "new servers",
             Self::Askers => "as a witness",
@@ -117,7 +120,7 @@ impl Crowd {
         let key = &self.scene.acquaintances[acquaintance];
         match self.visitors {
             Visitors::Kept => Ok(self.kept[acquaintance].clone()),
-            Visitors::Tls => client(key, false),
+            Visitors::Tls | Visitors::Copied => client(key, false),
             Visitors::Quic => client(key, true),
             Visitors::Strangers | Visitors::Askers => {
                 let (key, document) = self.scene.stranger(random)?;

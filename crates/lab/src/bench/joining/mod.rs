@@ -1,6 +1,6 @@
 //! How many verified joins one resident serves on one core, without network delay.
 //!
-//! Joins are timed from when they were due. The resident has no peer that would take copies.
+//! Joins are timed from when they were due.
 
 pub mod crowd;
 pub mod newcomer;
@@ -50,11 +50,15 @@ pub fn run(harbor: &Harbor, seed: u64, only: &[Visitors], report: &mut Report) -
         |position| At::heads(oracle.prev_events_at(position).map(|parent| oracle.id_at(parent)));
     let questions: Vec<_> = (1..events).rev().take(QUESTIONS).map(parents_of).collect();
     for &visitors in if only.is_empty() { Visitors::value_variants() } else { only } {
-        let server = scene.start(folder.path(), scene.resident.server(), 0)?;
+        let servers = match visitors {
+            Visitors::Copied => Vec::from(scene.start_pair(folder.path())?),
+            _ => vec![scene.start(folder.path(), scene.resident.server(), 0)?],
+        };
+        let server = &servers[0];
         let claims = runtime.block_on(async {
             let crowd = Crowd::gather(&scene, oracle.room_ref(), visitors, questions.clone());
             let mut crowd = crowd.await?;
-            grow(&mut crowd, visitors.name(), &server, &mut random, report).await?;
+            grow(&mut crowd, visitors.name(), server, &mut random, report).await?;
             anyhow::Ok(crowd.claims)
         })?;
         newcomer::catch_up(&mut oracle, &server.url, events)?;

@@ -17,10 +17,12 @@ use crate::loopback::{copy_folder, free_port};
 pub const ACQUAINTANCES: usize = 500;
 const WEEK_MS: i64 = 7 * 86_400_000;
 
-/// Who takes part. Only the resident listens.
+/// Who takes part. Only the resident and its peer listen.
 pub struct Scene {
     /// The key of the server that is measured.
     pub resident: SigningKey,
+    /// The key of the server that takes its copies, if it has one.
+    pub peer: SigningKey,
     /// Newcomers whose keys it has.
     pub acquaintances: Vec<SigningKey>,
     /// What it has pinned.
@@ -32,13 +34,14 @@ impl Scene {
     /// New servers, beside those whose `keys` signed the rooms.
     pub fn new(mut keys: Keys, random: &mut impl Rng) -> Result<Self> {
         let resident = key_of(&format!("127.0.0.1:{}", free_port()?), random);
+        let peer = key_of(&format!("127.0.0.1:{}", free_port()?), random);
         let notary = key_of("127.0.0.2:1", random);
         let names = (0..ACQUAINTANCES).map(|number| format!("127.0.0.3:{}", number + 1));
         let acquaintances: Vec<_> = names.map(|name| key_of(&name, random)).collect();
-        for key in acquaintances.iter().chain([&resident, &notary]) {
+        for key in acquaintances.iter().chain([&resident, &peer, &notary]) {
             keys.insert(key.server(), key.key_id(), key.verifying_key());
         }
-        Ok(Self { resident, acquaintances, keys, notary })
+        Ok(Self { resident, peer, acquaintances, keys, notary })
     }
 
     /// A server that nobody has heard of, with its key as the notary has signed it.
@@ -50,16 +53,34 @@ impl Scene {
         Ok((key, document.context("no key document")?))
     }
 
-    /// A server with the resident's name and key, alone on the `core`-th last core, that starts
-    /// from a copy of the data folder `stock`.
+    /// A server with the resident's name and key and no peer, on the core with that number. It
+    /// starts from a copy of the data folder `stock`.
     pub fn start(&self, stock: &Path, listen: &str, core: usize) -> Result<Server> {
+        self.launch(&self.resident, stock, core, ["--listen", listen, "--set", "copies=0"])?.ready()
+    }
+
+    /// The resident and its peer, each on a core, which acknowledge nothing that only one has.
+    pub fn start_pair(&self, stock: &Path) -> Result<[Server; 2]> {
+        let launch = |own: &SigningKey, other: &SigningKey, core| {
+            self.launch(own, stock, core, ["--listen", own.server(), "--peer", other.server()])
+        };
+        let (resident, peer) =
+            (launch(&self.resident, &self.peer, 0)?, launch(&self.peer, &self.resident, 1)?);
+        Ok([resident.ready()?, peer.ready()?])
+    }
+
+    fn launch(
+        &self,
+        key: &SigningKey,
+        stock: &Path,
+        core: usize,
+        own: [&str; 4],
+    ) -> Result<Server> {
         let folder = tempfile::tempdir()?;
         copy_folder(stock, &folder.path().join("data"))?;
-        std::fs::write(folder.path().join("signing.key"), self.resident.to_file_text())?;
-        let place = ["--trial", "--listen", listen];
-        let keys = ["--signing-key", "signing.key", "--notary", self.notary.server()];
-        let arguments = [&place[..], &keys, &["--set", "copies=0"]].concat();
-        Server::launch(self.resident.server(), folder, &self.keys, core, &arguments)?.ready()
+        std::fs::write(folder.path().join("signing.key"), key.to_file_text())?;
+        let common = ["--trial", "--signing-key", "signing.key", "--notary", self.notary.server()];
+        Server::launch(key.server(), folder, &self.keys, core, &[&common[..], &own].concat())
     }
 }
 
