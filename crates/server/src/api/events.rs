@@ -14,7 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Error;
 use super::lines::Lines;
-use crate::{Priority, Server, Source};
+use crate::{Priority, Server};
 
 /// A body with more bad lines than this is not a file of events.
 const MAX_REFUSED: usize = 100_000;
@@ -99,23 +99,16 @@ async fn acknowledge(
     while let Some(batch) = lines.next_batch().await? {
         let too_long = |&line| Refused { line, error: "the line is too long for an event".into() };
         refused.extend(batch.overlong.iter().map(too_long));
-        let outcomes = server.submit(Source::Operator, priority, batch.lines.clone()).await?;
-        let mut saved = Vec::new();
-        for ((line, json), outcome) in batch.numbers.into_iter().zip(batch.lines).zip(outcomes) {
+        let outcomes = server.save(priority, batch.lines).await?;
+        for (line, outcome) in batch.numbers.into_iter().zip(outcomes) {
             match outcome {
-                Ok(event) => {
-                    on_saved(event.id);
-                    saved.push(json);
-                }
-                Err(error) if error.retry_after().is_some() => return Err(error),
+                Ok(event) => on_saved(event.id),
                 Err(error) => refused.push(Refused { line, error: error.message }),
             }
         }
         if refused.len() > MAX_REFUSED {
             return Err(MatrixError::bad_json(format!("too many bad lines: {}", refused[0].error)));
         }
-        // Duplicates too: they may be here from an attempt that failed for want of a copy.
-        server.save_copies(&saved).await?;
         // The rest of a long body waits for its turn, where a refusal would waste the first part.
         priority = Priority::Bulk;
     }

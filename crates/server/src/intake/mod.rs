@@ -5,6 +5,7 @@
 //! caller hears back.
 
 mod allowance;
+mod convoy;
 mod parked;
 mod release;
 mod screen;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast};
 
 pub(crate) use self::allowance::{Allowance, Claim};
+use self::convoy::Convoys;
 pub(crate) use self::parked::{Parked, Wanting};
 use self::screen::Screened;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, Settings, errors};
@@ -112,6 +114,7 @@ pub(crate) struct Intake {
     screening: Semaphore,
     /// Held while parked events are released, so that no two tasks release the same ones.
     releasing: tokio::sync::Mutex<()>,
+    convoys: Convoys,
     pub arrivals: broadcast::Sender<Arrival>,
 }
 
@@ -122,6 +125,7 @@ impl Intake {
             bulk: Arc::new(Semaphore::new(BULK_BATCHES_AT_ONCE)),
             screening: Semaphore::new(settings.thread_count()),
             releasing: tokio::sync::Mutex::new(()),
+            convoys: Convoys::default(),
             arrivals: broadcast::Sender::new(ARRIVALS_KEPT),
         }
     }

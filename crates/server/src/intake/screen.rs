@@ -35,6 +35,14 @@ impl Server {
             let (server, source) = (self.clone(), source.clone());
             opened = errors::blocking(move || server.start_rooms(&source, &creates)).await?;
         }
+        // Handing one small event to another thread costs more than screening it.
+        if let [event] = &events[..]
+            && priority == Priority::Live
+            && event.weight() == 1
+            && let Ok(_turn) = self.intake.screening.try_acquire()
+        {
+            return Ok((vec![self.screen_one(event, priority)?], opened));
+        }
         let shares = events.chunks(share).map(|share| {
             let (server, share) = (self.clone(), share.to_vec());
             async move {
