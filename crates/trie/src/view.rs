@@ -54,8 +54,14 @@ impl<L: Leaves> View<'_, L> {
 
     /// What [`update`](crate::update) makes, but faster, and already [kept](Forest::keep).
     pub fn update(&mut self, root: Root, changes: Vec<Change>) -> Root {
-        let changes = self.place(changes);
-        self.update_placed(root, &changes)
+        let mut changes = self.place(changes);
+        if root != Root::EMPTY {
+            return self.update_placed(root, &changes);
+        }
+        changes.retain(|&(_, (_, set))| set);
+        let (root, _) = self.plant(&changes, 0);
+        self.forest.keep(root);
+        root
     }
 
     /// The same, given two tries and the changes that turn each into the wanted one. Wherever
@@ -93,6 +99,41 @@ impl<L: Leaves> View<'_, L> {
         root
     }
 
+    /// A subtree from nothing, and its hash. Each leaf is read once, and no branch is made in vain.
+    fn plant(&mut self, leaves: &[Placed], depth: u32) -> (Root, Hash) {
+        if leaves.len() > BATCH && depth < u32::BITS {
+            let halves: [_; 2] = split(leaves, depth).into();
+            let children = halves.map(|half| self.plant(half, depth + 1));
+            return self.join(children);
+        }
+        let leaves = leaves.iter().map(|&(_, (leaf, _))| leaf);
+        let paths: Vec<_> = leaves.clone().map(|leaf| self.leaves.path(leaf)).collect();
+        let contents: Vec<_> = leaves.clone().map(|leaf| self.leaves.contents(leaf)).collect();
+        let hashed =
+            leaves.zip(&contents).map(|(leaf, it)| (Root::of_leaf(leaf), self.leaves.hash(it)));
+        let mut hashed: Vec<_> = paths.into_iter().zip(hashed).collect();
+        hashed.sort_unstable_by_key(|(path, _)| *path);
+        self.plant_hashed(&hashed, depth as usize)
+    }
+
+    fn plant_hashed(&mut self, leaves: &[(Path, (Root, Hash))], depth: usize) -> (Root, Hash) {
+        if leaves.len() < 2 || depth == Path::BITS {
+            return leaves.last().map_or((Root::EMPTY, Hash::EMPTY), |(_, leaf)| *leaf);
+        }
+        let lefts = leaves.partition_point(|(path, _)| path.side(depth) == 0);
+        let halves: [_; 2] = leaves.split_at(lefts).into();
+        let children = halves.map(|half| self.plant_hashed(half, depth + 1));
+        self.join(children)
+    }
+
+    fn join(&mut self, [left, right]: [(Root, Hash); 2]) -> (Root, Hash) {
+        let (branch, hash) = (self.forest.add([left.0, right.0]), Hash::branch(&[left.1, right.1]));
+        if branch.keeps_hash() {
+            self.forest.set_hash(branch, hash);
+        }
+        (branch, hash)
+    }
+
     /// The first subtree, with the second's parts wherever only those need no change. The first's
     /// changes that are still to be made go to `left_over`.
     fn graft(
@@ -110,9 +151,7 @@ impl<L: Leaves> View<'_, L> {
         if changes[1].is_empty() {
             return roots[1];
         }
-        let goes_left = |(prefix, _): &Placed| prefix << depth >> 31 == 0;
-        let [own, other] =
-            changes.map(|changes| changes.split_at(changes.partition_point(goes_left)));
+        let [own, other] = changes.map(|changes| split(changes, depth));
         let children = roots.map(|root| self.forest.children(root));
         self.forest.fetch(children.into_iter().flatten());
         let left = self.graft(children.map(|pair| pair[0]), [own.0, other.0], depth + 1, left_over);
@@ -189,6 +228,11 @@ impl<L: Leaves> View<'_, L> {
             None => *self.forest.kept_hash(node),
         }
     }
+}
+
+/// The changes that go left at `depth`, and those that go right.
+fn split(changes: &[Placed], depth: u32) -> (&[Placed], &[Placed]) {
+    changes.split_at(changes.partition_point(|(prefix, _)| prefix << depth >> 31 == 0))
 }
 
 impl<L: Leaves> Nodes for View<'_, L> {
