@@ -118,11 +118,29 @@ pub fn read_resolved<'a>(
 
 impl Entry {
     /// The event, from the body that followed this entry.
-    pub fn unpack(&self, mut body: Reader, history: &History) -> Result<Pdu, RoomError> {
+    pub fn unpack(&self, body: Reader, history: &History) -> Result<Pdu, RoomError> {
+        self.unpack_citing(self.edges.written_auth(history.version()), body, history)
+    }
+
+    /// The same for the rules, which take `auth_events` from the edges. Their IDs lie all over
+    /// memory, so they are left out, unless the event might then pass for the room's beginning.
+    pub fn unpack_for_rules(&self, body: Reader, history: &History) -> Result<Pdu, RoomError> {
+        match self.edges.prev.is_empty() {
+            true => self.unpack(body, history),
+            false => self.unpack_citing(&[], body, history),
+        }
+    }
+
+    fn unpack_citing(
+        &self,
+        auth: &[Event],
+        mut body: Reader,
+        history: &History,
+    ) -> Result<Pdu, RoomError> {
         let ids = |events: &[Event]| {
             events.iter().map(|&event| history.id(event)).collect::<SmallVec<[_; 6]>>()
         };
-        let (prev, auth) = (ids(&self.edges.prev), ids(self.edges.written_auth(history.version())));
+        let (prev, auth) = (ids(&self.edges.prev), ids(auth));
         Ok(Pdu::unpack_stored(
             &mut body,
             history.version(),

@@ -9,6 +9,7 @@ pub mod browse;
 mod commitments;
 mod entry;
 mod log;
+mod places;
 mod proving;
 mod queries;
 mod recent;

@@ -21,7 +21,7 @@ pub struct Recent(VecDeque<(u64, Arc<(Entry, Pdu)>)>);
 impl<L: Log> Room<L> {
     /// An event's record, for one that is likely to be wanted again.
     pub(crate) fn read_again(&mut self, event: Event) -> Result<Arc<(Entry, Pdu)>, RoomError> {
-        let (place, Recent(kept)) = (self.dag.places[event.index()], &mut self.dag.recent);
+        let (place, Recent(kept)) = (self.dag.places.get(event), &mut self.dag.recent);
         let found = kept.iter().position(|(at, _)| *at == place).and_then(|it| kept.remove(it));
         let read = match found {
             Some((_, read)) => read,

@@ -56,10 +56,10 @@ impl Dag {
         let (entry, body) = entry::read_resolved(record, &self.history)?;
         if let Some(event) = redacted.remove(&entry.link.id) {
             self.redacted.remove(&event);
-            self.places[event.index()] = place;
+            self.places.set(event, place);
             return Ok(());
         }
-        let pdu = entry.unpack(body, &self.history)?;
+        let pdu = entry.unpack_for_rules(body, &self.history)?;
         let event = self.history.restore(&pdu, &entry.edges, entry.saved)?;
         self.ancient.largest = self.ancient.largest.max(entry.roots.entries);
         self.note(event, entry.link.seal, place, &pdu);

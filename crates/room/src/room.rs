@@ -15,6 +15,7 @@ use crate::ancient::Ancient;
 use crate::commitments::Commitments;
 use crate::entry::{self, Entry};
 use crate::log::Log;
+use crate::places::Places;
 use crate::proving::PackedSubtrees;
 use crate::recent::Recent;
 use crate::servers::Servers;
@@ -35,8 +36,7 @@ pub(crate) struct Dag {
     pub history: History,
     /// By event.
     pub seals: Vec<Hash>,
-    /// By event, where the log has it.
-    pub places: Vec<u64>,
+    pub places: Places,
     /// The resolved events of which only a redacted copy has come.
     pub redacted: BTreeSet<Event>,
     pub commitments: Commitments,
@@ -189,7 +189,7 @@ impl<L: Log> Room<L> {
             self.dag.packed = PackedSubtrees::default();
             let entry = self.read_entry(event)?;
             entry::write_resolved(&mut self.buffer, &entry, pdu);
-            self.dag.places[event.index()] = self.log.append(&self.buffer)?;
+            self.dag.places.set(event, self.log.append(&self.buffer)?);
         }
         Ok(())
     }
@@ -205,12 +205,12 @@ impl<L: Log> Room<L> {
     }
 
     pub(crate) fn read_entry(&mut self, event: Event) -> Result<Entry, RoomError> {
-        self.log.read(self.dag.places[event.index()], &mut self.buffer)?;
+        self.log.read(self.dag.places.get(event), &mut self.buffer)?;
         Ok(entry::read_resolved(&self.buffer, &self.dag.history)?.0)
     }
 
     pub(crate) fn read_pdu(&mut self, event: Event) -> Result<Pdu, RoomError> {
-        self.log.read(self.dag.places[event.index()], &mut self.buffer)?;
+        self.log.read(self.dag.places.get(event), &mut self.buffer)?;
         let (entry, body) = entry::read_resolved(&self.buffer, &self.dag.history)?;
         entry.unpack(body, &self.dag.history)
     }
@@ -221,7 +221,7 @@ impl Dag {
         Self {
             history: History::new(create),
             seals: Vec::new(),
-            places: Vec::new(),
+            places: Places::default(),
             redacted: BTreeSet::new(),
             commitments: Commitments::default(),
             waiting: Waiting::default(),
@@ -240,7 +240,7 @@ impl Dag {
     /// Fills in the columns of the newest event.
     pub fn note(&mut self, event: Event, seal: Hash, place: u64, pdu: &Pdu) {
         self.seals.push(seal);
-        self.places.push(place);
+        self.places.set(event, place);
         if !pdu.is_whole() {
             self.redacted.insert(event);
         }
