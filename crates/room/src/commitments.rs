@@ -164,7 +164,7 @@ impl Commitments {
         }
         // The newest state has up to 1.44 branches for each key and event. States from far back
         // share few of them, so a handful of those can cost more than everything else.
-        let budget = 3 * (history.len() + history.names().len()) / 2 + 1_200_000;
+        let budget = 2 * (history.len() + history.names().len()) + 1_000_000;
         let newest = history.heads().next_back().map(|head| history.before(head));
         while self.forest.branches() > budget {
             let spare = |state| state != needed && Some(state) != newest;

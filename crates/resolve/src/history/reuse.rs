@@ -17,7 +17,7 @@ use crate::merge::Merge;
 const SMALLEST_KEPT: usize = 32;
 const MOST_KEPT: usize = 8;
 /// In all the kept merges together. Each event costs about 150 bytes.
-const MOST_EVENTS_KEPT: usize = 260_000;
+const MOST_EVENTS_KEPT: usize = 400_000;
 const MOST_RESULTS: usize = 1024;
 /// Pairing up old and new parents is quadratic.
 const MOST_PARENTS: usize = 20;
