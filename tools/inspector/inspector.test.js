@@ -16,12 +16,16 @@ const keysFile = join(stage.folder, "pinned.json");
 let browser, server, peer, harbor, tangle;
 
 before(async () => {
-  const rooms = [stage.generate("harbor", "--scale", "0.002"), stage.generate("tangle", "--shape", "hostile", "--seed", "3")];
+  const rooms = [
+    stage.generate("harbor", "--scale", "0.002"),
+    stage.generate("tangle", "--shape", "hostile", "--seed", "3"),
+  ];
   writeFileSync(keysFile, JSON.stringify({ ...rooms[0].keys, ...rooms[1].keys }));
   const names = [await freeAddress(), await freeAddress()];
   server = await stage.start(names[0], "--keys", keysFile, "--peer", names[1]);
   peer = await stage.start(names[1], "--keys", keysFile, "--peer", names[0]);
   [harbor, tangle] = [await hold(server, rooms[0].events), await hold(server, rooms[1].events)];
+  await eventually(async () => (await tangle.ask("peers"))[0]?.agreement === "agrees");
   browser = await launchBrowser();
 });
 
@@ -45,9 +49,11 @@ async function visit(address, look, options) {
   await page.close();
 }
 
-const settled = (page) => page.waitForFunction(() => document.querySelector(".body > *") && !document.querySelector('[aria-busy="true"]'));
+const settled = (page) =>
+  page.waitForFunction(() => document.querySelector(".body > *") && !document.querySelector('[aria-busy="true"]'));
 const chosen = (page) => page.locator('.row[aria-current="true"]').getAttribute("data-id");
-const column = (page, number) => page.locator(`.results td:nth-child(${number}) [title]`).evaluateAll((all) => all.map((it) => it.title));
+const column = (page, number) =>
+  page.locator(`.results td:nth-child(${number}) [title]`).evaluateAll((all) => all.map((it) => it.title));
 
 async function openTab(page, label) {
   await page.locator(".tabs").getByText(label).click();
@@ -63,31 +69,41 @@ test("every edge is drawn, from its child down to its parent, and through no oth
       const ids = [...document.querySelectorAll(".row")].map((row) => row.dataset.id);
       const boxes = [...document.querySelectorAll(".graph .marker, .graph .cross")].map((it) => it.getBBox());
       const centres = boxes.map(({ x, y, width, height }) => new DOMPoint(x + width / 2, y + height / 2));
-      return [...document.querySelectorAll(".graph .edge:not(.stub)")].map((edge) => ids.filter((_, row) => edge.isPointInStroke(centres[row]) || isEnd(edge, centres[row])).join(" "));
+      return [...document.querySelectorAll(".graph .edge:not(.stub)")].map((edge) =>
+        ids.filter((_, row) => edge.isPointInStroke(centres[row]) || isEnd(edge, centres[row])).join(" "),
+      );
 
       function isEnd(edge, centre) {
-        return [0, edge.getTotalLength()].map((it) => edge.getPointAtLength(it)).some(({ x, y }) => Math.hypot(x - centre.x, y - centre.y) < 1);
+        return [0, edge.getTotalLength()]
+          .map((it) => edge.getPointAtLength(it))
+          .some(({ x, y }) => Math.hypot(x - centre.x, y - centre.y) < 1);
       }
     });
     const isShown = (id) => events.some((event) => event.event_id === id);
-    const edges = events.flatMap((event) => [...new Set(event.prev_events)].filter(isShown).map((parent) => `${event.event_id} ${parent}`));
+    const edges = events.flatMap((event) =>
+      [...new Set(event.prev_events)].filter(isShown).map((parent) => `${event.event_id} ${parent}`),
+    );
     assert.ok(edges.length > events.length, "the room has no merges");
     assert.deepEqual(drawn.sort(), edges.sort());
     assert.equal(await page.locator(".graph .cross").count(), events.filter((it) => it.status === "rejected").length);
   }));
 
 test("a rejected event shows its rule, and Back returns", () =>
-  visit(server.page({ room: tangle.room }), async (page) => {
-    await settled(page);
-    const newest = await chosen(page);
-    await page.getByTitle("Older rejected").click();
-    await eventually(async () => (await chosen(page)) !== newest);
-    const { checks } = await tangle.ask(`explain?at=${await chosen(page)}`);
-    await page.getByText(`Rejected by rule ${checks.at(-1).failed.rule}: ${checks.at(-1).failed.reason}`).waitFor();
-    await screenshot(page, "rejected");
-    await page.goBack();
-    await eventually(async () => (await chosen(page)) === newest);
-  }, { colorScheme: "dark" }));
+  visit(
+    server.page({ room: tangle.room }),
+    async (page) => {
+      await settled(page);
+      const newest = await chosen(page);
+      await page.getByTitle("Older rejected").click();
+      await eventually(async () => (await chosen(page)) !== newest);
+      const { checks } = await tangle.ask(`explain?at=${await chosen(page)}`);
+      await page.getByText(`Rejected by rule ${checks.at(-1).failed.rule}: ${checks.at(-1).failed.reason}`).waitFor();
+      await screenshot(page, "rejected");
+      await page.goBack();
+      await eventually(async () => (await chosen(page)) === newest);
+    },
+    { colorScheme: "dark" },
+  ));
 
 test("a merge shows who won each entry, why the others lost, and a state reset", async () => {
   const answers = [];
@@ -113,7 +129,7 @@ test("a click shows the state there, in pages that leave nothing out, and it can
     await page.locator(".head").getByText(at).waitFor();
     await settled(page);
     const { state, state_hash: hash, next } = await harbor.ask(`entries?at=${at}`);
-    for (let rest = next; rest; ) {
+    for (let rest = next; rest;) {
       const more = await (await fetch(server.address + rest)).json();
       state.push(...more.state);
       rest = more.next;
@@ -162,7 +178,10 @@ test("events that wait are drawn with what they wait for, and an assumed state s
     await screenshot(page, "waiting");
 
     const [at, state] = [harbor.ids[withheld + 1], [harbor.ids[0]]];
-    await fetch(`${alone.address}/_roomstate/v1/rooms/${harbor.room}/assumptions/state/${at}`, { method: "PUT", body: JSON.stringify({ state }) });
+    await fetch(`${alone.address}/_roomstate/v1/rooms/${harbor.room}/assumptions/state/${at}`, {
+      method: "PUT",
+      body: JSON.stringify({ state }),
+    });
     await page.goto(alone.page({ room: harbor.room, at, tab: "certificate" }));
     await page.getByText("It has no certificate, and is never signed").waitFor();
     await screenshot(page, "assumed");
@@ -205,13 +224,23 @@ test("hostile content is shown as text, and stays in its place", async () => {
       await page.locator(".head").getByText(at).waitFor();
       for (const tab of ["Explanation", "Certificate", "Event", "State"]) {
         await openTab(page, tab);
-        assert.equal(await page.locator(".notice.bad, main :is(img, script), [onload], main a[href]:not([href^='#'])").count(), 0, `${tab} at ${at}`);
-        assert.ok(await page.locator("main, .body, .canvas").evaluateAll((all) => all.every((it) => it.scrollWidth <= it.clientWidth)));
+        assert.equal(
+          await page.locator(".notice.bad, main :is(img, script), [onload], main a[href]:not([href^='#'])").count(),
+          0,
+          `${tab} at ${at}`,
+        );
+        assert.ok(
+          await page
+            .locator("main, .body, .canvas")
+            .evaluateAll((all) => all.every((it) => it.scrollWidth <= it.clientWidth)),
+        );
       }
     }
     await screenshot(page, "hostile");
     const text = await page.locator("main").textContent();
-    assert.ok(text.includes(MARKUP) && text.includes("harmless \\u{202e}gnihsihp\\u{200b}") && !text.includes("\u202e"));
+    assert.ok(
+      text.includes(MARKUP) && text.includes("harmless \\u{202e}gnihsihp\\u{200b}") && !text.includes("\u202e"),
+    );
     await page.goto(server.page({ room: MARKUP, at: MARKUP, tab: "constructor" }));
     await page.getByText("does not hold that room").first().waitFor();
   });
@@ -219,8 +248,14 @@ test("hostile content is shown as text, and stays in its place", async () => {
 
 test("the browser would refuse markup even if the page had a bug", async () => {
   const page = await openPage(browser, server.page({}));
-  await assert.rejects(page.evaluate((markup) => (document.body.innerHTML = markup), MARKUP), /TrustedHTML/);
-  await assert.rejects(page.evaluate((other) => fetch(`${other}/health`, { mode: "no-cors" }), peer.address), /Failed to fetch/);
+  await assert.rejects(
+    page.evaluate((markup) => (document.body.innerHTML = markup), MARKUP),
+    /TrustedHTML/,
+  );
+  await assert.rejects(
+    page.evaluate((other) => fetch(`${other}/health`, { mode: "no-cors" }), peer.address),
+    /Failed to fetch/,
+  );
   await page.close();
 });
 
@@ -235,7 +270,10 @@ test("no other site can use the API, not even under a name that points here", as
   const rooms = `${server.address}/_roomstate/v1/rooms`;
   const before = (await server.ask("rooms")).rooms.length;
   const body = JSON.stringify({ creator: `@victim:${server.name}` });
-  await page.evaluate(([rooms, body]) => fetch(rooms, { method: "POST", mode: "no-cors", body }).catch(() => {}), [rooms, body]);
+  await page.evaluate(
+    ([rooms, body]) => fetch(rooms, { method: "POST", mode: "no-cors", body }).catch(() => {}),
+    [rooms, body],
+  );
   await page.close();
   elsewhere.close().closeAllConnections();
   assert.equal((await server.ask("rooms")).rooms.length, before);
@@ -245,7 +283,11 @@ test("a token is asked for, and kept out of cookies and addresses", async () => 
   const guarded = await stage.start(await freeAddress(), "--set", "api_token=sesame");
   await visit(guarded.page({}), async (page) => {
     page.on("request", (request) => assert.ok(!request.url().includes("sesame")));
-    const give = (token) => page.getByLabel("api_token").fill(token).then(() => page.keyboard.press("Enter"));
+    const give = (token) =>
+      page
+        .getByLabel("api_token")
+        .fill(token)
+        .then(() => page.keyboard.press("Enter"));
     await give("wrong");
     await page.getByText("That is not this server's token").waitFor();
     await screenshot(page, "token");

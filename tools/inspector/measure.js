@@ -38,7 +38,9 @@ await measure("nothing, for 50 ms", within(1), () => new Promise((done) => setTi
 await measure("graph, in the newest 1,000", within(1000), (at) => ask(`graph?at=${at}`));
 await measure("graph, anywhere", within(resolved), (at) => ask(`graph?at=${at}`));
 await measure("first page of a state, anywhere", within(resolved), (at) => ask(`search?at=${at}`));
-await measure("search that finds nothing, in the newest 1,000", within(1000), (at) => ask(`search?at=${at}&text=nobody`));
+await measure("search that finds nothing, in the newest 1,000", within(1000), (at) =>
+  ask(`search?at=${at}&text=nobody`),
+);
 for (const back of [1000, 20_000, 100_000, resolved]) {
   const where = back === resolved ? "anywhere" : `in the newest ${back.toLocaleString("en")}`;
   await measure(`explanation of a merge, ${where}`, mergeWithin(back), (at) => ask(`explain?at=${at}`));
@@ -50,6 +52,9 @@ const browser = await launchBrowser();
 const page = await openPage(browser, server.page({ room }));
 await measure("in Chromium: the DAG and the state, anywhere", within(resolved), async (at) => {
   await page.goto(server.page({ room, at, tab: "state" }));
-  await page.locator(`.results a[href*="${encodeURIComponent(at)}"]`).first().waitFor();
+  await page
+    .locator(`.results a[href*="${encodeURIComponent(at)}"]`)
+    .first()
+    .waitFor();
 });
 await browser.close();

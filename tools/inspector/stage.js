@@ -21,7 +21,10 @@ export function launchBrowser() {
   const executablePath = process.env.CHROMIUM ?? onPath.find((path) => existsSync(path));
   if (!executablePath) throw new Error("install Chromium, or set CHROMIUM to its path");
   // A name that an attacker has pointed at this machine.
-  return chromium.launch({ executablePath, args: ["--host-resolver-rules=MAP rebound.example 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"] });
+  return chromium.launch({
+    executablePath,
+    args: ["--host-resolver-rules=MAP rebound.example 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"],
+  });
 }
 
 /** A tab, with its `complaints`: exceptions, dialogs, breaches of the policy, requests to elsewhere. */
@@ -32,7 +35,10 @@ export async function openPage(browser, address, options) {
   const complain = (what) => page.complaints.push(String(what));
   page.on("pageerror", complain);
   page.on("dialog", (dialog) => complain(dialog.message()) && dialog.dismiss());
-  page.on("console", (it) => it.type() === "error" && !it.text().startsWith("Failed to load resource") && complain(it.text()));
+  page.on(
+    "console",
+    (it) => it.type() === "error" && !it.text().startsWith("Failed to load resource") && complain(it.text()),
+  );
   page.on("request", (it) => new URL(it.url()).origin !== new URL(address).origin && complain(it.url()));
   await page.goto(address);
   return page;
@@ -65,7 +71,11 @@ export class Stage {
     const api = await freeAddress();
     const places = ["--name", name, "--listen", name, "--api-listen", api, "--data", join(this.folder, name)];
     const server = new Server(name, `http://${api}`);
-    this.#children.push(spawn(join(PROGRAMS, "roomstate"), ["serve", "--trial", "--set", "log.level=error", ...places, ...flags], { stdio: "inherit" }));
+    this.#children.push(
+      spawn(join(PROGRAMS, "roomstate"), ["serve", "--trial", "--set", "log.level=error", ...places, ...flags], {
+        stdio: "inherit",
+      }),
+    );
     await eventually(() => fetch(`${server.address}/health`).catch(() => false));
     return server;
   }
@@ -86,7 +96,10 @@ export class Server {
   async ask(path, body) {
     const request = body && { method: "POST", body: typeof body === "string" ? body : JSON.stringify(body) };
     let response;
-    await eventually(async () => !(response = await fetch(`${this.address}/_roomstate/v1/${path}`, request)).headers.has("retry-after"));
+    await eventually(
+      async () =>
+        !(response = await fetch(`${this.address}/_roomstate/v1/${path}`, request)).headers.has("retry-after"),
+    );
     const text = await response.text();
     if (!response.ok) throw new Error(`${path}: ${text}`);
     return JSON.parse(text.trim().split("\n").at(-1));

@@ -5,8 +5,21 @@ import { badge, button, facts, h, load, notice } from "./dom.js";
 import { count, eventLinks } from "./words.js";
 
 const BASES = new Map([
-  ["witnesses", { meaning: "This server's witnesses have signed the same result. It is wrong only if enough of them lie together.", flag: "--policy policy.json" }],
-  ["checkpoint", { meaning: "It replays the step from the seals below. Those are this server's word, so it convinces only those who hold them already.", flag: "--checkpoint <(jq .checkpoint answer.json)" }],
+  [
+    "witnesses",
+    {
+      meaning: "This server's witnesses have signed the same result. It is wrong only if enough of them lie together.",
+      flag: "--policy policy.json",
+    },
+  ],
+  [
+    "checkpoint",
+    {
+      meaning:
+        "It replays the step from the seals below. Those are this server's word, so it convinces only those who hold them already.",
+      flag: "--checkpoint <(jq .checkpoint answer.json)",
+    },
+  ],
 ]);
 
 // Proving an old state of a large room has its hashes computed again, and that is done in one go.
@@ -30,7 +43,9 @@ async function describe(room, event, signal) {
   const curl = `curl -s${hasToken() ? ' -H "Authorization: Bearer $TOKEN"' : ""}`;
   const verify = (file) => `roomstate verify ${file} --keys keys.json --at ${quoted(answer.event_id)}`;
   return [
-    basis ? notice("plain", badge("info", answer.basis), " ", basis.meaning) : notice("wait", "Only the history basis can prove this one."),
+    basis
+      ? notice("plain", badge("info", answer.basis), " ", basis.meaning)
+      : notice("wait", "Only the history basis can prove this one."),
     facts(
       ["Verdict", answer.status],
       ["State hash", h("span.id", answer.state_hash)],
@@ -41,7 +56,10 @@ async function describe(room, event, signal) {
     ),
     h("h3", "Check it yourself"),
     h("p", "This page checks nothing: it comes from the same server as the answer."),
-    basis && [button("Save answer.json", () => save("answer.json", text), { class: "primary" }), h("pre", `${verify("answer.json")} ${basis.flag}`)],
+    basis && [
+      button("Save answer.json", () => save("answer.json", text), { class: "primary" }),
+      h("pre", `${verify("answer.json")} ${basis.flag}`),
+    ],
     h("p", "On the history basis, which trusts no server:"),
     h("pre", `${curl} ${quoted(base + answer.history)} | ${verify("-")}`),
     h("p", "If you have no keys.json of your own, this takes the server's word for the keys:"),

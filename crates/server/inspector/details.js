@@ -27,7 +27,8 @@ export class Details {
   show(event, place, resolved) {
     const { room } = this;
     const chosen = TABS.has(place.tab) ? place.tab : "explanation";
-    const tab = ([tab, { label }]) => h("a", { href: link({ room, at: event.event_id, tab }), "aria-current": tab === chosen }, label);
+    const tab = ([tab, { label }]) =>
+      h("a", { href: link({ room, at: event.event_id, tab }), "aria-current": tab === chosen }, label);
     fill(
       this.#head,
       h("h2", statusBadge(event.status), h("span.deed", deed(event))),
@@ -45,7 +46,10 @@ async function unresolved({ room, event, signal }) {
   const answer = await ask.catch((error) => (error.status === 409 ? error.body : Promise.reject(error)));
   const list = (items) => items?.length > 0 && items.map((item) => h("div", item));
   const summary = new Map([
-    ["not_yet_resolvable", "Not yet resolvable. The event is saved, and gets its verdict and state once all its ancestors are here."],
+    [
+      "not_yet_resolvable",
+      "Not yet resolvable. The event is saved, and gets its verdict and state once all its ancestors are here.",
+    ],
     ["assumed", "Assumed. This state rests on an operator's assumption. It has no certificate, and is never signed."],
   ]);
   return [

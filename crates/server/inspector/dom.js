@@ -46,15 +46,26 @@ export const button = (label, onclick, more) => h("button", { type: "button", on
 /** Rows are lists of cells. A heading that begins with `#` is for numbers. */
 export function table(headings, rows) {
   const cell = (tag, content, column) => h(headings[column].startsWith("#") ? `${tag}.number` : tag, content);
-  const head = h("tr", headings.map((text, column) => cell("th", text.replace("#", ""), column)));
-  const body = rows.map((row) => h("tr", row.map((content, column) => cell("td", content, column))));
+  const head = h(
+    "tr",
+    headings.map((text, column) => cell("th", text.replace("#", ""), column)),
+  );
+  const body = rows.map((row) =>
+    h(
+      "tr",
+      row.map((content, column) => cell("td", content, column)),
+    ),
+  );
   return h("table", h("thead", head), h("tbody", body));
 }
 
 /** Pairs of a name and a value. Those without a value are left out. */
 export function facts(...pairs) {
   const given = pairs.filter(([, value]) => value != null && value !== false);
-  return h("dl", given.map(([name, value]) => [h("dt", name), h("dd", value)]));
+  return h(
+    "dl",
+    given.map(([name, value]) => [h("dt", name), h("dd", value)]),
+  );
 }
 
 function build(element, classes, rest) {

@@ -20,11 +20,16 @@ export function drawGraph(room, events) {
   const width = x(lanes - 1) + MARGIN;
 
   const drawEdge = ({ from, via, to }) => {
-    const bend = (lane, row, nextLane) => `C${x(lane)} ${y(row + 0.6)} ${x(nextLane)} ${y(row + 0.4)} ${x(nextLane)} ${y(row + 1)}`;
+    const bend = (lane, row, nextLane) =>
+      `C${x(lane)} ${y(row + 0.6)} ${x(nextLane)} ${y(row + 0.4)} ${x(nextLane)} ${y(row + 1)}`;
     const [start, end] = [rows[from].lane, rows[to].lane];
-    const way = to === from + 1 ? bend(start, from, end) : `${bend(start, from, via)}V${y(to - 1)}${bend(via, to - 1, end)}`;
+    const way =
+      to === from + 1 ? bend(start, from, end) : `${bend(start, from, via)}V${y(to - 1)}${bend(via, to - 1, end)}`;
     const look = rows[from].event.position == null ? "unresolved" : `lane${via % COLOURS}`;
-    return svg(`path.edge.${look}`, { d: `M${x(start)} ${y(from)}${way}`, "data-ends": [from, to].map((row) => rows[row].event.event_id) });
+    return svg(`path.edge.${look}`, {
+      d: `M${x(start)} ${y(from)}${way}`,
+      "data-ends": [from, to].map((row) => rows[row].event.event_id),
+    });
   };
   const drawEvent = ({ event, lane }, row) => {
     const stub = (direction) => svg("path.edge.stub", { d: `M${x(lane)} ${y(row)}l-7 ${12 * direction}` });
@@ -36,22 +41,38 @@ export function drawGraph(room, events) {
       marker(event.status, isMerge, `lane${lane % COLOURS}`, x(lane), y(row)),
     ];
   };
-  const drawing = svg("svg", { width, height: rows.length * ROW, "aria-hidden": true }, edges.map(drawEdge), rows.map(drawEvent));
-  const graph = h("div.graph", rows.map(({ event }) => line(room, event)), drawing);
+  const drawing = svg(
+    "svg",
+    { width, height: rows.length * ROW, "aria-hidden": true },
+    edges.map(drawEdge),
+    rows.map(drawEvent),
+  );
+  const graph = h(
+    "div.graph",
+    rows.map(({ event }) => line(room, event)),
+    drawing,
+  );
   graph.style.setProperty("--indent", `${width}px`);
   return graph;
 }
 
 /** Marks an event's row and its edges, and gives the row. */
 export function choose(graph, id) {
-  for (const edge of graph.querySelectorAll("[data-ends]")) edge.classList.toggle("chosen", edge.dataset.ends.includes(id));
+  for (const edge of graph.querySelectorAll("[data-ends]"))
+    edge.classList.toggle("chosen", edge.dataset.ends.includes(id));
   for (const row of graph.querySelectorAll(".row")) row.ariaCurrent = String(row.dataset.id === id);
   return graph.querySelector('[aria-current="true"]');
 }
 
 /** What the markers mean. */
 export function legend() {
-  const kinds = [["accepted", "event"], ["accepted", "merge"], ["rejected", "rejected"], ["not_yet_resolvable", "waiting"], ["missing", "missing"]];
+  const kinds = [
+    ["accepted", "event"],
+    ["accepted", "merge"],
+    ["rejected", "rejected"],
+    ["not_yet_resolvable", "waiting"],
+    ["missing", "missing"],
+  ];
   const sample = (...parts) => svg("svg", { width: 16, height: 16, "aria-hidden": true }, parts);
   return h(
     "div.legend",
@@ -64,7 +85,10 @@ export function legend() {
 function withMissing(events) {
   const missing = [...new Set(events.flatMap((event) => event.missing))].slice(0, MOST_MISSING);
   const absent = missing.map((id) => ({ event_id: id, status: "missing", prev_events: [], parents: [] }));
-  const present = events.map((event) => ({ ...event, parents: [...new Set([...event.prev_events, ...event.missing])] }));
+  const present = events.map((event) => ({
+    ...event,
+    parents: [...new Set([...event.prev_events, ...event.missing])],
+  }));
   const isResolved = (event) => event.position != null;
   return [...present.filter(isResolved), ...absent, ...present.filter((event) => !isResolved(event))];
 }

@@ -14,11 +14,13 @@ export function layOut(events) {
     place.lane = headingFor.includes(row) ? headingFor.indexOf(row) : freeLane();
     headingFor[place.lane] = row;
     const parents = place.event.parents.filter((id) => rowOf.has(id)).map((id) => rowOf.get(id));
-    parents.sort((a, b) => a - b).forEach((to, index) => {
-      const via = index === 0 ? place.lane : headingFor.includes(to) ? headingFor.indexOf(to) : freeLane();
-      headingFor[via] = to;
-      edges.push({ from: row, via, to });
-    });
+    parents
+      .sort((a, b) => a - b)
+      .forEach((to, index) => {
+        const via = index === 0 ? place.lane : headingFor.includes(to) ? headingFor.indexOf(to) : freeLane();
+        headingFor[via] = to;
+        edges.push({ from: row, via, to });
+      });
   });
   return { rows, edges, lanes: headingFor.length };
 }
@@ -29,7 +31,10 @@ function descendantsFirst(events) {
   for (const id of events.flatMap((event) => event.parents)) children.set(id, (children.get(id) ?? 0) + 1);
   const [left, order] = [[...events], []];
   while (left.length > 0) {
-    const [next] = left.splice(left.findLastIndex((event) => !children.get(event.event_id)), 1);
+    const [next] = left.splice(
+      left.findLastIndex((event) => !children.get(event.event_id)),
+      1,
+    );
     for (const id of next.parents) children.set(id, children.get(id) - 1);
     order.push(next);
   }

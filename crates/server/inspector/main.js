@@ -51,7 +51,13 @@ function showServer({ name: server, ready, version, key_id: key }) {
 
 function askForToken() {
   view = undefined;
-  const input = h("input", { type: "password", id: "token", required: "", autocomplete: "current-password", pattern: "[ -~]+" });
+  const input = h("input", {
+    type: "password",
+    id: "token",
+    required: "",
+    autocomplete: "current-password",
+    pattern: "[ -~]+",
+  });
   const onsubmit = (event) => {
     event.preventDefault();
     setToken(input.value.trim());

@@ -7,7 +7,11 @@ import { count, eventLinks, name, plural, shorten } from "./words.js";
 // Each comparison makes every peer sign something, so only the first rooms get one unasked.
 const COMPARED_ROOMS = 5;
 const COMPARE_EVERY_MS = 15_000;
-const STAGES = [["verified", "verified"], ["whole_state", "whole state"], ["resident", "resident"]];
+const STAGES = [
+  ["verified", "verified"],
+  ["whole_state", "whole state"],
+  ["resident", "resident"],
+];
 // The worst first.
 const AGREEMENTS = [
   ["disagrees", "bad", "signs another seal"],
@@ -32,12 +36,23 @@ export class Overview {
     if (before === now) return;
     const { rooms, more_rooms: more, awaited_peers: awaited, joins, parked, peers, fraud } = status;
     const card = (title, headings, rows, otherwise) =>
-      (rows.length > 0 || otherwise != null) && h("section.card", h("h2", title), rows.length > 0 ? table(headings, rows) : h("p.muted", otherwise));
+      (rows.length > 0 || otherwise != null) &&
+      h("section.card", h("h2", title), rows.length > 0 ? table(headings, rows) : h("p.muted", otherwise));
     fill(
       this.element,
-      awaited.length > 0 && notice("wait", "Its disk has lost events. It has yet to hear from ", name(awaited.join(", ")), "."),
-      card("Proven liars", ["Server", "At"], fraud.map((it) => [name(it.server), h("span.id", it.event_id)])),
-      card("Rooms", ["Room", "Standing", "#Events", "#Waiting", "Heads", "Peers"], rooms.map((room, index) => [...roomRow(room), comparisons[index]]), "This server holds no room yet."),
+      awaited.length > 0 &&
+        notice("wait", "Its disk has lost events. It has yet to hear from ", name(awaited.join(", ")), "."),
+      card(
+        "Proven liars",
+        ["Server", "At"],
+        fraud.map((it) => [name(it.server), h("span.id", it.event_id)]),
+      ),
+      card(
+        "Rooms",
+        ["Room", "Standing", "#Events", "#Waiting", "Heads", "Peers"],
+        rooms.map((room, index) => [...roomRow(room), comparisons[index]]),
+        "This server holds no room yet.",
+      ),
       more > 0 && notice("plain", `And ${plural(more, "more room")}.`),
       card("Joins", ["Room", "Stage", "Progress", "Basis"], joins.map(joinRow), "It has joined no room as a newcomer."),
       card("Parked events", ["Room", "#Events", "They wait for"], parked.map(parkedRow)),
@@ -64,28 +79,53 @@ export async function agreement(room, signal) {
     const those = peers.filter((peer) => peer.agreement === kind);
     const title = those.map((peer) => [peer.name, peer.error].filter(Boolean).join(": ")).join("\n");
     const who = those.length === 1 ? shorten(those[0].name, 30) : plural(those.length, "peer");
-    return those.length > 0 && h(`a.badge.${tone}`, { title, href: kind === "disagrees" && link({ room, at: those[0].at }) }, `${who}: ${words}`);
+    return (
+      those.length > 0 &&
+      h(`a.badge.${tone}`, { title, href: kind === "disagrees" && link({ room, at: those[0].at }) }, `${who}: ${words}`)
+    );
   });
 }
 
 const roomLink = (room) => h("a", { href: link({ room }) }, name(room));
 
 function roomRow({ room_id: room, standing, resolved, waiting, detail }) {
-  const heads = detail && [eventLinks(room, detail.heads.slice(0, 2)), detail.head_count > 2 && `+${count(detail.head_count - 2)}`];
-  const badges = [badge(standing === "current" ? "good" : "wait", standing), detail?.assumptions > 0 && badge("wait", plural(detail.assumptions, "assumption"))];
+  const heads = detail && [
+    eventLinks(room, detail.heads.slice(0, 2)),
+    detail.head_count > 2 && `+${count(detail.head_count - 2)}`,
+  ];
+  const badges = [
+    badge(standing === "current" ? "good" : "wait", standing),
+    detail?.assumptions > 0 && badge("wait", plural(detail.assumptions, "assumption")),
+  ];
   const lacks = detail?.missing_keys.map((key) => h("div.muted", "lacks the key ", name(key.join(" "))));
   return [[roomLink(room), lacks], badges, count(resolved), count(waiting), heads];
 }
 
 function joinRow({ room_id: room, status }) {
   const passed = STAGES.findIndex(([stage]) => stage === status?.stage);
-  const stages = STAGES.map(([, label], index) => (index <= passed ? badge("good", `✓ ${label}`) : badge("plain", label)));
+  const stages = STAGES.map(([, label], index) =>
+    index <= passed ? badge("good", `✓ ${label}`) : badge("plain", label),
+  );
   if (!status) return [name(room), stages, "asking contacts and witnesses", null];
-  const { stage, entries, entries_fetched: fetched, events_fetched: events, missing = [], missing_keys: keys = [] } = status;
+  const {
+    stage,
+    entries,
+    entries_fetched: fetched,
+    events_fetched: events,
+    missing = [],
+    missing_keys: keys = [],
+  } = status;
   const lacks = [...missing, ...keys.map((key) => key.join(" "))];
   const progress = [
-    stage === "verified" ? [h("progress", { value: fetched, max: entries }), ` ${count(fetched)} of ${count(entries)} entries`] : `${plural(events, "event")} fetched`,
-    lacks.length > 0 && notice("wait", "It waits for", lacks.map((it) => h("div", name(it)))),
+    stage === "verified"
+      ? [h("progress", { value: fetched, max: entries }), ` ${count(fetched)} of ${count(entries)} entries`]
+      : `${plural(events, "event")} fetched`,
+    lacks.length > 0 &&
+      notice(
+        "wait",
+        "It waits for",
+        lacks.map((it) => h("div", name(it))),
+      ),
     status.error && notice("bad", status.error),
   ];
   const basis = h("span", { title: [status.assumes, ...status.witnesses].join("\n") }, status.basis);
@@ -93,9 +133,18 @@ function joinRow({ room_id: room, status }) {
 }
 
 function parkedRow({ room_id: room, events, needs_create: needsCreate, missing_keys: keys }) {
-  return [name(room), count(events), [needsCreate && h("div", "the create event"), keys.map((key) => h("div", name(key.join(" "))))]];
+  return [
+    name(room),
+    count(events),
+    [needsCreate && h("div", "the create event"), keys.map((key) => h("div", name(key.join(" "))))],
+  ];
 }
 
 function peerRow({ name: server, configured, failing, round_trip_ms: ms }) {
-  return [name(server), configured ? "configured" : "met", badge(failing ? "bad" : "good", failing ? "failing" : "no failures"), ms != null && `${count(ms)} ms`];
+  return [
+    name(server),
+    configured ? "configured" : "met",
+    badge(failing ? "bad" : "good", failing ? "failing" : "no failures"),
+    ms != null && `${count(ms)} ms`,
+  ];
 }

@@ -7,7 +7,11 @@ import { choose, drawGraph, legend } from "./graph.js";
 import { agreement } from "./overview.js";
 import { count, name, plural } from "./words.js";
 
-const LANDMARKS = [["rejected", "rejected"], ["merge", "merge"], ["power", "power event"]];
+const LANDMARKS = [
+  ["rejected", "rejected"],
+  ["merge", "merge"],
+  ["power", "power event"],
+];
 
 export class RoomView {
   #graph = { events: [] };
@@ -15,7 +19,12 @@ export class RoomView {
   #canvas = h("div.canvas");
   #totals = h("span.muted");
   #message = h("span.message", { role: "status" });
-  #slider = h("input", { type: "range", min: 0, "aria-label": "Position in the room", onchange: () => this.#go({ position: this.#slider.value }) });
+  #slider = h("input", {
+    type: "range",
+    min: 0,
+    "aria-label": "Position in the room",
+    onchange: () => this.#go({ position: this.#slider.value }),
+  });
   #waiting = button("waiting", () => this.#go({ seek: "waiting" }), { hidden: "" });
 
   constructor(room) {
@@ -42,14 +51,23 @@ export class RoomView {
   onStatus(status) {
     const room = status.rooms.find((it) => it.room_id === this.room);
     if (!room) return;
-    fill(this.#totals, `version ${room.room_version} · ${plural(room.resolved, "event")}`, room.detail && ` · ${plural(room.detail.head_count, "head")}`);
+    fill(
+      this.#totals,
+      `version ${room.room_version} · ${plural(room.resolved, "event")}`,
+      room.detail && ` · ${plural(room.detail.head_count, "head")}`,
+    );
     fill(this.#waiting, `${count(room.waiting)} waiting`).hidden = room.waiting === 0;
   }
 
   #toolbar() {
     const seek = (kind, newer) => () => this.#go({ at: this.#place.at, seek: kind, newer });
     const stepper = ([kind, label]) =>
-      h("span.stepper", button("‹", seek(kind, false), { title: `Older ${label}` }), h("span", label), button("›", seek(kind, true), { title: `Newer ${label}` }));
+      h(
+        "span.stepper",
+        button("‹", seek(kind, false), { title: `Older ${label}` }),
+        h("span", label),
+        button("›", seek(kind, true), { title: `Newer ${label}` }),
+      );
     const onkeydown = ({ key, target }) => key === "Enter" && this.#go({ at: target.value.trim() });
     const byId = h("input", { type: "search", placeholder: "$event ID", "aria-label": "Go to an event ID", onkeydown });
     const [first, newest] = [button("first", () => this.#go({ position: 0 })), button("newest", () => this.#go({}))];

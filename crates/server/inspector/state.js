@@ -6,7 +6,15 @@ import { count, eventLink, gist, name, shortType } from "./words.js";
 
 const PAGE = 50;
 const TYPING_MS = 150;
-const FILTERS = [["", "everything"], ["settings", "settings"], ["join", "joined"], ["invite", "invited"], ["knock", "knocking"], ["leave", "left"], ["ban", "banned"]];
+const FILTERS = [
+  ["", "everything"],
+  ["settings", "settings"],
+  ["join", "joined"],
+  ["invite", "invited"],
+  ["knock", "knocking"],
+  ["leave", "left"],
+  ["ban", "banned"],
+];
 
 // They outlast the event, so that one entry can be followed through the room.
 const terms = { text: "", only: "" };
@@ -28,11 +36,21 @@ export async function state({ room, event, signal }) {
     results.ariaBusy = "true";
     typing = setTimeout(() => search(0), TYPING_MS);
   };
-  const text = h("input", { type: "search", value: terms.text, placeholder: "Search types and state keys", "aria-label": "Search the state", oninput });
+  const text = h("input", {
+    type: "search",
+    value: terms.text,
+    placeholder: "Search types and state keys",
+    "aria-label": "Search the state",
+    oninput,
+  });
   const options = FILTERS.map(([value, label]) => h("option", { value, selected: value === terms.only }, label));
   const only = h("select", { "aria-label": "Which entries", oninput }, options);
   search(0);
-  return [facts(["State hash", h("span.id", answer.state_hash)], ["Entries", `${count(answer.entries)}, before this event`]), h("div.search", text, only), results];
+  return [
+    facts(["State hash", h("span.id", answer.state_hash)], ["Entries", `${count(answer.entries)}, before this event`]),
+    h("div.search", text, only),
+    results,
+  ];
 }
 
 function page(room, at, { entries, next }, skip, search) {
@@ -46,7 +64,10 @@ function page(room, at, { entries, next }, skip, search) {
   ];
   const turn = (label, to) => button(label, () => search(to), { disabled: to == null || to < 0 });
   const range = h("span.muted", `${count(skip + 1)} to ${count(skip + entries.length)}, the latest changes first`);
-  return [table(["Type", "State key", "Value", "Set by", ""], entries.map(row)), h("div.pager", turn("‹ previous", skip - PAGE), range, turn("next ›", next))];
+  return [
+    table(["Type", "State key", "Value", "Set by", ""], entries.map(row)),
+    h("div.pager", turn("‹ previous", skip - PAGE), range, turn("next ›", next)),
+  ];
 }
 
 function whyLink(room, at, { type, state_key: key }) {

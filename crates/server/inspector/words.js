@@ -7,7 +7,6 @@ const STATUSES = new Map([
   ["accepted", ["good", "accepted"]],
   ["rejected", ["bad", "rejected"]],
   ["not_yet_resolvable", ["wait", "waiting"]],
-  ["assumed", ["wait", "assumed"]],
   ["missing", ["plain", "missing"]],
 ]);
 // What it is called when users change their own membership, and when they change another's.
@@ -32,13 +31,16 @@ export const statusBadge = (status) => badge(...(STATUSES.get(status) ?? ["plain
 
 export function time(milliseconds) {
   const date = new Date(milliseconds);
-  return Number.isNaN(date.getTime()) ? String(milliseconds) : date.toISOString().replace("T", " ").replace("Z", " UTC");
+  return Number.isNaN(date.getTime())
+    ? String(milliseconds)
+    : date.toISOString().replace("T", " ").replace("Z", " UTC");
 }
 
 /** A name that somebody else chose, set apart from our own words. */
 export const name = (text) => h("bdi.name", { title: text }, shorten(text, 80));
 
-export const eventLink = (room, at, more) => h("a.id", { href: link({ room, at, ...more }), title: at }, shorten(at, 10));
+export const eventLink = (room, at, more) =>
+  h("a.id", { href: link({ room, at, ...more }), title: at }, shorten(at, 10));
 
 export const eventLinks = (room, ids) => ids.map((id) => [eventLink(room, id), " "]);
 
@@ -55,5 +57,11 @@ export function deed(event) {
     return [name(sender), " ", h("b", verbs[key === sender ? 0 : 1]), key !== sender && [" ", name(key)]];
   }
   const what = [key == null ? "sends " : "sets ", h("bdi", shorten(shortType(type), 60))];
-  return [name(sender), " ", h("b", what), !!key && [" ", name(key)], !!gist(event) && [" ", h("q", h("bdi", gist(event)))]];
+  return [
+    name(sender),
+    " ",
+    h("b", what),
+    !!key && [" ", name(key)],
+    !!gist(event) && [" ", h("q", h("bdi", gist(event)))],
+  ];
 }
