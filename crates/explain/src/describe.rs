@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use roomstate_event::EventId;
 use roomstate_resolve::{self as resolve, Event, Rank, World, trace_verdict};
 use roomstate_room::{Log, Room};
-use roomstate_rules::Key;
+use roomstate_rules::{Key, sender_power};
 
 use crate::contest::{Fate, Selection, Shown};
 use crate::inquiry::Subject;
@@ -80,7 +80,7 @@ impl<'a, L: Log> Scribe<'a, L> {
         let describe = |(check, against): (&resolve::Check, _)| Check {
             against,
             failed: check.verdict.err().map(Into::into),
-            read: check.reads.iter().map(|read| self.read(read, Source::State)).collect(),
+            read: check.reads.iter().map(|read| self.read(event, read)).collect(),
         };
         checks.map(describe).collect()
     }
@@ -127,54 +127,52 @@ impl<'a, L: Log> Scribe<'a, L> {
         let limit = if question.key.is_some() { question.limit } else { FEW_CANDIDATES };
         let mut places: BTreeSet<_> = replay.candidates(key).rev().take(limit).collect();
         places.extend(held.iter().chain([&winner]).filter_map(|&entry| replay.place(entry?)));
-        let mut candidates = Vec::new();
-        for place in places {
-            let Fate { outcome, tie_break, why } = Fate::of(replay, place, winner, agreed)?;
-            let read = replay.turns[place].check.reads.iter().map(|read| {
-                let set_at = read.entry.and_then(|entry| replay.place(entry));
-                let was_set =
-                    set_at.is_some_and(|at| at < place && replay.turns[at].check.verdict.is_ok());
-                self.read(read, if was_set { Source::Replay } else { Source::State })
-            });
-            let read = read.collect();
-            candidates.push(Candidate {
-                step: self.step(replay, place),
-                outcome,
-                tie_break,
-                why,
-                read,
-            });
-        }
+        let candidates =
+            places.into_iter().map(|place| self.candidate(replay, place, winner, agreed));
+        let candidates = candidates.collect::<Result<Vec<_>, _>>()?;
 
         let (event_type, state_key) = self.spell(key);
         Ok(Contest {
             event_type,
             state_key,
             winner: winner.map(|event| self.name(event)),
-            rollback: setback.map(|setback| self.rollback(replay, setback, winner, &held)),
+            rollback: setback.map(|setback| self.rollback(replay, setback, winner)),
             held: held.into_iter().map(|entry| entry.map(|event| self.name(event))).collect(),
             more_candidates: replay.candidates(key).count() - candidates.len(),
             candidates,
         })
     }
 
-    fn rollback(
+    fn candidate(
         &mut self,
         replay: &Replay,
-        setback: Setback,
+        place: usize,
         winner: Option<Event>,
-        held: &[Option<Event>],
-    ) -> Rollback {
+        agreed: bool,
+    ) -> Result<Candidate, ExplainError> {
+        let (turn, fate) = (&replay.turns[place], Fate::of(replay, place, winner, agreed)?);
+        let describe = |read: &resolve::Read| {
+            let has_passed = |&at: &usize| at < place && replay.turns[at].check.verdict.is_ok();
+            let described = self.read(turn.event, read);
+            match read.entry.and_then(|entry| replay.place(entry)).filter(has_passed) {
+                Some(at) => Read { from: Source::Replay, place: Some(at + 1), ..described },
+                None => described,
+            }
+        };
+        let read = turn.check.reads.iter().map(describe).collect();
+        let Fate { outcome, tie_break, why } = fate;
+        Ok(Candidate { step: self.step(replay, place), outcome, tie_break, why, read })
+    }
+
+    fn rollback(&mut self, replay: &Replay, setback: Setback, winner: Option<Event>) -> Rollback {
         let (lost, number) = (&replay.turns[setback.lost], setback.lost + 1);
         let step = |event| replay.place(event).map(|place| format!("#{}", place + 1));
         let what = match winner.and_then(step) {
             None => format!("#{number} is gone, and nothing takes its place"),
-            Some(winner_step) if held.contains(&winner) => {
-                format!("#{number} gives way to {winner_step}, which it had replaced")
-            }
-            Some(winner) => {
+            Some(winner) if setback.is_revived => {
                 format!("#{number} gives way to {winner}, which no parent has any more")
             }
+            Some(winner) => format!("#{number} gives way to {winner}, which it had replaced"),
         };
         let cause = match (setback.overruled_by, lost.check.verdict) {
             (Some(cause), _) => {
@@ -182,13 +180,14 @@ impl<'a, L: Log> Scribe<'a, L> {
                 format!("It was overruled from another branch, by {cause}")
             }
             (None, Ok(())) => "It broke no rule: only the order of replay is against it".into(),
-            (None, Err(_)) => "No other branch forbids it: it was checked against an earlier or \
-                               later moment of its own"
+            (None, Err(_)) => "It breaks a rule only because the replay checks it against another \
+                               moment of its own branch"
                 .into(),
         };
         Rollback {
             kind: setback.kind(),
             lost: self.name(lost.event),
+            by: setback.overruled_by.map(|cause| self.name(cause)),
             why: format!("{what}. {cause}."),
         }
     }
@@ -203,10 +202,20 @@ impl<'a, L: Log> Scribe<'a, L> {
         Step { place: place + 1, event_id: self.name(turn.event), phase, rank, failed }
     }
 
-    fn read(&mut self, read: &resolve::Read, otherwise: Source) -> Read {
+    /// What the rules read when they checked `event`.
+    fn read(&mut self, event: Event, read: &resolve::Read) -> Read {
+        let history = &*self.room.history();
+        // The create event is the room's first.
+        let mut state = |key| match key {
+            Key::CREATE => Some(history.gist_at(Event::from_index(0)).clone()),
+            _ => read.entry.map(|levels| history.gist_at(levels).clone()),
+        };
+        let sender_power = (read.key == Key::POWER_LEVELS)
+            .then(|| sender_power(history.version(), history.gist_at(event), &mut state));
         let (event_type, state_key) = self.spell(read.key);
-        let from = if read.in_auth_events { Source::AuthEvents } else { otherwise };
-        Read { event_type, state_key, event_id: read.entry.map(|event| self.name(event)), from }
+        let from = if read.in_auth_events { Source::AuthEvents } else { Source::State };
+        let event_id = read.entry.map(|entry| self.name(entry));
+        Read { event_type, state_key, event_id, from, place: None, sender_power }
     }
 
     fn spell(&mut self, key: Key) -> (String, String) {

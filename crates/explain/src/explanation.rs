@@ -87,6 +87,12 @@ pub struct Read {
     pub event_id: Option<EventId>,
     /// Where.
     pub from: Source,
+    /// If a step of the replay had set it, which.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub place: Option<usize>,
+    /// If it is the power levels, the power that they give the sender of the event that was checked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sender_power: Option<i64>,
 }
 
 /// Where the rules found an entry.
@@ -147,7 +153,7 @@ pub struct Contest {
     pub more_candidates: usize,
 }
 
-/// A parent's entry gave way to an older one, to one that no parent had, or to nothing.
+/// A parent's entry gave way to an older one, to one from a fork that had lost before, or to nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Rollback {
     /// Whether anything on another branch called for that.
@@ -155,6 +161,9 @@ pub struct Rollback {
     /// The entry that was lost.
     #[schema(value_type = String)]
     pub lost: EventId,
+    /// If it was overruled, by what.
+    #[schema(value_type = Option<String>)]
+    pub by: Option<EventId>,
     /// In words.
     pub why: String,
 }

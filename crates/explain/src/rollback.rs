@@ -1,7 +1,7 @@
 //! Telling a state reset from a merge that does its job.
 //!
-//! A key *goes backwards* if a parent's entry gives way to one that it had replaced, to one that no
-//! parent has, or to nothing. The lost entry is *overruled* if it was refused for something that
+//! A key *goes backwards* if a parent's entry gives way to one that it had replaced, to one from a
+//! fork that had lost before, or to nothing. The lost entry is *overruled* if it was refused for something that
 //! its own branch had not heard of, such as a ban on the other side. Otherwise the key is *reset*.
 
 use hashbrown::HashMap;
@@ -17,6 +17,8 @@ use crate::replay::{Replay, Turn};
 pub struct Setback {
     /// When the lost entry was replayed.
     pub lost: usize,
+    /// Whether the winner comes from a fork that had lost before, and not from the lost entry's past.
+    pub is_revived: bool,
     /// The event on another branch that forbids it.
     pub overruled_by: Option<Event>,
 }
@@ -52,17 +54,22 @@ impl<'a> Setbacks<'a> {
         held: &[Option<Event>],
         winner: Option<Event>,
     ) -> Result<Option<Setback>, NotCopied> {
-        let mut found = Vec::new();
-        for &event in held.iter().flatten().filter(|&&event| Some(event) != winner) {
-            let went_backwards = match winner {
-                Some(winner) if held.contains(&Some(winner)) => self.had_replaced(event, winner)?,
-                _ => true,
-            };
-            if let Some(lost) = self.replay.place(event).filter(|_| went_backwards) {
-                found.push(Setback { lost, overruled_by: self.overruled.get(&event).copied() });
+        let losers = held.iter().flatten().copied().filter(|&event| Some(event) != winner);
+        let (mut undone, mut unrelated) = (Vec::new(), Vec::new());
+        for event in losers {
+            match winner {
+                Some(winner) if self.had_replaced(winner, event)? => {}
+                Some(winner) if !self.had_replaced(event, winner)? => unrelated.push(event),
+                _ => undone.push(event),
             }
         }
-        Ok(found.into_iter().min_by_key(|it| (it.kind(), std::cmp::Reverse(it.lost))))
+        let is_revived = undone.is_empty() && !held.contains(&winner);
+        let found = if is_revived { unrelated } else { undone }.into_iter().filter_map(|event| {
+            let (lost, overruled_by) =
+                (self.replay.place(event)?, self.overruled.get(&event).copied());
+            Some(Setback { lost, is_revived, overruled_by })
+        });
+        Ok(found.min_by_key(|it| (it.kind(), std::cmp::Reverse(it.lost))))
     }
 
     /// Puts back what a refused event cites wherever it read news from another branch. If the rules

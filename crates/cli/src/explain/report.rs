@@ -5,12 +5,15 @@ use std::fmt::{self, Display, Formatter};
 use console::style;
 use roomstate_event::EventId;
 use roomstate_explain::{
-    Against, Candidate, Check, Contest, Entry, EventSummary, Explanation, Merge, Outcome, Phase,
-    Read, RollbackKind, Source, Step,
+    Against, Candidate, Check, Contest, Entry, Explanation, Merge, Outcome, Phase, Read,
+    RollbackKind, Source, Step,
 };
 use serde::Serialize;
 
 use crate::output::{Count, KeyName, Printable};
+
+/// The power of a version 12 room's creators.
+const CREATOR_POWER: i64 = 1 << 53;
 
 /// Every part begins with a line break, and none ends with one.
 #[derive(Serialize)]
@@ -74,7 +77,8 @@ impl Report {
                 }
             }
             if number == self.0.checks.len() {
-                read.iter().try_for_each(|read| write!(f, "\n       {}", self.read(read, None)))?;
+                read.iter()
+                    .try_for_each(|read| write!(f, "\n       {}", self.read(read, false)))?;
             }
         }
         Ok(())
@@ -90,6 +94,9 @@ impl Report {
         )?;
         for (number, parent) in (1..).zip(&merge.parents) {
             write!(f, "\n  parent {number}  {}  {}", style(parent).dim(), self.named(parent))?;
+            if self.0.events.get(parent).is_some_and(|it| !it.accepted) {
+                write!(f, " (rejected)")?;
+            }
         }
         let (keys, events) = (Count(merge.contested, "key"), Count(merge.replayed, "event"));
         write!(
@@ -98,15 +105,17 @@ impl Report {
             merge.power_phase
         )?;
         write!(f, "; {} refused.", merge.refused)?;
+        let is_reset =
+            |it: &Contest| it.rollback.as_ref().is_some_and(|it| it.kind == RollbackKind::Reset);
+        let noun = if merge.keys.iter().any(is_reset) { "key" } else { "other key" };
         match merge.resets {
             0 => write!(f, " No state reset.")?,
-            keys => write!(
-                f,
-                " {}",
-                style(format!("STATE RESET of {}.", Count(keys, "key"))).red().bold()
-            )?,
+            keys => {
+                let warning = format!("STATE RESET of {}.", Count(keys, noun));
+                write!(f, " {}", style(warning).red().bold())?;
+            }
         }
-        merge.keys.iter().try_for_each(|contest| self.contest(f, merge, contest))?;
+        merge.keys.iter().try_for_each(|contest| self.contest(f, contest))?;
         let is_whole = self.0.entry.is_none();
         if is_whole && merge.contested > merge.keys.len() {
             let more = Count(merge.contested - merge.keys.len(), "more key");
@@ -126,7 +135,7 @@ impl Report {
         }
     }
 
-    fn contest(&self, f: &mut Formatter<'_>, merge: &Merge, contest: &Contest) -> fmt::Result {
+    fn contest(&self, f: &mut Formatter<'_>, contest: &Contest) -> fmt::Result {
         write!(f, "\n\n{}", style(KeyName(&contest.event_type, &contest.state_key)).bold())?;
         if let Some(rollback) = &contest.rollback {
             let label = match rollback.kind {
@@ -134,11 +143,12 @@ impl Report {
                 RollbackKind::Overruled => style("overruled").yellow(),
             };
             write!(f, "  {label}\n  {}", Printable(&rollback.why))?;
+            rollback.by.iter().try_for_each(|id| write!(f, "\n  That is {}", self.named(id)))?;
         }
         if contest.more_candidates > 0 {
             write!(f, "\n  ({} not shown)", Count(contest.more_candidates, "earlier candidate"))?;
         }
-        contest.candidates.iter().try_for_each(|it| self.candidate(f, merge, contest, it))?;
+        contest.candidates.iter().try_for_each(|it| self.candidate(f, contest, it))?;
         match contest.winner {
             None => write!(f, "\n  No candidate passed, so the state has no such entry."),
             Some(id) if contest.candidates.iter().all(|it| it.outcome != Outcome::Won) => {
@@ -151,7 +161,6 @@ impl Report {
     fn candidate(
         &self,
         f: &mut Formatter<'_>,
-        merge: &Merge,
         contest: &Contest,
         candidate: &Candidate,
     ) -> fmt::Result {
@@ -161,39 +170,34 @@ impl Report {
             Outcome::Refused => style("refused").red(),
             Outcome::Superseded | Outcome::Overridden => style("loses").yellow(),
         };
-        let (id, number) = (step.event_id, format!("#{}", step.place));
-        write!(f, "\n  {number:<3} {label:<7}  {}  {}", style(id).dim(), self.said(&id))?;
+        let (id, number) = (step.event_id, self.number(step));
+        write!(f, "\n  {number} {label:<7}  {}  {}", style(id).dim(), self.said(&id))?;
         let holders = (1..).zip(&contest.held).filter(|(_, held)| **held == Some(id));
         let holders = Vec::from_iter(holders.map(|(parent, _): (usize, _)| parent.to_string()));
         if !holders.is_empty() {
             write!(f, "  [parent {}]", holders.join(", "))?;
         }
-        let indent = " ".repeat(number.len().max(3) + 12);
+        let indent = " ".repeat(number.len() + 12);
         if *outcome != Outcome::Won || contest.held.iter().all(|held| *held == Some(id)) {
             write!(f, "\n{indent}{}", Printable(why))?;
         }
         // Every check reads the create event, and it hardly ever decides.
         let telling = read.iter().filter(|it| it.event_type != "m.room.create");
         for read in telling.filter(|_| *outcome == Outcome::Refused) {
-            write!(f, "\n{indent}read {}", self.read(read, Some(merge)))?;
+            write!(f, "\n{indent}read {}", self.read(read, true))?;
         }
         Ok(())
     }
 
     fn step(&self, f: &mut Formatter<'_>, step: &Step) -> fmt::Result {
         let rank = match (step.phase, step.rank) {
-            (Phase::Power, rank) if rank >= 1 << 53 => "power: creator".into(),
+            (Phase::Power, CREATOR_POWER..) => "power: creator".into(),
             (Phase::Power, rank) => format!("power {rank}"),
             (Phase::Mainline, rank) => format!("mainline {rank}"),
         };
         let passed = if step.failed.is_none() { style("passes") } else { style("refused").red() };
-        let (id, number) = (step.event_id, format!("#{}", step.place));
-        write!(
-            f,
-            "\n  {number:<3} {rank:<14}  {passed:<7}  {}  {}",
-            style(id).dim(),
-            self.named(&id)
-        )
+        let (id, number) = (step.event_id, self.number(step));
+        write!(f, "\n  {number} {rank:<14}  {passed:<7}  {}  {}", style(id).dim(), self.named(&id))
     }
 
     fn entry(&self, f: &mut Formatter<'_>, entry: &Entry) -> fmt::Result {
@@ -207,40 +211,48 @@ impl Report {
         writeln!(f, "\nThat merge is {}", loss.at)
     }
 
-    /// An entry that the rules looked up. In a `merge`, also where they found it.
-    fn read(&self, read: &Read, merge: Option<&Merge>) -> String {
+    /// An entry that the rules looked up. In a replay, also where they found it.
+    fn read(&self, read: &Read, in_replay: bool) -> String {
         let key = KeyName(&read.event_type, &read.state_key);
-        let Some(id) = read.event_id else { return format!("{key}: none") };
-        let step = merge.and_then(|it| it.order.iter().find(|step| step.event_id == id));
-        let from = match (merge.map(|_| read.from), step) {
-            (None, _) if self.0.events.get(&id).is_some_and(|it| !it.accepted) => {
-                " (REJECTED)".into()
-            }
-            (None, _) => String::new(),
-            (Some(Source::AuthEvents), _) => " (from its auth_events)".into(),
-            (Some(Source::State), _) => " (which all parents have)".into(),
-            (Some(Source::Replay), Some(step)) => format!(" (set by #{})", step.place),
-            (Some(Source::Replay), None) => " (set earlier in the replay)".into(),
+        let event = read.event_id.and_then(|id| Some((id, self.0.events.get(&id)?)));
+        let what = match (read.sender_power, event) {
+            (Some(CREATOR_POWER..), _) => "the sender is a creator".into(),
+            (Some(power), _) => format!("the sender has {power}"),
+            (None, Some((_, event))) => Printable(&event.summary).to_string(),
+            (None, None) => return format!("{key}: none"),
         };
-        format!("{key}: {}{from}  {}", self.said(&id), style(id).dim())
+        let Some((id, event)) = event else { return format!("{key}: none, so {what}") };
+        let from = match (read.place, read.from) {
+            _ if !event.accepted => " (REJECTED)".into(),
+            (Some(place), _) => format!(" (set by #{place})"),
+            (None, Source::AuthEvents) if in_replay => " (from its auth_events)".into(),
+            (None, Source::State) if in_replay => " (as all parents have it)".into(),
+            (None, _) => String::new(),
+        };
+        format!("{key}: {what}{from}  {}", style(id).dim())
     }
 
     /// An event's type and state key, and what it [says](Self::said).
     fn named(&self, id: &EventId) -> String {
         let Some(event) = self.0.events.get(id) else { return String::new() };
         let key = KeyName(&event.event_type, event.state_key.as_deref().unwrap_or(""));
-        format!("{key}{} {}", if event.summary.is_empty() { "" } else { ":" }, self.said(id))
+        format!("{key}: {}", self.said(id))
     }
 
     /// What an event says, who sent it, and when.
     fn said(&self, id: &EventId) -> String {
-        let Some(EventSummary { summary, sender, origin_server_ts, .. }) = self.0.events.get(id)
-        else {
-            return String::new();
-        };
-        let comma = if summary.is_empty() { "" } else { ", " };
-        Printable(&format!("{summary}{comma}by {sender} at {}", date(*origin_server_ts)))
-            .to_string()
+        let Some(event) = self.0.events.get(id) else { return String::new() };
+        let is_own = event.state_key.as_ref() == Some(&event.sender);
+        let sender = if is_own { String::new() } else { format!("by {}", event.sender) };
+        let mut parts = vec![event.summary.clone(), sender, date(event.origin_server_ts)];
+        parts.retain(|part| !part.is_empty());
+        Printable(&parts.join(", ")).to_string()
+    }
+
+    /// A step's number, as wide as any.
+    fn number(&self, step: &Step) -> String {
+        let width = self.0.merge.as_ref().map_or(0, |merge| merge.replayed.to_string().len());
+        format!("#{:<width$}", step.place)
     }
 }
 

@@ -139,3 +139,30 @@ fn two_changes_at_once_are_no_reset() {
     assert_eq!((topic.winner, rollback(topic)), (Some(second), None));
     assert_eq!(explanation.merge.unwrap().resets, 0);
 }
+
+/// A rename wins that neither parent has, because the ban that followed it is refused.
+#[test]
+fn a_newer_entry_that_no_parent_has_is_no_reset() {
+    for version in RoomVersion::ALL {
+        let mut script = room(version);
+        let (fork, demotion) = (script.head, set_level(&mut script, 0));
+        script.head = fork;
+        let renamed = set(
+            &mut script,
+            CAROL,
+            MEMBER,
+            CAROL,
+            json!({"membership": "join", "displayname": "C"}),
+        );
+        let ban = set(&mut script, BOB, MEMBER, CAROL, json!({"membership": "ban"}));
+        let explanation = merge(&mut script, &[ban, demotion]);
+        let carol = contest(&explanation, MEMBER, CAROL);
+        assert_eq!(
+            (carol.winner, rollback(carol)),
+            (Some(renamed), Some((RollbackKind::Overruled, ban)))
+        );
+        assert_eq!(carol.rollback.as_ref().unwrap().by, Some(demotion));
+        let read = &carol.candidates.last().unwrap().read;
+        assert_eq!(read.iter().find_map(|read| read.sender_power), Some(0));
+    }
+}
