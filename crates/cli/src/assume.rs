@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::NOT_YET_RESOLVABLE;
 use crate::api::LocalApi;
-use crate::assumed::read_state;
+use crate::assumed::{print_gaps, read_state};
 use crate::output::{Printable, Printer};
 
 const EXAMPLES: &str = "\
@@ -20,6 +20,7 @@ Answers that rest on an assumption are labelled \"assumed\", are never signed, a
 was missing has come. Exit code 3 means that a new assumption is kept, but is not in force.
 
 Examples:
+  roomstate assume gaps '!room' '$…'
   roomstate assume state '!room' '$…' --from synapse.example
   roomstate assume copy '!room' '$…' --file redacted.json
   roomstate assume list '!room' --api http://127.0.0.1:8008
@@ -39,6 +40,8 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// List the events at which states have to be assumed for this one to get an answer.
+    Gaps { room_id: String, event_id: EventId },
     /// Assume the state before an event that lies after a gap.
     State(Claim),
     /// Assume that a redacted copy will do, of an event that counts only as a whole copy.
@@ -92,6 +95,10 @@ pub fn run(Args { action, server, json }: Args) -> Result<ExitCode> {
         server.call::<Value>("PUT", &path, &claim.body(kind)?.to_string())
     };
     let shown = match &action {
+        Action::Gaps { room_id, event_id } => {
+            let mut gaps: Value = server.get(&room_path(room_id, &format!("gaps/{event_id}")))?;
+            return print_gaps(serde_json::from_value(gaps["assume_at"].take())?, json);
+        }
         Action::State(claim) => vec![make("state", claim)?],
         Action::Copy(claim) => vec![make("copy", claim)?],
         Action::List { room_id } => {

@@ -1,7 +1,10 @@
 //! Assumptions about a room in a file, and the answers that rest on them.
 
+use std::collections::BTreeSet;
 use std::fmt::{self, Display};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, bail};
 use roomstate_event::EventId;
@@ -24,6 +27,9 @@ pub struct Assume {
     /// Assume that the redacted copy of this event in EVENTS will do. May be repeated.
     #[arg(long, value_name = "EVENT_ID")]
     pub assume_copy: Vec<EventId>,
+    /// Instead of answering, list the events at which states have to be assumed for an answer.
+    #[arg(long, requires = "at", conflicts_with = "all")]
+    pub gaps: bool,
 }
 
 /// An answer that is right only if the assumptions are.
@@ -96,6 +102,16 @@ pub fn read_state(file: &Path) -> Result<Vec<EventId>> {
     let (Listing::Plain(ids) | Listing::StateIds { pdu_ids: ids }) =
         serde_json::from_slice(&json).with_context(failure)?;
     Ok(ids)
+}
+
+/// Prints the events right after some gaps.
+pub fn print_gaps(events: BTreeSet<EventId>, json: bool) -> Result<ExitCode> {
+    let mut out = io::stdout().lock();
+    events.iter().try_for_each(|id| match json {
+        true => writeln!(out, "{}", serde_json::json!({"assume_at": id})),
+        false => writeln!(out, "{id}"),
+    })?;
+    Ok(ExitCode::SUCCESS)
 }
 
 impl Assumed {

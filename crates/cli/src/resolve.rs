@@ -12,7 +12,7 @@ use roomstate_store::import::Imported;
 use serde::Serialize;
 
 use crate::NOT_YET_RESOLVABLE;
-use crate::assumed::{Assume, Assumed};
+use crate::assumed::{Assume, Assumed, print_gaps};
 use crate::input::RoomFiles;
 use crate::output::{EventAnswer, Missing, Printable, Printer, State, Status};
 
@@ -53,6 +53,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let mut assumptions = args.assume.read_states()?;
     let mut imported = args.files.import_keeping(&args.assume.assume_copy)?;
     args.assume.complete(&mut assumptions, &mut imported)?;
+    if let Some(room) = imported.room.as_mut().filter(|_| args.assume.gaps) {
+        let gaps = args.at.iter().map(|&id| assumptions.gaps(room, id));
+        let gaps = gaps.collect::<Result<Vec<_>, _>>()?;
+        return print_gaps(gaps.into_iter().flatten().collect(), args.json);
+    }
     let mut printer = Printer::new(args.json);
     let mut all_resolved = true;
     if args.at.is_empty() && !args.all {

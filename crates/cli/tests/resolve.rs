@@ -266,6 +266,8 @@ fn an_assumed_state_crosses_a_gap_and_is_labelled() {
         };
 
         let gapped = story.lines_without(topic);
+        let gaps = resolve(&gapped, &["--gaps", "--at", &rejoin.id().to_string()]);
+        assert_eq!(gaps.stdout, format!("{}\n", merge.id()));
         let run = assuming(&gapped, json!({"pdu_ids": ids}), &["--all"]);
         assert_eq!(run.code, 3);
         for event in [merge, rejoin] {

@@ -38,7 +38,8 @@ pub fn gap(lab: &Lab) -> Result<()> {
     lab.synapse.purge_history(account, room, &kept)?;
 
     scene.play("state", &purged, |join| {
-        ensure!(!scene.answer(join)?["only_redacted"].is_array(), "no copy is redacted");
+        let gap = scene.command(&["gaps", room, join])?;
+        ensure!(gap["assume_at"] == kept, "{gap}");
         Ok(kept.clone())
     })
 }

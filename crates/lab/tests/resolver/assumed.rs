@@ -29,6 +29,36 @@ fn partitions_with_gaps_and_redacted_copies() {
 }
 
 #[test]
+fn assuming_the_states_after_its_gaps_answers_an_event() {
+    let count_gaps = |seed| {
+        let events = hostile::room_of(seed).pdus;
+        let is_hidden = |at: usize| at.is_multiple_of(3) && events[at].state_key().is_none();
+        let rest = (0..events.len()).filter(|&at| !is_hidden(at)).map(|at| events[at].clone());
+        let (mut room, mut whole) = (room_of(&Vec::from_iter(rest)), room_of(&events));
+        let Some(last) = whole.heads().into_iter().find(|id| room.is_waiting(id)) else { return 0 };
+        let mut assumptions = Assumptions::default();
+        // One round may uncover an event that cites into a gap. It takes another.
+        for _ in 0..8 {
+            let gaps = assumptions.gaps(&mut room, last).unwrap();
+            let answer = assumptions.answer(&mut room, &last, false).unwrap();
+            assert_eq!(gaps.is_empty(), answer.is_some(), "seed {seed}");
+            for at in gaps {
+                let state = whole.state_ids(whole.state_before(&at).unwrap());
+                assumptions.make(Assumption::State { at, state });
+            }
+        }
+        let subjects = assumptions.subjects();
+        // Only a hostile event cites a message, and that one is not to be had.
+        let is_stuck =
+            |it| matches!(assumptions.standing(&mut room, it), Ok(Some(Standing::Incomplete(_))));
+        let is_stuck = subjects.iter().copied().any(is_stuck);
+        assert!(is_stuck || assumptions.gaps(&mut room, last).unwrap().is_empty(), "seed {seed}");
+        usize::from(!is_stuck && subjects.len() > 1)
+    };
+    assert!(seeds(60).map(count_gaps).sum::<usize>() > 5);
+}
+
+#[test]
 fn a_false_state_counts_until_the_gap_is_filled() {
     let Gap { mut room, hidden, at, mut state, events } = Gap::new();
     let truth = resolved(&mut room_of(&events), &at);

@@ -9,6 +9,7 @@ mod shadow;
 use std::collections::BTreeMap;
 use std::fmt;
 
+use hashbrown::HashSet;
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::Verdict;
 use roomstate_trie::Hash;
@@ -177,6 +178,36 @@ impl Assumptions {
         Ok(shadow.current(with_state))
     }
 
+    /// Where states have to be assumed for `id` to get an answer: the events right after the gaps
+    /// in its past, in order. Where history forks, one gap may take several.
+    pub fn gaps<L: Log>(
+        &mut self,
+        room: &mut Room<L>,
+        id: EventId,
+    ) -> Result<Vec<EventId>, RoomError> {
+        let (mut seen, mut found) = (HashSet::new(), Vec::new());
+        let mut unanswered = |room: &mut Room<L>, ids: &[EventId]| {
+            let mut ids =
+                Vec::from_iter(ids.iter().copied().filter(|id| room.position(id).is_none()));
+            let answered = self.answerable(room, ids.clone())?;
+            ids.retain(|id| !answered.contains(id));
+            let copies = ids.iter().map(|id| copy_of(room, &self.made, id));
+            copies.collect::<Result<Vec<_>, _>>()
+        };
+        let mut pending: Vec<_> = unanswered(room, &[id])?.into_iter().flatten().collect();
+        while let Some(event) = pending.pop() {
+            let parents = unanswered(room, event.prev_events())?;
+            // If all its parents have a state, the gap lies behind one of its `auth_events`.
+            if parents.is_empty() || parents.contains(&None) {
+                found.push(event.id());
+            } else {
+                pending.extend(parents.into_iter().flatten().filter(|it| seen.insert(it.id())));
+            }
+        }
+        found.sort_unstable();
+        Ok(found)
+    }
+
     /// Frees the shadow if it is out of date, which the next question would find out anyway.
     pub fn tidy<L: Log>(&mut self, room: &Room<L>) {
         self.shadow.take_if(|shadow| shadow.is_overtaken(room));
@@ -255,4 +286,16 @@ impl fmt::Display for Subject {
 
 fn holds<L: Log>(room: &Room<L>, id: &EventId) -> bool {
     room.position(id).is_some() || room.is_waiting(id)
+}
+
+/// The room's copy of an event, or else the one that is assumed to do.
+fn copy_of<L: Log>(
+    room: &mut Room<L>,
+    made: &Made,
+    id: &EventId,
+) -> Result<Option<Pdu>, RoomError> {
+    Ok(room.event(id)?.or_else(|| match made.get(&Subject::Copy(*id))? {
+        Assumption::Copy(pdu) => Some(Pdu::clone(pdu)),
+        Assumption::State { .. } => None,
+    }))
 }

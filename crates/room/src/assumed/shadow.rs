@@ -12,7 +12,7 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{Edges, Event, Fork, Past, Snapshot, StateId, World};
 
 use super::hashing::Hasher;
-use super::{Assumed, Assumption, Flaw, Made, Place, Standing, Subject, holds};
+use super::{Assumed, Assumption, Flaw, Made, Place, Standing, Subject, copy_of, holds};
 use crate::waiting::MOST_NAMED;
 use crate::{Log, Room, RoomError};
 
@@ -326,16 +326,4 @@ impl Shadow {
         entries.sort_unstable();
         entries
     }
-}
-
-/// The room's copy of an event, or else the one that is assumed to do.
-fn copy_of<L: Log>(
-    room: &mut Room<L>,
-    made: &Made,
-    id: &EventId,
-) -> Result<Option<Pdu>, RoomError> {
-    Ok(room.event(id)?.or_else(|| match made.get(&Subject::Copy(*id))? {
-        Assumption::Copy(pdu) => Some(Pdu::clone(pdu)),
-        Assumption::State { .. } => None,
-    }))
 }

@@ -68,6 +68,13 @@ pub(super) struct Assumptions {
     assumptions: Vec<Assumption>,
 }
 
+#[derive(Serialize, ToSchema)]
+pub(super) struct Gaps {
+    /// The events right after the gaps.
+    #[schema(value_type = Vec<String>)]
+    assume_at: Vec<EventId>,
+}
+
 /// A state that is right only if the assumptions are. It has no seal and no certificate, and may change.
 #[derive(ToSchema)]
 #[expect(dead_code, reason = "it describes what `labelled` sends")]
@@ -118,6 +125,25 @@ pub(super) async fn list(
     let listed: Vec<_> = server.room(&room_id)?.run(Priority::Bulk, job).await?;
     let assumptions = listed.into_iter().map(|it| Assumption::new(&server, it)).collect();
     Ok(Json(Assumptions { assumptions }))
+}
+
+/// Where states have to be assumed for an event to get an answer
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/gaps/{event_id}",
+    params(("room_id" = String, Path), ("event_id" = String, Path)),
+    responses((status = 200, body = Gaps), (status = 404, body = Error))
+)]
+pub(super) async fn gaps(
+    State(server): State<Arc<Server>>,
+    Path((room_id, event_id)): Path<(String, String)>,
+) -> Result<Json<Gaps>, MatrixError> {
+    let id = parse_event_id(&event_id)?;
+    let job = move |room: &mut LiveRoom| {
+        room.event(&id)?.ok_or_else(|| room.unknown_event())?;
+        Ok(Json(Gaps { assume_at: room.assuming(|all, room| all.gaps(room, id))? }))
+    };
+    server.room(&room_id)?.run(Priority::Bulk, job).await
 }
 
 /// Assume the state before an event, or that a redacted copy of it will do

@@ -79,6 +79,7 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(state::history))
         .routes(routes!(state::keys))
         .routes(routes!(assumed::list))
+        .routes(routes!(assumed::gaps))
         .routes(routes!(assumed::make, assumed::withdraw))
         .routes(routes!(assumed::state))
         .routes(routes!(entries::one))
