@@ -65,13 +65,13 @@ class Teller {
   }
 
   reads(read) {
-    return (
-      read.length > 0 &&
-      table(
-        ["It read", "And found"],
-        read.map((it) => [keyName(it), this.event(it.event_id)]),
-      )
-    );
+    const found = ({ place, event_id: id, sender_power: power }) => [
+      place != null && h("b", `#${place} `),
+      this.event(id),
+      power != null && h("div.muted", `the sender's power is ${power}`),
+    ];
+    const rows = read.map((it) => [keyName(it), found(it)]);
+    return rows.length > 0 && table(["It read", "And found"], rows);
   }
 
   entry(entry) {
@@ -136,7 +136,8 @@ class Teller {
         rollback && badge(isReset ? "bad" : "wait", rollback.kind),
         winner == null && badge("plain", "no winner"),
       ),
-      rollback && notice(isReset ? "bad" : "wait", rollback.why),
+      rollback &&
+        notice(isReset ? "bad" : "wait", rollback.why, rollback.by && h("div", "That is ", this.event(rollback.by))),
       candidates.map(candidate),
       more > 0 && h("p.muted", `And ${count(more)} more.`),
     );
