@@ -8,12 +8,12 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use roomstate_federation::ClientError;
-use roomstate_fuzz::servers::{Federation, NAMES, runtime};
+use roomstate_fuzz::servers::{Federation, NAMES, PATIENCE, runtime};
 use roomstate_server::Server;
 use tokio::runtime::Runtime;
 
 /// Requests change what the servers hold, so now and then they start afresh.
-const INPUTS_PER_WORLD: usize = 2000;
+const INPUTS_PER_WORLD: usize = 10_000;
 
 struct World {
     runtime: Runtime,
@@ -52,7 +52,7 @@ async fn send(world: &World, sender: u8, method: &str, path: &str, body: &[u8]) 
         "PUT" => client.put(NAMES[0], path),
         _ => client.get(NAMES[0], path),
     };
-    match request.bytes(body.to_vec()).send().await {
+    match request.bytes(body.to_vec()).timeout(PATIENCE).send().await {
         Err(ClientError::Refused(error)) => Some(error.status.as_u16()),
         _ => None,
     }

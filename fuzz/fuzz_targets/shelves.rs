@@ -6,7 +6,6 @@
 use std::fs;
 use std::path::PathBuf;
 use std::sync::LazyLock;
-use std::time::Duration;
 
 use roomstate_fuzz::mangle::mangle;
 use roomstate_fuzz::servers::{Federation, NAMES, ROOM, assumptions, runtime};
@@ -73,7 +72,6 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             };
             let _ = room.run(Priority::Live, catch_up).await;
         }
-        tokio::time::sleep(Duration::from_secs(1)).await;
         federation.look_around().await;
     });
 });

@@ -1,5 +1,5 @@
-//! Whole servers in this process, on one thread and with a clock that skips every wait. They let
-//! the fuzzer reach the parsers that are private to a handler.
+//! Whole servers in this process, on one thread. They let the fuzzer reach
+//! the parsers that are private to a handler.
 
 use std::collections::HashMap;
 use std::fs;
@@ -15,7 +15,7 @@ use roomstate_event::{Pdu, RoomVersion};
 use roomstate_federation::{Carry, ClientError};
 use roomstate_lab::generate::{GeneratedRoom, Recipe, Shape, generate};
 use roomstate_lab::hostile;
-use roomstate_server::{Routers, Server, Settings};
+use roomstate_server::{Routers, Server, Settings, Standing};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
@@ -23,7 +23,9 @@ use tower_service::Service;
 
 /// Two residents that mirror each other, a newcomer with a witness, and one without.
 pub const NAMES: [&str; 4] = ["a.test", "b.test", "c.test", "d.test"];
-const PATIENCE: Duration = Duration::from_secs(3);
+/// Many inputs rightly make a server wait for seconds, and the fuzzer goes on without the answer.
+pub const PATIENCE: Duration = Duration::from_millis(20);
+const PATIENCE_WITH_A_STEP: Duration = Duration::from_millis(700);
 
 /// A small room that anybody may join.
 pub static ROOM: LazyLock<GeneratedRoom> = LazyLock::new(|| {
@@ -53,7 +55,7 @@ struct Line(Arc<Wires>);
 /// Dropping it stops every server that was started on it.
 pub fn runtime() -> Runtime {
     roomstate_server::simulate_threads(|| None);
-    tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build().unwrap()
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
 }
 
 pub fn room_path(rest: &str) -> String {
@@ -106,16 +108,30 @@ impl Federation {
 
     /// Fills the room, with an event that waits and one that is parked, and has the newcomers join.
     pub async fn play(&self) -> Vec<Arc<Server>> {
-        let servers = (0..NAMES.len()).map(|number| self.start(number).unwrap()).collect();
+        let servers: Vec<_> = (0..NAMES.len()).map(|number| self.start(number).unwrap()).collect();
         let (last, events) = ROOM.events.split_last().unwrap();
         let posted = events[..events.len() - 1].iter().chain([last, &crate::ROOMS[2][9]]);
         let lines: Vec<_> = posted.map(Pdu::to_json).collect();
-        sleep(Duration::from_secs(1)).await;
-        self.ask(0, "POST", "/_roomstate/v1/events", lines.join("\n").into()).await;
-        sleep(Duration::from_secs(1)).await;
+        until(|| servers[..2].iter().all(|server| server.is_ready())).await;
+        let (events, lines) = ("/_roomstate/v1/events", lines.join("\n"));
+        self.ask_within(PATIENCE_WITH_A_STEP, 0, "POST", events, lines.into()).await;
+        for server in &servers {
+            server.rooms().iter().for_each(|room| drop(server.circle(room)));
+        }
+        until(|| {
+            servers[1].rooms().iter().all(|room| room.summary().standing == Standing::Current)
+        })
+        .await;
         for (newcomer, until) in [(2, "whole_state"), (3, "resident")] {
             let request = format!(r#"{{"via":["a.test"],"until":"{until}"}}"#);
-            self.ask(newcomer, "POST", &room_path("join"), request.into()).await;
+            self.ask_within(
+                PATIENCE_WITH_A_STEP,
+                newcomer,
+                "POST",
+                &room_path("join"),
+                request.into(),
+            )
+            .await;
         }
         self.look_around().await;
         servers
@@ -134,12 +150,23 @@ impl Federation {
 
     /// The status of a request to a local API, if it is one and gets an answer in time.
     pub async fn ask(&self, number: usize, method: &str, path: &str, body: Bytes) -> Option<u16> {
+        self.ask_within(PATIENCE, number, method, path, body).await
+    }
+
+    async fn ask_within(
+        &self,
+        patience: Duration,
+        number: usize,
+        method: &str,
+        path: &str,
+        body: Bytes,
+    ) -> Option<u16> {
         let request = Request::builder().method(method).uri(path).header("host", "localhost");
         let request = request.body(Body::from(body)).ok()?;
         let mut router = self.wires.routers.lock().unwrap().get(NAMES[number])?.local.clone();
-        let Ok(response) = timeout(PATIENCE, router.call(request)).await.ok()?;
+        let Ok(response) = timeout(patience, router.call(request)).await.ok()?;
         let status = response.status().as_u16();
-        let _ = timeout(PATIENCE, to_bytes(response.into_body(), usize::MAX)).await;
+        let _ = timeout(patience, to_bytes(response.into_body(), usize::MAX)).await;
         Some(status)
     }
 
@@ -147,6 +174,15 @@ impl Federation {
     pub fn unplug(&self) {
         self.wires.routers.lock().unwrap().clear();
     }
+}
+
+async fn until(condition: impl Fn() -> bool) {
+    let waiting = async {
+        while !condition() {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let _ = timeout(PATIENCE_WITH_A_STEP, waiting).await;
 }
 
 impl Drop for Federation {
