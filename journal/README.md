@@ -33,6 +33,7 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [joins-a-second.md](joins-a-second.md): how many verified joins one core serves, and what they cost.
 - [wire.md](wire.md): counting round trips, QUIC, how keys travel and where gossip runs.
 - [spread.md](spread.md): gossip, healing a partition and refilling a disk.
+- [stage-3.md](stage-3.md): becoming a resident in idle time; strict batches of signatures; hashing only on demand.
 - [join-under-attack.md](join-under-attack.md): three holes in the verified join, and their fixes.
 - [faults.md](faults.md): checking the promises while servers fail, and the five bugs that it found.
 - [fuzzing.md](fuzzing.md): ten targets for what a server reads, and what they do not cover.
