@@ -77,7 +77,7 @@ fn lines(bytes: &[u8]) -> Vec<Value> {
         .collect()
 }
 
-fn last_status(reply: &Reply) -> Value {
+pub fn last_status(reply: &Reply) -> Value {
     assert_eq!(reply.status, 200, "{}", reply.json);
     let status = lines(&reply.bytes).pop().unwrap();
     assert_eq!(status["error"], Value::Null);

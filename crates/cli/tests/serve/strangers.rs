@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use axum::extract::Query;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey};
+use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey, Template};
 use roomstate_federation::{
     Client, ClientError, ClientSettings, Identity, Keyring, Limits, Listener, Request, Signed,
     escape,
@@ -33,15 +33,17 @@ impl Stranger {
         let tls = Some(Identity::self_signed("127.0.0.1").unwrap());
         let listener = Listener::bind(([127, 0, 0, 1], 0).into(), tls, Limits::default()).unwrap();
         let name = listener.local_addr().unwrap().to_string();
-        let (accept_self_signed, allow_private_addresses) = (true, true);
-        let trial =
-            ClientSettings { accept_self_signed, allow_private_addresses, ..Default::default() };
-        let client =
-            Client::new(SigningKey::from_seed(&name, "a", rand::random()), &trial).unwrap();
+        let client = trial_client(SigningKey::from_seed(&name, "a", rand::random()));
         let keyring = Keyring::new(client.clone(), Keys::default(), vec![], Box::new(|_, _| ()));
         let routes = routes.merge(keyring.routes()).with_state(keyring);
         runtime.spawn(listener.serve(routes, std::future::pending()));
         Self { name, client, runtime }
+    }
+
+    /// A client that signs with another key.
+    pub fn as_another(&self, key: SigningKey) -> Client {
+        let _inside = self.runtime.enter();
+        trial_client(key)
     }
 
     /// The answer, or the status and `errcode` of a refusal.
@@ -82,6 +84,13 @@ impl Stranger {
         let request = self.client.put(&node.name, path).bytes(join.to_json());
         self.runtime.block_on(request.send()).is_ok()
     }
+}
+
+fn trial_client(key: SigningKey) -> Client {
+    let (accept_self_signed, allow_private_addresses) = (true, true);
+    let trial =
+        ClientSettings { accept_self_signed, allow_private_addresses, ..Default::default() };
+    Client::new(key, &trial).unwrap()
 }
 
 fn forbidden<T>() -> Result<T, String> {
@@ -130,6 +139,60 @@ fn only_servers_in_the_room_may_read_it() {
     assert_eq!(node.in_room(&room_id, "send", acl).status, 200);
     eventually(|| try_all() == vec![forbidden(); 6]);
     assert_eq!(stranger.make_join(&node, &room_id, &user).map(drop), forbidden());
+}
+
+#[test]
+fn messages_come_redacted_if_history_is_hidden_or_somebody_with_the_right_has_redacted_them() {
+    let (node, stranger) = (Node::new().started(), Stranger::serving(Router::new()));
+    let (admin, user) = (node.user("ada"), format!("@bo:{}", stranger.name));
+    let room_id = node.create_room(json!({"creator": admin}));
+    let send = |event_type: &str, state_key: Option<&str>, content: Value| {
+        let event = json!({"sender": admin, "type": event_type, "state_key": state_key, "content": content});
+        node.in_room(&room_id, "send", event).json["event_id"].as_str().unwrap().to_owned()
+    };
+    let say = || send("m.room.message", None, json!({"body": "Hello"}));
+    let show =
+        |it: &str| send("m.room.history_visibility", Some(""), json!({"history_visibility": it}));
+    let mut expected = vec![(say(), true)];
+    for (visibility, is_visible) in
+        [("invited", false), ("world_readable", true), ("joined", false)]
+    {
+        show(visibility);
+        expected.push((say(), is_visible));
+    }
+    expected.push((send("m.room.topic", Some(""), json!({"topic": "State is needed"})), true));
+    let join = stranger.make_join(&node, &room_id, &user).unwrap();
+    stranger.send_join(&node, &join, true).unwrap();
+
+    let (kept, taken_back) = (say(), say());
+    let head = send("m.room.redaction", None, json!({"redacts": taken_back}));
+    let presumptuous = Template {
+        room_id: room_id.clone(),
+        sender: user,
+        event_type: "m.room.redaction".into(),
+        content: json!({"redacts": kept}).to_string(),
+        prev_events: vec![head.parse().unwrap()],
+        auth_events: vec![join.id()],
+        ..Template::default()
+    };
+    let presumptuous =
+        presumptuous.build(RoomVersion::V12).unwrap().sign(stranger.client.signing_key());
+    node.save(std::slice::from_ref(&presumptuous));
+    assert_eq!(node.state_at(&presumptuous).json["status"], "accepted");
+    expected.extend([(kept, true), (taken_back, false)]);
+
+    let room = escape(&room_id);
+    let history = stranger.get(&node, &format!("{V1}/backfill/{room}?v={head}&limit=99")).unwrap();
+    let gap = json!({"earliest_events": [], "latest_events": [head], "limit": 99});
+    let missing = stranger.client.post(&node.name, format!("{V1}/get_missing_events/{room}"));
+    let missing = stranger.ask(missing.json(&gap)).unwrap();
+    for (id, is_whole) in expected {
+        let single = stranger.get(&node, &format!("{V1}/event/{id}")).unwrap();
+        for events in [&single["pdus"], &history["pdus"], &missing["events"]] {
+            let copy = parse_all(events).into_iter().find(|it| it.id().to_string() == id);
+            assert_eq!(copy.unwrap().is_whole(), is_whole, "{id}");
+        }
+    }
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub(super) struct Endpoint {
     pub host: String,
     pub port: u16,
     /// The `Host` header. The certificate must be valid for its host.
-    authority: String,
+    pub authority: String,
 }
 
 impl Endpoint {

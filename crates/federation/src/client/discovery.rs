@@ -19,29 +19,79 @@ const MAX_REDIRECTS: usize = 3;
 const MAX_WELL_KNOWN_BYTES: usize = 16 << 10;
 /// For each optional step, so that a silent web server or name server leaves time for the rest.
 const STEP_TIMEOUT: Duration = Duration::from_secs(3);
+/// The services that SRV records may name, the current one first.
+const SERVICES: [&str; 2] = ["_matrix-fed", "_matrix"];
+
+/// One SRV record.
+#[derive(Clone)]
+struct Target {
+    priority: u16,
+    weight: u16,
+    /// Empty if the record says that there is no such service.
+    host: String,
+    port: u16,
+}
+
+/// Where the steps look things up.
+trait Directory {
+    async fn delegation(&self, host: &str) -> Option<String>;
+    async fn targets(&self, name: &str) -> Option<Vec<Target>>;
+}
 
 /// Finds where a server listens. A name with a port or a literal address costs no round trip.
 pub(super) async fn discover(connector: &Connector, server: &str) -> Result<Endpoint, ClientError> {
+    follow_steps(connector, server).await
+}
+
+async fn follow_steps(directory: &impl Directory, server: &str) -> Result<Endpoint, ClientError> {
     let parsed = ServerName::parse(server).ok_or(ClientError::BadName)?;
     let mut delegated = None;
     if needs_lookup(parsed) {
-        delegated = timeout(STEP_TIMEOUT, well_known(connector, server)).await.ok().flatten();
+        delegated = timeout(STEP_TIMEOUT, directory.delegation(server)).await.ok().flatten();
     }
-    let authority = delegated.as_deref().unwrap_or(server);
+    let authority = delegated.as_deref().filter(|it| ServerName::parse(it).is_some());
+    let authority = authority.unwrap_or(server);
     let mut endpoint = Endpoint::at(authority, DEFAULT_PORT).ok_or(ClientError::BadName)?;
     if ServerName::parse(authority).is_some_and(needs_lookup)
-        && let Ok(Some((host, port))) = timeout(STEP_TIMEOUT, srv_record(authority)).await
+        && let Ok(Some(best)) = timeout(STEP_TIMEOUT, best_target(directory, authority)).await
     {
-        (endpoint.host, endpoint.port) = (host, port);
+        (endpoint.host, endpoint.port) = (best.host, best.port);
     }
     Ok(endpoint)
+}
+
+async fn best_target(directory: &impl Directory, host: &str) -> Option<Target> {
+    for service in SERVICES {
+        let targets = directory.targets(&format!("{service}._tcp.{host}.")).await;
+        let usable = targets.into_iter().flatten().filter(|target| !target.host.is_empty());
+        if let Some(best) = usable.min_by_key(|it| (it.priority, u16::MAX - it.weight)) {
+            return Some(best);
+        }
+    }
+    None
 }
 
 fn needs_lookup(name: ServerName) -> bool {
     name.port.is_none() && name.ip().is_none()
 }
 
-/// The valid server name that `host` delegates to, if any.
+impl Directory for Connector {
+    async fn delegation(&self, host: &str) -> Option<String> {
+        well_known(self, host).await
+    }
+
+    async fn targets(&self, name: &str) -> Option<Vec<Target>> {
+        let found = Resolver::builder_tokio().ok()?.build().ok()?.srv_lookup(name).await.ok()?;
+        let targets = found.answers().iter().filter_map(|record| {
+            let RData::SRV(srv) = &record.data else { return None };
+            let host = srv.target.to_ascii().trim_end_matches('.').to_owned();
+            Some(Target { priority: srv.priority, weight: srv.weight, host, port: srv.port })
+        });
+        Some(targets.collect())
+    }
+}
+
+/// What `host` delegates to, if anything.
 async fn well_known(connector: &Connector, host: &str) -> Option<String> {
     #[derive(Deserialize)]
     struct WellKnown {
@@ -58,8 +108,7 @@ async fn well_known(connector: &Connector, host: &str) -> Option<String> {
         if response.status().is_success() {
             let response =
                 Response::new(response.map(Body::new), MAX_WELL_KNOWN_BYTES, STEP_TIMEOUT);
-            let server = response.json::<WellKnown>().await.ok()?.server;
-            return ServerName::parse(&server).is_some().then_some(server);
+            return Some(response.json::<WellKnown>().await.ok()?.server);
         }
         let location = response.headers().get(header::LOCATION)?.to_str().ok()?;
         let location: hyper::Uri = location.parse().ok()?;
@@ -69,19 +118,66 @@ async fn well_known(connector: &Connector, host: &str) -> Option<String> {
     None
 }
 
-async fn srv_record(host: &str) -> Option<(String, u16)> {
-    let resolver = Resolver::builder_tokio().ok()?.build().ok()?;
-    for service in ["_matrix-fed", "_matrix"] {
-        let Ok(found) = resolver.srv_lookup(format!("{service}._tcp.{host}.")).await else {
-            continue;
-        };
-        let records = found.answers().iter().filter_map(|record| match &record.data {
-            RData::SRV(srv) => Some(srv),
-            _ => None,
-        });
-        if let Some(best) = records.min_by_key(|srv| (srv.priority, u16::MAX - srv.weight)) {
-            return Some((best.target.to_ascii().trim_end_matches('.').to_owned(), best.port));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DELEGATIONS: [(&str, &str); 6] = [
+        ("to-port.test", "fed.test:1"),
+        ("to-address.test", "[2001:db8::1]"),
+        ("to-srv.test", "fed.test"),
+        ("to-delegating.test", "to-port.test"),
+        ("to-nonsense.test", "not a name"),
+        ("1.2.3.4", "never-asked.test"),
+    ];
+    const RECORDS: [(&str, u16, u16, &str, u16); 8] = [
+        ("_matrix-fed._tcp.fed.test.", 20, 99, "spare.test", 2),
+        ("_matrix-fed._tcp.fed.test.", 10, 1, "light.test", 3),
+        ("_matrix-fed._tcp.fed.test.", 10, 9, "heavy.test", 4),
+        ("_matrix._tcp.fed.test.", 0, 0, "deprecated.test", 5),
+        ("_matrix._tcp.old.test.", 0, 0, "deprecated.test", 6),
+        ("_matrix-fed._tcp.none.test.", 0, 0, "", 0),
+        ("_matrix-fed._tcp.to-srv.test.", 0, 0, "not-delegated.test", 7),
+        ("_matrix-fed._tcp.to-nonsense.test.", 0, 0, "fallback.test", 8),
+    ];
+
+    struct Tables;
+
+    impl Directory for Tables {
+        async fn delegation(&self, host: &str) -> Option<String> {
+            DELEGATIONS.iter().find(|it| it.0 == host).map(|it| it.1.into())
+        }
+
+        async fn targets(&self, name: &str) -> Option<Vec<Target>> {
+            let target = |&(_, priority, weight, host, port): &(_, _, _, &str, _)| Target {
+                priority,
+                weight,
+                host: host.into(),
+                port,
+            };
+            Some(RECORDS.iter().filter(|it| it.0 == name).map(target).collect())
         }
     }
-    None
+
+    /// The authority is the `Host` header, and the name that the certificate must have.
+    #[tokio::test]
+    async fn names_resolve_by_the_steps_of_the_specification() {
+        for (server, host, port, authority) in [
+            ("1.2.3.4", "1.2.3.4", 8448, "1.2.3.4"),
+            ("[::1]:9", "::1", 9, "[::1]:9"),
+            ("fed.test:9", "fed.test", 9, "fed.test:9"),
+            ("to-port.test", "fed.test", 1, "fed.test:1"),
+            ("to-address.test", "2001:db8::1", 8448, "[2001:db8::1]"),
+            ("to-srv.test", "heavy.test", 4, "fed.test"),
+            ("to-delegating.test", "to-port.test", 8448, "to-port.test"),
+            ("to-nonsense.test", "fallback.test", 8, "to-nonsense.test"),
+            ("fed.test", "heavy.test", 4, "fed.test"),
+            ("old.test", "deprecated.test", 6, "old.test"),
+            ("none.test", "none.test", 8448, "none.test"),
+        ] {
+            let found = follow_steps(&Tables, server).await.unwrap();
+            assert_eq!((&*found.host, found.port, &*found.authority), (host, port, authority));
+        }
+        assert!(follow_steps(&Tables, "not a name").await.is_err());
+    }
 }

@@ -322,7 +322,7 @@ pub(super) async fn keep_watching(server: Arc<Server>) {
                 source: Source::Pushed(from) | Source::Fetched(from),
                 resolved,
                 ..
-            }) if !resolved.is_empty() && server.matrix.outbox.sends_to(&room, &from) => {
+            }) if !resolved.is_empty() && server.matrix.is_follower(&room, &from) => {
                 let enrol = move |room: &mut LiveRoom| {
                     let positions = resolved.start..resolved.end.min(room.len());
                     let origins = positions.filter_map(|at| server_of(room.sender_at(at)));

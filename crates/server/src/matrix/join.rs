@@ -19,7 +19,7 @@ use super::reply::{self, Piece, events_json, large_turn};
 use super::state::{self, PartialState};
 use super::{Change, MEMBER, membership_of, repeated};
 use crate::join::offer::REFERRALS;
-use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
 
 impl LiveRoom {
     /// The unsigned join of one of `origin`'s users, or Matrix's error if it would not be let in.
@@ -29,9 +29,9 @@ impl LiveRoom {
         let present = self.state_after(&parents)?;
         self.check_acl_in(present, origin)?;
         let dealt = self.deal_left_over(&parents)?;
-        match dealt.and_then(|dealt| self.draft_on(dealt, join_of(user)).ok()) {
+        match dealt.and_then(|dealt| self.draft_on(dealt, Change::Join.draft(user)).ok()) {
             Some(template) => Ok(template),
-            None => self.draft_from(parents, join_of(user)),
+            None => self.draft_from(parents, Change::Join.draft(user)),
         }
     }
 
@@ -47,7 +47,7 @@ impl LiveRoom {
         let state = self.state_after(&parents).ok()?;
         let may_join =
             require_user_of(origin, user).is_ok() && self.check_acl_in(state, origin).is_ok();
-        may_join.then(|| self.draft_on(parents, join_of(user)).ok())?
+        may_join.then(|| self.draft_on(parents, Change::Join.draft(user)).ok())?
     }
 
     /// Refuses a join that would wait, that would be rejected, or whose user has been banned
@@ -188,10 +188,6 @@ pub(super) fn require_user_of(origin: &str, user: &str) -> Result<(), MatrixErro
         true => Ok(()),
         false => Err(MatrixError::forbidden("that is not a user of your server")),
     }
-}
-
-fn join_of(user: &str) -> Draft {
-    Change::Join.draft(user)
 }
 
 pub(super) fn unhashed(template: &Pdu) -> Result<Value, MatrixError> {

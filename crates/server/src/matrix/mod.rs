@@ -31,7 +31,7 @@ use tokio::sync::Semaphore;
 pub(crate) use self::archive::Archive;
 pub(crate) use self::handshake::{Change, Handshake, Proposal, Receipt, all_failed};
 pub(crate) use self::invites::{Invite, Stripped, invited_server};
-use crate::{AppState, Records, Server};
+use crate::{AppState, Records, RoomHandle, Server};
 
 const V1: &str = "/_matrix/federation/v1";
 const V2: &str = "/_matrix/federation/v2";
@@ -58,6 +58,11 @@ impl Matrix {
             invites: invites::Invites::load(records)?,
             last_room_asked: Mutex::default(),
         })
+    }
+
+    /// Whether a server is in the room, and is taken to speak only Matrix.
+    pub fn is_follower(&self, room: &RoomHandle, name: &str) -> bool {
+        self.outbox.sends_to(room, name)
     }
 }
 

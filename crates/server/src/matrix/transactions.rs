@@ -99,7 +99,7 @@ async fn take_in(
     if let Err(error) = final_outcome(allowed)? {
         return Ok(events.iter().map(|event| (event.id(), Err(error.clone()))).collect());
     }
-    if !is_roomstate && !server.matrix.outbox.sends_to(room, origin) {
+    if !is_roomstate && !server.matrix.is_follower(room, origin) {
         server.enrol(room, origin).await?;
     }
     let outcomes =
@@ -107,7 +107,8 @@ async fn take_in(
 
     let (circle, mut results, mut to_copy) = (server.circle(room), Results::new(), Vec::new());
     for (event, outcome) in events.iter().zip(outcomes) {
-        let outcome = final_outcome(outcome)?;
+        // If too much waits, it is filling the gap that makes room.
+        let outcome = final_outcome(outcome).inspect_err(|_| circle.ask_for_ancestors(origin))?;
         match outcome.as_ref().map(|saved| saved.inserted) {
             Ok(Some(Inserted::Resolved)) => circle.spread([event.id()]),
             Ok(Some(Inserted::Waiting) | None) => circle.ask_for_ancestors(origin),

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, MatrixError};
@@ -14,6 +15,10 @@ use roomstate_room::{Inserted, RoomError};
 use super::missing::{CONSIDERED, some_of};
 use crate::matrix::Archive;
 use crate::{LiveRoom, Priority, RoomHandle, Server, Source};
+
+/// A hundred events each.
+const MAX_BRIDGED_PAGES: usize = 5_000;
+const LONGEST_DESCENT: Duration = Duration::from_secs(600);
 
 /// Missing parents, each with the depth of a child, so that the newest sort last.
 type Frontier = BTreeSet<(u64, EventId)>;
@@ -45,6 +50,33 @@ impl<'a> Backfill<'a> {
         Ok(())
     }
 
+    /// Fills a gap that is longer than the holder's events are allowed to wait. It goes down
+    /// noting only where each page begins, and then fetches the pages again, the oldest first.
+    pub(super) async fn bridge(&mut self) -> Result<(), ClientError> {
+        let missing = some_of(self.missing().await?.into_iter()).into_iter();
+        self.frontier = missing.take(Archive::MAX_ASKED).map(|id| (u64::MAX, id)).collect();
+        let (mut pages, began) = (Vec::new(), Instant::now());
+        while !self.frontier.is_empty() {
+            if pages.len() == MAX_BRIDGED_PAGES || began.elapsed() > LONGEST_DESCENT {
+                return Err(ClientError::BadResponse("the gap has no end".into()));
+            }
+            let seeds = self.seeds();
+            let events = ancestry(&seeds, self.archive.backfill(&seeds).await?);
+            self.frontier.retain(|(_, id)| !events.is_empty() || !seeds.contains(id));
+            self.pass(&events);
+            // Saving nothing still takes what the room holds off the frontier.
+            self.save(Vec::new()).await.map_err(ClientError::Refused)?;
+            pages.push(seeds);
+        }
+        let source = Source::Fetched(self.archive.holder.into());
+        while let Some(seeds) = pages.pop().filter(|_| began.elapsed() < 2 * LONGEST_DESCENT) {
+            let events = ancestry(&seeds, self.archive.backfill(&seeds).await?);
+            let saving = self.server.submit(source.clone(), Priority::Bulk, events);
+            saving.await.map_err(ClientError::Refused)?;
+        }
+        Ok(())
+    }
+
     /// Takes what the room misses from the state at an event. Synapse redacts history that its
     /// visibility hides, power levels and all, but never a state or its auth chain.
     pub async fn take_from_state(&mut self, at: EventId) -> Result<bool, ClientError> {
@@ -53,10 +85,22 @@ impl<'a> Backfill<'a> {
     }
 
     async fn next_page(&mut self) -> Result<bool, ClientError> {
-        let newest = self.frontier.iter().rev().take(Archive::MAX_ASKED);
-        let seeds: Vec<_> = newest.map(|(_, id)| *id).collect();
+        let seeds = self.seeds();
         let events = self.archive.backfill(&seeds).await?;
         self.absorb(&seeds, events).await
+    }
+
+    fn seeds(&self) -> Vec<EventId> {
+        self.frontier.iter().rev().take(Archive::MAX_ASKED).map(|(_, id)| *id).collect()
+    }
+
+    /// Moves the frontier past these events.
+    fn pass(&mut self, events: &[Pdu]) {
+        for event in events {
+            self.frontier.extend(event.prev_events().iter().map(|id| (event.depth(), *id)));
+        }
+        let came: BTreeSet<_> = events.iter().map(Pdu::id).collect();
+        self.frontier.retain(|(_, id)| !came.contains(id));
     }
 
     /// The slow way, which also finds rejected events and those that are only auth events there.
@@ -77,11 +121,7 @@ impl<'a> Backfill<'a> {
         let events = ancestry(seeds, events);
         self.was_given_redacted |= events.iter().any(|it| it.needs_whole() && !it.is_whole());
         self.server.redacted.note_among(&events);
-        for event in &events {
-            self.frontier.extend(event.prev_events().iter().map(|id| (event.depth(), *id)));
-        }
-        let came: BTreeSet<_> = events.iter().map(Pdu::id).collect();
-        self.frontier.retain(|(_, id)| !came.contains(id));
+        self.pass(&events);
         let events = self.server.keep_signed(events, self.archive.holder).await;
         self.save(events).await.map_err(ClientError::Refused)
     }
@@ -110,7 +150,7 @@ impl<'a> Backfill<'a> {
 }
 
 /// Those of the events that are seeds, or are cited from a seed through the others. Oldest first.
-pub(super) fn ancestry(seeds: &[EventId], events: Vec<Pdu>) -> Vec<Pdu> {
+fn ancestry(seeds: &[EventId], events: Vec<Pdu>) -> Vec<Pdu> {
     let mut by_id: HashMap<_, _> = events.into_iter().map(|event| (event.id(), event)).collect();
     let (mut unvisited, mut found) = (seeds.to_vec(), Vec::new());
     while let Some(id) = unvisited.pop() {

@@ -15,10 +15,11 @@ use roomstate_room::Inserted;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use super::Backfill;
 use super::circle::Circle;
 use super::protocol::Remote;
 use crate::matrix::Archive;
-use crate::{LiveRoom, Priority, Server, Source};
+use crate::{LiveRoom, Outcomes, Priority, Server, Source};
 
 /// Most events stop waiting by themselves within this time.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
@@ -35,6 +36,8 @@ const MAX_SUSPECTS: usize = 8;
 pub(super) struct Suspects {
     names: Mutex<VecDeque<String>>,
     added: Notify,
+    /// Held while a long gap is filled.
+    bridging: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Circle {
@@ -88,16 +91,38 @@ fn any_holder(circle: &Circle) -> Option<Holder> {
 }
 
 /// Says whether anything new came.
-async fn fetch_ancestors(server: &Arc<Server>, circle: &Circle, holder: &Holder) -> bool {
+async fn fetch_ancestors(server: &Arc<Server>, circle: &Arc<Circle>, holder: &Holder) -> bool {
     let choose = |room: &mut LiveRoom| Ok(some_of(room.missing(CONSIDERED).into_iter()));
     let ids = circle.room.run(Priority::Live, choose).await.unwrap_or_default();
     let Ok(events) = fetch(server, circle, holder, &ids).await else { return false };
     let outcomes = save(server, holder, events).await;
-    let is_new = |it: &Option<Inserted>| matches!(it, Some(Inserted::Resolved | Inserted::Waiting));
-    if outcomes.contains(&Some(Inserted::Resolved)) {
+    let any = |wanted| outcomes.iter().flatten().any(|saved| saved.inserted == Some(wanted));
+    if any(Inserted::Resolved) {
         circle.tell_partners();
     }
-    outcomes.iter().any(is_new)
+    let is_full = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()));
+    if let Holder::Matrix(name) = holder
+        && is_full
+        && server.matrix.is_follower(&circle.room, name)
+    {
+        bridge(server, circle, name);
+    }
+    any(Inserted::Resolved) || any(Inserted::Waiting)
+}
+
+/// Starts to fill a gap from its old end, beside the asking, which a slow server must not hold up.
+fn bridge(server: &Arc<Server>, circle: &Arc<Circle>, holder: &str) {
+    let Ok(alone) = circle.suspects.bridging.clone().try_lock_owned() else { return };
+    let (fetcher, circle, holder) = (server.clone(), circle.clone(), holder.to_owned());
+    server.spawn(async move {
+        if let Err(error) = Backfill::new(&fetcher, &circle.room, &holder).bridge().await {
+            tracing::info!(room = circle.room.room_id(), holder, %error, "cannot fill a long gap");
+        }
+        circle.tell_partners();
+        // A gap that cannot be filled is not walked all the time.
+        sleep(WHOLE_COPY_INTERVAL).await;
+        drop(alone);
+    });
 }
 
 async fn seek_whole_copies(server: &Arc<Server>, circle: &Circle) {
@@ -130,8 +155,8 @@ async fn fetch(
     }
 }
 
-async fn save(server: &Arc<Server>, holder: &Holder, events: Vec<Pdu>) -> Vec<Option<Inserted>> {
+async fn save(server: &Arc<Server>, holder: &Holder, events: Vec<Pdu>) -> Outcomes {
     let (Holder::Roomstate(name) | Holder::Matrix(name)) = holder;
     let outcomes = server.submit(Source::Fetched(name.clone()), Priority::Live, events).await;
-    outcomes.into_iter().flatten().map(|outcome| outcome.ok()?.inserted).collect()
+    outcomes.unwrap_or_default()
 }

@@ -1,0 +1,126 @@
+//! Rooms that are not open to all: invites, knocks and restricted joins between servers.
+
+use axum::Router;
+use roomstate_event::{Pdu, RoomVersion, SigningKey};
+use serde_json::{Value, json};
+
+use crate::harness::{Node, Reply, eventually, room_path};
+use crate::joining::last_status;
+use crate::strangers::Stranger;
+
+const AUTHORISER: &str = "join_authorised_via_users_server";
+
+fn membership(node: &Node, room: &str, user: &str) -> Value {
+    let query = format!("entry?type=m.room.member&state_key={user}");
+    node.get(&room_path(room, &query)).json["event"]["content"].take()
+}
+
+fn change(node: &Node, room: &str, sender: &str, user: &str, membership: &str) -> Reply {
+    let change = json!({"sender": sender, "user_id": user, "membership": membership});
+    node.in_room(room, "membership", change)
+}
+
+/// A public room, and one that only its members may join.
+fn restricted_room(host: &Node) -> (String, String) {
+    let admin = host.user("ada");
+    let [lobby, room] = [(); 2].map(|()| host.create_room(json!({"creator": admin})));
+    restrict(host, &room, &lobby);
+    (lobby, room)
+}
+
+fn restrict(host: &Node, room: &str, lobby: &str) {
+    let allow = json!([{"type": "m.room_membership", "room_id": lobby}]);
+    let rules = json!({
+        "sender": host.user("ada"), "type": "m.room.join_rules", "state_key": "",
+        "content": {"join_rule": "restricted", "allow": allow},
+    });
+    assert_eq!(host.in_room(room, "send", rules).status, 200);
+}
+
+#[test]
+fn an_invite_is_kept_across_a_restart_until_it_is_declined_withdrawn_or_accepted() {
+    let (host, mut node) = (Node::new().started(), Node::new().started());
+    let (admin, user) = (host.user("ada"), node.user("bo"));
+    let room = &host.create_room(json!({"creator": admin, "join_rule": "knock", "name": "Den"}));
+    let invites = |node: &Node| node.get("/_roomstate/v1/invites").json["invites"].take();
+    let invite = || assert_eq!(change(&host, room, &admin, &user, "invite").status, 200);
+
+    let knock = json!({"user_id": user, "membership": "knock", "via": [host.name], "reason": "Hi"});
+    assert!(node.in_room(room, "membership", knock).json["room_state"].to_string().contains("Den"));
+    assert_eq!(membership(&host, room, &user), json!({"membership": "knock", "reason": "Hi"}));
+
+    node.kill();
+    change(&host, room, &admin, &user, "invite").assert_error(502, "M_UNKNOWN");
+    node.start();
+    invite();
+    node.kill();
+    node.start();
+    assert_eq!(invites(&node)[0]["sender"], admin);
+    assert_eq!(change(&node, room, &user, &user, "leave").status, 200);
+    assert_eq!(membership(&host, room, &user)["membership"], "leave");
+    assert_eq!(invites(&node), json!([]));
+
+    invite();
+    assert_eq!(invites(&node)[0]["room_id"], *room);
+    change(&host, room, &admin, &user, "leave");
+    eventually(|| invites(&node) == json!([]));
+
+    invite();
+    last_status(&node.in_room(room, "join", json!({"user": user, "via": [host.name]})));
+    assert_eq!(invites(&node), json!([]));
+}
+
+#[test]
+fn a_restricted_join_is_verified_on_witnesses_and_only_for_members_of_the_named_room() {
+    let (host, witness) = (Node::new(), Node::new());
+    let host = host.with("--peer", &witness.name).started();
+    let witness = witness.with("--peer", &host.name).started();
+    [&host, &witness].into_iter().for_each(Node::wait_until_ready);
+    let (lobby, room) = &restricted_room(&host);
+    let node = Node::new().with("--witness", &witness.name).started();
+    let (user, local) = (node.user("bo"), host.user("cy"));
+    let join = |room: &str| node.in_room(room, "join", json!({"user": user, "via": [host.name]}));
+
+    join(room).assert_error(403, "M_FORBIDDEN");
+    change(&host, room, &local, &local, "join").assert_error(403, "M_FORBIDDEN");
+    last_status(&join(lobby));
+    let status = last_status(&join(room));
+    assert_eq!(json!([status["stage"], status["basis"]]), json!(["resident", "witnesses"]));
+    for room in [lobby, room] {
+        assert_eq!(change(&host, room, &local, &local, "join").status, 200);
+    }
+    for user in [&user, &local] {
+        eventually(|| membership(&witness, room, user)[AUTHORISER] == host.user("ada"));
+    }
+}
+
+#[test]
+fn a_join_is_countersigned_only_if_the_condition_holds_then_and_never_for_our_own_user() {
+    let (host, stranger) = (Node::new().started(), Stranger::serving(Router::new()));
+    let (admin, user) = (host.user("ada"), format!("@bo:{}", stranger.name));
+    let (lobby, room) = &restricted_room(&host);
+    stranger.send_join(&host, &stranger.make_join(&host, lobby, &user).unwrap(), true).unwrap();
+    let join = stranger.make_join(&host, room, &user).unwrap();
+    assert!(join.content().contains(AUTHORISER));
+    change(&host, lobby, &admin, &user, "ban");
+    assert_eq!(stranger.send_join(&host, &join, true), Err("403 M_FORBIDDEN".into()));
+
+    // The request for a verified join is believed on the strength of the join's signature alone.
+    let own =
+        host.get(&room_path(room, &format!("entry?type=m.room.member&state_key={admin}"))).json;
+    let mut forged: Value = serde_json::from_str(&join.to_json()).unwrap();
+    (forged["sender"], forged["state_key"]) = (json!(admin), json!(admin));
+    forged["content"] = json!({"membership": "join", "displayname": "Forged"});
+    forged["auth_events"] = json!([own["entry"]]);
+    let key_file = std::fs::read_to_string(host.path("data/signing.key")).unwrap();
+    let false_key = SigningKey::from_seed(&host.name, key_file.split(' ').nth(1).unwrap(), [7; 32]);
+    let forged = Pdu::from_unhashed_json(forged.to_string().as_bytes(), RoomVersion::V12).unwrap();
+    let impostor = stranger.as_another(false_key.clone());
+    let request =
+        impostor.put(&host.name, room_path(room, "join")).bytes(forged.sign(&false_key).to_json());
+    assert_eq!(stranger.ask(request), Err("403 M_FORBIDDEN".into()));
+
+    restrict(&host, room, "!elsewhere");
+    let unable = Err("400 M_UNABLE_TO_AUTHORISE_JOIN".into());
+    assert_eq!(stranger.make_join(&host, room, &user).map(drop), unable);
+}

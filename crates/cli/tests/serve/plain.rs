@@ -1,0 +1,190 @@
+//! Rooms that live on a server which speaks only Matrix, played by the test. `roomstate-lab
+//! interop` has the real one, which cannot be made to withhold or to lie.
+
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex};
+
+use axum::extract::{Query, State};
+use axum::routing::{get, put};
+use axum::{Json, Router};
+use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template};
+use roomstate_federation::{MatrixError, Signed};
+use serde_json::{Value, json};
+
+use crate::harness::{Node, eventually, room_path};
+use crate::joining::last_status;
+use crate::strangers::Stranger;
+
+/// A room whose history is one line.
+#[derive(Default)]
+struct Line {
+    events: Vec<Pdu>,
+    withheld: HashSet<EventId>,
+    /// The events that it was sent in transactions.
+    received: Vec<Value>,
+}
+
+type Shared = Arc<Mutex<Line>>;
+
+struct Homeserver {
+    stranger: Stranger,
+    line: Shared,
+    room_id: String,
+}
+
+fn value(event: &Pdu) -> Value {
+    serde_json::from_str(&event.to_json()).unwrap()
+}
+
+impl Line {
+    /// The next event. Its auth events are the creator's join, and for a join the join rules.
+    fn template(
+        &self,
+        sender: &str,
+        event_type: &str,
+        key: Option<&str>,
+        content: Value,
+    ) -> Template {
+        let cited = self.events.get(if event_type == "m.room.member" { 2 } else { 1 });
+        Template {
+            room_id: self.events.first().map(Pdu::room_id).unwrap_or_default().into(),
+            sender: sender.into(),
+            event_type: event_type.into(),
+            state_key: key.map(Into::into),
+            content: content.to_string(),
+            prev_events: Vec::from_iter(self.events.last().map(Pdu::id)),
+            auth_events: Vec::from_iter(cited.map(Pdu::id)),
+            depth: self.events.len() as u64 + 1,
+            origin_server_ts: 1,
+        }
+    }
+}
+
+async fn make_join(
+    State(line): State<Shared>,
+    path: axum::extract::Path<(String, String)>,
+) -> Json<Value> {
+    let (user, join) = (&path.1, json!({"membership": "join"}));
+    let template = line.lock().unwrap().template(user, "m.room.member", Some(user), join);
+    Json(json!({"room_version": "12", "event": value(&template.build(RoomVersion::V12).unwrap())}))
+}
+
+/// It takes any join, and claims a state of just the create event.
+async fn send_join(State(line): State<Shared>, body: axum::body::Bytes) -> Json<Value> {
+    let events = &mut line.lock().unwrap().events;
+    events.push(Pdu::parse(&body, RoomVersion::V12).unwrap());
+    Json(json!({"state": [value(&events[0])], "auth_chain": []}))
+}
+
+async fn backfill(State(line): State<Shared>, query: Query<Vec<(String, String)>>) -> Json<Value> {
+    let line = line.lock().unwrap();
+    let is_asked = |event: &&Pdu| query.iter().any(|(_, id)| *id == event.id().to_string());
+    let page = line.events.iter().rev().skip_while(|event| !is_asked(event)).take(100);
+    let page = page.filter(|event| !line.withheld.contains(&event.id()));
+    Json(json!({"pdus": Vec::from_iter(page.map(value))}))
+}
+
+impl Homeserver {
+    fn new(join_rule: &str) -> Self {
+        let line = Shared::default();
+        let inbox = line.clone();
+        let receive = async move |request: Signed| {
+            let pdus = request.json::<Value>().unwrap()["pdus"].take();
+            inbox.lock().unwrap().received.extend(pdus.as_array().unwrap().iter().cloned());
+            Json(json!({"pdus": {}}))
+        };
+        let routes = Router::new()
+            .route("/_matrix/federation/v1/make_join/{room}/{user}", get(make_join))
+            .route("/_matrix/federation/v2/send_join/{room}/{id}", put(send_join))
+            .route("/_matrix/federation/v1/backfill/{room}", get(backfill))
+            .with_state(line.clone())
+            .route("/_matrix/federation/v1/send/{id}", put(receive))
+            .fallback(async || MatrixError::unrecognized());
+        let mut this = Self { stranger: Stranger::serving(routes), line, room_id: String::new() };
+        let create = this.add("m.room.create", Some(""), json!({"room_version": "12"}));
+        this.add("m.room.member", Some(&this.creator()), json!({"membership": "join"}));
+        this.add("m.room.join_rules", Some(""), json!({"join_rule": join_rule}));
+        this.room_id = create.room_id().into();
+        this
+    }
+
+    fn creator(&self) -> String {
+        format!("@sam:{}", self.stranger.name)
+    }
+
+    fn key(&self) -> &SigningKey {
+        self.stranger.client.signing_key()
+    }
+
+    fn add(&self, event_type: &str, state_key: Option<&str>, content: Value) -> Pdu {
+        let mut line = self.line.lock().unwrap();
+        let template = line.template(&self.creator(), event_type, state_key, content);
+        let event = template.build(RoomVersion::V12).unwrap().sign(self.key());
+        line.events.push(event.clone());
+        event
+    }
+
+    fn add_topics(&self, count: usize, bytes: usize) -> Vec<Pdu> {
+        let topic = json!({"topic": "x".repeat(bytes)});
+        (0..count).map(|_| self.add("m.room.topic", Some(""), topic.clone())).collect()
+    }
+
+    fn events(&self) -> Vec<Pdu> {
+        self.line.lock().unwrap().events.clone()
+    }
+
+    fn join(&self, node: &Node, until: &str) -> crate::harness::Reply {
+        node.in_room(&self.room_id, "join", json!({"via": [self.stranger.name], "until": until}))
+    }
+}
+
+#[test]
+fn a_join_is_unverified_until_all_its_history_has_come_also_across_a_restart() {
+    let (home, mut node) = (Homeserver::new("public"), Node::new().started());
+    let withheld = home.add_topics(250, 1)[120].id();
+    home.line.lock().unwrap().withheld.insert(withheld);
+    assert_eq!(last_status(&home.join(&node, "unverified"))["stage"], "unverified");
+    let status = |node: &Node| node.get(&room_path(&home.room_id, "join")).json;
+    for _ in 0..2 {
+        eventually(|| status(&node)["missing"] == json!([withheld]));
+        let status = status(&node);
+        let claims = json!([status["stage"], status["basis"], status["state_hash"]]);
+        assert_eq!(claims, json!(["unverified", "none", null]));
+        assert_eq!(node.state_at(home.events().last().unwrap()).status, 409);
+        node.get(&room_path(&home.room_id, "state")).assert_error(503, "M_UNKNOWN");
+        node.kill();
+        node.start();
+    }
+    home.line.lock().unwrap().withheld.clear();
+    let done = last_status(&home.join(&node, "verified"));
+    assert_eq!(
+        json!([done["stage"], done["basis"], done["entries"]]),
+        json!(["resident", "recomputed", 4])
+    );
+    assert_eq!(done["state_hash"], node.state_at(home.events().last().unwrap()).json["state_hash"]);
+    node.assert_resolves(&home.events());
+
+    let message = json!({"sender": done["user"], "type": "m.room.message", "content": {}});
+    let sent = node.in_room(&home.room_id, "send", message).json["event"].take();
+    eventually(|| home.line.lock().unwrap().received.contains(&sent));
+}
+
+#[test]
+fn a_join_that_the_rules_reject_fails_although_the_server_took_it() {
+    let (home, node) = (Homeserver::new("invite"), Node::new().started());
+    home.join(&node, "resident");
+    let status = node.get(&room_path(&home.room_id, "join")).json;
+    assert_eq!(json!([status["stage"], status["status"]]), json!(["unverified", "rejected"]));
+    assert!(status["error"].is_string());
+}
+
+#[test]
+fn a_gap_is_filled_that_is_longer_than_what_may_wait() {
+    let home = Homeserver::new("public");
+    let node = Node::new().with("--set", "limits.stranger_waiting_mib=1").started();
+    last_status(&home.join(&node, "resident"));
+    let newest = home.add_topics(450, 8 << 10).pop().unwrap();
+    let transaction = home.stranger.client.put(&node.name, "/_matrix/federation/v1/send/1");
+    home.stranger.ask(transaction.json(&json!({"pdus": [value(&newest)]}))).unwrap();
+    eventually(|| node.state_at(&newest).status == 200);
+}
