@@ -87,7 +87,7 @@ impl Circle {
 
     /// Some servers that hold the room, even if they have only just turned up.
     pub(crate) fn acquaintances(&self, count: usize) -> Vec<String> {
-        self.contacts.lock().hopeful(count)
+        self.contacts.lock().last_heard(count)
     }
 
     /// Whether gossip takes a noticeable time to reach the room's servers.
@@ -119,7 +119,7 @@ impl Circle {
 
     pub(crate) fn heard_from(&self, name: &str, has_news: bool) {
         self.introduce(name);
-        self.contacts.lock().heard_from(name, has_news);
+        self.contacts.lock().heard_from(name, has_news, Instant::now());
         if has_news {
             self.wake.notify_one();
         }

@@ -59,6 +59,7 @@ struct Contact {
     pause: Duration,
     visited_at: Option<Instant>,
     visiting: bool,
+    heard_at: Option<Instant>,
     /// When it stopped answering, if it ever did answer.
     lost_at: Option<Instant>,
     /// It seems to have something that we lack.
@@ -110,8 +111,9 @@ impl Contacts {
     }
 
     /// Notes that a contact has shown itself alive, and perhaps ahead of us.
-    pub fn heard_from(&mut self, name: &str, has_news: bool) {
+    pub fn heard_from(&mut self, name: &str, has_news: bool, now: Instant) {
         let Some(contact) = self.0.get_mut(name) else { return };
+        contact.heard_at = Some(now);
         contact.urgent |= has_news;
         if matches!(
             contact.outcome,
@@ -214,11 +216,11 @@ impl Contacts {
         answering.map(|(name, _)| name.clone()).choose_multiple(&mut rand::rng(), count)
     }
 
-    /// The same, made up to the count with those that have not been asked yet.
-    pub fn hopeful(&self, count: usize) -> Vec<String> {
-        let untried = self.0.iter().filter(|(_, it)| it.outcome.is_none());
-        let untried = untried.map(|(name, _)| name.clone());
-        self.answering(count).into_iter().chain(untried).take(count).collect()
+    /// Those that have last spoken to us about the room, whatever our own visits have found.
+    pub fn last_heard(&self, count: usize) -> Vec<String> {
+        let mut names: Vec<_> = self.0.iter().filter(|(_, it)| it.heard_at.is_some() || it.is_resident()).collect();
+        names.sort_by_key(|(_, it)| std::cmp::Reverse(it.heard_at));
+        names.into_iter().take(count).map(|(name, _)| name.clone()).collect()
     }
 
     /// Some of the nearest of those that answered. They are the likeliest to have the same events as we do.
