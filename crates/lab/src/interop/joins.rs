@@ -1,5 +1,7 @@
 //! Each kind of server joins a room that lives on the other.
 
+use std::time::Instant;
+
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
@@ -67,9 +69,12 @@ pub fn we_join_through_synapse(lab: &Lab) -> Result<()> {
     let (first, second) = (lab.resident()?, lab.resident()?);
     let (ada, eve) = (User::of(&first, "ada"), User::of(&second, "eve"));
     lab.step("we join through Synapse, and compute the state", || {
+        let start = Instant::now();
         join_unverified(lab, &ada, room)?;
+        let ms = start.elapsed().as_millis();
         agree(room, &[&sam, &ada])?;
-        agree_at(lab, &first, &events(lab, &first, room)?)
+        let found = agree_at(lab, &first, &events(lab, &first, room)?)?;
+        Ok(format!("a resident after {ms} ms, with {found}"))
     })?;
     lab.step("another server gets a verified join from us", || {
         let statuses = eve.join(room, first.name())?;

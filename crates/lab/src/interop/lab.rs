@@ -110,12 +110,26 @@ impl<'a> Lab<'a> {
 
     /// A `GET` of Matrix's server-server API, signed with some server's key. No cut stops it.
     pub fn ask(&self, asker: &SigningKey, server: &str, path: &str) -> Result<Value> {
+        self.ask_with(asker, server, path, None)
+    }
+
+    /// The same, but a `POST` if there is a body.
+    pub fn ask_with(
+        &self,
+        asker: &SigningKey,
+        server: &str,
+        path: &str,
+        body: Option<&Value>,
+    ) -> Result<Value> {
         let (accept_self_signed, allow_private_addresses) = (true, true);
         let trial =
             ClientSettings { accept_self_signed, allow_private_addresses, ..Default::default() };
         self.runtime.block_on(async {
             let client = Client::new(asker.clone(), &trial)?;
-            let request = client.get(server, path);
+            let request = match body {
+                Some(body) => client.post(server, path).json(body),
+                None => client.get(server, path),
+            };
             Ok(request.timeout(Duration::from_secs(60)).send().await?.json().await?)
         })
     }

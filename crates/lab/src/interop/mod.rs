@@ -5,6 +5,7 @@
 mod assumed;
 mod compare;
 mod diff;
+mod endpoints;
 mod flows;
 mod joins;
 mod lab;
@@ -26,6 +27,7 @@ const SCENARIOS: &[(&str, Scenario)] = &[
     ("join-us", joins::synapse_joins_through_us),
     ("join-synapse", joins::we_join_through_synapse),
     ("both-ways", flows::both_ways),
+    ("endpoints", endpoints::answer_alike),
     ("gateway", flows::without_the_gateway),
     ("withheld", flows::what_is_withheld),
     ("partition", partition::cut_and_heal),

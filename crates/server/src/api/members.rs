@@ -68,6 +68,10 @@ pub(super) async fn change(
         fields.into_iter().filter_map(|(name, it)| Some((name.into(), it?.into()))).collect();
     if via.is_empty() && own_change == Some(Change::Leave) {
         via = server.matrix.invites.inviters(&room_id, &user_id);
+        // Anybody can claim to invite. A member's leave must not be theirs to drop.
+        if !via.is_empty() && server.is_in(&room_id).await? {
+            via.clear();
+        }
     }
     if via.is_empty() {
         let (event_type, content) = (MEMBER.into(), Value::Object(content).to_string());

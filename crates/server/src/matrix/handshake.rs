@@ -132,6 +132,10 @@ impl Server {
                     false => self.spawn(self.clone().come_back(room, resident.clone(), event.id())),
                 }
             }
+            // The resident passes the event on to every server but ours.
+            if change != Change::Join && self.is_in(room_id).await? {
+                self.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
+            }
             let preview = (change == Change::Knock).then(|| stripped(&receipt.state));
             return Ok((event, preview.unwrap_or_default()));
         }
@@ -141,6 +145,13 @@ impl Server {
             self.close_invites(room_id, user).await?;
         }
         Err(error)
+    }
+
+    /// Whether the room is held, and one of our users is joined to it.
+    pub(crate) async fn is_in(&self, room_id: &str) -> Result<bool, MatrixError> {
+        let Some(room) = self.rooms.get(room_id) else { return Ok(false) };
+        let own_name = self.name().to_owned();
+        room.run(Priority::Live, move |room| room.is_in_room(&own_name)).await
     }
 
     /// Fetches what has happened in a room while we were not in it.

@@ -218,7 +218,8 @@ impl Contacts {
 
     /// Those that have last spoken to us about the room, whatever our own visits have found.
     pub fn last_heard(&self, count: usize) -> Vec<String> {
-        let mut names: Vec<_> = self.0.iter().filter(|(_, it)| it.heard_at.is_some() || it.is_resident()).collect();
+        let mut names: Vec<_> =
+            self.0.iter().filter(|(_, it)| it.heard_at.is_some() || it.is_resident()).collect();
         names.sort_by_key(|(_, it)| std::cmp::Reverse(it.heard_at));
         names.into_iter().take(count).map(|(name, _)| name.clone()).collect()
     }
