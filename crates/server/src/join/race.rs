@@ -44,7 +44,6 @@ const WAIT_FOR_FRESHER: Duration = Duration::from_millis(900);
 const LEAST_WAIT_FOR_FRESHER: Duration = Duration::from_millis(250);
 
 /// A turn is named by its place in [`Race::turns`].
-#[expect(clippy::large_enum_variant, reason = "a join has a handful")]
 enum News {
     Spared { witness: String },
     Offered { by: String, took: Duration, offer: Result<Offer, Failure> },
