@@ -38,10 +38,17 @@ impl Server {
     }
 
     /// The same for an event whose parents this server chose. Some ancestors may be on this disk
-    /// alone, and without those a copy would wait for ever. So the other servers must have them.
-    pub async fn save_copies_with_past(&self, event: &Pdu) -> Result<(), MatrixError> {
-        let terms = format!("&past_in={}", escape(event.room_id()));
-        self.save_copies_on(&[event.to_json().into()], &terms).await
+    /// alone, and without those a copy would wait for ever. So unless its parents are known to be
+    /// elsewhere, the copy's holder must have them.
+    pub async fn save_copies_with_past(self: &Arc<Self>, event: &Pdu) -> Result<(), MatrixError> {
+        let circle = self.circle(&self.room(event.room_id())?);
+        let terms = match circle.elsewhere.has_all(event.prev_events()) {
+            true => String::new(),
+            false => format!("&past_in={}", escape(event.room_id())),
+        };
+        self.save_copies_on(&[event.to_json().into()], &terms).await?;
+        circle.elsewhere.note([event.id()]);
+        Ok(())
     }
 
     async fn save_copies_on(&self, events: &[Bytes], terms: &str) -> Result<(), MatrixError> {

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
 use super::contacts::{Contacts, MAX_CONTACTS, MAX_VISITS, Outcome, Visit};
+use super::elsewhere::Elsewhere;
 use super::{missing, pull, spread};
 use crate::join::Trail;
 use crate::{LiveRoom, Priority, RoomHandle, Server, Standing};
@@ -40,6 +41,7 @@ pub struct Circle {
     /// A server with very many rooms has meshes for only some. The others rely on comparing.
     pub(super) gossip: Option<Gossip>,
     pub(super) suspects: missing::Suspects,
+    pub(crate) elsewhere: Elsewhere,
     own_name: String,
     unspread: mpsc::Sender<EventId>,
     wake: Notify,
@@ -55,6 +57,7 @@ impl Circle {
             contacts: Mutex::default(),
             gossip: with_gossip.then(|| spread::start_mesh(server, room)),
             suspects: missing::Suspects::default(),
+            elsewhere: Elsewhere::default(),
             own_name: server.name().to_owned(),
             unspread,
             wake: Notify::new(),

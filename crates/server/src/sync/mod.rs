@@ -9,6 +9,7 @@ mod backfill;
 pub mod chunk;
 mod circle;
 mod contacts;
+mod elsewhere;
 mod marks;
 mod missing;
 mod protocol;

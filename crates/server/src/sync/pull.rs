@@ -66,6 +66,8 @@ pub(super) async fn visit(
     server.peers().answered(&visit.name, asked_at.elapsed());
     theirs.contacts.iter().take(SHARED_CONTACTS).for_each(|name| circle.introduce(name));
 
+    circle.elsewhere.note(theirs.heads.iter().copied());
+
     let epoch = theirs.log.epoch;
     let cursor = visit.cursor.filter(|it| it.epoch == epoch && it.position <= theirs.log.length);
     let mut helpers = circle.contacts.lock().answering(HELPERS);

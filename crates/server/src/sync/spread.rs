@@ -154,6 +154,8 @@ async fn validate(
     for document in &documents {
         server.keyring().offer(document).await;
     }
+    // Only what has resolved is published or relayed.
+    circle.elsewhere.note(events.iter().map(Pdu::id));
     let mut unresolved = Vec::new();
     for outcome in server.submit(Source::Pushed(from.clone()), Priority::Live, events).await? {
         match outcome {
