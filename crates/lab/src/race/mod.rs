@@ -1,7 +1,7 @@
 //! `roomstate-lab race`: Synapse and roomstate join the same generated room, on loopback.
 //!
 //! The heats of a run come one after the other, and every newcomer is a new process. The Synapse
-//! that has joined through roomstate is the resident of the last heat.
+//! that has joined through roomstate is the resident of the last two.
 
 mod course;
 mod homeserver;
@@ -78,10 +78,10 @@ fn run_once(course: &Course) -> Result<Run> {
     Ok(Run::new(course, ours, theirs))
 }
 
-/// Synapse through roomstate, and then Synapse through that Synapse.
-fn synapse_heats(course: &Course) -> Result<[Heat; 2]> {
+/// Synapse through roomstate, and then two more through that Synapse.
+fn synapse_heats(course: &Course) -> Result<[Heat; 3]> {
     let residents = Residents::start(course)?;
-    let ports = [free_port()?, free_port()?];
+    let ports = [free_port()?, free_port()?, free_port()?];
     let mut known = residents.names();
     known.extend(ports.map(|port| format!("127.0.0.1:{port}")));
     let mut state = residents.state.clone();
@@ -93,8 +93,10 @@ fn synapse_heats(course: &Course) -> Result<[Heat; 2]> {
     drop(residents);
 
     first.become_resident()?;
-    let through_synapse = Homeserver::start(course, ports[1], &known)?
-        .join(first.name(), &first.processes(), &mut state)
-        .context("Synapse joins through Synapse")?;
-    Ok([through_us, through_synapse])
+    let mut through_synapse = |port| {
+        Homeserver::start(course, port, &known)?
+            .join(first.name(), &first.processes(), &mut state)
+            .context("Synapse joins through Synapse")
+    };
+    Ok([through_us, through_synapse(ports[1])?, through_synapse(ports[2])?])
 }

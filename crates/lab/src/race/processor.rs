@@ -30,8 +30,9 @@ impl Meter {
 
     pub fn read(&self) -> Mark {
         let seconds = self.start.elapsed().as_secs_f64();
-        let [resident_cpu_s, newcomer_cpu_s] =
-            [0, 1].map(|side| seconds_used(&self.processes[side]) - self.before[side]);
+        let [resident_cpu_s, newcomer_cpu_s] = [0, 1]
+            .map(|side| seconds_used(&self.processes[side]) - self.before[side])
+            .map(to_the_millisecond);
         Mark { seconds, resident_cpu_s, newcomer_cpu_s }
     }
 }
@@ -67,4 +68,8 @@ fn seconds_used(processes: &[u32]) -> f64 {
         (processes.contains(&id) || processes.contains(&parent)).then(|| times.sum::<u64>())
     });
     ticks.sum::<u64>() as f64 / rustix::param::clock_ticks_per_second() as f64
+}
+
+fn to_the_millisecond(seconds: f64) -> f64 {
+    (seconds * 1e3).round() / 1e3
 }

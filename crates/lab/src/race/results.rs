@@ -38,10 +38,11 @@ pub struct Run {
     next_roomstate_newcomer: Heat,
     synapse_through_roomstate: Option<Heat>,
     synapse_through_synapse: Option<Heat>,
+    next_synapse_newcomer: Option<Heat>,
 }
 
 impl Run {
-    pub fn new(course: &Course, [ours, next]: [Heat; 2], theirs: Option<[Heat; 2]>) -> Self {
+    pub fn new(course: &Course, [ours, next]: [Heat; 2], theirs: Option<[Heat; 3]>) -> Self {
         Self {
             members: course.members,
             events: course.manifest.events,
@@ -49,8 +50,9 @@ impl Run {
             cores: std::thread::available_parallelism().map_or(1, Into::into),
             roomstate_through_roomstate: ours,
             next_roomstate_newcomer: next,
-            synapse_through_roomstate: theirs.map(|[heat, _]| heat),
-            synapse_through_synapse: theirs.map(|[_, heat]| heat),
+            synapse_through_roomstate: theirs.map(|heats| heats[0]),
+            synapse_through_synapse: theirs.map(|heats| heats[1]),
+            next_synapse_newcomer: theirs.map(|heats| heats[2]),
         }
     }
 
@@ -63,6 +65,7 @@ impl Run {
         row("", ["join", "whole state", "resident's CPU", "load"].map(Into::into));
         let heats = [
             ("Synapse through Synapse", self.synapse_through_synapse),
+            ("  the next newcomer", self.next_synapse_newcomer),
             ("Synapse through roomstate", self.synapse_through_roomstate),
             ("roomstate through roomstate", Some(ours)),
             ("  the next newcomer", Some(self.next_roomstate_newcomer)),
@@ -75,15 +78,20 @@ impl Run {
                 row(name, [String::new(), time(seconds), time(resident_cpu_s), String::new()]);
             }
         }
-        if let Some(theirs) = self.synapse_through_synapse {
-            let ratio = |at: usize| format!("{:.0}×", theirs.figures()[at] / ours.figures()[at]);
-            row("gain of the first newcomer", [ratio(0), ratio(1), ratio(2), String::new()]);
+        if let Some((first, next)) = self.synapse_through_synapse.zip(self.next_synapse_newcomer) {
+            row("roomstate's gain", ours.gain_over(&first));
+            row("  for the next newcomer", self.next_roomstate_newcomer.gain_over(&next));
             row("  target at 100,000 members", ["20×", "100×", "100×", ""].map(Into::into));
         }
     }
 }
 
 impl Heat {
+    fn gain_over(&self, other: &Self) -> [String; 4] {
+        let ratio = |at: usize| format!("{:.0}×", other.figures()[at] / self.figures()[at]);
+        [ratio(0), ratio(1), ratio(2), String::new()]
+    }
+
     fn figures(&self) -> [f64; 3] {
         [self.join_s, self.whole_state.seconds, self.whole_state.resident_cpu_s]
     }

@@ -114,12 +114,13 @@ pub(super) async fn fetch(
     Ok(download.file.clone())
 }
 
-/// A range for `source`: one of its own eighth of the state while there are any. All newcomers
-/// ask it for the same eighth first, so it packs those ranges once.
+/// The range that is nearest to the hash of `source`'s name. So all newcomers ask it for the same
+/// ranges, however many other sources they have, and it packs those once.
 fn take_for(source: &str, wanted: &mut VecDeque<Range>) -> Option<Range> {
-    let eighth = |first_byte: u8| first_byte >> 4 & 7;
-    let own = eighth(Hash::of(&[source.as_bytes()]).0[0]);
-    wanted.remove(wanted.iter().position(|range| eighth(range.path().0[0]) == own).unwrap_or(0))
+    // The first bit of a path only says whether it is a member's.
+    let place = |[a, b, c, d, ..]: [u8; 32]| u32::from_be_bytes([a, b, c, d]) << 1;
+    let own = place(Hash::of(&[source.as_bytes()]).0);
+    wanted.remove((0..wanted.len()).min_by_key(|&at| place(wanted[at].path().0) ^ own)?)
 }
 
 impl<'a> Download<'a> {
