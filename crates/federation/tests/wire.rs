@@ -165,6 +165,33 @@ async fn keys_of_a_vanished_server_count_only_with_our_own_notary_s_signature() 
 }
 
 #[tokio::test]
+async fn a_key_is_borrowed_only_from_enough_lenders_and_only_for_a_stranger_that_is_gone() {
+    let [first, second, ignorant, gone] = [1, 2, 3, 4].map(|seed| node(seed, &[], trial()));
+    for lender in [&first, &second] {
+        lender.keyring.obtain_one(&gone.name, KEY_ID).await.unwrap();
+    }
+    gone.serving.abort();
+    let _ = gone.serving.await;
+    let (first, second, ignorant, gone) = (&first.name, &second.name, &ignorant.name, &gone.name);
+    let borrows = async |peers: &[&String], witnesses: &[&String], known: Option<&str>| {
+        let (own, mut pinned) = (key_of("own.test", 5), Keys::default());
+        known.inspect(|key_id| _ = pinned.insert(gone, key_id, own.verifying_key()));
+        let client = Client::new(own, &trial()).unwrap();
+        let keyring = Keyring::new(client, pinned, Vec::new(), Box::new(|_, _| ()));
+        let [peers, witnesses] =
+            [peers, witnesses].map(|names| names.iter().map(|it| it.to_string()).collect());
+        keyring.borrow_from(Lenders { peers, witnesses, threshold: 2, own_key_is_new: false });
+        keyring.obtain(vec![(gone.clone(), KEY_ID.into())], Some(first)).await.is_empty()
+    };
+    assert!(borrows(&[first], &[], None).await);
+    assert!(borrows(&[], &[first, second], None).await);
+    assert!(!borrows(&[], &[first, ignorant], None).await, "too few witnesses");
+    assert!(!borrows(&[first], &[gone], None).await, "it is a witness");
+    assert!(!borrows(&[first], &[], Some("ed25519:other")).await, "another key of it is known");
+    assert!(!borrows(&[], &[], None).await, "the carrier is no lender");
+}
+
+#[tokio::test]
 async fn a_stapled_key_saves_the_fetch() {
     let notary = node(1, &[], trial());
     let (newcomer, resident) = (node(2, &[&notary], trial()), node(3, &[&notary], trial()));
