@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
 use super::Lab;
-use super::compare::{agree, agree_at, events};
-use super::user::User;
+use super::compare::{agree, agree_at, arrives, events};
+use super::user::{User, text};
 use crate::loopback::Resident;
 
 /// The room lives on `host` and `other`. A third server has members in it and then vanishes, so
@@ -66,7 +66,11 @@ pub fn we_join_through_synapse(lab: &Lab) -> Result<()> {
             _ => member.say(room, "Hello")?,
         };
     }
-    let (first, second) = (lab.resident()?, lab.resident()?);
+    // The first has a witness too, which is of no use here.
+    let with_witness = |name: &str| {
+        lab.resident_with(lab.key()?, &["copies=0".into(), format!("witnesses.servers={name}")])
+    };
+    let (first, second) = (with_witness(lab.notary.name())?, lab.resident()?);
     let (ada, eve) = (User::of(&first, "ada"), User::of(&second, "eve"));
     lab.step("we join through Synapse, and compute the state", || {
         let start = Instant::now();
@@ -81,6 +85,14 @@ pub fn we_join_through_synapse(lab: &Lab) -> Result<()> {
         let (verified, last) = statuses.first().zip(statuses.last()).context("no status")?;
         ensure!(verified["stage"] == "verified" && verified["basis"] == "history", "{verified}");
         ensure!(last["stage"] == "resident" && last["error"].is_null(), "{last}");
+        agree(room, &[&sam, &ada, &eve])
+    })?;
+    lab.step("a third, which also names Synapse, has its join verified by a witness", || {
+        let third = with_witness(second.name())?;
+        let request = json!({"via": [lab.synapse.name(), first.name()], "until": "verified"});
+        let status = third.post(&format!("/{room}/join"), request)?;
+        ensure!(status["stage"] == "verified" && status["basis"] == "witnesses", "{status}");
+        arrives(&sam, room, &text(&status, "event_id")?)?;
         agree(room, &[&sam, &ada, &eve])
     })?;
     lab.step("we join a room whose history Synapse hides", || {
