@@ -103,6 +103,33 @@ fn parse_all(events: &Value) -> Vec<Pdu> {
 }
 
 #[test]
+fn messages_from_while_history_was_hidden_reach_a_later_server_redacted() {
+    let node = Node::new().started();
+    let admin = node.user("ada");
+    let room_id = node.create_room(json!({"creator": admin}));
+    let say_under = |visibility: &str| {
+        let content = json!({"history_visibility": visibility});
+        let setting = json!({"sender": admin, "type": "m.room.history_visibility", "state_key": "", "content": content});
+        let message = json!({"sender": admin, "type": "m.room.message", "content": {"body": "hi"}});
+        for event in [setting, message] {
+            assert_eq!(node.in_room(&room_id, "send", event).status, 200);
+        }
+        node.get(&room_path(&room_id, "state")).ids("heads")[0]
+    };
+    let are_whole_for_a_newcomer = |messages: &[EventId]| -> Vec<bool> {
+        let stranger = Stranger::serving(Router::new());
+        let join = stranger.make_join(&node, &room_id, &format!("@bo:{}", stranger.name)).unwrap();
+        stranger.send_join(&node, &join, true).unwrap();
+        let read = |id| stranger.get(&node, &format!("{V1}/event/{id}")).unwrap();
+        messages.iter().map(|id| parse_all(&read(id)["pdus"])[0].is_whole()).collect()
+    };
+    let before = say_under("shared");
+    assert_eq!(are_whole_for_a_newcomer(&[before]), [true]);
+    let messages = [before, say_under("joined"), say_under("shared")];
+    assert_eq!(are_whole_for_a_newcomer(&messages), [true, false, true]);
+}
+
+#[test]
 fn only_servers_in_the_room_may_read_it() {
     let (node, stranger) = (Node::new().started(), Stranger::serving(Router::new()));
     let (admin, user) = (node.user("ada"), format!("@bo:{}", stranger.name));
