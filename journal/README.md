@@ -36,6 +36,7 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [stage-3.md](stage-3.md): becoming a resident in idle time; strict batches of signatures; hashing only on demand.
 - [join-under-attack.md](join-under-attack.md): three holes in the verified join, and their fixes.
 - [faults.md](faults.md): checking the promises while servers fail, and the five bugs that it found.
+- [simulation.md](simulation.md): real servers on one thread, so that a seed replays a failure, and the six bugs that it found.
 - [fuzzing.md](fuzzing.md): ten targets for what a server reads, and what they do not cover.
 - [inspector.md](inspector.md): browsing two million events without holding up a join; backups, new keys and upgrades.
 - [storm.md](storm.md): the join storm as an instrument, and why its figures can be trusted.

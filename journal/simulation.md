@@ -1,0 +1,87 @@
+# A simulation that a seed replays
+
+**Problem.** `roomstate-lab faults` makes about one run a minute, and a seed does not fix its timing. A bug that needs
+three things to happen within 100 ms is seldom met, and never twice. The server was not written for simulation: it read
+`Instant` in twenty files, drew from `rand::rng()`, kept `HashMap`s, and used threads, SQLite and sockets.
+
+**Result.** Three seams in the server, and a preloaded library for the rest. The first 600 seeds, which took a minute,
+found five bugs, and two of them lost acknowledged events. [docs/simulation.md](../docs/simulation.md) has the campaign.
+
+## Where to cut
+
+Only the last of these was built. The others were given up on reading, so they have no figures.
+
+| Option | Why not |
+|---|---|
+| Protocol logic without I/O, driven by a test | A rewrite of the server, and what it left out would be the glue, where all six bugs turned out to be |
+| Our own `Instant`, random numbers and maps everywhere, on Tokio's paused clock | A rule for every future line, and not enough: `select!` and `watch` draw from Tokio's own generator, which can be seeded only under `--cfg tokio_unstable` |
+| `turmoil` | The same gap, and it wants its own socket types in the listener and the client |
+| Real threads that pass a baton | A kill could fall inside a commit. But a parked thread may hold the lock that the next one needs |
+| **Replace `clock_gettime` and `getrandom` from below** | It needs Linux and a C compiler, as `faults` does already |
+
+I had meant to build the second, and changed my mind at `watch.rs`, which picks one of eight wait lists at random.
+
+A runtime for each server makes a kill a `drop`, and a pause a skipped turn, with no seam at `tokio::spawn`. A runtime is
+idle when its `on_thread_park` hook fires, so Tokio's test features are not needed. A process for each seed keeps
+statics, leaked `Arc`s and spinning loops from reaching the next one.
+
+The disk is real SQLite on real files. A failing `pwrite` leaves part of its bytes, which stands in for a kill inside a
+commit. Dropping a connection checkpoints its journal, so a kill copies the files first, and the next start recovers
+from a hot journal as it would in life.
+
+**The first replay failed**, at line 236 of 3,400. `hashbrown` seeds its hasher from addresses and not from the system,
+and `Waiting::ids` went through such a table, so a list of waiting events left in another order. The set of redacted
+events had the same flaw. Both are ordered now. With `--twice`, 700 of 700 seeds then gave the same trace.
+
+**Cost.** I aimed for 0.3 CPU-seconds a seed, and it is 0.5 to 0.75 in a dev build, by how busy the machine is. In
+`perf`, 32% is Ed25519, 14% `malloc`, 9% Tokio and 1% the simulation's own code. Skipping signatures would have needed a
+switch in the real server, so it stays.
+
+## The bugs
+
+The seeds are those of working copies, the first five near `1309473`. Other builds tell other stories with them.
+
+1. **An acknowledged event whose ancestor was on one disk** (seeds 101, 341). A server makes X, and X's copy fails, so X
+   is refused but stays. It builds E on X, and a peer takes E's copy as a waiting event. E is acknowledged, the disk is
+   lost, and E waits for ever. In 341 a verified join went, most likely in the same way, and its newcomer was shut out for good. The checker knew
+   this case for *posted* events, whose client must post X again. Nobody will for a parent that the server chose.
+   Now the copy's holder must have the parents, and pulls them if need be (`08f7d4f`).
+
+   That first fix was too wide. In a heal it made each acknowledgement wait until a second server had done the same
+   large merge, and in a storm on 100 machines that had saturated its rooms, these copies failed and were retried. But a
+   parent that came by gossip, is a peer's head or was acknowledged is safe already. `sync/elsewhere.rs` remembers the
+   last few thousand of those, and only other parents are asked for (`c7542e7`).
+2. **A copy on a server that would never give it back** (186). A mirror has no member in the room. Its peers were slow,
+   so the copy went to a newcomer, which resolved it. After the mirror's disk was lost, the newcomer answered every
+   resident with "your server is not in this room". Such a copy now counts only if its holder lets the sender read.
+3. **A newcomer's heads moved back** (160, 172, 230, 594). Before stage 3 it gives a resident's current state, and the
+   next resident may be behind the last. `join/trail.rs` keeps what was given. Staying with one resident would have
+   needed no disk, but fails exactly when that resident does.
+4. **A disk that was full for a moment ended a join** (17 seeds), until somebody restarted the server. An error with a
+   retry hint is now retried.
+5. **A restart in stage 3 made the whole server unready** (116, 588), for as long as the stage took, and for ever if the
+   user had been put out meanwhile. The room came back as `behind` and not as `joining`.
+6. **Two servers that had been put out of a room waited for each other for ever** after a restart (32, 230, 275 of
+   700). Each refused the other with "catching up", since the other's join might be among what it lacked, and each took
+   that for silence. The refusal now says so, and counts as a no after ten seconds.
+
+Each of the first five has a test in `cli/tests/serve/simulated.rs`, seen to fail with its fix switched off. The sixth is
+in the unit test of `caught_up`.
+
+Why had `faults` not found them? Its campaign had 1,360 faults, and one minute of this on five cores has 8,855. My guess
+is that gossip, which is off here, also closes most of these windows within milliseconds.
+
+## Where the test itself was wrong
+
+The checker and its limits were never changed. The clients and the length of a run were, after failures:
+
+- **Readers asked for a certificate only half the time**, and 70% of the time of any server, while the checker counts
+  only proven states as answered. 27 of 600 seeds failed for too few. They now behave as those of `faults` do, and always
+  ask for one, so more is checked.
+- **Withheld parents were posted only after all joins had ended.** With a join stuck on bug 1, their children were
+  reported as lost too. They are now posted when the faults end.
+- **Six of 600 seeds still had less than a tenth answered.** In the five that I read, all servers had restarted within a
+  partition or again and again, or a pause and a partition had left one that could answer. Promise 6 demands those
+  refusals. Lowering the limit or drawing milder faults would have weakened the test. Such a seed now goes on with more
+  faults, four acts at most, and is held to the same tenth over all of it. For that, posters keep posting new events
+  until the faults are over.
