@@ -9,6 +9,9 @@ use anyhow::{Context, Result, ensure};
 use roomstate_event::Keys;
 use tempfile::TempDir;
 
+/// The last processors are for two servers. Neighbours are often two threads of one core.
+const RESERVED: usize = 4;
+
 /// A `roomstate serve` process on one core. It is killed when this is dropped.
 pub struct Server {
     child: Child,
@@ -80,24 +83,39 @@ impl Drop for Server {
     }
 }
 
-/// `roomstate` on one core, counted from the last, where `taskset` can arrange that.
+/// `roomstate` on the core with that number, counted from the last, where `taskset` can arrange that.
+/// The calling thread leaves those cores, and so does whatever it starts from then on.
 pub fn pinned(core: usize) -> Result<Command> {
     let program = std::env::current_exe()?.with_file_name("roomstate");
     ensure!(program.exists(), "build {} first", program.display());
-    let core = allowed_cores().into_iter().nth_back(core).unwrap_or(0).to_string();
+    let core = allowed_cores().into_iter().nth_back(2 * core).unwrap_or(0).to_string();
     let can_pin = Command::new("taskset").args(["-c", &core, "true"]).status();
     if !can_pin.is_ok_and(|status| status.success()) {
         return Ok(Command::new(program));
     }
+    step_aside();
     let mut command = Command::new("taskset");
     command.args(["-c", &core]).arg(program);
     Ok(command)
 }
 
+fn step_aside() {
+    #[cfg(target_os = "linux")]
+    if let cores = allowed_cores()
+        && cores.len() >= 2 * RESERVED
+    {
+        let mut others = rustix::thread::CpuSet::new();
+        cores[..cores.len() - RESERVED].iter().for_each(|core| others.set(*core));
+        let _ = rustix::thread::sched_setaffinity(None, &others);
+    }
+}
+
+/// Those that this process was started with.
 #[cfg(target_os = "linux")]
 fn allowed_cores() -> Vec<usize> {
-    let allowed = rustix::thread::sched_getaffinity(None).unwrap_or_default();
-    (0..rustix::thread::CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect()
+    static ALLOWED: std::sync::LazyLock<rustix::thread::CpuSet> =
+        std::sync::LazyLock::new(|| rustix::thread::sched_getaffinity(None).unwrap_or_default());
+    (0..rustix::thread::CpuSet::MAX_CPU).filter(|core| ALLOWED.is_set(*core)).collect()
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -43,7 +43,7 @@ pub struct Stock {
 }
 
 pub fn run(harbor: &Harbor, seed: u64, only: &[Visitors], report: &mut Report) -> Result<()> {
-    let (mut random, runtime) = (ChaCha8Rng::seed_from_u64(seed), runtime()?);
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
     let Stock { scene, folder, mut oracle } = Stock::new(harbor, &mut random)?;
     let events = oracle.len();
     let parents_of =
@@ -55,7 +55,7 @@ pub fn run(harbor: &Harbor, seed: u64, only: &[Visitors], report: &mut Report) -
             _ => vec![scene.start(folder.path(), scene.resident.server(), 0)?],
         };
         let server = &servers[0];
-        let claims = runtime.block_on(async {
+        let claims = runtime()?.block_on(async {
             let crowd = Crowd::gather(&scene, oracle.room_ref(), visitors, questions.clone());
             let mut crowd = crowd.await?;
             grow(&mut crowd, visitors.name(), server, &mut random, report).await?;
