@@ -4,6 +4,7 @@
 //! choice of parents, and with it one resolution. A choice has room for twenty heads. Those that
 //! it leaves over are dealt out among the templates, or they would pile up for good.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
@@ -29,7 +30,7 @@ pub(super) struct Crowd {
     let_in: VecDeque<Instant>,
     /// The heads that a template has cited, and when.
     dealt: HashMap<EventId, Instant>,
-    /// The heads that none has, the newest last.
+    /// The heads to deal, from the end: first those that never were, the newest first.
     left_over: Vec<EventId>,
 }
 
@@ -99,10 +100,13 @@ impl LiveRoom {
     fn find_left_over(&mut self, chosen: &[EventId]) {
         let mut heads = if chosen.len() == MAX_PREV_EVENTS { self.heads() } else { Vec::new() };
         let dealt = &mut self.crowd.dealt;
-        dealt.retain(|_, at| at.elapsed() < DEALT);
+        dealt.retain(|head, _| heads.binary_search(head).is_ok());
         dealt.extend(chosen.iter().map(|head| (*head, Instant::now())));
-        heads.retain(|head| !self.crowd.dealt.contains_key(head) && !self.is_left_out(head));
-        heads.sort_by_cached_key(|head| self.position(head));
+        let dealt_at = |head: &EventId| self.crowd.dealt.get(head).copied();
+        heads.retain(|it| {
+            dealt_at(it).is_none_or(|at| at.elapsed() > DEALT) && !self.is_left_out(it)
+        });
+        heads.sort_by_cached_key(|head| (Reverse(dealt_at(head)), self.position(head)));
         self.crowd.left_over = heads;
     }
 }
