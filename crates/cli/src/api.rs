@@ -53,6 +53,9 @@ impl Api {
 
     pub fn new(url: &str, token: Option<&str>) -> Self {
         let scheme = if Self::is_url(url) { "" } else { "http://" };
+        // The provider that ureq would bring needs more than a C compiler to build everywhere.
+        #[allow(deprecated)]
+        let _ = rustls::crypto::ring::default_provider().install_default();
         let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
         let agent = config.max_redirects(0).build().new_agent();
         let url = format!("{scheme}{}", url.trim_end_matches('/'));
