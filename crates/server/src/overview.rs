@@ -17,8 +17,8 @@ use crate::{LiveRoom, Priority, RoomHandle, Server, Standing, Summary};
 const MOST_LISTED: usize = 100;
 /// Of heads, missing events and missing keys, for each room.
 const MOST_NAMED: usize = 20;
-/// A busy room is what an operator most needs to hear of, so the answer does not wait for one.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// A busy room is what an operator most needs to hear of, so the answer does not wait long for one.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 /// What a server knows of itself. No other server is asked.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -63,7 +63,7 @@ pub struct RoomOverview {
     pub resolved: usize,
     /// Events that wait for ancestors.
     pub waiting: usize,
-    /// Null if the room is loading, or busy for more than a second.
+    /// Null if the room is loading, or busy for more than three seconds.
     pub detail: Option<RoomDetail>,
 }
 

@@ -3,6 +3,8 @@
 use std::fs;
 use std::process::Command;
 
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion};
 use roomstate_lab::generate::{GeneratedRoom, Recipe, Shape, generate};
 use roomstate_lab::misbehave::Conduct;
@@ -238,4 +240,33 @@ fn status_says_which_peers_agree_and_how_far_a_join_is() {
             .iter()
             .any(|node| run(&["status", "--api", &url(node), "--local"]).1.contains("lied about"))
     });
+}
+
+#[test]
+fn status_tells_a_peer_that_is_behind_from_one_that_is_ahead_or_on_a_fork() {
+    let cast = Cast::new(room_of(40), 0, &[]);
+    let (events, unheard_of) = (&cast.room.events, EventId::from_bytes([7; 32]));
+    // Each tells its heads and signs seals, and exchanges no events.
+    let peers = [(60, None), (120, None), (60, Some(unheard_of))].map(|(length, own)| {
+        let heads = Vec::from_iter(resolve(&events[..length]).heads().into_iter().chain(own));
+        let heads = json!({
+            "heads": heads, "caught_up": true, "epoch": 0, "length": length, "digest": 0, "contacts": [],
+        });
+        let peer = cast.hermit(length, None);
+        peer.on("heads", move |_| std::future::ready(heads.to_string().into_response()));
+        for endpoint in ["log", "packed", "waiting", "gossip"] {
+            peer.on(endpoint, async |_| StatusCode::SERVICE_UNAVAILABLE.into_response());
+        }
+        peer
+    });
+    let names = peers.each_ref().map(|peer| peer.name.as_str());
+    let mut node = holding(&events[..100], &cast.room.servers.keys());
+    node.kill();
+    let node = node.with("--set", &format!("peers={}", names.join(","))).started();
+
+    let (code, text) = run(&["status", "--api", &node.api]);
+    let findings = ["is 40 events behind", "is 20 events ahead", "has events that we lack"];
+    for (name, finding) in names.into_iter().zip(findings) {
+        assert!(code == 0 && text.contains(&format!("{name} {finding}")), "{text}");
+    }
 }
