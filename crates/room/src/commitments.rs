@@ -13,6 +13,10 @@ use roomstate_trie::{Change, Forest, Hash, Leaves, Nodes, Path, Root, View};
 const BATCH: usize = 256;
 /// How far back among the states that a state was made from to look for one to start from.
 const LINEAGE: usize = 64;
+/// Differences that are small enough to stop looking for a better start, in the order tried.
+const NEAR: [usize; 2] = [1024, 8192];
+/// How many heads are considered as starts.
+const HEADS: usize = 24;
 /// By how many entries a donor is judged.
 const SAMPLE: usize = 32;
 
@@ -123,11 +127,30 @@ impl Commitments {
     }
 
     /// A state that is committed to, or the empty one, from which `state` differs little.
-    fn nearest(&self, history: &History, state: StateId) -> StateId {
-        let all = self.committed.keys().copied().chain([StateId::EMPTY]);
-        self.related(history, state)
-            .or_else(|| all.min_by_key(|other| (other.distance(state), *other)))
-            .unwrap_or_default()
+    ///
+    /// While two strands grow at once, the states that were made around the same time are no guide.
+    /// Starting from the wrong strand rehashes all that the two differ in.
+    fn nearest(&self, history: &mut History, state: StateId) -> StateId {
+        let (wanted, related) = (history.snapshot(state), self.related(history, state));
+        if let Some(related) = related {
+            let start = history.snapshot(related);
+            if history.are_within([start, wanted], NEAR[0]) {
+                return related;
+            }
+        }
+        let made_with = |state: StateId| {
+            let all = self.committed.keys().copied().chain([StateId::EMPTY]);
+            all.min_by_key(|other| (other.distance(state), *other)).unwrap_or_default()
+        };
+        let heads = history.heads().rev().take(HEADS).chain(history.heads().take(HEADS / 4));
+        let mut candidates = Vec::from_iter(related);
+        candidates.extend(history.lineage(state).take(3).map(made_with));
+        candidates.extend(heads.map(|head| history.before(head)));
+        candidates.retain(|it| self.committed.contains_key(it) && history.is_live(*it));
+        let candidates: Vec<_> = candidates.into_iter().map(|it| history.snapshot(it)).collect();
+        let within = |limit| candidates.iter().find(|it| history.are_within([**it, wanted], limit));
+        let near = NEAR.into_iter().find_map(within).map(Snapshot::id);
+        near.or(related).unwrap_or_else(|| made_with(state))
     }
 
     /// The last state that is committed to among those that `state` was lately made from.

@@ -10,6 +10,9 @@ use serde_json::{Map, Value, json};
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle, Server, Source, Standing};
 use crate::{errors, identity, matrix};
 
+/// A request that repeats one of this recently is taken for a retry.
+const RETRY_MS: u64 = 60_000;
+
 /// A room to be created.
 #[derive(Clone, Debug)]
 pub struct NewRoom {
@@ -156,15 +159,16 @@ fn first_drafts(NewRoom { creator, version, join_rule, name, .. }: &NewRoom) -> 
     state.into_iter().map(draft).collect()
 }
 
+/// The event of an earlier request for the same change, if that is still in force.
 pub(crate) fn already_sent(room: &mut LiveRoom, draft: &Draft) -> Result<Option<Pdu>, JobError> {
     let Some(state_key) = &draft.state_key else { return Ok(None) };
     let parents = room.choose_parents()?;
-    if room.deferred_heads().next().is_some() {
-        return Ok(None);
-    }
     let state = room.state_after(&parents)?;
     let Some(id) = room.get(state, &draft.event_type, state_key) else { return Ok(None) };
     let content = json::canonical(draft.content.as_bytes()).map_err(MatrixError::bad_json)?;
     let event = room.held(&id)?;
-    Ok((event.sender() == draft.sender && event.content() == content).then_some(event))
+    // A strand that is yet to be merged may have replaced it, unless this is a retry.
+    let stands = room.deferred_heads().next().is_none()
+        || now_ms().abs_diff(event.origin_server_ts()) < RETRY_MS;
+    Ok((stands && event.sender() == draft.sender && event.content() == content).then_some(event))
 }

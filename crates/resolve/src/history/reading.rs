@@ -23,6 +23,16 @@ impl History {
         });
     }
 
+    /// Whether two states differ in at most `limit` entries. It costs no more than that many.
+    pub fn are_within(&self, states: [Snapshot; 2], limit: usize) -> bool {
+        let mut found = 0;
+        let flow = self.arrays.diff(states.map(|state| state.entries), &mut |_, _| {
+            found += 1;
+            if found > limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        flow.is_continue()
+    }
+
     /// Visits, in order, every event whose count differs between two closures, with both counts.
     pub fn visit_differing_counts(
         &self,

@@ -1,6 +1,7 @@
 //! New events: which parents they get, and what authorises them.
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use roomstate_event::{EventId, Keys, MAX_PREV_EVENTS, Pdu, SigningKey, Template, server_of};
@@ -15,8 +16,11 @@ use crate::JobError;
 const MAX_RESCUE_STEPS: usize = 256;
 /// How long a merge that is due is left to events that nobody has to verify at once.
 const OVERDUE: Duration = Duration::from_secs(3);
-/// How long stragglers are left to gather, so that one merge takes in many.
-const STRAGGLING: Duration = Duration::from_secs(10);
+/// Stragglers are merged once nobody has made or merged any for this long, so that one merge takes
+/// in many. Each server waits a little longer than the next, and mostly sees another's merge first.
+const LULL: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(9);
+/// They are merged after so many times that in any case.
+const LULLS_AT_MOST: u32 = 6;
 /// A backlog of which nothing has come for this long has stalled, and is not waited for.
 const BACKLOG_SILENCE: Duration = Duration::from_secs(3);
 /// How long stragglers on ancient parents are left to gather. Anybody can make one, and its merge
@@ -58,8 +62,12 @@ pub(super) struct Parents {
     ancient_since: Option<Instant>,
     /// When part of a backlog last came, unless that was its end.
     backlog_at: Option<Instant>,
-    /// When a draft last took in the deferred heads, or a backlog began.
-    merged_at: Option<Instant>,
+    /// When the deferred heads last changed, as far as we can tell.
+    stirred_at: Option<Instant>,
+    /// When they last became fewer, or were first seen.
+    thinned_at: Option<Instant>,
+    /// This server's own [`LULL`].
+    lull: Duration,
 }
 
 impl Parents {
@@ -70,8 +78,23 @@ impl Parents {
     /// Whether the next event should take in the deferred heads.
     fn is_merge_due(&self) -> bool {
         let has_rival = self.deferred.iter().any(|(_, strand)| *strand == Strand::Rival);
-        let stragglers_are_due = !is_within(self.merged_at, STRAGGLING);
+        let stragglers_are_due = !is_within(self.stirred_at, self.lull)
+            || !is_within(self.thinned_at, self.lull * LULLS_AT_MOST);
         !self.is_amid_backlog() && (has_rival || stragglers_are_due)
+    }
+
+    /// `newest_age` is how long ago the newest of them was made.
+    fn defer(&mut self, heads: Vec<(EventId, Strand)>, newest_age: Duration) {
+        let now = Instant::now();
+        if self.deferred.is_empty() || heads.len() < self.deferred.len() {
+            (self.thinned_at, self.lull) = (Some(now), rand::random_range(LULL));
+        }
+        // The oldest is the first that a merge takes.
+        if self.deferred.first().is_some_and(|oldest| !heads.contains(oldest)) {
+            self.stirred_at = Some(now);
+        }
+        self.stirred_at = self.stirred_at.max(now.checked_sub(newest_age));
+        self.deferred = heads;
     }
 }
 
@@ -110,8 +133,13 @@ impl LiveRoom {
     }
 
     fn draft_on_all(&mut self, draft: Draft) -> Result<Pdu, JobError> {
-        self.parents.merged_at = Some(Instant::now());
-        let heads = self.choose_parents()?.into_iter().chain(self.deferred_heads()).collect();
+        (self.parents.stirred_at, self.parents.thinned_at) =
+            (Some(Instant::now()), Some(Instant::now()));
+        self.parents.due_since = None;
+        // Each further head of the main strand would take the place of a far one.
+        let (main, far) = (self.choose_parents()?, Vec::from_iter(self.deferred_heads()));
+        let mut heads = self.at_most(MAX_PREV_EVENTS.saturating_sub(far.len()).max(2), main);
+        heads.extend(self.at_most(MAX_PREV_EVENTS - heads.len(), far));
         let parents = self.choose_among(heads)?;
         self.draft_on(parents, draft)
     }
@@ -123,8 +151,14 @@ impl LiveRoom {
     /// Says that part of a backlog has come, and whether more will. Half a strand is not merged.
     pub(crate) fn note_backlog(&mut self, more: bool) {
         self.parents.backlog_at = more.then(Instant::now);
+        self.parents.stirred_at = Some(Instant::now());
         self.ripe.note_backlog();
         self.parents.chosen.take_if(|_| !more);
+    }
+
+    /// Whether more of a backlog is expected.
+    pub(crate) fn is_amid_backlog(&self) -> bool {
+        self.parents.is_amid_backlog()
     }
 
     /// Remembers the strand of the moment, before many events come at once.
@@ -132,7 +166,6 @@ impl LiveRoom {
         if !self.parents.is_amid_backlog() {
             let _ = self.choose_parents();
             self.freeze_ripe_parents();
-            self.parents.merged_at = Some(Instant::now());
         }
         self.note_backlog(true);
     }
@@ -249,7 +282,11 @@ impl LiveRoom {
         });
         let (main, deferred): (Vec<_>, _) =
             heads.into_iter().zip(strands).partition(|(_, it)| *it == Strand::Main);
-        self.parents.deferred = self.set_ancient_aside(deferred);
+        let deferred = self.set_ancient_aside(deferred);
+        let made_at =
+            deferred.iter().filter_map(|(head, _)| Some(self.timestamp_at(self.position(head)?)));
+        let age_ms = made_at.map(|ms| now_ms().abs_diff(ms)).min().unwrap_or(u64::MAX);
+        self.parents.defer(deferred, Duration::from_millis(age_ms).min(LULL.end));
         if main.is_empty() { followed } else { main.into_iter().map(|(head, _)| head).collect() }
     }
 

@@ -84,6 +84,8 @@ pub(super) struct Inbox {
 
 pub(super) struct Job {
     pub queued_at: Instant,
+    /// Where in the code it comes from, for the log.
+    pub name: &'static str,
     pub work: Box<dyn FnOnce(&mut LiveRoom) -> Reply + Send>,
 }
 
@@ -188,6 +190,7 @@ impl RoomHandle {
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
     ) -> Result<T, MatrixError> {
         let (sender, receiver) = oneshot::channel();
+        let name = std::any::type_name_of_val(&job);
         let work = Box::new(move |room: &mut LiveRoom| -> Reply {
             if sender.is_closed() {
                 return Box::new(|| ());
@@ -197,7 +200,7 @@ impl RoomHandle {
         });
         let had_worker = {
             let mut inbox = self.0.inbox.lock();
-            inbox.queue.push(priority, weight, Job { queued_at: Instant::now(), work });
+            inbox.queue.push(priority, weight, Job { queued_at: Instant::now(), name, work });
             std::mem::replace(&mut inbox.has_worker, true)
         };
         if had_worker {

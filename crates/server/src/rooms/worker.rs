@@ -16,6 +16,8 @@ use crate::unhurried::Pace;
 
 /// How long a finished job may be kept waiting so that later ones can share its fsync.
 const GROUPING: Duration = Duration::from_millis(2);
+/// A job that keeps joins waiting for this long is worth a line in the log.
+const SLOW: Duration = Duration::from_millis(100);
 /// How long the worker of a thronged room rests when it has run out of jobs.
 const GATHERING: Duration = Duration::from_millis(3);
 /// How long the worker of a large room waits for another job. The allocator keeps what a large
@@ -87,7 +89,12 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
     let mut next = Some(first);
     while let Some(job) = next.take() {
         let start = Instant::now();
+        let conflicts = room.conflicts_met();
         replies.push((job.work)(room));
+        if start.elapsed() > SLOW {
+            let (took, conflicts) = (start.elapsed(), room.conflicts_met() - conflicts);
+            tracing::debug!(room = room.room_id(), job.name, ?took, conflicts, "a slow job");
+        }
         metrics.queue_seconds.observe((start - job.queued_at).as_secs_f64());
         metrics.job_seconds.observe(start.elapsed().as_secs_f64());
         if room.log_mut().needs_commit() && began.elapsed() < GROUPING {

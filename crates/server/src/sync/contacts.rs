@@ -21,6 +21,7 @@ const FAR: Duration = Duration::from_millis(60);
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 /// However long a partition lasts, its end is noticed within this time.
 const LONGEST_PAUSE_UNREACHABLE: Duration = Duration::from_secs(4);
+const LONGEST_PAUSE_AHEAD: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// How long peers that are catching up themselves wait for a silent one before they go on.
 const GRACE: Duration = Duration::from_secs(10);
@@ -167,6 +168,8 @@ impl Contacts {
         let Some(contact) = self.0.get_mut(&visit.name) else { return };
         let doubled = (contact.pause * 2).max(FIRST_PAUSE);
         contact.pause = match outcome {
+            // Another's transfer is under way, and will bring the same.
+            Outcome::Ahead if !far_ahead => doubled.min(LONGEST_PAUSE_AHEAD),
             Outcome::Level { .. } | Outcome::Ahead => FIRST_PAUSE,
             Outcome::Unreachable | Outcome::Undecided => doubled.min(LONGEST_PAUSE_UNREACHABLE),
             Outcome::Absent | Outcome::Unhelpful => doubled.min(LONGEST_PAUSE),

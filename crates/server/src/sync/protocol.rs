@@ -58,6 +58,9 @@ pub struct Heads {
     pub heads: Vec<EventId>,
     /// Whether it has caught up with the room.
     pub caught_up: bool,
+    /// Whether it is itself in the middle of pulling a backlog.
+    #[serde(default)]
+    pub amid_backlog: bool,
     /// The size and digest of its log.
     #[serde(flatten)]
     pub log: Tally,
@@ -248,7 +251,18 @@ async fn serve_heads(
             let has_news = query.newest.is_some_and(|id| room.position(&id).is_none());
             let waiting = if is_peer { room.waiting_digest() } else { 0 };
             let (log, followers) = (room.tally(), room.followers_digest()?);
-            Ok((Heads { heads, caught_up, log, waiting, followers, contacts }, has_news))
+            Ok((
+                Heads {
+                    heads,
+                    caught_up,
+                    amid_backlog: room.is_amid_backlog(),
+                    log,
+                    waiting,
+                    followers,
+                    contacts,
+                },
+                has_news,
+            ))
         })
         .await?;
     if query.newest.is_some() {

@@ -24,7 +24,7 @@ use crate::{JobError, LiveRoom, Priority, Server, Source};
 /// Up to this many new positions are simply read. More take a search, and the room's one lease.
 const NEARBY: usize = 512;
 /// Where to begin in the log of a peer that we have not read before, from its end.
-const TAIL: usize = 64;
+const TAIL: usize = 256;
 /// One round of so many samples finds the start in a log of millions, as nearly as is worth it.
 const SAMPLES: usize = 1024;
 const NEAR_ENOUGH: usize = 4096;
@@ -80,6 +80,7 @@ pub(super) async fn visit(
         theirs,
         position: cursor.map(|cursor| cursor.position),
         began: Instant::now(),
+        has_listed: false,
         inserted: 0,
     };
     let outcome = match pull.run_and_reclaim(server).await {
@@ -90,7 +91,8 @@ pub(super) async fn visit(
             Outcome::Unhelpful
         }
     };
-    if pull.lease.is_some() && outcome != Outcome::Ahead {
+    // All that the peer had may be only the half of a backlog that it has got so far.
+    if pull.lease.is_some() && outcome != Outcome::Ahead && !pull.theirs.amid_backlog {
         let end = |room: &mut LiveRoom| {
             room.note_backlog(false);
             Ok(())
@@ -138,6 +140,7 @@ struct Pull<'a> {
     /// How far the leader's log has been read.
     position: Option<usize>,
     began: Instant,
+    has_listed: bool,
     inserted: usize,
 }
 
@@ -171,11 +174,13 @@ impl Pull<'_> {
 
     async fn run(&mut self) -> Result<(), Halt> {
         let length = self.theirs.log.length;
+        // Gossip has most likely brought all that the peer has got since we last read its log.
+        self.position.take_if(|position| length - *position > NEARBY);
         if self.position.is_none() && !self.lacks_something().await? {
             return Ok(());
         }
         let from = self.position.unwrap_or(length.saturating_sub(TAIL));
-        if length - from <= NEARBY && self.read_from(from).await? {
+        if self.read_from(from).await? {
             return Ok(());
         }
         self.lease = Some(self.circle.take_lease().ok_or(Halt::Later)?);
@@ -232,10 +237,23 @@ impl Pull<'_> {
             let end = start.saturating_add(MAX_LISTED_IDS).min(length);
             let mut ids = self.leader.log(start..end, 1).await?;
             let keep_lacking = move |room: &mut LiveRoom| {
+                let knows_first = ids.first().is_some_and(|id| room.position(id).is_some());
                 ids.retain(|id| room.position(id).is_none());
-                Ok((ids, room.len()))
+                Ok((ids, knows_first, room.len()))
             };
-            let (lacking, ours) = self.circle.room.run(class(end - start).1, keep_lacking).await?;
+            let (lacking, knows_first, ours) =
+                self.circle.room.run(class(end - start).1, keep_lacking).await?;
+            // A tail that is all news is the end of a backlog, and would be checked in vain.
+            let is_guess = self.position.is_none() && self.lease.is_none() && from > 0;
+            if is_guess && !knows_first && 2 * lacking.len() > end - start {
+                return Ok(false);
+            }
+            // Finding the start has used up much of the lease.
+            let is_first_list =
+                self.lease.is_some() && !std::mem::replace(&mut self.has_listed, true);
+            if is_first_list && self.lease.as_mut().is_some_and(|it| !it.renew()) {
+                return Err(Halt::Later);
+            }
             known += end - start - lacking.len();
             if known > ours {
                 return Err(Halt::Failed("its log repeats itself".into()));

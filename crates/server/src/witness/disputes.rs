@@ -5,16 +5,19 @@ use std::time::Duration;
 
 use axum::extract::{Path, State};
 use parking_lot::RwLock;
-use roomstate_certificate::{Conviction, Signed as SignedStatement, Testimony, check_fraud};
+use roomstate_certificate::{Conviction, Hash, Signed as SignedStatement, Testimony, check_fraud};
 use roomstate_event::{EventId, Keys};
 use roomstate_federation::{ClientError, Lane, MatrixError, Signed};
 use roomstate_room::{Dispute, Move};
+use tokio::time::timeout;
 
 use super::protocol::{read_testimonies, write_testimonies};
 use crate::sync::room_path;
 use crate::{LiveRoom, Priority, Records, Server, errors};
 
 pub(super) const MAX_AT_ONCE: usize = 4;
+pub(super) const LOCKS: usize = 32;
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// Fraud proofs, by the server that they convict. One for each is enough.
 const SHELF: &str = "fraud";
 /// Fake servers are free, and can have themselves convicted. Past these bounds a proof still
@@ -126,6 +129,9 @@ impl Server {
         statement: SignedStatement,
     ) -> Result<Vec<u8>, MatrixError> {
         let (room, accused) = (self.room(room_id)?, statement.signature.server.clone());
+        // Many newcomers meet the same liar at once, and one proof serves them all.
+        let lock = usize::from(Hash::of(&[accused.as_bytes()]).0[0]) % LOCKS;
+        let _alone = timeout(LONGEST_WAIT, self.witnessing.accusations[lock].lock()).await;
         if let Some(proof) = self.fraud_proof(&accused).await? {
             return Ok(proof);
         }

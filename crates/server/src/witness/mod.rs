@@ -45,6 +45,8 @@ pub(crate) struct Witnessing {
     questions: Semaphore,
     ancient: Arc<Semaphore>,
     disputes: Arc<Semaphore>,
+    /// Held while a server is disputed with, by the hash of its name.
+    accusations: [tokio::sync::Mutex<()>; disputes::LOCKS],
     /// The statements that were signed last.
     signed: Mutex<VecDeque<Signed>>,
     pub convictions: Convictions,
@@ -69,6 +71,7 @@ impl Witnessing {
             ancient: Arc::new(Semaphore::new(1)),
             disputes: Arc::new(Semaphore::new(disputes::MAX_AT_ONCE)),
             signed: Mutex::default(),
+            accusations: Default::default(),
             convictions,
         }
     }
