@@ -37,9 +37,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// Between two looks at what has become due.
 const GLANCE: Duration = Duration::from_millis(15);
 /// A witness that has been silent for this long may lack the parents.
-const DOUBT: Duration = Duration::from_millis(400);
+const DOUBT: Duration = Duration::from_millis(300);
 /// While a fresher join is in sight, a stale answer is held back until the join is this old.
-const WAIT_FOR_FRESHER: Duration = Duration::from_millis(900);
+const WAIT_FOR_FRESHER: Duration = Duration::from_millis(800);
 /// It is held back this long in any case.
 const LEAST_WAIT_FOR_FRESHER: Duration = Duration::from_millis(250);
 
@@ -208,6 +208,7 @@ impl Race<'_> {
         let Some((_, index)) = due.min() else { return };
         let mut lead = self.leads.remove(index);
         self.has_template.cancel();
+        self.prepare_referrals(&mut lead.offer.residents);
         if let Some(earlier) = self.turns.iter().find(|it| it.lead.offer.has_place_of(&lead.offer))
         {
             lead.offer.join = earlier.lead.offer.join.clone();
@@ -251,7 +252,9 @@ impl Race<'_> {
     /// than the contacts. Other residents then help, which the servers name with their templates.
     /// Some contact must have done what it could.
     fn follow_referrals(&mut self) {
-        let Some(policy) = self.joiner.policy.filter(|_| self.stale.is_none()) else { return };
+        if self.stale.is_some() {
+            return;
+        }
         let is_plausible = |(turn, claim): &(usize, Signed)| {
             let panel = self.turns[*turn].panel.as_ref();
             panel.is_some_and(|panel| panel.has_support_for(&claim.statement))
@@ -267,17 +270,21 @@ impl Race<'_> {
             if !lacks_witnesses && !lacks_sender {
                 continue;
             }
-            let mut named = std::mem::take(&mut turn.lead.offer.residents);
-            named.retain(|name| {
-                ServerName::parse(name).is_some()
-                    && !policy.witnesses().contains(name)
-                    && name != self.joiner.server.name()
-            });
-            for name in named.into_iter().take(offer::REFERRALS) {
-                self.joiner.get_acquainted(&name);
+            for name in std::mem::take(&mut turn.lead.offer.residents) {
                 self.send(number, name);
             }
         }
+    }
+
+    /// Keeps the referrals that could be senders, and connects to them in case they are needed.
+    fn prepare_referrals(&self, named: &mut Vec<String>) {
+        named.retain(|name| {
+            ServerName::parse(name).is_some()
+                && self.joiner.policy.is_some_and(|policy| !policy.witnesses().contains(name))
+                && name != self.joiner.server.name()
+        });
+        named.truncate(offer::REFERRALS);
+        named.iter().for_each(|name| self.joiner.get_acquainted(name));
     }
 
     fn send(&mut self, turn: usize, sender: String) {

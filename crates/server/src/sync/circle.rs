@@ -137,7 +137,7 @@ impl Circle {
         })
     }
 
-    pub(super) fn is_transferring(&self) -> bool {
+    pub(crate) fn is_transferring(&self) -> bool {
         self.transfer.lock().1.is_some_and(|at| at.elapsed() <= self.lease_time())
     }
 

@@ -1,6 +1,7 @@
 //! Disputes between servers, and the fraud proofs that come of them.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::extract::{Path, State};
@@ -9,15 +10,21 @@ use roomstate_certificate::{Conviction, Hash, Signed as SignedStatement, Testimo
 use roomstate_event::{EventId, Keys};
 use roomstate_federation::{ClientError, Lane, MatrixError, Signed};
 use roomstate_room::{Dispute, Move};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::protocol::{read_testimonies, write_testimonies};
 use crate::sync::room_path;
-use crate::{LiveRoom, Priority, Records, Server, errors};
+use crate::{LiveRoom, Priority, Records, RoomHandle, Server, errors};
 
 pub(super) const MAX_AT_ONCE: usize = 4;
 pub(super) const LOCKS: usize = 32;
-const LONGEST_WAIT: Duration = Duration::from_secs(5);
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
+const LARGE_ROOM_EVENTS: usize = 100_000;
+/// A witness is calm if it has had no more than this many questions in this time.
+const CALM: (u64, Duration) = (3, Duration::from_millis(400));
+const LONGEST_UNREST: Duration = Duration::from_secs(15);
+/// In a large room, a server that has not answered is not disputed with again for this long.
+const SILENT_FOR: Duration = Duration::from_secs(120);
 /// Fraud proofs, by the server that they convict. One for each is enough.
 const SHELF: &str = "fraud";
 /// Fake servers are free, and can have themselves convicted. Past these bounds a proof still
@@ -131,9 +138,15 @@ impl Server {
         let (room, accused) = (self.room(room_id)?, statement.signature.server.clone());
         // Many newcomers meet the same liar at once, and one proof serves them all.
         let lock = usize::from(Hash::of(&[accused.as_bytes()]).0[0]) % LOCKS;
-        let _alone = timeout(LONGEST_WAIT, self.witnessing.accusations[lock].lock()).await;
+        let mut silent = timeout(LONGEST_WAIT, self.witnessing.accusations[lock].lock()).await;
         if let Some(proof) = self.fraud_proof(&accused).await? {
             return Ok(proof);
+        }
+        let silence =
+            || MatrixError::not_found("the accused does not answer, and silence convicts nobody");
+        let last_silent = silent.as_deref().ok().and_then(Option::as_ref);
+        if last_silent.is_some_and(|(name, at)| *name == accused && at.elapsed() < SILENT_FOR) {
+            return Err(silence());
         }
         let _turn = self
             .witnessing
@@ -162,6 +175,7 @@ impl Server {
                 testimonies.into_iter().for_each(|testimony| dispute.hear(room, testimony, &keys));
                 Ok((dispute.next(room)?, dispute))
             };
+            self.until_calm(&room).await;
             let next;
             (next, dispute) = room.run(Priority::Bulk, round).await?;
             testimonies = match next {
@@ -172,11 +186,30 @@ impl Server {
                 Move::Agree | Move::GiveUp => Vec::new(),
             };
             if testimonies.is_empty() {
-                return Err(MatrixError::not_found(
-                    "the accused does not answer, and silence convicts nobody",
-                ));
+                if let Ok(silent) = silent.as_deref_mut()
+                    && is_large(&room)
+                {
+                    *silent = Some((accused, Instant::now()));
+                }
+                return Err(silence());
             }
         }
+    }
+
+    /// A round sweeps over the whole history, which in a large room holds up joins for a tenth of
+    /// a second or more. Nobody waits for a dispute, so it keeps out of bursts and heals.
+    async fn until_calm(self: &Arc<Self>, room: &RoomHandle) {
+        let calming = async {
+            while is_large(room) {
+                let asked = self.witnessing.asked.load(Ordering::Relaxed);
+                sleep(CALM.1).await;
+                let asked = self.witnessing.asked.load(Ordering::Relaxed) - asked;
+                if asked <= CALM.0 && !self.circle(room).is_transferring() {
+                    break;
+                }
+            }
+        };
+        let _ = timeout(LONGEST_UNREST, calming).await;
     }
 
     async fn ask_for_testimony(
@@ -205,6 +238,10 @@ impl Server {
         self.reconsider_joins(&conviction).await;
         Ok(proof)
     }
+}
+
+fn is_large(room: &RoomHandle) -> bool {
+    room.summary().resolved >= LARGE_ROOM_EVENTS
 }
 
 pub(super) async fn serve_dispute(

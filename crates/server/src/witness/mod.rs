@@ -6,6 +6,7 @@ pub mod protocol;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use axum::Router;
@@ -17,7 +18,7 @@ use roomstate_certificate::{At, Signed, Statement};
 use roomstate_event::MAX_PREV_EVENTS;
 use roomstate_federation::{MatrixError, read_body};
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::disputes::Convictions;
 pub(crate) use self::panel::Panel;
@@ -45,8 +46,10 @@ pub(crate) struct Witnessing {
     questions: Semaphore,
     ancient: Arc<Semaphore>,
     disputes: Arc<Semaphore>,
-    /// Held while a server is disputed with, by the hash of its name.
-    accusations: [tokio::sync::Mutex<()>; disputes::LOCKS],
+    /// How many questions there have been.
+    asked: AtomicU64,
+    /// Held while a server is disputed with, by the hash of its name. Each has the last that was silent.
+    accusations: [tokio::sync::Mutex<Option<(String, Instant)>>; disputes::LOCKS],
     /// The statements that were signed last.
     signed: Mutex<VecDeque<Signed>>,
     pub convictions: Convictions,
@@ -71,6 +74,7 @@ impl Witnessing {
             ancient: Arc::new(Semaphore::new(1)),
             disputes: Arc::new(Semaphore::new(disputes::MAX_AT_ONCE)),
             signed: Mutex::default(),
+            asked: AtomicU64::new(0),
             accusations: Default::default(),
             convictions,
         }
@@ -97,6 +101,7 @@ async fn serve_statement(
         .questions
         .try_acquire()
         .map_err(|_| errors::overloaded("too many questions are waiting"))?;
+    server.witnessing.asked.fetch_add(1, Ordering::Relaxed);
     let body = read_body(body, MAX_QUESTION_BYTES).await?;
     let question: Question = serde_json::from_slice(&body).map_err(MatrixError::bad_json)?;
     let room = server.room(&room_id)?;
