@@ -144,8 +144,9 @@ fn check(seed: u64, events: &[Pdu]) -> usize {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let Plot { copies, hidden, made } = Plot::new(events, &mut rng);
     let reference = Reference::of(&copies, Variant::Right);
-    let (late, mut early): (Vec<_>, Vec<_>) = events.iter().partition(|e| hidden.contains(&e.id()));
+    let (mut late, mut early): (Vec<_>, Vec<_>) = events.iter().partition(|e| hidden.contains(&e.id()));
     early.shuffle(&mut rng);
+    late.shuffle(&mut rng);
     let (mut room, mut assumptions) = (room_of(&events[..1]), all_of(&made));
     for event in early {
         room.insert(event).unwrap();
