@@ -15,10 +15,14 @@ use crate::json::Json;
 /// How many outcomes an invite remembers. It needs two or three, unless its token is reissued.
 const REMEMBERED: usize = 16;
 
+/// An event, and whether the copy is whole. The ID alone does not tell the keys: a room shares its
+/// invites with what is worked out under assumptions, where a redacted copy may stand in.
+type CopyId = (EventId, bool);
+
 /// The public keys of an `m.room.third_party_invite` event.
 #[derive(Debug)]
 pub(crate) struct InviteKeys {
-    event: EventId,
+    copy: CopyId,
     keys: Box<[[u8; 32]]>,
 }
 
@@ -34,7 +38,7 @@ impl InviteKeys {
         }
         keys.sort_unstable();
         keys.dedup();
-        InviteKeys { event: pdu.id(), keys: keys.into() }
+        InviteKeys { copy: (pdu.id(), pdu.is_whole()), keys: keys.into() }
     }
 }
 
@@ -43,8 +47,8 @@ impl InviteKeys {
 pub(crate) struct SignedToken {
     message: Box<str>,
     signature: Option<[u8; 64]>,
-    /// Whether the keys of this or that event made the signature. Resolution asks many times.
-    outcomes: Mutex<Vec<(EventId, bool)>>,
+    /// Whether the keys of this or that copy made the signature. Resolution asks many times.
+    outcomes: Mutex<Vec<(CopyId, bool)>>,
 }
 
 impl SignedToken {
@@ -64,12 +68,12 @@ impl SignedToken {
     pub(crate) fn is_by_one_of(&self, offer: &InviteKeys) -> bool {
         let Some(signature) = &self.signature else { return false };
         let mut outcomes = self.outcomes.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(&(_, valid)) = outcomes.iter().find(|(event, _)| *event == offer.event) {
+        if let Some(&(_, valid)) = outcomes.iter().find(|(copy, _)| *copy == offer.copy) {
             return valid;
         }
         let mut keys = offer.keys.iter().flat_map(VerifyingKey::from_bytes);
         let valid = keys.any(|key| key.verify(self.message.as_bytes(), signature));
-        outcomes.insert(0, (offer.event, valid));
+        outcomes.insert(0, (offer.copy, valid));
         outcomes.truncate(REMEMBERED);
         valid
     }

@@ -22,6 +22,14 @@ fn hostile_rooms_with_gaps_and_redacted_copies() {
     assert!(answers > 2000, "only {answers} answers were assumed");
 }
 
+/// In these rooms, a real invite is first checked against an assumed copy that has lost its keys.
+#[test]
+fn what_an_assumed_copy_refutes_is_not_held_against_the_whole_one() {
+    for seed in [2232, 4048, 4613, 4919, 5385, 5962] {
+        check(seed, &hostile::room_of(seed).pdus);
+    }
+}
+
 #[test]
 fn partitions_with_gaps_and_redacted_copies() {
     let answers: usize = seeds(12).map(|seed| check(seed, &partition::room(seed, 40, 60))).sum();
@@ -144,7 +152,8 @@ fn check(seed: u64, events: &[Pdu]) -> usize {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let Plot { copies, hidden, made } = Plot::new(events, &mut rng);
     let reference = Reference::of(&copies, Variant::Right);
-    let (mut late, mut early): (Vec<_>, Vec<_>) = events.iter().partition(|e| hidden.contains(&e.id()));
+    let (mut late, mut early): (Vec<_>, Vec<_>) =
+        events.iter().partition(|e| hidden.contains(&e.id()));
     early.shuffle(&mut rng);
     late.shuffle(&mut rng);
     let (mut room, mut assumptions) = (room_of(&events[..1]), all_of(&made));

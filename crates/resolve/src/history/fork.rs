@@ -29,7 +29,8 @@ pub enum Past {
 }
 
 impl Fork {
-    /// Copies all of `history`.
+    /// Copies all of `history`. The two share their events' gists, so whatever a gist remembers
+    /// must hold in both.
     pub fn of(history: &History) -> Self {
         Self(History {
             room_id: history.room_id.clone(),
