@@ -5,7 +5,15 @@
 events took 29 s to spread, and residents grew to 1,039 MiB. Nobody had profiled it.
 
 Unless said otherwise, figures are single runs with the full #open-harbor on a shared machine at a load of 10 to 50, where
-one binary's time varies by a fifth. Rows of one table ran side by side or in turn. The servers ran as in `tools/stage3.sh`.
+one binary's time varies by a fifth. Rows of one table ran side by side or in turn. Servers were set up as in `tools/stage3.sh`, but unpinned.
+
+**Result.** Two residents and three newcomers on one core, a twentieth of the room, once each at a load of 60:
+
+| `tools/stage3.sh` | Before | After |
+|---|---|---|
+| All three are residents after | 37 s | 27 s |
+| A newcomer's processor time, stage 2 included | 10.9 s | 6.8 s |
+| A user's join is acknowledged meanwhile, p50 / p99 | 12 / 55 ms | 9 / 36 ms |
 
 ## Most of the harm was not processor time
 

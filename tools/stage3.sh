@@ -4,7 +4,7 @@
 # DIR has what `roomstate-lab generate --out DIR` writes, and that room imported into DIR/data.
 R=$(realpath "$1") G=$(realpath "$2") H=127.0.0.1
 ROOM=_roomstate/v1/rooms/$(jq -r .room_id "$G/manifest.json")
-cd "$(mktemp -d)" || exit; trap 'kill -9 ${P[@]}; rm -r "$PWD"' EXIT
+cd "$(mktemp -d)" || exit; trap 'kill ${P[@]}; wait; rm -r "$PWD"' EXIT
 for i in 1 2 3 4 5; do
     role="--witness $H:13102"
     ((i < 3)) && cp -r "$G/data" $i && role="--peer $H:1310$((3 - i))"
