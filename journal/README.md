@@ -37,9 +37,11 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [join-under-attack.md](join-under-attack.md): three holes in the verified join, and their fixes.
 - [faults.md](faults.md): checking the promises while servers fail, and the five bugs that it found.
 - [simulation.md](simulation.md): real servers on one thread, so that a seed replays a failure, and the six bugs that it found.
-- [fuzzing.md](fuzzing.md): ten targets for what a server reads, and what they do not cover.
 - [explaining.md](explaining.md): the resolver's own trace, at no cost to joins; what counts as a state reset.
 - [diff.md](diff.md): finding where two servers part, and which is wrong.
+- [lost-disks-and-keys.md](lost-disks-and-keys.md): how a server finds out that its disk went back, and whom it believes about a vanished server's key.
+- [abuse.md](abuse.md): a budget for merges with ancient parents, and what else fake servers could use up.
+- [fuzzing.md](fuzzing.md): thirteen targets for what a server reads, and what they do not cover.
 - [inspector.md](inspector.md): browsing two million events without holding up a join; backups, new keys and upgrades.
 - [storm.md](storm.md): the join storm as an instrument, and why its figures can be trusted.
 - [storm-on-machines.md](storm-on-machines.md): the baseline, the heal that collapsed on real machines, and QUIC against TCP.

@@ -21,7 +21,7 @@ Reading the code for the first one also showed that copies of any room went to a
 The first fix narrows a window and does not close it. With one copy, a rebuilt server cannot know what only a
 cut-off peer holds. Waiting for every peer would close it, but then one dead peer keeps all others unready for good.
 The checker still takes the next disk as soon as `/ready` says 200, so a long campaign may yet hit it. `copies = 2`
-is the answer for those who need it.
+is the answer for those who need it. ([Later](lost-disks-and-keys.md), a server learnt to tell when it has to wait.)
 
 ## Decisions
 
@@ -63,6 +63,12 @@ The last was **missed at first**, for two reasons. It was planted in one of the 
 changed nothing. And the liar hardly ever got a join: an honest contact was faster, and it lied about one room only. Now
 each newcomer meets the liar alone first. Even so no newcomer was *fooled*, as was expected, because this liar's welcome
 fails an earlier check. Liars that pass every check but the witnesses' are in `cli/tests/serve/deceiving.rs`, without faults.
+
+The liar now sends such a welcome under faults too (`misbehave --conduct forge`), and with `--liars 2` a second one vouches
+for it. Wanting a newcomer to be *fooled* by the planted bug, and not only a bad certificate to be seen, failed at first:
+a third place refuses a certificate that no witness at all has signed. With the colluding witness that one passes, and the
+bug gave 29 wrong states. It is now planted in all three. The patch had also rotted unnoticed: `patch` put three
+hunks in wrong places without complaint, so it now runs with no fuzz.
 
 ## What is weak
 
