@@ -22,11 +22,12 @@ mod survey;
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use axum::Router;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, SetOnce};
+use tokio::sync::{Notify, Semaphore};
 
 pub use self::agreement::{Agreement, PeerAgreement};
 pub(crate) use self::backfill::Backfill;
@@ -62,7 +63,7 @@ pub(crate) struct Syncing {
     marks: marks::Marks,
     /// The peers that a rebuild has yet to hear, and whether it has stopped waiting for them.
     awaited: Mutex<BTreeSet<String>>,
-    gave_up: SetOnce<()>,
+    gave_up: AtomicBool,
 }
 
 impl Syncing {
@@ -79,7 +80,7 @@ impl Syncing {
             mention: Notify::new(),
             marks: marks::Marks::default(),
             awaited: Mutex::default(),
-            gave_up: SetOnce::new(),
+            gave_up: AtomicBool::new(false),
         }
     }
 

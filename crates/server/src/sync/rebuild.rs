@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -28,7 +29,7 @@ impl Server {
 
     /// Whether the disk is known to have lost something, and peers are still waited for.
     pub(crate) fn is_rebuilding(&self) -> bool {
-        self.folder().has_loss() && !self.sync.gave_up.initialized()
+        self.folder().has_loss() && !self.sync.gave_up.load(Ordering::Relaxed)
     }
 }
 
@@ -44,7 +45,7 @@ pub(super) async fn keep_rebuilding(server: Arc<Server>) {
         if timeout(patience, &mut hearing).await.is_err() {
             let peers = server.awaited_peers().join(", ");
             tracing::error!(peers, "going on without peers that may have the only copy of events");
-            let _ = server.sync.gave_up.set(());
+            server.sync.gave_up.store(true, Ordering::Relaxed);
             hearing.await;
         }
         // Damage that came to light meanwhile may have cost what a peer had already given.
@@ -55,6 +56,7 @@ pub(super) async fn keep_rebuilding(server: Arc<Server>) {
                 tracing::info!("rebuilt: every peer has handed over all that it has");
             }
         }
+        server.sync.gave_up.store(false, Ordering::Relaxed);
     }
 }
 

@@ -188,8 +188,10 @@ impl LiveRoom {
         else {
             return Ok(Readiness::Unresolved);
         };
+        // A new event on an ancient parent has a new position, and costs just as much.
         let is_ancient = matches!(at, At::Heads(_))
-            && positions.iter().any(|position| position + ANCIENT < self.len());
+            && (positions.iter().any(|position| position + ANCIENT < self.len())
+                || self.is_costly(at.events())?);
         if is_ancient && priority != Priority::Bulk {
             return Ok(Readiness::Ancient);
         }
