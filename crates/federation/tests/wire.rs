@@ -335,3 +335,20 @@ async fn a_notary_s_retired_key_vouches_for_nothing_more() {
     assert!(ours.keyring.offer(&rotated.countersigned(&old).unwrap()).await);
     assert!(!ours.keyring.offer(&vouched("after.example")).await);
 }
+
+#[tokio::test]
+async fn a_connection_that_hangs_from_its_start_does_not_keep_a_peer_out_of_reach() {
+    let (b, (url, _targets)) = (node(2, &[], trial()), proxy().await);
+    let front = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy = Some(format!("http://{}", front.local_addr().unwrap()));
+    tokio::spawn(async move {
+        let _never_answered = front.accept().await;
+        while let Ok((mut client, _)) = front.accept().await {
+            let mut onward = TcpStream::connect(&url["http://".len()..]).await.unwrap();
+            tokio::spawn(
+                async move { tokio::io::copy_bidirectional(&mut client, &mut onward).await },
+            );
+        }
+    });
+    echo(&node(1, &[], ClientSettings { proxy, ..trial() }).client, &b.name).await.unwrap();
+}

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{self, BoxFuture, Shared};
 use lru::LruCache;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -19,6 +19,9 @@ const MAX_ENDPOINTS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 /// HTTP/1.1 carries one request at a time, so such a peer gets several connections.
 const MAX_KEPT_PER_SLOT: usize = 4;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// When further attempts begin beside one that hangs. It may have begun while the peer was cut off,
+/// and everybody who needs that peer waits for it.
+const HEDGES_MS: [u64; 4] = [1000, 2500, 4500, 7000];
 /// Shorter than the listener's, so that we seldom send on a connection as the peer closes it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const ENDPOINT_LIFETIME: Duration = Duration::from_secs(3600);
@@ -105,6 +108,19 @@ impl Pool {
         timeout(CONNECT_TIMEOUT, opening).await?
     }
 
+    /// A join has other servers to turn to, and must not add handshakes to a busy one's.
+    async fn open_hedged(&self, server: &str, lane: Lane) -> Result<Connection, ClientError> {
+        let hedge = async |after_ms| {
+            sleep(Duration::from_millis(after_ms)).await;
+            self.open(server, Some(lane)).await
+        };
+        let hedges = future::select_ok(HEDGES_MS.map(|after_ms| hedge(after_ms).boxed()));
+        tokio::select! {
+            opened = self.open(server, Some(lane)) => opened,
+            Ok((connection, _)) = hedges, if lane != Lane::Join => Ok(connection),
+        }
+    }
+
     pub fn connections(&self) -> usize {
         let open = |slot: &Slot| slot.kept.iter().filter(|kept| !kept.is_closed()).count();
         self.slots.lock().iter().map(|(_, slot)| open(&slot.lock())).sum()
@@ -125,7 +141,7 @@ impl Pool {
     ) -> Shared<BoxFuture<'static, Result<(), ClientError>>> {
         let (pool, slot, server) = (self.clone(), slot.clone(), server.to_owned());
         let task = tokio::spawn(async move {
-            let opened = pool.open(&server, Some(lane)).await;
+            let opened = pool.open_hedged(&server, lane).await;
             let mut slot = slot.lock();
             slot.connecting = None;
             opened.map(|connection| slot.kept.push(connection))
