@@ -22,6 +22,7 @@ struct Line {
     withheld: HashSet<EventId>,
     /// The events that it was sent in transactions.
     received: Vec<Value>,
+    refuses_transactions: bool,
 }
 
 type Shared = Arc<Mutex<Line>>;
@@ -90,8 +91,12 @@ impl Homeserver {
         let inbox = line.clone();
         let receive = async move |request: Signed| {
             let pdus = request.json::<Value>().unwrap()["pdus"].take();
-            inbox.lock().unwrap().received.extend(pdus.as_array().unwrap().iter().cloned());
-            Json(json!({"pdus": {}}))
+            let mut inbox = inbox.lock().unwrap();
+            if inbox.refuses_transactions {
+                return Err(MatrixError::internal("not now"));
+            }
+            inbox.received.extend(pdus.as_array().unwrap().iter().cloned());
+            Ok(Json(json!({"pdus": {}})))
         };
         let routes = Router::new()
             .route("/_matrix/federation/v1/make_join/{room}/{user}", get(make_join))
@@ -163,10 +168,21 @@ fn a_join_is_unverified_until_all_its_history_has_come_also_across_a_restart() {
     );
     assert_eq!(done["state_hash"], node.state_at(home.events().last().unwrap()).json["state_hash"]);
     node.assert_resolves(&home.events());
+}
 
-    let message = json!({"sender": done["user"], "type": "m.room.message", "content": {}});
-    let sent = node.in_room(&home.room_id, "send", message).json["event"].take();
-    eventually(|| home.line.lock().unwrap().received.contains(&sent));
+#[test]
+fn events_that_a_matrix_server_has_not_taken_are_sent_in_order_after_a_restart() {
+    let (home, mut node) = (Homeserver::new("public"), Node::new().started());
+    let user = last_status(&home.join(&node, "resident"))["user"].take();
+    home.line.lock().unwrap().refuses_transactions = true;
+    let message = json!({"sender": user, "type": "m.room.message", "content": {}});
+    let send = |_| node.in_room(&home.room_id, "send", message.clone()).json["event"].take();
+    let sent: Vec<_> = (0..60).map(send).collect();
+    node.kill();
+    home.line.lock().unwrap().refuses_transactions = false;
+    node.start();
+    eventually(|| home.line.lock().unwrap().received.len() >= sent.len());
+    assert_eq!(home.line.lock().unwrap().received, sent);
 }
 
 #[test]
