@@ -44,5 +44,7 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [abuse.md](abuse.md): a budget for merges with ancient parents, and what else fake servers could use up.
 - [fuzzing.md](fuzzing.md): thirteen targets for what a server reads, and what they do not cover.
 - [inspector.md](inspector.md): browsing two million events without holding up a join; backups, new keys and upgrades.
+- [assumed.md](assumed.md): answers over a gap, kept apart from the real ones, and the one place where they leaked.
+- [race.md](race.md): timing joins against Synapse fairly, and why the resident's processor time misses its target.
 - [storm.md](storm.md): the join storm as an instrument, and why its figures can be trusted.
 - [storm-on-machines.md](storm-on-machines.md): the baseline, the heal that collapsed on real machines, and QUIC against TCP.
