@@ -13,7 +13,7 @@ use roomstate_lab::misbehave::Conduct;
 use serde_json::{Value, json};
 
 use crate::harness::{BINARY, Node, eventually};
-use crate::rogue::{Asked, Cast, Exchange, room_of};
+use crate::rogue::{Asked, Cast, Exchange, Rogue, room_of};
 
 /// Enough for five chunks of state, and several of events.
 const MEMBERS: usize = 9000;
@@ -24,6 +24,10 @@ pub fn not_now() -> Response {
 
 fn ids(asked: &Asked) -> impl Iterator<Item = EventId> {
     asked.body.chunks(32).map(|id| EventId::from_bytes(id.try_into().unwrap()))
+}
+
+fn is_bulk(asked: &Asked) -> bool {
+    ids(asked).count() > 1
 }
 
 fn asked_of_all(cast: &Cast, endpoint: &str) -> Vec<Asked> {
@@ -112,9 +116,9 @@ fn a_restart_in_the_middle_of_stage_2_or_3_fetches_only_the_rest() {
         rogue.script.start_over();
         let half = half.clone();
         rogue.on("packed", move |exchange| {
-            // A pull begins with a look at the last few events, which cannot be used yet.
-            let passes = ids(&exchange.asked).count() <= 64
-                || ids(&exchange.asked).all(|id| half.contains(&id));
+            // The residents must still be able to give each other the join.
+            let passes =
+                !is_bulk(&exchange.asked) || ids(&exchange.asked).all(|id| half.contains(&id));
             async move { if passes { exchange.answer().await } else { not_now() } }
         });
     }
@@ -126,7 +130,9 @@ fn a_restart_in_the_middle_of_stage_2_or_3_fetches_only_the_rest() {
         (&json!("whole_state"), &stuck["entries"])
     );
     let chunks = asked_of_all(&cast, "chunk");
-    assert!(sources(&cast, "packed") > 1);
+    // History is read from one source at a time, and one that stops delivering is replaced.
+    let is_read = |rogue: &&Rogue| rogue.script.asked("packed").iter().any(is_bulk);
+    eventually(|| cast.rogues.iter().filter(is_read).count() > 1);
     assert!(!chunks.is_empty() && !chunks.iter().any(is_early));
     eventually(|| node.get(&cast.path("state")).json["behind"] == 0);
     node.kill();

@@ -65,6 +65,8 @@ struct Contact {
     lost_at: Option<Instant>,
     /// It seems to have something that we lack.
     urgent: bool,
+    /// It has handed over events, or we have held all that it had. Anybody can claim to be ahead.
+    proven: bool,
     partner_since: Option<Instant>,
     dials: u32,
     /// The least that it has taken to answer.
@@ -180,6 +182,7 @@ impl Contacts {
             _ => None,
         };
         contact.urgent |= outcome == Outcome::Ahead;
+        contact.proven |= far_ahead || matches!(outcome, Outcome::Level { .. });
         (contact.cursor, contact.outcome) = (visit.cursor, Some(outcome));
         (contact.visiting, contact.visited_at) = (false, Some(now));
         contact.round_trip = contact.round_trip.into_iter().chain(visit.round_trip).min();
@@ -217,6 +220,13 @@ impl Contacts {
     pub fn answering(&self, count: usize) -> Vec<String> {
         let answering = self.0.iter().filter(|(_, it)| it.outcome.is_some() && !it.is_failing());
         answering.map(|(name, _)| name.clone()).choose_multiple(&mut rand::rng(), count)
+    }
+
+    /// Some contacts to name to others. One that has only made claims is not among them: to a
+    /// server that is catching up, each liar is one more silent voice to be outnumbered.
+    pub fn recommended(&self, count: usize) -> Vec<String> {
+        let proven = self.0.iter().filter(|(_, it)| it.proven && !it.is_failing());
+        proven.map(|(name, _)| name.clone()).choose_multiple(&mut rand::rng(), count)
     }
 
     /// Those that have last spoken to us about the room, whatever our own visits have found.
@@ -327,6 +337,21 @@ mod tests {
         assert!(!verdict(&[Absent, Undecided], Duration::ZERO));
         assert!(verdict(&[Absent, Undecided], GRACE));
         assert!(!caught_up(vec![Some(READY), None], GRACE));
+    }
+
+    #[test]
+    fn a_contact_that_only_claims_to_be_ahead_is_not_named_to_others() {
+        let mut contacts = Contacts::default();
+        contacts.add("peer");
+        let mut is_named_after = |outcome, far_ahead| {
+            let visit = Visit { name: "peer".into(), cursor: None, round_trip: None };
+            contacts.visited(visit, outcome, far_ahead, Instant::now());
+            !contacts.recommended(1).is_empty()
+        };
+        assert!(!is_named_after(Ahead, false));
+        assert!(is_named_after(Ahead, true));
+        assert!(is_named_after(Ahead, false));
+        assert!(!is_named_after(Unhelpful, false));
     }
 
     #[test]

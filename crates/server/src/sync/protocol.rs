@@ -236,7 +236,7 @@ async fn serve_heads(
 ) -> Result<Json<Heads>, MatrixError> {
     let room = server.room(&room_id).inspect_err(|_| server.room_mentioned_by(&origin))?;
     let circle = server.circle(&room);
-    let contacts = circle.contacts.lock().answering(SHARED_CONTACTS);
+    let contacts = circle.contacts.lock().recommended(SHARED_CONTACTS);
     let is_peer = server.peers().is_configured(&origin);
     let (heads, has_news) = room
         .run_for(&origin, Priority::Live, move |room| {
