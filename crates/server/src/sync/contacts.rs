@@ -25,6 +25,8 @@ const LONGEST_PAUSE_AHEAD: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// How long peers that are catching up themselves wait for a silent one before they go on.
 const GRACE: Duration = Duration::from_secs(10);
+/// The same, if one peer is caught up but most are silent. It is enough for four tries.
+const SHORT_GRACE: Duration = Duration::from_secs(3);
 
 /// How a visit ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -301,6 +303,7 @@ impl Contact {
 ///
 /// Every peer gets its chance, since any one may be stale or lying. Silent ones are excused only
 /// by a peer that is caught up itself or, when all have just restarted, by a patient majority.
+/// Where most are silent, one broken connection each is not chance enough.
 pub(super) fn caught_up(outcomes: Vec<Option<Outcome>>, waited: Duration) -> bool {
     let count = |wanted: Outcome| outcomes.iter().filter(|it| **it == Some(wanted)).count();
     if outcomes.contains(&None) || count(Outcome::Ahead) > 0 {
@@ -308,9 +311,10 @@ pub(super) fn caught_up(outcomes: Vec<Option<Outcome>>, waited: Duration) -> boo
     }
     let silent = count(Outcome::Unreachable) + count(Outcome::Unhelpful);
     let with_us = 1 + count(Outcome::Level { caught_up: false });
+    let residents = count(Outcome::Level { caught_up: true });
     // Two servers that have been put out of a room would wait for each other to decide for ever.
     silent + count(Outcome::Undecided) == 0
-        || count(Outcome::Level { caught_up: true }) > 0
+        || (residents > 0 && (with_us + residents > silent || waited >= SHORT_GRACE))
         || (waited >= GRACE && with_us > silent)
 }
 
@@ -327,7 +331,9 @@ mod tests {
         let verdict = |outcomes: &[Outcome], waited| {
             caught_up(outcomes.iter().copied().map(Some).collect(), waited)
         };
-        assert!(verdict(&[READY, Unreachable, Unhelpful], Duration::ZERO));
+        assert!(verdict(&[READY, Unreachable], Duration::ZERO));
+        assert!(!verdict(&[READY, Unreachable, Unhelpful], Duration::ZERO));
+        assert!(verdict(&[READY, Unreachable, Unhelpful], SHORT_GRACE));
         assert!(verdict(&[STARTING, Absent], Duration::ZERO));
         assert!(!verdict(&[STARTING, Unreachable], Duration::ZERO));
         assert!(verdict(&[STARTING, Unreachable], GRACE));
