@@ -24,8 +24,9 @@ after each lost disk: see the share of refusals in [promises.md](../docs/promise
 
 What remains:
 
-- A backup is known to be old only if a peer in reach has heard from the server since. Marks go to every peer just
-  after a start, and then to one every 5 s.
+- A backup is known to be old only if a peer in reach has heard from the server since. Marks go to the first eight
+  peers twice a second while events come. At first they went to one peer every 5 s, and seed 57 of the simulation
+  restored a backup of 1.8 s before that nobody in reach could tell from new. The window is smaller now, and not gone.
 - A peer that never returns is given up after `limits.rebuild_wait_s`. The metric `awaited_peers` goes on showing it.
 - Only configured peers keep marks. A server without any cannot know on whom it left its copies.
 - If a peer is itself behind and has only *rejected* events that we lack, we count as level with it. They come a round

@@ -30,7 +30,7 @@ fn lose_a_disk_while_its_copies_are_out_of_reach(lose: impl FnOnce(&Node, &Node)
     let marked = marks_given_to(&nodes[2]);
     nodes[0].start();
     nodes[0].wait_until_ready();
-    eventually(|| marks_given_to(&nodes[2]) >= marked + 2);
+    eventually(|| marks_given_to(&nodes[2]) >= marked + 3);
 
     network.split([nodes[2].name.as_str()]);
     eventually(|| nodes[0].try_save(&room.pdus[9..]).unwrap().status == 200);

@@ -5,6 +5,7 @@
 //! which the disk has never reached has seen a later disk. A first start meets no mark at all.
 
 use std::collections::HashSet;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use roomstate_federation::MatrixError;
@@ -12,6 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Server, errors};
 
+/// The least time between two ticks, each of which costs an fsync here and on the peers.
+pub(super) const TICK: Duration = Duration::from_millis(500);
 /// The last tick of each of our runs.
 const RUNS_SHELF: &str = "runs";
 /// The last mark of each configured peer.
@@ -28,8 +31,8 @@ pub struct Mark {
 pub(super) struct Marks {
     /// The peers whose mark has been looked at in this run. Only those are given a new one.
     examined: Mutex<HashSet<String>>,
-    /// The last tick that is durable, and how many events were held then.
-    last: tokio::sync::Mutex<Option<(u64, usize)>>,
+    /// The last tick that is durable, when that was, and how many events were held then.
+    last: tokio::sync::Mutex<Option<(u64, Instant, usize)>>,
 }
 
 impl Marks {
@@ -48,13 +51,13 @@ impl Server {
         let in_rooms = self.rooms().into_iter().map(|room| room.summary());
         let held = self.parked.len() + in_rooms.map(|it| it.resolved + it.waiting).sum::<usize>();
         let (run, mut last) = (self.sync.epoch, self.sync.marks.last.lock().await);
-        if last.is_none_or(|(_, held_then)| held_then != held) {
-            let tick = last.map_or(0, |(tick, _)| tick + 1);
+        if last.is_none_or(|(_, at, held_then)| held_then != held && at.elapsed() >= TICK) {
+            let tick = last.map_or(0, |(tick, ..)| tick + 1);
             let (name, value) = (run.to_be_bytes(), tick.to_be_bytes());
             self.records().run(move |records| records.put(RUNS_SHELF, &name, &value)).await?;
-            *last = Some((tick, held));
+            *last = Some((tick, Instant::now(), held));
         }
-        Ok(last.map(|(tick, _)| Mark { run, tick }))
+        Ok(last.map(|(tick, ..)| Mark { run, tick }))
     }
 
     /// Looks at the mark that a peer holds for us, and begins to rebuild if it is from a later disk.

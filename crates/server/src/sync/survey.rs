@@ -16,11 +16,13 @@ use serde_json::value::RawValue;
 use tokio::time::{sleep, timeout};
 
 use super::contacts::{Outcome, caught_up};
-use super::marks::Mark;
+use super::marks::{Mark, TICK};
 use crate::{AppState, Priority, Server, Standing};
 
 const PATH: &str = "/_roomstate/v1/rooms";
 const PEERS_ASKED_AT_START: usize = 8;
+/// Every room ID begins with `!`.
+const AFTER_ALL_ROOMS: &str = "~";
 const ROOMS_PER_PAGE: usize = 64;
 const MAX_PAGE_BYTES: usize = 8 << 20;
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,6 +56,10 @@ struct Page {
 }
 
 pub(super) async fn keep_surveying(server: Arc<Server>) {
+    let peers = server.settings().peers.iter().filter(|peer| *peer != server.name());
+    for peer in peers.take(PEERS_ASKED_AT_START) {
+        server.spawn(keep_marking(server.clone(), peer.clone()));
+    }
     let mut seen = HashMap::new();
     if !server.has_surveyed() {
         survey_at_start(&server).await;
@@ -107,14 +113,7 @@ pub(super) async fn recover_from(server: &Arc<Server>, peer: &str) -> Outcome {
         server.reclaim_copies(peer).await.map(|()| page)
     };
     match recovered.await {
-        Ok(Page { version, surveyed, .. }) => {
-            // Only now that its mark has been examined may it be given this run's.
-            let (marked, peer) = (server.clone(), peer.to_owned());
-            server.spawn(async move {
-                let _ = survey(&marked, &peer, version, Standing::Behind).await;
-            });
-            Outcome::Level { caught_up: surveyed }
-        }
+        Ok(page) => Outcome::Level { caught_up: page.surveyed },
         Err(error) => {
             tracing::debug!(peer, %error, "cannot ask for rooms");
             Outcome::Unreachable
@@ -131,13 +130,8 @@ async fn survey(
 ) -> Result<Page, ClientError> {
     let (mut after, mut first_version, mut complete) = (String::new(), None, true);
     let mark = server.mark_for(peer).await.map_err(ClientError::Refused)?;
-    let mark = mark.map(|Mark { run, tick }| format!("&run={run}&tick={tick}")).unwrap_or_default();
     for _ in 0..=server.settings().limits.rooms / ROOMS_PER_PAGE + 1 {
-        let request =
-            server.client().get(peer, format!("{PATH}?seen={seen}&after={}{mark}", escape(&after)));
-        let request = request.timeout(TIMEOUT).max_response_bytes(MAX_PAGE_BYTES);
-        let mut page: Page = request.send().await?.json().await?;
-        server.examine(peer, page.mark).await.map_err(ClientError::Refused)?;
+        let mut page = read_page(server, peer, seen, &after, mark).await?;
         page.version = *first_version.get_or_insert(page.version);
         let mut creates: Vec<_> = page.creates.iter().filter_map(|it| parse_create(it)).collect();
         creates.retain(|create| server.rooms.get(create.room_id()).is_none());
@@ -161,6 +155,37 @@ async fn survey(
         }
     }
     Err(ClientError::BadResponse("more rooms than this server may hold".into()))
+}
+
+async fn read_page(
+    server: &Server,
+    peer: &str,
+    seen: u64,
+    after: &str,
+    mark: Option<Mark>,
+) -> Result<Page, ClientError> {
+    let mark = mark.map(|Mark { run, tick }| format!("&run={run}&tick={tick}")).unwrap_or_default();
+    let request =
+        server.client().get(peer, format!("{PATH}?seen={seen}&after={}{mark}", escape(after)));
+    let request = request.timeout(TIMEOUT).max_response_bytes(MAX_PAGE_BYTES);
+    let page: Page = request.send().await?.json().await?;
+    server.examine(peer, page.mark).await.map_err(ClientError::Refused)?;
+    Ok(page)
+}
+
+/// Keeps a peer's mark fresh, so that even a backup of a moment ago is known to be old.
+async fn keep_marking(server: Arc<Server>, peer: String) {
+    let mut left = None;
+    while let Ok(mark) = server.mark_for(&peer).await {
+        let is_due = mark.is_none() || mark != left;
+        if is_due && read_page(&server, &peer, 0, AFTER_ALL_ROOMS, mark).await.is_ok() {
+            left = mark;
+        }
+        // A peer is given its first mark as soon as the one that it held has been examined.
+        if mark.is_some() || !server.sync.marks.has_examined(&peer) {
+            sleep(TICK).await;
+        }
+    }
 }
 
 /// Becoming ready without such a room would make its acknowledged events look lost.
