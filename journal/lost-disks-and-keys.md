@@ -27,6 +27,9 @@ What remains:
 - A backup is known to be old only if a peer in reach has heard from the server since. Marks go to the first eight
   peers twice a second while events come. At first they went to one peer every 5 s, and seed 57 of the simulation
   restored a backup of 1.8 s before that nobody in reach could tell from new. The window is smaller now, and not gone.
+- An ordinary restart still ends on the word of one server that is caught up, and that one may lag. Seed 48 then found a
+  server that took a newcomer's word 0.2 s after its own peers had each failed once. For the first 10 s, only a
+  configured peer can now excuse another.
 - A peer that never returns is given up after `limits.rebuild_wait_s`. The metric `awaited_peers` goes on showing it.
 - Only configured peers keep marks. A server without any cannot know on whom it left its copies.
 - If a peer is itself behind and has only *rejected* events that we lack, we count as level with it. They come a round

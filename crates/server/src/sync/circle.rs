@@ -11,7 +11,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
-use super::contacts::{Contacts, MAX_CONTACTS, MAX_VISITS, Outcome, Visit};
+use super::contacts::{Contacts, GRACE, MAX_CONTACTS, MAX_VISITS, Outcome, Visit};
 use super::elsewhere::Elsewhere;
 use super::{missing, pull, spread};
 use crate::join::Trail;
@@ -295,6 +295,10 @@ impl Rounds {
         };
         let is_in_doubt = || contacts.answering(MAX_CONTACTS).iter().any(may_know_more);
         if !server.has_surveyed() && (is_in_doubt() || server.is_rebuilding()) {
+            return false;
+        }
+        // A server that we only met may be stale, so its word is not taken for theirs at once.
+        if waited < GRACE && contacts.lacks_word_from(|name| server.peers().is_configured(name)) {
             return false;
         }
         if contacts.level_with_a_resident() {

@@ -24,7 +24,7 @@ const LONGEST_PAUSE_UNREACHABLE: Duration = Duration::from_secs(4);
 const LONGEST_PAUSE_AHEAD: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// How long peers that are catching up themselves wait for a silent one before they go on.
-const GRACE: Duration = Duration::from_secs(10);
+pub(super) const GRACE: Duration = Duration::from_secs(10);
 /// The same, if one peer is caught up but most are silent. It is enough for four tries.
 const SHORT_GRACE: Duration = Duration::from_secs(3);
 
@@ -254,6 +254,13 @@ impl Contacts {
     /// Whether we hold all that some contact had which is caught up itself.
     pub fn level_with_a_resident(&self) -> bool {
         self.0.values().any(Contact::is_resident)
+    }
+
+    /// Whether one of these peers is silent, and none of them excuses it by being caught up.
+    pub fn lacks_word_from(&self, is_peer: impl Fn(&str) -> bool) -> bool {
+        let peers = || self.0.iter().filter(|(name, _)| is_peer(name)).map(|(_, it)| it);
+        peers().any(|it| it.outcome == Some(Outcome::Unreachable))
+            && !peers().any(Contact::is_resident)
     }
 
     /// Forgets what visits have shown, because the room has lost events.
