@@ -16,8 +16,11 @@ use crate::JobError;
 
 /// A choice of this many parents shows that joins overlap.
 const OVERLAP: usize = 4;
-/// How long one choice then serves all joins.
-const SHARING: Duration = Duration::from_millis(8);
+/// How long one choice then serves all joins, at least and at most.
+const SHARING: [Duration; 2] = [Duration::from_millis(8), Duration::from_millis(100)];
+/// Within those bounds, it serves this many times as long as it took. The further a resident is
+/// behind, the further apart its heads are, and the less it can afford to keep choosing.
+const THRIFT: u32 = 24;
 /// A throng is this many joins within this time, or 320 a second.
 const THRONG: (usize, Duration) = (32, Duration::from_millis(100));
 /// How long a head is left to the join that was told to cite it.
@@ -30,13 +33,15 @@ pub(super) struct Crowd {
     let_in: VecDeque<Instant>,
     /// The heads that a template has cited, and when.
     dealt: HashMap<EventId, Instant>,
+    /// The last choice that was made for a template. Others only serve to check a join.
+    offered: Vec<EventId>,
     /// The heads to deal, from the end: first those that never were, the newest first.
     left_over: Vec<EventId>,
 }
 
 struct Shared {
     parents: Vec<EventId>,
-    chosen_at: Instant,
+    until: Instant,
     /// How many events the room has, for as long as nothing but joins were let in here.
     events: usize,
 }
@@ -46,16 +51,16 @@ impl LiveRoom {
     /// milliseconds, but nothing else.
     pub(crate) fn parents_for_join(&mut self) -> Result<Vec<EventId>, JobError> {
         self.require_caught_up()?;
-        if let Some(Shared { parents, chosen_at, events }) = &self.crowd.shared
+        if let Some(Shared { parents, until, events }) = &self.crowd.shared
             && *events == self.len()
-            && chosen_at.elapsed() < SHARING
+            && Instant::now() < *until
         {
             return Ok(parents.clone());
         }
-        let (parents, chosen_at) = (self.choose_parents()?, Instant::now());
-        let shared = Shared { parents: parents.clone(), chosen_at, events: self.len() };
+        let (began, parents) = (Instant::now(), self.choose_parents()?);
+        let until = Instant::now() + (THRIFT * began.elapsed()).clamp(SHARING[0], SHARING[1]);
+        let shared = Shared { parents: parents.clone(), until, events: self.len() };
         self.crowd.shared = (parents.len() >= OVERLAP).then_some(shared);
-        self.find_left_over(&parents);
         Ok(parents)
     }
 
@@ -64,6 +69,10 @@ impl LiveRoom {
         &mut self,
         chosen: &[EventId],
     ) -> Result<Option<Vec<EventId>>, JobError> {
+        if self.crowd.offered != chosen {
+            self.crowd.offered = chosen.into();
+            self.find_left_over(chosen);
+        }
         let left_over = &mut self.crowd.left_over;
         let heads = left_over.split_off(left_over.len().saturating_sub(MAX_PREV_EVENTS - 1));
         if heads.is_empty() {
