@@ -57,7 +57,9 @@ The old one served all of 1,500 for the four seconds, late, and stayed slow.
 
 **A bug, and a wrong diagnosis.** The test for dealing failed on a busy machine. I blamed slowness, and changed the order of dealing.
 It failed again: *checking* a join also chose parents, and marked them as dealt though no template cited them. So they waited
-half a second, and were dearer to merge. In the same change, a choice that took long came to serve longer, up to 100 ms.
+half a second, and were dearer to merge. In the same change, a choice that took long came to serve longer, up to 100 ms (`be22a63`).
+Side by side with a build of about `3227daa`, on kept connections offered 1,250 a second, it served 989 where that served 763. In a
+second pair it served 1,211 where that served all. So a gain is not shown, and the quiet machine's figures are from before it.
 
 ## Events, one a request (`3227daa`)
 
