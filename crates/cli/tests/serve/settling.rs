@@ -130,9 +130,8 @@ fn a_restart_in_the_middle_of_stage_2_or_3_fetches_only_the_rest() {
         (&json!("whole_state"), &stuck["entries"])
     );
     let chunks = asked_of_all(&cast, "chunk");
-    // History is read from one source at a time, and one that stops delivering is replaced.
     let is_read = |rogue: &&Rogue| rogue.script.asked("packed").iter().any(is_bulk);
-    eventually(|| cast.rogues.iter().filter(is_read).count() > 1);
+    assert!(cast.rogues.iter().filter(is_read).count() > 1);
     assert!(!chunks.is_empty() && !chunks.iter().any(is_early));
     eventually(|| node.get(&cast.path("state")).json["behind"] == 0);
     node.kill();

@@ -246,6 +246,16 @@ impl Contacts {
         names.into_iter().take(2 * count).choose_multiple(&mut rand::rng(), count)
     }
 
+    /// Contacts to share a pull with its leader. A room's first pull begins before any has answered,
+    /// so those that were never asked make up the number.
+    pub fn helpers(&self, count: usize, leader: &str) -> Vec<String> {
+        let unasked = self.0.iter().filter(|(_, it)| it.outcome.is_none());
+        let unasked =
+            unasked.map(|(name, _)| name.clone()).choose_multiple(&mut rand::rng(), count + 1);
+        let names = self.answering(count + 1).into_iter().chain(unasked);
+        names.filter(|name| name != leader).take(count).collect()
+    }
+
     /// Whether the visits so far show that we have caught up.
     pub fn caught_up(&self, waited: Duration) -> bool {
         caught_up(self.0.values().map(|contact| contact.outcome).collect(), waited)

@@ -70,8 +70,7 @@ pub(super) async fn visit(
 
     let epoch = theirs.log.epoch;
     let cursor = visit.cursor.filter(|it| it.epoch == epoch && it.position <= theirs.log.length);
-    let mut helpers = circle.contacts.lock().answering(HELPERS);
-    helpers.retain(|helper| helper != leader.name);
+    let helpers = circle.contacts.lock().helpers(HELPERS, leader.name);
     let mut pull = Pull {
         leader,
         circle,
