@@ -194,11 +194,12 @@ fn until_stage_3_a_newcomer_follows_the_room_through_certificates() {
                 assert_eq!(gist(&answer), gist(&truth));
                 assert_eq!(answer["basis"], "witnesses");
             }
-            answer["behind"] == 0 && Some(&gist(&answer)) == truths.last()
+            // The honest resident may win a race before the forger is asked. Every answer is checked.
+            let has_forged = !forger.script.asked("certificate").is_empty();
+            has_forged && answer["behind"] == 0 && Some(&gist(&answer)) == truths.last()
         });
     }
     assert_ne!(truths[0], truths[1]);
-    assert!(!forger.script.asked("certificate").is_empty());
     assert_eq!(node.get("/_roomstate/v1/rooms").json["rooms"], json!([]));
 
     let answer = node.get(&path);
