@@ -71,6 +71,20 @@ in the unit test of `caught_up`.
 Why had `faults` not found them? Its campaign had 1,360 faults, and one minute of this on five cores has 8,855. My guess
 is that gossip, which is off here, also closes most of these windows within milliseconds.
 
+### After those
+
+Seeds 20,001 to 23,000 passed at `a8f6ae9`. Later runs found three more, each about once in ten thousand seeds.
+
+7. **One stale peer excused a silent majority** (57, at `96a48a0`). A server came back with a disk two seconds old. One
+   connection to each of two residents broke, a third peer was caught up but stale, and it gave a current state without
+   four events. Now a silent majority gets three seconds (`a32bcf6`; the unit test of `caught_up` had asserted the
+   opposite), and marks spread faster (`f025b24`). That narrows the window, and does not close it.
+8. **A job ran on a half-updated room** (10094, at `52c2347`). A failed write leaves the history one event ahead of the
+   seals. The worker throws such a room away, but only after the group's other jobs, and one of those panicked. Ending
+   the group at the failure makes that seed pass. It is not in yet.
+9. **A refused copy is kept, and may never be passed on** (2364, at `c7542e7`). It is what is left of bug 2: the copy no
+   longer counts, but its holder still takes it in. Open.
+
 ## Where the test itself was wrong
 
 The checker and its limits were never changed. The clients and the length of a run were, after failures:
@@ -84,4 +98,4 @@ The checker and its limits were never changed. The clients and the length of a r
   partition or again and again, or a pause and a partition had left one that could answer. Promise 6 demands those
   refusals. Lowering the limit or drawing milder faults would have weakened the test. Such a seed now goes on with more
   faults, four acts at most, and is held to the same tenth over all of it. For that, posters keep posting new events
-  until the faults are over.
+  until the faults are over. One seed in 10,000 still falls short after four acts, and is reported as a failure.
