@@ -119,9 +119,9 @@ impl<'a> Abuse<'a> {
     fn read_slowly(&self, server: usize, random: &mut impl Rng) {
         let (api, room) = (&self.clients.servers[server], &self.clients.rooms[MAIN].id);
         let requests = [
-            format!("GET {} HTTP/1.1\r\nHost: x\r\n\r\n", room_path(room, "export")),
-            format!("GET {} HTTP/1.1\r\nHost: x\r\n\r\n", room_path(room, "history")),
-            "POST /_roomstate/v1/events HTTP/1.1\r\nHost: x\r\nContent-Length: 9999\r\n\r\n{"
+            format!("GET {} HTTP/1.1\r\nHost: localhost\r\n\r\n", room_path(room, "export")),
+            format!("GET {} HTTP/1.1\r\nHost: localhost\r\n\r\n", room_path(room, "history")),
+            "POST /_roomstate/v1/events HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9999\r\n\r\n{"
                 .into(),
             "GET /hea".into(),
         ];

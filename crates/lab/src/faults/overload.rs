@@ -141,11 +141,14 @@ impl Overload<'_> {
         if !number.is_multiple_of(POST_EVERY) {
             let event = self.events[old].id();
             let path = room_path(&self.clients.rooms[MAIN].id, &format!("state/{event}"));
-            return (Asked::StateAt(event), format!("GET {path} HTTP/1.1\r\nHost: x\r\n\r\n"));
+            return (
+                Asked::StateAt(event),
+                format!("GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n"),
+            );
         }
         let events = &self.events[batch.unwrap_or(old.saturating_sub(EVENTS_PER_POST)..old + 1)];
         let body: String = events.iter().map(|event| event.to_json() + "\n").collect();
-        let head = "POST /_roomstate/v1/events HTTP/1.1\r\nHost: x\r\nContent-Length";
+        let head = "POST /_roomstate/v1/events HTTP/1.1\r\nHost: localhost\r\nContent-Length";
         let asked = Asked::Save(events.iter().map(Pdu::id).collect());
         (asked, format!("{head}: {}\r\n\r\n{body}", body.len()))
     }
