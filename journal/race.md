@@ -48,7 +48,7 @@ Residents keep the chunks that they have packed, so the next newcomer should hav
 resident was asked for its own eighth of the state first, but with three residents five eighths or more belong to nobody, and those
 went to whoever was free. Now a source gets the range that is nearest to the hash of its name, by XOR (`65ccfe8`). Its own
 eighth still comes first, and the rest mostly goes to the same resident each time. That brought the next newcomer to about
-0.2 s. Synapse's second newcomer costs its resident about as much as the first, so there the target is met.
+0.2 s (0.15 to 0.27). Synapse's second newcomer costs its resident about as much as the first, so there the target is met.
 
 ## What a Synapse gains through us
 
