@@ -97,6 +97,25 @@ Changed bytes nearly always break a hash, so `proofs` hardly reaches the merge. 
 exists: it changes records and tries, and recomputes the hashes. It is slow, and its rooms are too
 small to need a list of citers, so those have hand-written tests only.
 
+## A verifier from the document alone
+
+The first Python verifier was written after reading the Rust, so it tested the vectors and not
+`docs/certificates.md`. The one that replaces it was written from that page, the vectors and the
+calling convention of `test_vectors.py`. It passed all twelve vectors that it can take on its first
+run. Only then was it compared with the Rust, which showed what the vectors do not reach:
+
+| The page did not say | The guess | |
+|---|---|---|
+| which fields `extra` cannot have | not `signatures` and `unsigned`; `event_id` survives redaction, as in Matrix | wrong: four more are dropped first |
+| when unusual `hashes` match | if `sha256` is the usual text | wrong: if it decodes to the hash, leniently. An honest entry with padding would have been refused |
+| what redaction leaves of a `third_party_invite` without `signed` | `{}` | right, but it decides an ID |
+| the limits on an event | Matrix's | nearly: ours also bound nesting and repeated parents, which the Python still does not check |
+| the keys and policy files | as in the vectors | right |
+
+The page now says all five. Unlike the old verifier, the new one refuses second encodings of a hash,
+a type, a state key or a content. The test had a hole too: it changed each byte of a certificate, which
+the sender's signature alone catches. Now the sender also signs each changed one again.
+
 ## Still open
 
 - **A lie about a merge that is too large to prove convicts nobody.** Past the limits, as for a

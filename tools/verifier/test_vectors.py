@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
 """Runs verify.py on the test vectors that it can take, and on each with any one byte changed."""
 
+import base64
 import json
 import shlex
 from pathlib import Path
 
-from verify import Refused, verify
+from nacl.signing import SigningKey
+from verify import H, Refused, verify
 
 VECTORS = Path(__file__).parents[2] / "docs" / "vectors"
 WITHOUT_STEPS = ["witnesses-seal.cert", "witnesses-heads.cert", "too-few-witnesses.cert", "sender-as-witness.cert"]
@@ -18,12 +20,22 @@ def answer(arguments, files):
         return None
 
 
+def signed_again(certificate, files):
+    """What a lying sender would do, so that a change has to be caught by more than its signature."""
+    names = b"\x0esender.example\x09ed25519:1"
+    body = certificate[: -len(names) - 64]
+    key = SigningKey(base64.b64decode(files["sender.key"].split()[2] + b"="))
+    return body + names + key.sign(b"roomstate\x00\x01\x01" + names + H(body)).signature
+
+
 def check_tampering(arguments, files):
     for name in (name for name in arguments if name.endswith((".cert", ".entry"))):
-        for at in range(len(files[name])):
-            changed = bytearray(files[name])
-            changed[at] ^= 1
-            assert answer(arguments, files | {name: bytes(changed)}) is None, (name, at)
+        original, is_signed = files[name], name.endswith(".cert")
+        assert not is_signed or signed_again(original, files) == original
+        for at, byte in enumerate(original):
+            changed = original[:at] + bytes([byte ^ 1]) + original[at + 1 :]
+            for forgery in {changed, signed_again(changed, files) if is_signed else changed} - {original}:
+                assert answer(arguments, files | {name: forgery}) is None, (name, at)
 
 
 passed = refused = 0
