@@ -58,3 +58,56 @@ answer on the way out, and signs it again. The newcomer is a real process.
 `taskset -c 6,7 roomstate demo`, a release build on a machine with a load of about 50 on 32 cores,
 took 14.9 and 15.2 s. Recomputing its 44,049 events took 1.9 and 2.2 s, and checking 0.31 and 0.21 ms.
 With `--scale 0.2` and all cores it took 69.5 s: 14.7 s against 0.21 ms, for 440,681 events.
+
+## A second look, after the join took two round trips
+
+Somebody else again read the new stage 1, the batches of signatures, borrowed keys, assumptions and
+the join through a Matrix server, as a hostile contact, witness or stranger. Four holes each got a
+test that failed first (`cargo test -p roomstate-cli --test serve -- boasting anybody_can_add
+yet_to_be_published keeps_unverified`).
+
+**Pushing and pulling disagreed about signatures.** A pull looked at the first four signatures of each
+signer, and a push at all. Signatures are outside the ID, and anybody can add some under key IDs that
+sort first. Residents then kept a copy that a newcomer refused, and with it all that came after. Now
+the bound of four is only on the keys that are *sought*.
+
+**A signature could go bad later.** A copy passes if every signature under a known key does. So an
+origin could add a bad one under a key that it published afterwards, and every later newcomer would
+refuse what the residents held, even with honest notaries.
+
+| Cure | |
+|---|---|
+| one good signature is enough | Learning a key could then never hurt. But Synapse refuses such a copy, and we would pass it on |
+| **keep only the signatures that were checked** | Chosen. The copy that is passed on satisfies both. Those of servers that need not sign stay, as on an invite. Copies that were stored earlier are not cleaned |
+
+**One witness could keep a newcomer in the past.** Witnesses now give templates, and a stale place
+gave way only to one that claimed 512 events more. A witness offered a place 1,100 events back and
+claimed four billion. The join was true and labelled `behind`, but no honest offer was tried. Now a
+witness that finds *none* of its newest 1,024 events there need not outbid the claim. Doing so from
+512 on was not tried: honest templates lag by a second on purpose, and a busy room would then make
+second joins just when it can least afford them. So a boast still buys up to 1,023 events.
+
+**A contact could block a room for good by posing as Synapse.** If the honest contacts were away for
+a moment, it answered `M_UNRECOGNIZED`, took the plain join on parents that do not exist, and that
+join was the answer to every later request, also after a restart. No state was wrong. Now a request
+that leaves that contact out makes the join anew. Convicted contacts get no plain join, and a create
+event that the rules reject fails the attempt; those two have no test.
+
+**What held.** Strict batches: a reduced R, a canonical s, no small order, and 64 secret subsets for
+torsion leave exactly the single rule, and a batch that fails is checked one by one. A join's signature
+stands for its request only under a key that is not retired. A fork shares nothing mutable with its
+room but the memo of third-party invites, which tells copies apart. These were read, and not run.
+
+**Still open.**
+
+- Without notaries, a member that stops publishing its old key stalls later newcomers in stage 3. Keys
+  are not borrowed for a server that has told us any. The status names the key, for the operator to pin.
+- A borrowed key is lent on, and notarised, like one that came from its server.
+- A stolen key that has been retired still convicts its server, by signing two contradicting statements.
+- The plain join cannot be turned off, has no `behind`, and fetches a history of any size. In versions
+  10 and 11 the server in a room's ID can give it a second create event, which then stays.
+
+**Tests that had got weaker.** Once one join went to all contacts, the honest one could answer before
+a liar's answer was looked at; it now waits half a second. The test of the stale contact could pass on
+a witness's template, or on the stale join from the fresh contact; it now forces the stale place first
+and checks `behind`. A newcomer that had been kept running for the sake of its key vanishes again.

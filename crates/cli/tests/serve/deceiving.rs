@@ -1,6 +1,7 @@
 //! Stage 1 of the join, against contacts and witnesses that mean harm.
 
 use std::fs;
+use std::future::pending;
 use std::process::Command;
 use std::time::Duration;
 
@@ -13,9 +14,11 @@ use roomstate_lab::tamper::Forgery;
 use roomstate_server::join::protocol::Welcome;
 use roomstate_server::{LiveRoom, Priority};
 use serde_json::{Value, json};
+use tokio::sync::watch;
+use tokio::time::sleep;
 
 use crate::harness::{BINARY, Node, eventually};
-use crate::rogue::{Cast, Exchange, Rogue, room_of};
+use crate::rogue::{Asked, Cast, Exchange, Rogue, room_of};
 
 fn honest_names(cast: &Cast) -> Vec<&String> {
     cast.honest.iter().map(|node| &node.name).collect()
@@ -77,6 +80,16 @@ fn a_contact_that_lies_stalls_or_refuses_costs_a_hedge() {
     // They all stay, since without notaries only a server itself can give its key.
     let _newcomers = bad.map(|(bad, goes_as_far_as)| {
         good.yield_to(bad, goes_as_far_as);
+        // Both get the same join. A false answer must have had the time to be believed.
+        let bad_one = bad.script.clone();
+        good.on("join", move |exchange| {
+            let bad_one = bad_one.clone();
+            async move {
+                bad_one.until_asked(goes_as_far_as).await;
+                sleep(Duration::from_millis(500)).await;
+                exchange.answer().await
+            }
+        });
         let node = cast.newcomer(&honest_names(&cast), 2);
         let status = cast.join(&node, &[&bad.name, &good.name], "resident");
         assert_eq!((&status["sender"], &status["basis"]), (&json!(good.name), &json!("witnesses")));
@@ -87,29 +100,66 @@ fn a_contact_that_lies_stalls_or_refuses_costs_a_hedge() {
 
 #[test]
 fn a_stale_contact_gives_way_to_a_fresher_one_and_is_labelled_if_there_is_none() {
-    let cast = Cast::new(room_of(800), 2, &[None]);
-    let (fresh, stale) = (&cast.rogues[0], cast.hermit(cast.room.events.len() - 600, None));
-    // The stale one is done first, and the fresh one soon after.
+    let cast = Cast::new(room_of(800), 2, &[None, None]);
+    let [fresh, witness] = &cast.rogues[..] else { panic!() };
+    let stale = cast.hermit(cast.room.events.len() - 600, None);
+    // The stale one's template is the first. It is done first, and the fresh one soon after.
+    witness.on("make_join", |_| pending());
     fresh.yield_to(&stale, "join");
-    let script = fresh.script.clone();
+    let (fresh_has_saved, stale_one) = (watch::Sender::new(false), stale.script.clone());
+    let has_saved = fresh_has_saved.subscribe();
     stale.on("join", move |exchange| {
-        let fresh = script.clone();
-        exchange.changed(async move |_| fresh.until_asked("join").await)
+        let mut has_saved = has_saved.clone();
+        exchange.changed(async move |_| drop(has_saved.wait_for(|it| *it).await))
     });
-    fresh.on("join", |exchange| async {
-        let pause = tokio::time::sleep(Duration::from_millis(100));
-        tokio::join!(exchange.answer(), pause).0
+    fresh.on("join", move |exchange| {
+        let (has_saved, stale_one) = (fresh_has_saved.clone(), stale_one.clone());
+        async move {
+            stale_one.until_asked("join").await;
+            if exchange.asked.body == stale_one.asked("join")[0].body {
+                return pending().await;
+            }
+            let answer = exchange.answer().await;
+            has_saved.send_replace(true);
+            sleep(Duration::from_millis(100)).await;
+            answer
+        }
     });
-    let node = cast.newcomer(&honest_names(&cast), 2);
+    let node = cast.newcomer(&[&witness.name], 1);
     let status = cast.join(&node, &[&stale.name, &fresh.name], "verified");
-    assert_eq!(status["sender"], fresh.name);
+    // The sender tells nothing: any resident can send a stale join, and a referral a fresh one.
+    let first = Pdu::parse(&stale.script.asked("join")[0].body, RoomVersion::V12).unwrap();
+    assert_ne!(status["event_id"], json!(first.id()));
+    assert!(status["behind"].as_u64().unwrap() < 512);
     cast.assert_right(&status, "verified");
 
-    // The witnesses would refer it to the fresh one.
-    fresh.on("join", |_| std::future::pending());
+    // The witnesses would refer it to these.
+    cast.rogues.iter().for_each(|rogue| rogue.on("join", |_| pending()));
     let stale = cast.hermit(cast.room.events.len() - 600, None);
     let node = cast.newcomer(&honest_names(&cast), 2);
     assert!(cast.join(&node, &[&stale.name], "verified")["behind"].as_u64().unwrap() >= 600);
+}
+
+#[test]
+fn a_witness_cannot_keep_a_newcomer_in_the_past_by_boasting_of_its_events() {
+    let cast = Cast::new(room_of(1200), 1, &[None, None]);
+    let [contact, honest] = &cast.rogues[..] else { panic!() };
+    let boaster = cast.hermit(cast.room.events.len() - 1100, None);
+    boaster.on("make_join", |exchange| {
+        exchange.changed(async |bytes| {
+            let mut offer: Value = serde_json::from_slice(bytes).unwrap();
+            offer["events"] = u32::MAX.into();
+            *bytes = offer.to_string().into();
+        })
+    });
+    boaster.on("statement", |_| pending());
+    contact.on("make_join", |_| pending());
+    honest.yield_to(contact, "join");
+    let node = cast.newcomer(&[&boaster.name, &honest.name], 1);
+    cast.assert_right(&cast.join(&node, &[&contact.name], "verified"), "verified");
+    let depth = |asked: &Asked| Pdu::parse(&asked.body, RoomVersion::V12).unwrap().depth();
+    let joins = contact.script.asked("join");
+    assert!(joins.iter().any(|later| depth(later) > depth(&joins[0])));
 }
 
 #[test]
@@ -119,7 +169,7 @@ fn a_majority_of_refusals_does_not_cut_off_a_slow_honest_contact() {
     let slow = &cast.rogues[0];
     let after = |ms| {
         move |exchange: Exchange| async move {
-            tokio::time::sleep(Duration::from_millis(ms)).await;
+            sleep(Duration::from_millis(ms)).await;
             exchange.answer().await
         }
     };

@@ -129,9 +129,9 @@ fn a_newcomer_passes_all_stages_across_restarts_and_vouches_only_after_the_last(
             last_status(&federation.join(&node, &[contact], "resident"))["stage"],
             "resident"
         );
-        // It stays up, since without notaries only a server itself can give its key.
-        let third = federation.newcomer(2);
-        let through_it = last_status(&federation.join(&third, &[&node.name], "verified"));
+        // This one vanishes as soon as it has its answer, and takes its key along.
+        let through_it =
+            last_status(&federation.join(&federation.newcomer(2), &[&node.name], "verified"));
         federation.assert_right(&through_it);
         let vouched_by_it = last_status(&federation.join(&second, &[contact], "verified"));
         assert_eq!(vouched_by_it["witnesses"], json!([node.name]));

@@ -204,3 +204,42 @@ fn a_gap_is_filled_that_is_longer_than_what_may_wait() {
     home.stranger.ask(transaction.json(&json!({"pdus": [value(&newest)]}))).unwrap();
     eventually(|| node.state_at(&newest).status == 200);
 }
+
+#[test]
+fn signatures_that_anybody_can_add_do_not_hide_the_good_one_and_are_not_kept() {
+    let (home, node) = (Homeserver::new("public"), Node::new().started());
+    for event in &mut home.line.lock().unwrap().events {
+        for key_id in ["1", "2", "3", "4", "5"] {
+            *event = event.sign(&SigningKey::from_seed(&home.stranger.name, key_id, [0; 32]));
+        }
+    }
+    assert_eq!(last_status(&home.join(&node, "resident"))["stage"], "resident");
+    let path = format!("/_matrix/federation/v1/event/{}", home.events()[2].id());
+    let copies = home.stranger.ask(home.stranger.client.get(&node.name, path)).unwrap();
+    assert_eq!(copies["pdus"][0]["signatures"][&home.stranger.name].as_object().unwrap().len(), 1);
+}
+
+#[test]
+fn a_join_that_its_contact_keeps_unverified_can_be_made_again_through_another() {
+    let (home, resident, mut node) =
+        (Homeserver::new("public"), Node::new().started(), Node::new().started());
+    last_status(&home.join(&resident, "resident"));
+    let withheld = home.add_topics(1, 1)[0].id();
+    home.line.lock().unwrap().withheld.insert(withheld);
+    let stuck = last_status(&home.join(&node, "unverified"));
+    let status = |node: &Node| node.get(&room_path(&home.room_id, "join")).json;
+    eventually(|| status(&node)["missing"] == json!([withheld]));
+
+    let through = |node: &Node, contact: &Node| {
+        node.in_room(&home.room_id, "join", json!({"via": [contact.name], "until": "unverified"}))
+    };
+    through(&node, &Node::new().started()).assert_error(404, "M_NOT_FOUND");
+    assert_eq!(status(&node)["event_id"], stuck["event_id"]);
+    let again = last_status(&through(&node, &resident));
+    assert_eq!(json!([again["stage"], again["sender"]]), json!(["verified", resident.name]));
+    node.kill();
+    node.start();
+    let request = json!({"via": [resident.name], "until": "resident"});
+    let done = last_status(&node.in_room(&home.room_id, "join", request));
+    assert_eq!(json!([done["stage"], done["event_id"]]), json!(["resident", again["event_id"]]));
+}

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use axum::extract::Query;
+use axum::extract::{Path, Query};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey, Template};
@@ -127,6 +127,27 @@ fn messages_from_while_history_was_hidden_reach_a_later_server_redacted() {
     assert_eq!(are_whole_for_a_newcomer(&[before]), [true]);
     let messages = [before, say_under("joined"), say_under("shared")];
     assert_eq!(are_whole_for_a_newcomer(&messages), [true, false, true]);
+}
+
+/// Whoever learnt that key later, as every newcomer does, would refuse the event for good.
+#[test]
+fn a_bad_signature_under_a_key_that_is_yet_to_be_published_is_not_passed_on() {
+    let (node, stranger) = (Node::new().started(), Stranger::serving(Router::new()));
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let poisoned_join = |user: &str| {
+        let join = stranger.make_join(&node, &room_id, &format!("@{user}:{}", stranger.name));
+        join.unwrap().sign(&SigningKey::from_seed(&stranger.name, "later", [0; 32]))
+    };
+    let handed_over = poisoned_join("bo");
+    stranger.send_join(&node, &handed_over, true).unwrap();
+    let pushed = poisoned_join("cy");
+    let pdus = json!({"pdus": [serde_json::from_str::<Value>(&pushed.to_json()).unwrap()]});
+    stranger.ask(stranger.client.put(&node.name, format!("{V1}/send/1")).json(&pdus)).unwrap();
+    for event in [handed_over, pushed] {
+        let copies = stranger.get(&node, &format!("{V1}/event/{}", event.id())).unwrap();
+        let copy = parse_all(&copies["pdus"]).remove(0);
+        assert_eq!(Vec::from_iter(copy.signatures().map(|it| it.key_id)), ["ed25519:a"]);
+    }
 }
 
 #[test]
@@ -336,4 +357,55 @@ fn joins_that_are_under_way_together_merge_all_the_heads_that_they_find() {
     // On one choice of twenty parents, they would leave 192.
     let heads = heads_after(200..212);
     assert!(heads < 150, "{heads} heads");
+}
+
+#[test]
+fn a_server_outside_the_room_is_not_offered_its_gossip() {
+    let node = Node::new().started();
+    let admin = node.user("ada");
+    let room_id = node.create_room(json!({"creator": admin}));
+    let (head, room) = (node.get(&room_path(&room_id, "state")).ids("heads")[0], escape(&room_id));
+    let asked = Arc::new(Mutex::new(Vec::new()));
+    let count = |endpoint: &str| asked.lock().unwrap().iter().filter(|it| *it == endpoint).count();
+    let log = asked.clone();
+    let answer = async move |Path((_, endpoint)): Path<(String, String)>| {
+        log.lock().unwrap().push(endpoint);
+        let (heads, contacts) = ([head], [""; 0]);
+        Json(
+            json!({"heads": heads, "caught_up": true, "contacts": contacts, "epoch": 0, "length": 1, "digest": 0}),
+        )
+    };
+    let stranger =
+        Stranger::serving(Router::new().route("/_roomstate/v1/rooms/{room}/{what}", get(answer)));
+    let user = format!("@bo:{}", stranger.name);
+
+    // A copy whose parents are lacking is no way to become a contact.
+    let orphan = Template {
+        room_id: room_id.clone(),
+        sender: user.clone(),
+        event_type: "m.room.message".into(),
+        content: "{}".into(),
+        prev_events: vec![EventId::from_bytes([7; 32])],
+        ..Template::default()
+    };
+    let orphan = orphan.build(RoomVersion::V12).unwrap().sign(stranger.client.signing_key());
+    let copy = stranger.client.post(&node.name, format!("/_roomstate/v1/copies?past_in={room}"));
+    assert_eq!(stranger.ask(copy.bytes(orphan.to_json())), Err("503 M_UNKNOWN".into()));
+    assert_eq!((count("heads"), count("gossip")), (0, 0));
+
+    stranger.send_join(&node, &stranger.make_join(&node, &room_id, &user).unwrap(), true).unwrap();
+    let compare =
+        || stranger.get(&node, &format!("/_roomstate/v1/rooms/{room}/heads?newest={head}"));
+    compare().unwrap();
+    eventually(|| count("gossip") > 0);
+
+    let ban = json!({"sender": admin, "type": "m.room.member", "state_key": user, "content": {"membership": "ban"}});
+    assert_eq!(node.in_room(&room_id, "send", ban).status, 200);
+    eventually(|| compare() == forbidden());
+    let dials_after = |more_visits| {
+        let visits = count("heads") + more_visits;
+        eventually(|| count("heads") >= visits);
+        count("gossip")
+    };
+    assert_eq!(dials_after(2), dials_after(4));
 }

@@ -78,6 +78,19 @@ impl Pdu {
         self
     }
 
+    /// This copy without the signatures that [`verify`](Self::verify) passes over for want of a key.
+    /// Anybody can add one, and if it is bad, whoever learns that key refuses the whole copy.
+    #[must_use]
+    pub fn without_unchecked_signatures(self, keys: &Keys) -> Pdu {
+        if self.signatures.len() < 2 {
+            return self;
+        }
+        let signers = Vec::from_iter(self.required_signers().map(Cow::into_owned));
+        self.retain_signatures(|server, key_id| {
+            keys.get(server, key_id).is_some() || !signers.iter().any(|signer| signer == server)
+        })
+    }
+
     /// [`verify`](Self::verify), with `check` judging each key, message and signature.
     pub(crate) fn check_signatures(
         &self,

@@ -103,9 +103,11 @@ impl Server {
             self.redacted.note_among(std::slice::from_ref(&event));
             return Ok(Screened::Refused(MatrixError::invalid_param(HistoryError::NeedsWhole)));
         }
-        let verdict = event.verify(&self.keyring().keys());
-        let awaits = match (verdict, room) {
-            (Ok(()), Some(room)) => return Ok(Screened::Ready(room, event)),
+        let keys = self.keyring().keys();
+        let awaits = match (event.verify(&keys), room) {
+            (Ok(()), Some(room)) => {
+                return Ok(Screened::Ready(room, event.without_unchecked_signatures(&keys)));
+            }
             (Ok(()), None) => Awaits::Room(event.room_id().into()),
             (Err(SignatureError::UnknownKey { server, key_id }), _) => Awaits::Key(server, key_id),
             (Err(error), _) => return Ok(Screened::Refused(MatrixError::forbidden(error))),

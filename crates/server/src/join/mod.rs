@@ -32,6 +32,7 @@ use roomstate_federation::{MatrixError, ServerName};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::follow::Followed;
 pub use self::status::{JoinRequest, JoinStatus, Stage};
@@ -66,6 +67,7 @@ pub(crate) struct Join {
     progress: watch::Sender<Option<Result<Saved, MatrixError>>>,
     /// The entries of stage 2, for as long as there is no room to ask instead.
     state: Mutex<Option<Arc<StateFile>>>,
+    replaced: CancellationToken,
 }
 
 /// What survives a restart.
@@ -121,6 +123,7 @@ impl Server {
     /// after a restart. The stream gives each new status until the join has gone as far as asked.
     ///
     /// Asking again for a room gives the join that is there, and takes it further if need be.
+    /// Only an unverified one is made anew, if the contact that took it is no longer named.
     pub async fn join(
         self: &Arc<Self>,
         room_id: &str,
@@ -204,10 +207,11 @@ impl Server {
             )));
         }
         let mut joins = self.joins.by_room.lock();
-        if let Some(join) = joins.get(room_id) {
+        let earlier = joins.get(room_id).cloned();
+        if let Some(join) = earlier.as_ref().filter(|join| !join.gives_way_to(&request)) {
             return Ok(join.clone());
         }
-        if self.rooms.get(room_id).is_some() {
+        if earlier.is_none() && self.rooms.get(room_id).is_some() {
             return Err(MatrixError::invalid_param(
                 "this server holds that room already: change the user's membership instead",
             ));
@@ -223,7 +227,7 @@ impl Server {
         }
         let join = Join::new(room_id);
         joins.insert(room_id.to_owned(), join.clone());
-        self.spawn(join.clone().run(self.clone(), user.to_owned(), request));
+        self.spawn(join.clone().run(self.clone(), user.to_owned(), request, earlier));
         Ok(join)
     }
 }
@@ -235,6 +239,7 @@ impl Join {
             began: Instant::now(),
             progress: watch::Sender::new(None),
             state: Mutex::new(None),
+            replaced: CancellationToken::new(),
         })
     }
 
@@ -257,7 +262,23 @@ impl Join {
             .filter(|_| self.status().is_some_and(|status| status.error.is_none()))
     }
 
-    async fn run(self: Arc<Self>, server: Arc<Server>, user: String, request: JoinRequest) {
+    /// Any contact can pose as a Matrix server, take the join, and never deliver its history.
+    fn gives_way_to(&self, request: &JoinRequest) -> bool {
+        self.status().is_some_and(|status| {
+            status.stage == Stage::Unverified
+                && !request.via.is_empty()
+                && !request.via.contains(&status.sender)
+        })
+    }
+
+    /// The `earlier` join goes on until this one has passed stage 1, and stays if it does not.
+    async fn run(
+        self: Arc<Self>,
+        server: Arc<Server>,
+        user: String,
+        request: JoinRequest,
+        earlier: Option<Arc<Self>>,
+    ) {
         let verified = async {
             let mut saved = match race::run(&server, &self.room_id, &user, &request).await {
                 Err(error) if plain::is_called_for(&error) => {
@@ -267,6 +288,10 @@ impl Join {
             }?;
             saved.status.elapsed_ms = self.began.elapsed().as_millis() as u64;
             server.close_invites(&self.room_id, &user).await?;
+            if let Some(earlier) = &earlier {
+                earlier.update(|it| it.status.error = Some("the join has been made anew".into()));
+                earlier.replaced.cancel();
+            }
             store(&server, &saved).await.map(|()| saved)
         };
         let outcome = verified.await;
@@ -281,7 +306,9 @@ impl Join {
             ),
             Err(error) => {
                 tracing::warn!(room = self.room_id, %error, "cannot join");
-                server.joins.by_room.lock().remove(&self.room_id);
+                let mut joins = server.joins.by_room.lock();
+                joins.remove(&self.room_id);
+                joins.extend(earlier.map(|earlier| (self.room_id.clone(), earlier)));
             }
         }
         self.progress.send_replace(Some(outcome));
@@ -307,7 +334,8 @@ impl Join {
 
     async fn later_stages(&self, server: &Arc<Server>, saved: &Saved) -> Result<(), MatrixError> {
         if saved.status.stage == Stage::Unverified {
-            return plain::finish(server, self, saved).await;
+            let finishing = plain::finish(server, self, saved);
+            return self.replaced.run_until_cancelled(finishing).await.unwrap_or(Ok(()));
         }
         let verified =
             saved.parse().ok_or_else(|| MatrixError::internal("the saved join is unusable"))?;

@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::protocol::MAX_RESIDENTS;
 use super::{Join, JoinRequest, JoinStatus, Saved, Stage};
 use crate::matrix::{self, Change, Handshake, Proposal, Receipt};
+use crate::rooms::can_start_room;
 use crate::sync::Backfill;
 use crate::{LiveRoom, Priority, RoomHandle, Server, Source, Standing};
 
@@ -39,7 +40,7 @@ pub(super) async fn begin(
         (handshake.propose(Default::default()).await, handshake)
     };
     let mut proposals = FuturesUnordered::new();
-    for resident in &request.via {
+    for resident in request.via.iter().filter(|it| !server.witnessing.convictions.names(it)) {
         proposals.push(propose(resident));
     }
     let mut failures = Vec::new();
@@ -61,7 +62,8 @@ async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<Saved, Cli
     let Handshake { server, resident, .. } = *handshake;
     let (join, Receipt { state, servers_in_room, .. }) = handshake.send(join).await?;
     let events = state.iter().filter_map(|it| Pdu::parse(it.get().as_bytes(), join.version()).ok());
-    let creates = events.filter(|event| begins(event, &join)).take(1).collect();
+    let creates =
+        events.filter(|event| event.is_create() && begins(event, &join)).take(1).collect();
     let create = server.keep_signed(creates, resident).await.pop().ok_or_else(|| {
         ClientError::BadResponse("no create event whose signature can be checked".into())
     })?;
@@ -84,7 +86,7 @@ async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<Saved, Cli
 fn begins(create: &Pdu, join: &Pdu) -> bool {
     let is_cited =
         join.version().room_id_is_create_id() || join.auth_events().contains(&create.id());
-    create.is_create() && create.room_id() == join.room_id() && is_cited
+    can_start_room(create) && create.room_id() == join.room_id() && is_cited
 }
 
 /// Fetches the history, from whoever has it and for as long as it takes.

@@ -198,7 +198,7 @@ impl Race<'_> {
     }
 
     fn take_turn(&mut self) {
-        let stale = self.stale.as_ref().map(|(turn, _)| &self.turns[*turn].lead);
+        let stale = self.stale.as_ref().map(|(turn, _)| &self.turns[*turn]);
         self.leads.retain(|lead| stale.is_none_or(|stale| lead.is_fresher_than(stale)));
         let now = Instant::now();
         let due = self.leads.iter().enumerate().filter_map(|(index, lead)| {
@@ -229,7 +229,7 @@ impl Race<'_> {
     }
 
     fn fresher_turn(&self) -> Option<&Turn> {
-        let stale = &self.turns[self.stale.as_ref()?.0].lead;
+        let stale = &self.turns[self.stale.as_ref()?.0];
         self.turns.iter().rfind(|turn| turn.is_under_way() && turn.lead.is_fresher_than(stale))
     }
 

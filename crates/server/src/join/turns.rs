@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::offer::Offer;
-use crate::witness::Panel;
+use crate::witness::{FRESHNESS_WINDOW, Panel};
 
 /// A place that lacks this many of the witnesses' newest events is stale.
 pub(super) const STALE: usize = 512;
@@ -102,7 +102,13 @@ impl Lead {
     }
 
     /// Whether it claims to have enough more than a stale place to be worth a join of its own.
-    pub fn is_fresher_than(&self, stale: &Self) -> bool {
-        self.offer.events >= stale.offer.events.saturating_add(STALE)
+    /// The stale place's own claim may be a boast, so a witness that finds none of its newest
+    /// events there need not outbid it.
+    pub fn is_fresher_than(&self, stale: &Turn) -> bool {
+        let word = stale.panel.as_ref().and_then(|panel| panel.word_of(&self.proposer));
+        self.offer.events >= stale.lead.offer.events.saturating_add(STALE)
+            || word.is_some_and(|word| word.behind >= FRESHNESS_WINDOW)
+                && self.proposer != stale.lead.proposer
+                && !self.offer.has_place_of(&stale.lead.offer)
     }
 }

@@ -90,9 +90,9 @@ impl Server {
             )));
         }
         require_user_of(origin, join.sender())?;
-        self.check_signatures(join).await?;
+        let join = self.check_signatures(join).await?;
 
-        let (server, handle, join) = (self.clone(), room.clone(), join.clone());
+        let (server, handle) = (self.clone(), room.clone());
         errors::detached(async move {
             let insert = move |room: &mut LiveRoom| {
                 let first = room.len();
@@ -124,12 +124,16 @@ impl Server {
         .await
     }
 
-    /// Refuses an event that lacks a good signature. Unknown keys are sought first.
-    pub(super) async fn check_signatures(&self, event: &Pdu) -> Result<(), MatrixError> {
-        let mut verified = event.verify(&self.keyring().keys());
+    /// The copy to keep of an event, unless it lacks a good signature. Unknown keys are sought first.
+    pub(super) async fn check_signatures(&self, event: &Pdu) -> Result<Pdu, MatrixError> {
+        let check = || {
+            let keys = self.keyring().keys();
+            event.verify(&keys).map(|()| event.clone().without_unchecked_signatures(&keys))
+        };
+        let mut verified = check();
         if let Err(SignatureError::UnknownKey { server, key_id }) = &verified {
             self.keyring().obtain_one(server, key_id).await;
-            verified = event.verify(&self.keyring().keys());
+            verified = check();
         }
         verified.map_err(MatrixError::forbidden)
     }

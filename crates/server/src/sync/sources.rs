@@ -13,6 +13,8 @@ use super::protocol::Remote;
 use crate::unhurried::Pace;
 use crate::{RoomHandle, Server, errors};
 
+/// Of one event's unknown keys. A server that is asked for any one key gives all that it has.
+const SOUGHT_PER_SIGNER: usize = 4;
 /// For all of one chunk, however many requests it takes.
 const LEADER_PATIENCE: Duration = Duration::from_secs(15);
 const HELPER_PATIENCE: Duration = Duration::from_secs(3);
@@ -137,7 +139,7 @@ impl Server {
                 is_signed.next() == Some(true) && (it.is_whole() || !it.needs_whole())
             });
             drop(turn);
-            Ok(events)
+            Ok(events.into_iter().map(|it| it.without_unchecked_signatures(&keys)).collect())
         };
         errors::blocking(move || pace.run(check)).await.unwrap_or_default()
     }
@@ -148,12 +150,14 @@ impl Server {
         let (all, mut keys, mut unknown) = (self.keyring().keys(), Keys::default(), Vec::new());
         for event in events {
             for signer in event.required_signers() {
-                for signature in event.signatures().filter(|it| it.server == signer).take(4) {
+                let enough = unknown.len() + SOUGHT_PER_SIGNER;
+                for signature in event.signatures().filter(|it| it.server == signer) {
                     if keys.get(signature.server, signature.key_id).is_some() {
                         continue;
                     }
                     match all.get(signature.server, signature.key_id) {
                         Some(key) => drop(keys.insert(signature.server, signature.key_id, *key)),
+                        None if unknown.len() == enough => {}
                         None => unknown.push((signature.server.into(), signature.key_id.into())),
                     }
                 }

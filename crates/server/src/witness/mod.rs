@@ -38,7 +38,7 @@ const MAX_WAITING_QUESTIONS: usize = 2048;
 const ANCIENT: usize = 200_000;
 const REST_AFTER_ANCIENT: Duration = Duration::from_secs(20);
 /// Of how many of the newest events a witness counts those that the asked events lack.
-const FRESHNESS_WINDOW: usize = 1024;
+pub(crate) const FRESHNESS_WINDOW: usize = 1024;
 const SIGNED_KEPT: usize = 16;
 
 /// What a server needs to act as a witness.
