@@ -62,9 +62,16 @@ With `--scale 0.2` and all cores it took 69.5 s: 14.7 s against 0.21 ms, for 440
 ## A second look, after the join took two round trips
 
 Somebody else again read the new stage 1, the batches of signatures, borrowed keys, assumptions and
-the join through a Matrix server, as a hostile contact, witness or stranger. Four holes each got a
-test that failed first (`cargo test -p roomstate-cli --test serve -- boasting anybody_can_add
-yet_to_be_published keeps_unverified`).
+the join through a Matrix server, as a hostile contact, witness or stranger. Five holes each got a
+test that failed first (`cargo test -p roomstate-cli --test serve -- not_offered boasting
+anybody_can_add yet_to_be_published keeps_unverified`), and a sixth a unit test.
+
+**A stranger could listen to a private room.** Links that others opened were checked, and so were
+all links every 1.5 s. Links that *we* opened were not: any contact that answered was dialled, expelled
+at the next round, and dialled again. A banned server stayed a contact, and any server that knew the
+room's ID could become one by asking for a copy "with its past". In the test a stranger was dialled
+three times in three seconds. Now a dial needs the same admission as a read, and that request
+introduces nobody who could not read the room.
 
 **Pushing and pulling disagreed about signatures.** A pull looked at the first four signatures of each
 signer, and a push at all. Signatures are outside the ID, and anybody can add some under key IDs that
@@ -93,6 +100,10 @@ join was the answer to every later request, also after a restart. No state was w
 that leaves that contact out makes the join anew. Convicted contacts get no plain join, and a create
 event that the rules reject fails the attempt; those two have no test.
 
+**Eight members could keep every newcomer from stage 3.** A resident has eight places for readers of
+its history, and a request every ten seconds kept one for ever. Now whoever has been turned away for a
+minute takes the oldest place. The limit stays eight, and very many squatters still make it slow.
+
 **What held.** Strict batches: a reduced R, a canonical s, no small order, and 64 secret subsets for
 torsion leave exactly the single rule, and a batch that fails is checked one by one. A join's signature
 stands for its request only under a key that is not retired. A fork shares nothing mutable with its
@@ -102,6 +113,8 @@ room but the memo of third-party invites, which tells copies apart. These were r
 
 - Without notaries, a member that stops publishing its old key stalls later newcomers in stage 3. Keys
   are not borrowed for a server that has told us any. The status names the key, for the operator to pin.
+- A contact that is not in the room, named by a member or banned since, is still told the newest event's
+  ID and the names of the room's Matrix servers, and may be named to newcomers.
 - A borrowed key is lent on, and notarised, like one that came from its server.
 - A stolen key that has been retired still convicts its server, by signing two contradicting statements.
 - The plain join cannot be turned off, has no `behind`, and fetches a history of any size. In versions

@@ -217,7 +217,10 @@ async fn get_parents(
     if let Ok(outcome) = timeout(OVERTAKEN, sync::resolved(&room, &mut parents)).await {
         return outcome;
     }
-    server.circle(&room).heard_from(&request.origin, true);
+    match room.run_for(&request.origin, Priority::Live, |_| Ok(())).await {
+        Ok(()) => server.circle(&room).heard_from(&request.origin, true),
+        Err(_) => server.circle(&room).heard_from_if_known(&request.origin, true),
+    }
     timeout(PULLING, sync::resolved(&room, &mut parents)).await.map_err(|_| lacking())?
 }
 

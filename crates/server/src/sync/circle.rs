@@ -122,9 +122,23 @@ impl Circle {
 
     pub(crate) fn heard_from(&self, name: &str, has_news: bool) {
         self.introduce(name);
+        self.heard_from_if_known(name, has_news);
+    }
+
+    /// The same for a server that may be a stranger to the room, and must then stay one.
+    pub(crate) fn heard_from_if_known(&self, name: &str, has_news: bool) {
         self.contacts.lock().heard_from(name, has_news, Instant::now());
         if has_news {
             self.wake.notify_one();
+        }
+    }
+
+    /// A contact may be there on hearsay, or have been banned since, and a link shows every event.
+    async fn dial(self: Arc<Self>, name: String) {
+        if self.room.run_for(&name, Priority::Live, |_| Ok(())).await.is_ok()
+            && let Some(gossip) = self.mesh()
+        {
+            gossip.dial(&name);
         }
     }
 
@@ -279,7 +293,7 @@ impl Rounds {
             .filter(|it| !partners.contains(it))
             .for_each(|it| gossip.hang_up(it));
         if contacts.should_dial(&name, gossip.neighbours().contains(&name)) {
-            gossip.dial(&name);
+            self.server.spawn(self.circle.clone().dial(name));
         }
     }
 

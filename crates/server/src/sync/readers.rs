@@ -2,26 +2,55 @@
 //!
 //! Every newcomer knows the popular servers. Turning most of them away sends them to the idle ones.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
+
+use lru::LruCache;
 
 const MAX_READERS: usize = 8;
 /// A reader that has asked for nothing for this long has gone on to another server.
 const SILENCE: Duration = Duration::from_secs(10);
+/// Who has been turned away for this long takes the oldest place. Otherwise a few members could
+/// keep every newcomer out for good, just by asking now and then.
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
+const MAX_WAITING: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 
-/// The readers, and when each last asked.
-#[derive(Default)]
-pub(super) struct Readers(HashMap<String, Instant>);
+pub(super) struct Readers {
+    places: BTreeMap<String, Place>,
+    /// When each of the others was first turned away.
+    waiting: LruCache<String, Instant>,
+}
+
+struct Place {
+    since: Instant,
+    asked_at: Instant,
+}
+
+impl Default for Readers {
+    fn default() -> Self {
+        Self { places: BTreeMap::new(), waiting: LruCache::new(MAX_WAITING) }
+    }
+}
 
 impl Readers {
     /// Whether a server has a place, or gets one.
     pub fn admit(&mut self, name: &str, now: Instant) -> bool {
-        self.0.retain(|reader, asked_at| reader == name || now < *asked_at + SILENCE);
-        let has_place = self.0.len() < MAX_READERS || self.0.contains_key(name);
-        if has_place {
-            self.0.insert(name.to_owned(), now);
+        if let Some(place) = self.places.get_mut(name) {
+            place.asked_at = now;
+            return true;
         }
-        has_place
+        self.places.retain(|_, place| now < place.asked_at + SILENCE);
+        if self.places.len() == MAX_READERS {
+            if now < *self.waiting.get_or_insert(name.to_owned(), || now) + LONGEST_WAIT {
+                return false;
+            }
+            let oldest = self.places.iter().min_by_key(|(_, place)| place.since);
+            oldest.map(|(name, _)| name.clone()).map(|name| self.places.remove(&name));
+        }
+        self.waiting.pop(name);
+        self.places.insert(name.to_owned(), Place { since: now, asked_at: now });
+        true
     }
 }
 
@@ -37,5 +66,17 @@ mod tests {
         assert!((1..MAX_READERS).all(|it| readers.admit(&it.to_string(), start + SILENCE / 2)));
         assert!(readers.admit("late", start + SILENCE));
         assert!(!readers.admit("0", start + SILENCE));
+    }
+
+    #[test]
+    fn readers_that_never_finish_cannot_keep_another_out() {
+        let (mut readers, start) = (Readers::default(), Instant::now());
+        let mut is_let_in = |second| {
+            let now = start + Duration::from_secs(second);
+            (0..MAX_READERS).for_each(|squatter| _ = readers.admit(&squatter.to_string(), now));
+            readers.admit("late", now)
+        };
+        assert!((0..60).all(|second| !is_let_in(second)));
+        assert!((60..120).all(is_let_in));
     }
 }
