@@ -361,7 +361,8 @@ fn joins_that_are_under_way_together_merge_all_the_heads_that_they_find() {
 
 #[test]
 fn a_server_outside_the_room_is_not_offered_its_gossip() {
-    let node = Node::new().started();
+    // The stranger will be the only peer that it has met, and saves no copies.
+    let node = Node::new().with("--set", "copies=0").started();
     let admin = node.user("ada");
     let room_id = node.create_room(json!({"creator": admin}));
     let (head, room) = (node.get(&room_path(&room_id, "state")).ids("heads")[0], escape(&room_id));
