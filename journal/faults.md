@@ -23,6 +23,25 @@ cut-off peer holds. Waiting for every peer would close it, but then one dead pee
 The checker still takes the next disk as soon as `/ready` says 200, so a long campaign may yet hit it. `copies = 2`
 is the answer for those who need it. ([Later](lost-disks-and-keys.md), a server learnt to tell when it has to wait.)
 
+## Campaigns
+
+All of 60 s runs. None lost an event or gave a wrong state.
+
+| Seeds | When | Faults | Refused | Median time to converge | Failed |
+|---|---|---|---|---|---|
+| 43, 201 to 208, 211 to 215 | after the five fixes above | 1,360 | 38% | 9.0 s | |
+| 301 to 303, 311 to 313, 401 to 406 | as parents were chosen anew | 1,261 | | | |
+| 501, 502, 511 to 515, 521 to 525 | once a rebuilt server waited for every peer | 1,238 | 47% | 10.8 s | 512 and 522 |
+| 511 to 516, 521 to 526 | with the fix below, at `baf1895` | 1,251 | 33% | 5.4 s | |
+
+**Seeds 512 and 522 failed for answering too little**: 6% and 8% of the questions for the current state. The new wait had only
+tipped it over. The logs showed gap after gap of ten seconds: a connection begun while a server was cut off hung until its
+timeout, and every request to that peer waited for that one attempt. Further attempts now start beside it, from 1 s on.
+The regression test is `a_connection_that_hangs_from_its_start_…`.
+
+The harness had rotted too. Once the local API refused foreign `Host` headers, the overload clients got no answer, and the
+slow readers were turned away without anything failing. Two runs side by side can also pick the same port, which is not fixed.
+
 ## Decisions
 
 **Faults come from outside.** Hooks in the server would be exact, but then the tested program is not the shipped one.
@@ -73,7 +92,7 @@ hunks in wrong places without complaint, so it now runs with no fuzz.
 ## What is weak
 
 - **Availability under this much fire.** With a fault every 0.6 s among nine servers, 30 to 60% of all calls are
-  refused, because each start is followed by catching up. A wiped server often took 10 to 20 s to be ready, though its
+  refused, because each start is followed by catching up. Before the fix above, a wiped server often took 10 to 20 s to be ready, though its
   pulls took a second or two: every silent peer gets its timeout first. So a minute has only four to six disk faults.
 - **Overload passes by count, with little to spare for queries.** In one kept run (seed 3), 206 queries and 103 posts
   a second at the peak became about 140 and 160. The median query then took 1.97 s of its client's 2 s: the queue is

@@ -31,10 +31,26 @@ After 72,000 inputs `proofs` reported a statement that the witness had never sig
 three rooms: the fuzzer had flipped the byte that chooses the room, and all rooms shared the witness's key. The statement
 was true, and named its own room. The assertion stays as it was, and each room's witness now has a key of its own.
 
+## Whole servers
+
+What was left were parsers that are private to a handler. Making each public for a target would have tested `serde`, and
+not what the handler then does with a huge number. So three more targets run real servers in the fuzzer's process.
+
+| Target | Inputs | Edges covered |
+|---|---|---|
+| `requests` | 8,145,257 | 59,703 |
+| `shelves` | 259,357 | 25,433 |
+| `answers` | 5,777 | 44,296 |
+| `log` again, since a waiting event may now lack nothing | 1,810,142 | 6,276 |
+
+No panic, and no 500. `answers` has four servers start, fill a room and join it for each input, at one input a second, so it
+has shown little. A paused clock was meant to speed that up, and made it five times slower: the servers' loops read the real
+one, and spun. The only timeout was from that version, and does not recur.
+
 ## Not covered
 
 - What libraries parse: HTTP, TLS, QUIC, gossipsub's frames, DNS and SQLite's pages.
-- JSON bodies that are plain `serde` structures, but for `Question` and `Heads`; `.well-known` answers; stored origin
-  notes and parked events; and the splitting of an events file into lines.
+- Answers from servers that speak only Matrix, `.well-known` answers, a server's answers to `roomstate diff` and `status`,
+  and the splitting of an events file into lines. Invites, knocks and leaves have no honest input to start from.
 - Inputs of more than about 8 KiB, so the limits on size have hand-written tests only.
 - `log` asks only that nothing panics. A record that is false but well formed is for the store's checksums to catch.
