@@ -7,13 +7,17 @@ events took 29 s to spread, and residents grew to 1,039 MiB. Nobody had profiled
 Unless said otherwise, figures are single runs with the full #open-harbor on a shared machine at a load of 10 to 50, where
 one binary's time varies by a fifth. Rows of one table ran side by side or in turn. Servers were set up as in `tools/stage3.sh`, but unpinned.
 
-**Result.** Two residents and three newcomers on one core, a twentieth of the room, once each at a load of 60:
+**Result.** Two residents and three newcomers on one core of a quiet machine, with a tenth of the room (seed 5). Three runs
+each, in turn. Other work went in between the two commits as well.
 
-| `tools/stage3.sh` | Before | After |
+| `tools/stage3.sh` | `62526b8` | `01a3a24` |
 |---|---|---|
-| All three are residents after | 37 s | 27 s |
-| A newcomer's processor time, stage 2 included | 10.9 s | 6.8 s |
-| A user's join is acknowledged meanwhile, p50 / p99 | 12 / 55 ms | 9 / 36 ms |
+| All three are residents after | 66, 67, 66 s | **45, 47, 44 s** |
+| A newcomer's processor time, stage 2 included | 19.5 to 20.1 s | 13.2 to 14.3 s |
+| A user's join is acknowledged meanwhile, p50 | 8.8, 8.8, 8.9 ms | 3.7, 3.9, 3.6 ms |
+| … p99 | 36, 49, 49 ms | 49, 51, 41 ms: **no better** |
+
+We have not found what sets that p99. It includes the seconds of stage 2, which both commits serve alike.
 
 ## Most of the harm was not processor time
 
