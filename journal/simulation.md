@@ -81,7 +81,7 @@ Seeds 20,001 to 23,000 passed at `a8f6ae9`. Later runs found three more, each ab
    opposite), and marks spread faster (`f025b24`). That narrows the window, and does not close it.
 8. **A job ran on a half-updated room** (10094, at `52c2347`). A failed write leaves the history one event ahead of the
    seals. The worker throws such a room away, but only after the group's other jobs, and one of those panicked. Ending
-   the group at the failure makes that seed pass. It is not in yet.
+   the group at the failure makes that seed pass, and is the fix.
 9. **A refused copy is kept, and may never be passed on** (2364, at `c7542e7`). It is what is left of bug 2: the copy no
    longer counts, but its holder still takes it in. Open.
 

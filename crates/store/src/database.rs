@@ -164,6 +164,11 @@ impl Database {
         self.dirty || self.failure.is_some()
     }
 
+    /// Whether a read or a write has failed, so that nothing more will be committed.
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
     /// The number of records in the log.
     pub fn records(&self) -> u64 {
         self.tally.remaining

@@ -97,6 +97,10 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
         }
         metrics.queue_seconds.observe((start - job.queued_at).as_secs_f64());
         metrics.job_seconds.observe(start.elapsed().as_secs_f64());
+        // The room may be half updated then, and no other job must see it.
+        if room.log_mut().has_failed() {
+            break;
+        }
         if room.log_mut().needs_commit() && began.elapsed() < GROUPING {
             next = shared.inbox.lock().queue.pop_above(Priority::Backlog);
         }
