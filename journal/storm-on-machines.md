@@ -76,9 +76,9 @@ The p90 counts four fake newcomers too. QUIC saves one round trip of four, and t
 just that. The p99 is set by hedges, not by handshakes, and one run cannot tell the two apart there. Both stay,
 since TCP is needed wherever UDP is blocked.
 
-## What is left
+## What was left
 
-[The performance page](../docs/performance.md#the-verified-join) has the figures. The joins over a second
+[Two round trips](two-round-trips.md), [the heal on 100 machines](heal-on-100-machines.md) and [stage 3](stage-3.md) go on from here. The joins over a second
 either arrive while their witnesses are still catching up on the heal, or have a first attempt that cannot succeed
 and then cross a line of 200 ms again. Hedging early has a price: on 16 machines, about half of the newcomers made
 more than one join event.

@@ -1,0 +1,61 @@
+# The heal on 100 machines
+
+With 100 machines and bursts of 150 joins, the heal collapsed again. From 25 s after it most joins never finished, every
+room's worker was busy all the time, and no two residents agreed when the run ended. No answer that we checked was wrong.
+Bursts of 15, on 48 machines, had hidden it, except that a backlog of 28,000 events took 12 s and more to pull.
+
+## Three wrong guesses
+
+1. **Too many large merges**, as [last time](storm-on-machines.md). I changed when stragglers are merged: after a lull, and each
+   server after a lull of its own length, so that one goes first and the rest see it. The next run made 14 large merges in all,
+   and collapsed as well. The change stays, because a timer for each server does not scale to a thousand of them.
+2. **The caches were too small.** They had just been cut to save memory. That run had them back at their old size.
+3. **Copies that wait for their ancestors** made retries, and retries made events. That did make a collapse deeper, and both
+   were changed. It did not start one.
+
+A profile on one shared machine showed nothing, since that machine was overloaded itself.
+
+## What it was
+
+We had the worker log each job over 100 ms, with its name and the size of its conflicts. That line is still there, at `debug`.
+
+    insert_slice             took=748ms conflicts=73
+    statement_when_resolved  took=579ms conflicts=273
+    insert_slice             took=781ms conflicts=2
+    take_in                  took=229ms conflicts=41221
+
+**Small merges took three times as long as large ones.** A state's Merkle tries are made from those of a near state. If none of
+its ancestors' was at hand, `Commitments::nearest` took the state that had been *made* most recently. While a backlog comes in,
+that one is on the other side. So a join on this side rehashed the 50,000 entries in which the sides differ, and filled the
+cache with copies. Templates from before the heal made it common, because their states are the oldest.
+
+Now a few candidates are compared with the wanted state, up to a bound, and one that really is near is taken.
+
+| 1,500 newcomers in 120 s, one run each | With the new merge policy only | With this as well (`a138950`) |
+|---|---|---|
+| Verified join, p50 / p90 / p99 | 670 ms / 10.3 s / never | 330 / 693 / 2,193 ms |
+| A resident has merged both sides, p50 / p90 | 21 / 34 s | 14 / 15 s |
+| A resident's processor time, p50 | 52 s | 12 s |
+| Its memory, p50 and worst | 810, 947 MiB | 693, 773 MiB |
+
+The second run also had a smaller fix. A visit to a contact whose log we had last read 512 events ago counted as a backlog, and
+took the room's one lease, even when nothing was lacking. With 64 contacts that was most visits.
+In both runs the network itself healed late for a few machines, by up to 40 s, which is in the p99.
+
+The memory that we had been [hunting in the allocator](heal-memory.md) was largely these copies.
+
+## Disputes
+
+What was left in the log was disputes. Each round sweeps the whole history, which takes 130 ms on these machines and up to 1.1 s
+on one that is busy. Fake witnesses never answer, so every newcomer that met one started the same dispute again. The most popular
+live witness spent 2.8 of the heal's first 3 seconds on them.
+
+We could have made the sweep incremental. But nobody waits for a dispute, so it now waits for calm, for at most 15 s a round, and
+a server that was silent is left alone for two minutes. A liar is convicted some seconds later than before.
+
+## What we learnt about measuring
+
+- A burst has to be as large as the real one. Its size, and not the rate for each resident, is what reaches the popular servers.
+- The network between rented machines is not the plan. The heal came 0.5 to 2 s late, which is within the burst, and joins that
+  arrive before it look slow. The storm now measures that with bare handshakes.
+- These machines take back idle page cache within a minute, so a resident's reads of old events are cold.
