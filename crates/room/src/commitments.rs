@@ -258,3 +258,63 @@ impl Leaves for Meaning<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use roomstate_event::{Pdu, RoomVersion, Template};
+
+    use crate::{MemoryLog, Room};
+
+    fn event(sender: &str, (event_type, state_key): (&str, &str), content: &str) -> Template {
+        Template {
+            room_id: "!room:a".into(),
+            sender: sender.into(),
+            event_type: event_type.into(),
+            state_key: Some(state_key.into()),
+            content: content.into(),
+            depth: 1,
+            ..Template::default()
+        }
+    }
+
+    fn add(room: &mut Room<MemoryLog>, mut event: Template, parents: &[&Pdu]) -> Pdu {
+        event.prev_events = parents.iter().map(|it| it.id()).collect();
+        let state = room.state_after(&event.prev_events).unwrap();
+        event.auth_events = room.auth_events_for(state, &event.build(RoomVersion::V11).unwrap());
+        let event = event.build(RoomVersion::V11).unwrap();
+        room.insert(&event).unwrap();
+        assert_eq!(room.verdict_at(room.len() - 1), Ok(()));
+        event
+    }
+
+    fn join(room: &mut Room<MemoryLog>, name: &str, parents: &[&Pdu]) -> Pdu {
+        let user = format!("@{name}:a");
+        add(room, event(&user, ("m.room.member", &user), r#"{"membership":"join"}"#), parents)
+    }
+
+    #[test]
+    fn a_merge_on_one_side_does_not_start_from_the_other_side_s_tries() {
+        let create = event("@ada:a", ("m.room.create", ""), r#"{"room_version":"11"}"#);
+        let create = create.build(RoomVersion::V11).unwrap();
+        let room = &mut Room::create(create.clone(), MemoryLog::default()).unwrap();
+        let ada = join(room, "ada", &[&create]);
+        let public = event("@ada:a", ("m.room.join_rules", ""), r#"{"join_rule":"public"}"#);
+        let fork = add(room, public, &[&ada]);
+        let mut extend = |name: &str, from: &[&Pdu], length: usize| {
+            let first = join(room, name, from);
+            (1..length).fold(first, |last, at| join(room, &format!("{name}{at}"), &[&last]))
+        };
+        let ours = extend("ours", &[&fork], 3000);
+        let siblings = ["x", "y", "z"].map(|name| extend(name, &[&ours], 1));
+        extend("later", &siblings.each_ref(), 20);
+        extend("theirs", &[&fork], 3000);
+
+        // This state is new, and the backlog has pushed its ancestors' tries out.
+        let parents = [siblings[0].id(), siblings[1].id()];
+        let state = room.state_after(&parents).unwrap();
+        let before = room.dag.commitments.forest.branches();
+        room.state_hash(state);
+        let added = room.dag.commitments.forest.branches() - before;
+        assert!(added < 1000, "{added} branches for a difference of 20 entries");
+    }
+}
