@@ -3,6 +3,7 @@
 mod disputes;
 mod panel;
 pub mod protocol;
+pub mod staples;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -52,6 +53,7 @@ pub(crate) struct Witnessing {
     accusations: [tokio::sync::Mutex<Option<(String, Instant)>>; disputes::LOCKS],
     /// The statements that were signed last.
     signed: Mutex<VecDeque<Signed>>,
+    staples: staples::Recent,
     pub convictions: Convictions,
 }
 
@@ -74,6 +76,7 @@ impl Witnessing {
             ancient: Arc::new(Semaphore::new(1)),
             disputes: Arc::new(Semaphore::new(disputes::MAX_AT_ONCE)),
             signed: Mutex::default(),
+            staples: Default::default(),
             asked: AtomicU64::new(0),
             accusations: Default::default(),
             convictions,
