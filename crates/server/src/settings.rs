@@ -78,8 +78,6 @@ pub struct WitnessSettings {
     pub servers: Vec<String>,
     /// How many of them must agree. 0 means more than half.
     pub threshold: usize,
-    /// Whether contacts fetch their statements for a join, so that we ask only as a fallback.
-    pub stapled: bool,
 }
 
 /// The `[limits]` table.

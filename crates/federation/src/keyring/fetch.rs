@@ -55,22 +55,6 @@ impl Keyring {
         self.key(server, key_id)
     }
 
-    /// A notary-signed document of `server` to pass on, from whichever notary is the quickest.
-    pub async fn obtain_notarised(&self, server: &str) -> Option<KeyDocument> {
-        let wanted = [(server.to_owned(), String::new())];
-        let mut attempts: FuturesUnordered<_> =
-            self.notaries().map(|notary| self.ask(notary, QUERY_PATH, &wanted)).collect();
-        if self.0.notaries.iter().any(|notary| notary == self.own_name()) {
-            self.refresh(server, &BTreeMap::new()).await;
-            return self
-                .documents(server, |_| true)
-                .pop()?
-                .countersigned(self.0.client.signing_key());
-        }
-        while self.notarised(server).is_empty() && attempts.next().await.is_some() {}
-        self.notarised(server).pop()
-    }
-
     /// Gets ready for a signed answer from `server`: fetches its keys if none are known, and
     /// opens a connection either way.
     pub async fn get_acquainted(&self, server: &str) {
@@ -194,9 +178,7 @@ impl Keyring {
         let mut query = Query { server_keys: BTreeMap::new() };
         for (name, key_id) in wanted {
             let criteria = query.server_keys.entry(name.clone()).or_default();
-            if !key_id.is_empty() {
-                criteria.insert(key_id.clone(), Criteria::default());
-            }
+            criteria.insert(key_id.clone(), Criteria::default());
         }
         let request = self.0.client.post(server, path).json(&query);
         let answer = async { request.send().await?.json::<ServerKeys>().await }.await;

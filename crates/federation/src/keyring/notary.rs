@@ -94,7 +94,7 @@ impl Keyring {
 
     /// Asks the server again if what we hold does not meet the criteria. Other notaries are not
     /// asked, since two that name each other would pass the question back and forth.
-    pub(super) async fn refresh(&self, server: &str, ids: &BTreeMap<String, Criteria>) {
+    async fn refresh(&self, server: &str, ids: &BTreeMap<String, Criteria>) {
         let held = self.documents(server, |_| true);
         let meets = |id: &str, criteria: &Criteria| {
             let until = criteria.minimum_valid_until_ts.max(now_ms() + DAY_MS / 2);

@@ -81,7 +81,7 @@ impl Cast {
         // The others use the `history` basis for joins, and `checkpoint` for answers.
         if random.random_bool(0.6) {
             let servers = others(&mut self.mirrors());
-            settings.witnesses = WitnessSettings { servers, threshold: THRESHOLD, stapled: false };
+            settings.witnesses = WitnessSettings { servers, threshold: THRESHOLD };
         }
         Machine::new(network, number, settings, number >= self.honest())
     }

@@ -8,7 +8,7 @@ use roomstate_certificate::chunk::check_entry;
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{At, Basis, Conditional, Invalid, Policy, Signed, Trust, Verified};
 use roomstate_event::{Pdu, base64};
-use roomstate_federation::{ClientError, Lane, MatrixError, escape};
+use roomstate_federation::{ClientError, Lane, MatrixError};
 use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -101,27 +101,11 @@ impl Joiner<'_> {
         self.server.spawn(async move { keyring.get_acquainted(&name).await });
     }
 
-    pub fn wants_staples(&self) -> bool {
-        self.server.settings().witnesses.stapled
-    }
-
-    /// Hands over the join, and names our witnesses if their statements are to be stapled.
-    pub async fn send(&self, contact: &str, join: &Pdu) -> Result<Welcome, Failure> {
-        let Some(policy) = self.policy.filter(|_| self.wants_staples()) else {
-            return send(self.server, contact, join).await;
-        };
-        let names = Vec::from_iter(policy.witnesses().iter().cloned()).join(",");
-        let names = escape(&names);
-        let endpoint = format!("join?witnesses={names}&threshold={}", policy.threshold());
-        put(self.server, contact, join, &endpoint).await
-    }
-
     /// The parents are known before the join is saved, so the witnesses work while contacts do.
     pub fn ask_witnesses(&self, proposer: &str, join: &Pdu) -> Option<Panel> {
         let (parents, deadline) =
             (At::heads(join.prev_events().iter().copied()), Instant::now() + WITNESS_TIMEOUT);
-        let ask = if self.wants_staples() { Panel::expect } else { Panel::ask };
-        Some(ask(self.server, self.policy?, self.room_id, &parents, proposer, deadline))
+        Some(Panel::ask(self.server, self.policy?, self.room_id, &parents, proposer, deadline))
     }
 
     /// Verifies the state before a join that `contact` has saved.
@@ -157,7 +141,6 @@ impl Joiner<'_> {
         welcome: &Welcome,
         mut panel: Panel,
     ) -> Result<Proven, Failure> {
-        panel.take(&welcome.staples);
         let (keyring, at) = (self.server.keyring(), At::Event(join.id()));
         let Signed { statement, signature } = &welcome.statement;
         keyring
@@ -205,9 +188,6 @@ impl Joiner<'_> {
                 break Err(Failure::Unvouched);
             }
         };
-        if outcome.is_ok() {
-            panel.settle();
-        }
         let mut behind: Vec<_> = panel.agreeing(statement).map(|word| word.behind).collect();
         behind.sort_unstable();
         self.server.spawn(pursue_disagreement(
@@ -311,18 +291,9 @@ impl Joiner<'_> {
 
 /// Hands a signed join to a resident.
 pub(super) async fn send(server: &Server, resident: &str, join: &Pdu) -> Result<Welcome, Failure> {
-    put(server, resident, join, "join").await
-}
-
-async fn put(
-    server: &Server,
-    resident: &str,
-    join: &Pdu,
-    endpoint: &str,
-) -> Result<Welcome, Failure> {
     let request = server
         .client()
-        .put(resident, room_path(join.room_id(), endpoint))
+        .put(resident, room_path(join.room_id(), "join"))
         .lane(Lane::Join)
         .bytes(join.to_json());
     let request = request.timeout(REQUEST_TIMEOUT).max_response_bytes(MAX_WELCOME_BYTES);

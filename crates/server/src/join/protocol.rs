@@ -3,9 +3,6 @@
 use roomstate_certificate::{Invalid, Signed};
 use roomstate_event::codec::{Reader, Write};
 
-use crate::witness::protocol::Word;
-use crate::witness::staples::{MAX_STAPLES, Staple};
-
 /// How many other residents a welcome names at most.
 pub const MAX_RESIDENTS: usize = 16;
 const MAX_STATEMENTS: usize = 256;
@@ -24,8 +21,6 @@ pub struct Welcome {
     pub create: String,
     /// Other servers that hold the room, so that later stages do not all go to the popular ones.
     pub residents: Vec<String>,
-    /// What the witnesses that the newcomer named say of the parents.
-    pub staples: Vec<Staple>,
 }
 
 /// The entries that stage 1 proves: what it takes to let a user in.
@@ -48,11 +43,6 @@ impl Welcome {
         out.put_str(&self.create);
         out.put_varint(self.residents.len() as u64);
         self.residents.iter().for_each(|name| out.put_str(name));
-        out.put_varint(self.staples.len() as u64);
-        for staple in &self.staples {
-            out.put_bytes(&staple.word.to_bytes());
-            out.put_str(&staple.keys);
-        }
         out
     }
 
@@ -68,14 +58,6 @@ impl Welcome {
             residents: (0..input.count(MAX_RESIDENTS)?)
                 .map(|_| input.str().map(String::from))
                 .collect::<Result<_, _>>()?,
-            staples: (0..input.count(MAX_STAPLES)?)
-                .map(|_| {
-                    Ok(Staple {
-                        word: Word::from_bytes(input.bytes()?)?,
-                        keys: input.str()?.into(),
-                    })
-                })
-                .collect::<Result<_, Invalid>>()?,
         };
         input.finish()?;
         Ok(welcome)

@@ -19,7 +19,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::attempt::{Failure, Joiner};
+use super::attempt::{self, Failure, Joiner};
 use super::offer::{self, Offer};
 use super::protocol::Welcome;
 use super::turns::{Lead, Progress, SHORTEST_TURN, STALE, Turn};
@@ -42,9 +42,6 @@ const DOUBT: Duration = Duration::from_millis(300);
 const WAIT_FOR_FRESHER: Duration = Duration::from_millis(800);
 /// It is held back this long in any case.
 const LEAST_WAIT_FOR_FRESHER: Duration = Duration::from_millis(250);
-
-/// What a contact may take to hear the witnesses.
-const STAPLING: Duration = Duration::from_millis(150);
 
 /// A turn is named by its place in [`Race::turns`].
 enum News {
@@ -104,11 +101,7 @@ pub(super) async fn run(
     };
     let witnesses = policy.iter().flat_map(|policy| policy.witnesses());
     for name in request.via.iter().chain(witnesses.clone()).filter(|it| *it != server.name()) {
-        if joiner.wants_staples() && !request.via.contains(name) {
-            race.spared.insert(name.clone());
-        } else {
-            race.ask(name.clone(), Duration::ZERO);
-        }
+        race.ask(name.clone(), Duration::ZERO);
     }
 
     let Some(mut saved) = race.best().await else { return Err(race.explain()) };
@@ -148,10 +141,9 @@ impl Race<'_> {
             News::Offered { by, took, offer } => {
                 self.asked.remove(&by);
                 let is_contact = self.contacts.contains(&*by);
-                let stapling = STAPLING * u32::from(self.joiner.wants_staples());
                 match offer {
                     Ok(offer) => {
-                        let (offered_at, round_trip) = (Instant::now(), took / 2 + stapling);
+                        let (offered_at, round_trip) = (Instant::now(), took / 2);
                         let lead = Lead { proposer: by, is_contact, offer, offered_at, round_trip };
                         self.leads.push(lead);
                     }
@@ -161,11 +153,6 @@ impl Race<'_> {
             }
             News::Welcomed { turn, by, welcome: Ok(welcome) } => self.check(turn, by, welcome),
             News::Welcomed { turn, by, welcome: Err(failure) } => {
-                self.turns[turn]
-                    .panel
-                    .iter()
-                    .filter(|_| failure.is_not_yet())
-                    .for_each(Panel::go_live);
                 let end = if failure.is_not_yet() { Progress::Behind } else { Progress::Failed };
                 self.end_attempt(turn, by, end, failure);
             }
@@ -307,9 +294,9 @@ impl Race<'_> {
             return;
         }
         self.turns[turn].senders.insert(sender.clone(), Progress::Sent);
-        let (joiner, join) = (self.joiner, self.turns[turn].lead.offer.join.clone());
+        let (server, join) = (self.joiner.server, self.turns[turn].lead.offer.join.clone());
         let sending = async move {
-            let welcome = joiner.send(&sender, &join).await;
+            let welcome = attempt::send(server, &sender, &join).await;
             News::Welcomed { turn, by: sender, welcome }
         };
         self.running.push(sending.boxed());

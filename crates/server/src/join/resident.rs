@@ -16,7 +16,6 @@ use serde::Deserialize;
 
 use super::protocol::{MAX_RESIDENTS, Welcome, first_entries, read_statements};
 use crate::matrix::Change;
-use crate::witness::staples::Stapler;
 use crate::{AppState, JobError, LiveRoom, Priority, Server, errors};
 
 pub(crate) fn routes() -> Router<AppState> {
@@ -28,20 +27,11 @@ pub(crate) fn routes() -> Router<AppState> {
         .route("/_roomstate/v1/rooms/{room_id}/state/{event_id}/chunk", get(serve_chunk))
 }
 
-/// The newcomer's witnesses, with commas between them, if it wants their statements stapled.
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct Wish {
-    witnesses: String,
-    threshold: usize,
-}
-
 /// Sending the same join again is harmless, and gets the same answer. The event's signature stands
 /// for the request's: whoever else has the event has also seen all that the answer shows.
 async fn serve_join(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
-    Query(wish): Query<Wish>,
     Unchecked { origin, key_id, body }: Unchecked,
 ) -> Result<Vec<u8>, MatrixError> {
     let room = server.room(&room_id)?;
@@ -50,15 +40,12 @@ async fn serve_join(
         return Err(MatrixError::forbidden("the join is not signed with the request's key"));
     }
     let join = server.countersign(&room, join).await?;
-    let parents = At::heads(join.prev_events().iter().copied());
-    let stapler = Stapler::ask(&server, &room_id, &parents, &wish.witnesses);
     let residents = server.circle(&room).residents(MAX_RESIDENTS);
     let (prover, create) = (server.clone(), room.create().to_json());
     let welcome =
         move |room: &mut LiveRoom, join: &Pdu| room.welcome(&prover, join, create, residents);
-    let mut welcome = server.accept(&room, &origin, Change::Join, &join, welcome).await?;
+    let welcome = server.accept(&room, &origin, Change::Join, &join, welcome).await?;
     server.save_copies_with_past(&join).await?;
-    welcome.staples = stapler.gather(&welcome.statement.statement, wish.threshold).await;
     Ok(welcome.to_bytes())
 }
 
@@ -87,7 +74,6 @@ impl LiveRoom {
             entries,
             create,
             residents,
-            staples: Vec::new(),
         })
     }
 }

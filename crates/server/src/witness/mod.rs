@@ -3,7 +3,6 @@
 mod disputes;
 mod panel;
 pub mod protocol;
-pub mod staples;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -53,7 +52,6 @@ pub(crate) struct Witnessing {
     accusations: [tokio::sync::Mutex<Option<(String, Instant)>>; disputes::LOCKS],
     /// The statements that were signed last.
     signed: Mutex<VecDeque<Signed>>,
-    staples: staples::Recent,
     pub convictions: Convictions,
 }
 
@@ -76,7 +74,6 @@ impl Witnessing {
             ancient: Arc::new(Semaphore::new(1)),
             disputes: Arc::new(Semaphore::new(disputes::MAX_AT_ONCE)),
             signed: Mutex::default(),
-            staples: Default::default(),
             asked: AtomicU64::new(0),
             accusations: Default::default(),
             convictions,

@@ -5,21 +5,17 @@ use std::time::Duration;
 
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Policy, Statement};
-use roomstate_federation::{ClientError, KeyDocument, Lane, escape};
+use roomstate_federation::{ClientError, Lane, escape};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
-use tokio_util::sync::CancellationToken;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::protocol::{Question, Word};
-use super::staples::Staple;
 use crate::sync::room_path;
 use crate::{Priority, RoomHandle, Server};
 
 /// Between two tries at a witness that could not answer, and gave no hint of its own.
 const PAUSE: Duration = Duration::from_millis(250);
-/// If no contact has brought enough statements by then, we ask for ourselves.
-const WAIT_FOR_STAPLES: Duration = Duration::from_millis(600);
 const MAX_WORD_BYTES: usize = 128 << 10;
 /// How long an answer of the local API waits for witnesses.
 const VOUCHING: Duration = Duration::from_secs(1);
@@ -35,12 +31,6 @@ pub struct Panel {
     /// Those of the words that count and have been [heard](Self::hear_another).
     pub heard: Vec<Word>,
     threshold: usize,
-    /// What contacts have brought, unchecked.
-    staples: watch::Sender<Vec<Staple>>,
-    /// Cancelled once the witnesses are asked directly.
-    live: CancellationToken,
-    /// Cancelled once there is no need to begin that.
-    settled: CancellationToken,
 }
 
 impl Panel {
@@ -53,47 +43,13 @@ impl Panel {
         source: &str,
         deadline: Instant,
     ) -> Self {
-        let panel = Self::expect(server, policy, room_id, at, source, deadline);
-        panel.go_live();
-        panel
-    }
-
-    /// The same, but it first waits for [staples](Self::take).
-    pub fn expect(
-        server: &Arc<Server>,
-        policy: &Policy,
-        room_id: &str,
-        at: &At,
-        source: &str,
-        deadline: Instant,
-    ) -> Self {
-        let staples = watch::Sender::new(Vec::new());
-        let (live, settled) = (CancellationToken::new(), CancellationToken::new());
         let (mut asking, (said, words)) = (JoinSet::new(), watch::channel(Vec::new()));
         let path = room_path(room_id, &format!("statement?via={}", escape(source)));
         let counts =
             |name: &&String| *name != server.name() && !server.witnessing.convictions.names(name);
         for witness in policy.witnesses().iter().filter(counts) {
             let word = keep_asking(server.clone(), witness.clone(), path.clone(), at.clone());
-            let stapled =
-                find_staple(server.clone(), witness.clone(), at.clone(), staples.subscribe());
-            let (said, live, settled) = (said.clone(), live.clone(), settled.clone());
-            let direct = async move {
-                tokio::select! {
-                    biased;
-                    _ = timeout(WAIT_FOR_STAPLES, live.cancelled()) => {
-                        tracing::info!("asking a witness directly");
-                        word.await
-                    }
-                    () = settled.cancelled() => None,
-                }
-            };
-            let word = async {
-                tokio::select! {
-                    Some(word) = stapled => Some(word),
-                    word = direct => word,
-                }
-            };
+            let said = said.clone();
             asking.spawn(async move {
                 if let Ok(Some(word)) = timeout_at(deadline, word).await {
                     said.send_modify(|words| words.push(word));
@@ -101,34 +57,7 @@ impl Panel {
             });
         }
         let threshold = policy.threshold();
-        Self {
-            _asking: Arc::new(asking),
-            words,
-            sender: None,
-            heard: Vec::new(),
-            threshold,
-            staples,
-            live,
-            settled,
-        }
-    }
-
-    /// Takes what a contact has brought. If that is too little, the witnesses are asked.
-    pub fn take(&self, staples: &[Staple]) {
-        self.staples.send_modify(|all| all.extend_from_slice(staples));
-        if self.staples.borrow().len() < self.threshold {
-            self.go_live();
-        }
-    }
-
-    /// Asks the witnesses now.
-    pub fn go_live(&self) {
-        self.live.cancel();
-    }
-
-    /// Leaves alone the witnesses that have not been asked yet.
-    pub fn settle(&self) {
-        self.settled.cancel();
+        Self { _asking: Arc::new(asking), words, sender: None, heard: Vec::new(), threshold }
     }
 
     /// The same question, heard from the start, for a certificate from `sender`.
@@ -185,12 +114,7 @@ impl Panel {
     }
 }
 
-pub(super) async fn keep_asking(
-    server: Arc<Server>,
-    witness: String,
-    path: String,
-    at: At,
-) -> Option<Word> {
+async fn keep_asking(server: Arc<Server>, witness: String, path: String, at: At) -> Option<Word> {
     loop {
         let request = server
             .client()
@@ -211,40 +135,14 @@ pub(super) async fn keep_asking(
                     continue;
                 }
             };
-        return check(&server, &witness, &at, Word::from_bytes(&bytes).ok()?).await;
-    }
-}
-
-/// The first staple that is really this witness's.
-async fn find_staple(
-    server: Arc<Server>,
-    witness: String,
-    at: At,
-    mut staples: watch::Receiver<Vec<Staple>>,
-) -> Option<Word> {
-    let mut seen = 0;
-    loop {
-        let staple = staples.wait_for(|all| all.len() > seen).await.ok()?[seen].clone();
-        seen += 1;
-        if staple.word.signed.signature.server != witness {
-            continue;
+        let word = Word::from_bytes(&bytes).ok()?;
+        let (claim, signature) = (&word.signed.statement.claim, &word.signed.signature);
+        if claim.at() != at || signature.server != witness {
+            return None;
         }
-        if let Some(keys) = KeyDocument::parse(&staple.keys).filter(|it| it.server() == witness) {
-            server.keyring().offer(&keys).await;
-        }
-        if let Some(word) = check(&server, &witness, &at, staple.word).await {
-            return Some(word);
-        }
+        server.keyring().obtain_one(&witness, &signature.key_id).await?;
+        return word.signed.check(&server.keyring().keys()).is_ok().then_some(word);
     }
-}
-
-async fn check(server: &Server, witness: &str, at: &At, word: Word) -> Option<Word> {
-    let (claim, signature) = (&word.signed.statement.claim, &word.signed.signature);
-    if claim.at() != *at || signature.server != witness {
-        return None;
-    }
-    server.keyring().obtain_one(witness, &signature.key_id).await?;
-    word.signed.check(&server.keyring().keys()).is_ok().then_some(word)
 }
 
 impl Server {
