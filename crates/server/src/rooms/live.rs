@@ -10,7 +10,7 @@ use roomstate_room::{Inserted, Room, RoomError};
 use roomstate_store::Database;
 
 use super::crowd::Crowd;
-use super::draft::Parents;
+use super::parents::Parents;
 use super::ration::Ration;
 use super::ripe::Ripe;
 use super::{Context, Standing, Summary};

@@ -8,6 +8,7 @@ mod crowd;
 mod draft;
 mod handle;
 mod live;
+mod parents;
 mod preload;
 mod queue;
 mod ration;
