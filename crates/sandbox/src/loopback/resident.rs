@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use roomstate_event::{Pdu, RoomVersion, SigningKey};
 use roomstate_room::{MemoryLog, Room};
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use super::process::{PATIENCE, Process, call, call_expecting, eventually, free_port};
 
@@ -127,19 +127,6 @@ impl Resident {
     pub fn post(&self, path: &str, body: Value) -> Result<Value> {
         let url = format!("{}/_roomstate/v1/rooms{path}", self.api);
         eventually("a request is taken", || call("POST", &url, None, Some(&body)))
-    }
-
-    /// Sends a state event with an empty state key.
-    pub fn set_state(
-        &self,
-        room_id: &str,
-        sender: &str,
-        event_type: &str,
-        content: Value,
-    ) -> Result<()> {
-        let event =
-            json!({"sender": sender, "type": event_type, "state_key": "", "content": content});
-        self.post(&format!("/{room_id}/send"), event).map(drop)
     }
 
     /// The room's events, one a line, ancestors first.
