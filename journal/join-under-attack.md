@@ -1,4 +1,4 @@
-# The join, checked by somebody who did not write it
+# The join under attack
 
 The first tests of the join had only honest, dead and paused servers in them. Reading the code
 against what `docs/joining.md` promises suggested three holes. Each got a test first, and each test
@@ -61,7 +61,7 @@ With `--scale 0.2` and all cores it took 69.5 s: 14.7 s against 0.21 ms, for 440
 
 ## A second look, after the join took two round trips
 
-Somebody else again read the new stage 1, the batches of signatures, borrowed keys, assumptions and
+A second review read the new stage 1, the batches of signatures, borrowed keys, assumptions and
 the join through a Matrix server, as a hostile contact, witness or stranger. Five holes each got a
 test that failed first (`cargo test -p roomstate-cli --test serve -- not_offered boasting
 anybody_can_add yet_to_be_published keeps_unverified`), and a sixth a unit test.

@@ -58,7 +58,7 @@ A copy is one signed request to the best peer, and to the next if that takes twi
 copied too, because the first attempt may have failed after the fsync. A peer that lacks the room or the key parks the
 copy, and hands it back when its sender restarts.
 
-**A mistake that a reviewer found:** copies went to any peer that had been met, in whatever room, which showed private
+**A mistake, found by reading:** copies went to any peer that had been met, in whatever room, which showed private
 rooms to outsiders. A peer that is not listed now gets only what it could read by asking. The price is that a server
 which has met others, and lists none, cannot acknowledge events in a private room of its own until `copies` is 0.
 
