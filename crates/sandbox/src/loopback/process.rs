@@ -2,10 +2,10 @@
 
 use std::fs::{self, File};
 use std::net::TcpListener;
+use std::ops::Range;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -45,10 +45,40 @@ impl Drop for Process {
 }
 
 /// A port below the range that the system hands out, so that no connection takes it meanwhile.
+/// Until this process ends, no other that asks here gets it either.
 pub fn free_port() -> Result<u16> {
-    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(0..8_000).into());
-    let mut ports = (0..1000).map(|_| 2_000 + NEXT.fetch_add(1, Ordering::Relaxed) % 8_000);
-    ports.find(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok()).context("no free port")
+    static PORTS: Mutex<Ports> = Mutex::new(Ports::NONE);
+    PORTS.lock().unwrap_or_else(PoisonError::into_inner).take()
+}
+
+/// That a port is free says little: another run's server may be down for a moment. So ports come
+/// in blocks, and whoever listens on a block's first port owns the rest.
+struct Ports {
+    claims: Vec<TcpListener>,
+    unused: Range<u16>,
+}
+
+impl Ports {
+    const NONE: Self = Self { claims: Vec::new(), unused: 0..0 };
+    const FIRST: u16 = 2_000;
+    const BLOCKS: u16 = 250;
+    const PER_BLOCK: u16 = 32;
+
+    fn take(&mut self) -> Result<u16> {
+        let bind = |port: u16| TcpListener::bind(("127.0.0.1", port)).ok();
+        loop {
+            if let Some(port) = self.unused.find(|port| bind(*port).is_some()) {
+                return Ok(port);
+            }
+            let start = rand::random_range(0..Self::BLOCKS);
+            let (first, claim) = (start..start + Self::BLOCKS)
+                .map(|block| Self::FIRST + block % Self::BLOCKS * Self::PER_BLOCK)
+                .find_map(|first| Some((first, bind(first)?)))
+                .context("no free port")?;
+            self.claims.push(claim);
+            self.unused = first + 1..first + Self::PER_BLOCK;
+        }
+    }
 }
 
 /// A request with a JSON answer. Any status but 200 is an error.
@@ -104,4 +134,18 @@ pub fn copy_folder(from: &Path, to: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::Ports;
+
+    #[test]
+    fn runs_side_by_side_share_no_port_even_while_nothing_listens_on_it() {
+        let mut runs = [Ports::NONE; 40];
+        let ports = runs.iter_mut().flat_map(|run| [(); 40].map(|()| run.take().unwrap()));
+        assert_eq!(HashSet::<u16>::from_iter(ports).len(), 40 * 40);
+    }
 }
