@@ -181,19 +181,20 @@ async fn save(
     if events.len() > MAX_EVENTS {
         return Err(MatrixError::invalid_param("too many events"));
     }
-    let source = Source::Pushed(request.origin.clone());
-    let mut are_resolved = true;
-    for outcome in server.submit(source, Priority::Live, events.clone()).await? {
-        are_resolved &= outcome?.inserted == Some(Inserted::Resolved);
-    }
     if must_resolve {
-        if !are_resolved {
-            return Err(errors::unavailable("not all of these events were resolved here"));
-        }
-        // A mirror need not be in the room, and then it would never get them back from us.
+        // A mirror need not be in the room, and then it would never get them back from us. Nor do
+        // we keep them: if it lost them, we would have events that it and its peers could not get.
         for room_id in rooms_of(&events).keys() {
             server.room(room_id)?.run_for(&request.origin, Priority::Join, |_| Ok(())).await?;
         }
+    }
+    let source = Source::Pushed(request.origin.clone());
+    let mut are_resolved = true;
+    for outcome in server.submit(source, Priority::Live, events).await? {
+        are_resolved &= outcome?.inserted == Some(Inserted::Resolved);
+    }
+    if must_resolve && !are_resolved {
+        return Err(errors::unavailable("not all of these events were resolved here"));
     }
     if let Some(room_id) = past_in.filter(|_| !are_resolved) {
         get_parents(&server, &room_id, &request).await?;

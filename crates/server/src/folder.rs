@@ -6,7 +6,7 @@
 //! rooms/HASH.db    one room's events and whatever was signed about them
 //! joins/HASH.db    the state at a join, until the room has been recomputed
 //! backup-keys.json from a backup: the keys that were known when it ended
-//! rebuilding       there from when a loss is noticed until every peer has been heard
+//! rebuilding       there from when a loss is noticed, or a backup unpacked, until every peer has been heard
 //! damaged/         files that failed a checksum, kept for the operator to look at or delete
 //! ```
 
@@ -80,7 +80,7 @@ impl Folder {
         remove_if_there(&self.loss_file())
     }
 
-    fn loss_file(&self) -> PathBuf {
+    pub fn loss_file(&self) -> PathBuf {
         self.0.join("rebuilding")
     }
 

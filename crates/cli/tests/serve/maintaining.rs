@@ -73,6 +73,7 @@ fn a_backup_under_load_has_all_that_was_acknowledged_before_it() {
     fs::rename(node.path("data"), node.path("lost")).unwrap();
     tar::Archive::new(&archive.bytes[..]).unpack(node.path("data")).unwrap();
     assert!(!node.path("data/signing.key").exists());
+    assert!(node.path("data/rebuilding").exists(), "it would not know that it is old");
     fs::copy(node.path("lost/signing.key"), node.path("data/signing.key")).unwrap();
     node.start();
     node.wait_until_ready();

@@ -1,14 +1,20 @@
 //! Bugs that the simulation found, each set up by hand: a seed changes its story with the code.
 
 use std::fs;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
 
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomVersion};
 use roomstate_federation::{MatrixError, escape};
+use roomstate_lab::hostile;
+use roomstate_lab::loopback::{Network, copy_folder};
+use roomstate_room::Log;
 use roomstate_server::{Draft, Priority};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
-use crate::harness::eventually;
+use crate::federating::{assert_converge, federation, start, through};
+use crate::harness::{Node, eventually, room_path};
 use crate::rogue::{Cast, Rogue, room_of};
 use crate::settling::{let_it_go_on, not_now};
 
@@ -107,4 +113,74 @@ fn a_join_that_cannot_finish_does_not_keep_a_restarted_server_from_being_ready()
     node.start();
     node.wait_until_ready();
     assert_eq!(node.get(&cast.path("state")).status, 503);
+}
+
+#[test]
+fn a_copy_that_would_never_be_given_back_is_not_kept_either() {
+    let (mut room, runtime) = (room_of(20), Runtime::new().unwrap());
+    let copies = room.events.split_off(room.events.len() - 2);
+    let cast = Cast::new(room, 0, &[None]);
+    let (mirror, member) = (&cast.rogues[0], cast.newcomer(&[], 0));
+    let is_refused = |number: usize| {
+        let path = "/_roomstate/v1/copies?must_resolve=true";
+        let request = mirror.server().client().post(&member.name, path);
+        runtime.block_on(request.bytes(copies[number].to_json()).send()).is_err()
+    };
+    // The first comes before the room does, and could be parked.
+    member.wait_until_ready();
+    assert!(is_refused(0));
+    cast.join(&member, &[&mirror.name], "resident");
+    assert!(is_refused(1));
+    copies.iter().for_each(|copy| member.state_at(copy).assert_error(404, "M_NOT_FOUND"));
+}
+
+#[test]
+fn an_old_disk_does_not_take_one_stale_peer_s_word_for_a_silent_majority() {
+    let room = hostile::room(13, RoomVersion::V12);
+    let network = Network::new(|_, _| Duration::ZERO).unwrap();
+    let nodes = federation(4, &room.keys, |_, _| true);
+    let mut nodes = start(nodes.into_iter().map(|node| through(&network, node)));
+    nodes[0].save(&room.pdus[..9]);
+    assert_converge(&nodes, &room.pdus[..9]);
+
+    // Node 1 hears nothing after the backup, and so cannot tell that it is old.
+    let backup = Node::new();
+    nodes[0].kill();
+    copy_folder(&nodes[0].path("data"), &backup.path("data")).unwrap();
+    network.split([nodes[1].name.as_str()]);
+    nodes[0].start();
+    eventually(|| nodes[0].try_save(&room.pdus[9..]).unwrap().status == 200);
+    assert_converge(&nodes[2..], &room.pdus);
+    nodes[0].kill();
+    fs::remove_dir_all(nodes[0].path("data")).unwrap();
+    copy_folder(&backup.path("data"), &nodes[0].path("data")).unwrap();
+
+    network.split([nodes[2].name.as_str(), nodes[3].name.as_str()]);
+    nodes[0].start();
+    let (began, current) = (Instant::now(), room_path(room.pdus[0].room_id(), "state"));
+    // Longer than any grace that silent contacts get.
+    eventually(|| {
+        nodes[0].get(&current).assert_error(503, "M_UNKNOWN");
+        began.elapsed() > Duration::from_secs(12)
+    });
+    network.split([]);
+    assert_converge(&nodes, &room.pdus);
+}
+
+#[test]
+fn no_job_sees_a_room_whose_storage_has_just_failed() {
+    let (cast, runtime) = (Cast::new(room_of(20), 0, &[None]), Runtime::new().unwrap());
+    let room = cast.rogues[0].server().rooms().remove(0);
+    let (open, gate) = mpsc::channel();
+    // The first holds up the others, so that they would share a commit.
+    let (_, failing, next, _) = runtime.block_on(async {
+        futures::join!(
+            room.run(Priority::Live, move |_| Ok(gate.recv())),
+            room.run(Priority::Live, |room| Ok(room.log_mut().read(1 << 40, &mut Vec::new())?)),
+            room.run(Priority::Live, |room| Ok(room.log_mut().has_failed())),
+            async { open.send(()) },
+        )
+    });
+    assert!(failing.is_err());
+    assert!(!next.unwrap());
 }

@@ -62,9 +62,11 @@ pub(super) async fn backup(
         drop(turn);
         let json = server.keys_snapshot().to_json().into_bytes();
         let length = json.len() as u64;
+        // Whoever restores this has lost what came later, even if no peer in reach can say so.
+        let loss = head(server.folder().within(&server.folder().loss_file()), 0)?;
         let head = head(server.folder().within(&server.folder().restored_keys()), length)?;
         let end = vec![0; 2 * BLOCK_BYTES as usize];
-        Ok([head, json, padding(length), end].concat())
+        Ok([loss, head, json, padding(length), end].concat())
     });
     let archive = records.chain(rooms.flatten()).chain(keys);
     Ok(([(header::CONTENT_TYPE, "application/x-tar")], Body::from_stream(archive)))

@@ -298,21 +298,27 @@ impl Rounds {
     }
 
     fn is_level(&self, waited: Duration) -> bool {
+        let Self { server, .. } = self;
+        let is_peer = |name: &str| server.peers().is_configured(name);
         let mut contacts = self.circle.contacts.lock();
-        if !contacts.caught_up(waited) {
+        if !contacts.caught_up(waited, is_peer) {
             return false;
         }
         // A peer that has answered here may be about to say that our disk has gone back.
-        let Self { server, .. } = self;
-        let may_know_more = |name: &String| {
-            server.peers().is_configured(name) && !server.sync.marks.has_examined(name)
-        };
+        let may_know_more = |name: &String| is_peer(name) && !server.sync.marks.has_examined(name);
         let is_in_doubt = || contacts.answering(MAX_CONTACTS).iter().any(may_know_more);
         if !server.has_surveyed() && (is_in_doubt() || server.is_rebuilding()) {
             return false;
         }
         // A server that we only met may be stale, so its word is not taken for theirs at once.
-        if waited < GRACE && contacts.lacks_word_from(|name| server.peers().is_configured(name)) {
+        if waited < GRACE && contacts.lacks_word_from(is_peer) {
+            return false;
+        }
+        let is_behind = self.circle.room.summary().standing == Standing::Behind;
+        if (is_behind || !server.has_surveyed())
+            && waited < server.patience_with_peers()
+            && !contacts.has_quorum_of(waited, is_peer)
+        {
             return false;
         }
         if contacts.level_with_a_resident() {
@@ -326,7 +332,7 @@ impl Rounds {
             contacts.add(&peer.name);
         }
         // A room that is new to us cannot be complete on the word of those who are behind as well.
-        self.circle.room.summary().standing == Standing::Behind && contacts.caught_up(waited)
+        is_behind && contacts.caught_up(waited, is_peer)
     }
 
     /// Declares the room caught up once the visits show it. They count only if they were made

@@ -257,8 +257,16 @@ impl Contacts {
     }
 
     /// Whether the visits so far show that we have caught up.
-    pub fn caught_up(&self, waited: Duration) -> bool {
-        caught_up(self.0.values().map(|contact| contact.outcome).collect(), waited)
+    ///
+    /// A member that does not let mirrors read stays undecided until one of them has caught up. So
+    /// once all configured peers are level with us, that is taken for a no.
+    pub fn caught_up(&self, waited: Duration, is_peer: impl Fn(&str) -> bool) -> bool {
+        let peers = || self.0.iter().filter(|(name, _)| is_peer(name)).map(|(_, it)| it.outcome);
+        let peers_are_level =
+            peers().count() > 0 && peers().all(|it| matches!(it, Some(Outcome::Level { .. })));
+        let outcomes = self.0.values().map(|contact| contact.outcome);
+        let counts = |it: &_| !peers_are_level || *it != Some(Outcome::Undecided);
+        caught_up(outcomes.filter(counts).collect(), waited)
     }
 
     /// Whether we hold all that some contact had which is caught up itself.
@@ -271,6 +279,12 @@ impl Contacts {
         let peers = || self.0.iter().filter(|(name, _)| is_peer(name)).map(|(_, it)| it);
         peers().any(|it| it.outcome == Some(Outcome::Unreachable))
             && !peers().any(Contact::is_resident)
+    }
+
+    /// Whether enough of these peers have answered: see [`is_quorum`].
+    pub fn has_quorum_of(&self, waited: Duration, is_peer: impl Fn(&str) -> bool) -> bool {
+        let peers = self.0.iter().filter(|(name, _)| is_peer(name));
+        is_quorum(peers.map(|(_, it)| it.outcome).collect(), waited)
     }
 
     /// Forgets what visits have shown, because the room has lost events.
@@ -335,6 +349,21 @@ pub(super) fn caught_up(outcomes: Vec<Option<Outcome>>, waited: Duration) -> boo
         || (waited >= GRACE && with_us > silent)
 }
 
+/// Whether all but one of the configured peers have answered, or with us a majority.
+///
+/// Only they can tell that our disk is old, so neither time nor other servers make up for them.
+/// One is always excused, or a single dead machine would keep its peers from restarting.
+/// Nor may liars do that, so in the end an answer counts even if nothing follows from it.
+pub(super) fn is_quorum(outcomes: Vec<Option<Outcome>>, waited: Duration) -> bool {
+    let has_answered = |outcome: &_| match outcome {
+        Some(Outcome::Level { .. } | Outcome::Absent) => true,
+        Some(Outcome::Unhelpful | Outcome::Undecided) => waited >= GRACE,
+        Some(Outcome::Ahead | Outcome::Unreachable) | None => false,
+    };
+    let (heard, silent): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(has_answered);
+    silent.len() <= heard.len().max(1)
+}
+
 #[cfg(test)]
 mod tests {
     use super::Outcome::*;
@@ -360,6 +389,35 @@ mod tests {
         assert!(!verdict(&[Absent, Undecided], Duration::ZERO));
         assert!(verdict(&[Absent, Undecided], GRACE));
         assert!(!caught_up(vec![Some(READY), None], GRACE));
+    }
+
+    #[test]
+    fn one_silent_peer_is_excused_and_more_only_by_a_majority() {
+        let verdict = |outcomes: &[Outcome], waited| {
+            is_quorum(outcomes.iter().copied().map(Some).collect(), waited)
+        };
+        assert!(verdict(&[Unreachable], Duration::ZERO));
+        assert!(verdict(&[READY, Unreachable], Duration::ZERO));
+        assert!(verdict(&[STARTING, Absent, Unreachable, Unreachable], Duration::ZERO));
+        assert!(!verdict(&[Unreachable, Unreachable], GRACE));
+        assert!(!verdict(&[READY, Unreachable, Unreachable], GRACE));
+        assert!(!verdict(&[READY, Unreachable, Unhelpful], SHORT_GRACE));
+        assert!(verdict(&[READY, Unhelpful, Unhelpful], GRACE));
+    }
+
+    #[test]
+    fn mirrors_that_restart_together_do_not_wait_for_a_member_that_waits_for_them() {
+        let mut contacts = Contacts::default();
+        let mut is_caught_up_after = |name: &str, outcome| {
+            contacts.add(name);
+            let visit = Visit { name: name.into(), cursor: None, round_trip: None };
+            contacts.visited(visit, outcome, false, Instant::now());
+            contacts.caught_up(Duration::ZERO, |name| name == "mirror")
+        };
+        assert!(!is_caught_up_after("member", Undecided));
+        assert!(!is_caught_up_after("mirror", Undecided));
+        assert!(is_caught_up_after("mirror", STARTING));
+        assert!(!is_caught_up_after("member", Unreachable));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Getting back all that a lost or damaged disk held.
 //!
-//! An ordinary restart is over once one peer that is caught up has nothing more. That is not enough
+//! An ordinary restart is over once most of the configured peers have nothing more. That is not enough
 //! after a loss, since any one peer may have the only copy of an event that was acknowledged. So a
 //! server that knows of a loss is not ready until it has taken in all that each of its peers has.
 
@@ -31,6 +31,11 @@ impl Server {
     pub(crate) fn is_rebuilding(&self) -> bool {
         self.folder().has_loss() && !self.sync.gave_up.load(Ordering::Relaxed)
     }
+
+    /// How long silent peers are waited for, if they may have what the disk has lost.
+    pub(super) fn patience_with_peers(&self) -> Duration {
+        Duration::from_secs(self.settings().limits.rebuild_wait_s)
+    }
 }
 
 pub(super) async fn keep_rebuilding(server: Arc<Server>) {
@@ -41,8 +46,7 @@ pub(super) async fn keep_rebuilding(server: Arc<Server>) {
         }
         let repairs = server.metrics().damaged_files.get();
         let mut hearing = std::pin::pin!(hear_every_peer(&server));
-        let patience = Duration::from_secs(server.settings().limits.rebuild_wait_s);
-        if timeout(patience, &mut hearing).await.is_err() {
+        if timeout(server.patience_with_peers(), &mut hearing).await.is_err() {
             let peers = server.awaited_peers().join(", ");
             tracing::error!(peers, "going on without peers that may have the only copy of events");
             server.sync.gave_up.store(true, Ordering::Relaxed);

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::time::{sleep, timeout};
 
-use super::contacts::{Outcome, caught_up};
+use super::contacts::{Outcome, caught_up, is_quorum};
 use super::marks::{Mark, TICK};
 use crate::{AppState, Priority, Server, Standing};
 
@@ -89,7 +89,12 @@ async fn survey_at_start(server: &Arc<Server>) {
     peers.retain(|peer| peer.configured);
     let mut outcomes = vec![None; peers.len().min(PEERS_ASKED_AT_START)];
     let (began, mut attempt) = (Instant::now(), 0);
-    while !caught_up(outcomes.clone(), began.elapsed()) {
+    let is_enough = |outcomes: &[Option<Outcome>]| {
+        let waited = began.elapsed();
+        caught_up(outcomes.to_vec(), waited)
+            && (is_quorum(outcomes.to_vec(), waited) || waited >= server.patience_with_peers())
+    };
+    while !is_enough(&outcomes) {
         if attempt > 0 {
             sleep(RETRY).await;
         }
