@@ -95,6 +95,9 @@ impl Basis {
             Self::Checkpoint => {
                 "the servers' keys are theirs, and the checkpoint's seals are right".into()
             }
+            Self::Witnesses { threshold: 1, .. } => {
+                "the servers' keys are theirs, and none of the witnesses lies".into()
+            }
             Self::Witnesses { threshold, .. } => format!(
                 "the servers' keys are theirs, and fewer than {threshold} of the witnesses lie"
             ),

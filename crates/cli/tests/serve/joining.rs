@@ -184,7 +184,8 @@ fn the_command_checks_the_whole_history_when_it_has_no_witnesses() {
         &federation.residents[0].name,
     ]);
     let output = command.arg("--data").arg(folder.path()).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && !stderr.contains("ERROR"), "{stderr}");
     let statuses = lines(&output.stdout);
     assert_eq!(
         (&statuses[0]["stage"], &statuses[0]["basis"]),

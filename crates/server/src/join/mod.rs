@@ -327,7 +327,10 @@ impl Join {
                 sleep(SETBACK).await;
                 continue;
             }
-            tracing::error!(room = self.room_id, %error, "the join cannot go on; a restart takes it up again");
+            // Stopping cancels work, and `roomstate join` stops as soon as it has seen the last stage.
+            if !server.stop().is_requested() {
+                tracing::error!(room = self.room_id, %error, "the join cannot go on; a restart takes it up again");
+            }
             self.update(|saved| saved.status.error = Some(error.message));
         }
     }
