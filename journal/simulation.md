@@ -99,3 +99,18 @@ The checker and its limits were never changed. The clients and the length of a r
   refusals. Lowering the limit or drawing milder faults would have weakened the test. Such a seed now goes on with more
   faults, four acts at most, and is held to the same tenth over all of it. For that, posters keep posting new events
   until the faults are over. One seed in 10,000 still falls short after four acts, and is reported as a failure.
+
+### The further acts did hide something
+
+Somebody who wrote none of this then asked whether going on until a tenth is reached is a rerun until it passes. Two planted
+bugs, which only refuse, say that it was. Each ran seeds 1 to 100, by `tools/planted-bugs/run`.
+
+| Planted bug | Short of a tenth after one act | After up to four | What catches it now |
+|---|---|---|---|
+| none | 0 | 0 | |
+| Five needless seconds before a server is caught up | 38 | **0** | at most one seed in 30 may need more acts |
+| A copy on every peer, where one would do | **0** | **0** | calls that no fault excuses: 34 seeds |
+
+So the acts had turned 38 failures into none, and the tenth had never seen the second bug at all. Going back to one act
+would fail about one honest seed in a hundred, so the acts stay, and are counted. The second check, `check/refusals.rs`,
+asks of each call whether a fault excuses it. Without a planted bug, 0 of 32,088 such calls in 400 seeds went unanswered.

@@ -214,10 +214,11 @@ fn a_lost_copy_of_a_waiting_event_is_made_again_when_its_holder_comes_back_in_re
     eventually(|| knows(&nodes[1], waiting) && knows(&nodes[1], parked));
 }
 
-#[test]
-fn a_wiped_server_does_not_deny_a_room_whose_creator_is_out_of_reach() {
+/// Of three servers, the one that made a room is down, and the next has just started without its data.
+fn wiped_while_the_creator_is_down(borrow_keys: bool) -> (Vec<Node>, String) {
     let nodes = federation(3, &Keys::default(), |_, _| true).into_iter();
-    let mut nodes = start(nodes.map(|node| node.with("--set", "federation.borrow_keys=false")));
+    let setting = format!("federation.borrow_keys={borrow_keys}");
+    let mut nodes = start(nodes.map(|node| node.with("--set", &setting)));
     let room_id = nodes[0].create_room(json!({"creator": nodes[0].user("ada")}));
     let current = room_path(&room_id, "state");
     eventually(|| nodes.iter().all(|node| node.get(&current).status == 200));
@@ -227,6 +228,12 @@ fn a_wiped_server_does_not_deny_a_room_whose_creator_is_out_of_reach() {
     fs::remove_file(nodes[1].path("data/server.db")).unwrap();
     let _ = fs::remove_file(nodes[1].path("data/server.db-wal"));
     nodes[1].start();
+    (nodes, current)
+}
+
+#[test]
+fn a_wiped_server_does_not_deny_a_room_whose_creator_is_out_of_reach() {
+    let (mut nodes, current) = wiped_while_the_creator_is_down(false);
     eventually(|| {
         assert_eq!(nodes[1].get(&current).status, 503);
         fs::read_to_string(nodes[1].path("log")).unwrap().contains("a key that we cannot get")
@@ -234,4 +241,20 @@ fn a_wiped_server_does_not_deny_a_room_whose_creator_is_out_of_reach() {
     nodes[0].start();
     nodes[1].wait_until_ready();
     eventually(|| nodes[1].get(&current).status == 200);
+}
+
+#[test]
+fn a_wiped_server_does_not_deny_a_room_while_it_borrows_the_creator_s_key() {
+    let (mut nodes, current) = wiped_while_the_creator_is_down(true);
+    let is_given = |node: &Node, path: &str| {
+        let status = node.get(path).status;
+        assert!([200, 503].contains(&status), "{status}");
+        status == 200
+    };
+    let truth = nodes[2].get(&current).json;
+    let at_head = format!("{current}/{}", truth["heads"][0].as_str().unwrap());
+    eventually(|| is_given(&nodes[1], &current) | is_given(&nodes[1], &at_head));
+    nodes[0].start();
+    eventually(|| is_given(&nodes[1], &current));
+    assert_eq!(nodes[1].get(&current).json["state_hash"], truth["state_hash"]);
 }

@@ -163,3 +163,20 @@ fn a_join_that_cannot_get_a_key_names_it_and_takes_no_sender_s_word() {
         newcomer.signal("KILL");
     });
 }
+
+#[test]
+fn with_two_copies_one_peer_is_not_enough_and_any_one_disk_has_what_was_acknowledged() {
+    let room = hostile::room(13, RoomVersion::V12);
+    let nodes = federation(3, &room.keys, |_, _| true).into_iter();
+    let mut nodes = start(nodes.map(|node| node.with("--set", "copies=2")));
+    nodes[2].kill();
+    nodes[0].try_save(&room.pdus[..9]).unwrap().assert_error(429, "M_LIMIT_EXCEEDED");
+    nodes[2].start();
+    eventually(|| nodes[0].try_save(&room.pdus).unwrap().status == 200);
+    nodes.iter_mut().for_each(Node::kill);
+    for node in &mut nodes {
+        node.start();
+        eventually(|| room.pdus.iter().all(|event| node.state_at(event).status == 200));
+        node.kill();
+    }
+}

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::Rng;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{Client, ClientSettings};
@@ -45,7 +45,7 @@ impl<'a> Abuse<'a> {
             Fault::AncientMerge => {
                 _ = self.clients.save(server, MAIN, &[&self.ancient_merge(random)])
             }
-            _ => self.read_slowly(server, random),
+            _ => self.read_slowly(server, random)?,
         }
         rest(500..1500, random);
         Ok(())
@@ -116,7 +116,7 @@ impl<'a> Abuse<'a> {
     }
 
     /// Asks for long answers and reads none, or never finishes asking.
-    fn read_slowly(&self, server: usize, random: &mut impl Rng) {
+    fn read_slowly(&self, server: usize, random: &mut impl Rng) -> Result<()> {
         let (api, room) = (&self.clients.servers[server], &self.clients.rooms[MAIN].id);
         let requests = [
             format!("GET {} HTTP/1.1\r\nHost: localhost\r\n\r\n", room_path(room, "export")),
@@ -129,7 +129,15 @@ impl<'a> Abuse<'a> {
             let mut stream = TcpStream::connect(api.url.trim_start_matches("http://")).ok()?;
             stream.write_all(request.as_bytes()).ok().map(|()| stream)
         };
-        let _held: Vec<_> = requests.iter().cycle().take(SLOW_READERS).filter_map(open).collect();
+        let held: Vec<_> = requests.iter().cycle().take(SLOW_READERS).filter_map(open).collect();
         rest(1000..4000, random);
+        // A request that is turned away for its form holds nothing open, and tests nothing.
+        for stream in held {
+            let mut head = [0; 12];
+            let _ = stream.set_nonblocking(true).and_then(|()| stream.peek(&mut head));
+            let head = String::from_utf8_lossy(&head);
+            ensure!(!head.ends_with("401") && !head.ends_with("403"), "a slow reader got {head}");
+        }
+        Ok(())
     }
 }

@@ -75,8 +75,10 @@ fn take_holdings(clients: &Clients) -> Result<(), String> {
     let held: HashSet<&EventId> = holdings.iter().flat_map(|holding| &holding.events).collect();
     // Rejected events are in nobody's heads, and must get everywhere too.
     let expected: usize = (0..clients.rooms.len()).map(|room| holders(clients, room).len()).sum();
+    let set = |holding: &Holding| holding.events.iter().copied().collect::<HashSet<_>>();
     let differ = |pair: &[Holding]| {
-        pair[0].room == pair[1].room && pair[0].events.len() != pair[1].events.len()
+        let [a, b] = [&pair[0], &pair[1]];
+        a.room == b.room && (a.events.len() != b.events.len() || set(a) != set(b))
     };
     let is_uneven = holdings.len() < expected || holdings.windows(2).any(differ);
     let mut record = clients.record();

@@ -24,6 +24,8 @@ pub struct Report {
     calls: usize,
     refused: usize,
     unanswered: usize,
+    owed: usize,
+    owed_but_refused: usize,
     acknowledged: usize,
     lost: usize,
     answers_checked: usize,
@@ -66,6 +68,8 @@ impl Report {
             calls: record.calls.len(),
             refused: count(|got| matches!(got, Got::Busy { .. } | Got::NoContact(_))),
             unanswered: count(|got| matches!(got, Got::Silence)),
+            owed: findings.owed,
+            owed_but_refused: findings.owed_but_refused,
             acknowledged: record.calls.iter().flat_map(Call::saved).collect::<HashSet<_>>().len(),
             lost: findings.events_lost,
             answers_checked: findings.answers_checked,
@@ -106,8 +110,8 @@ impl Display for Report {
         }
         writeln!(
             f,
-            "  {} calls, {} refused, {} unanswered",
-            self.calls, self.refused, self.unanswered
+            "  {} calls, {} refused, {} unanswered; {} of the {} that no fault excuses",
+            self.calls, self.refused, self.unanswered, self.owed_but_refused, self.owed
         )?;
         writeln!(f, "  {} events acknowledged, {} lost", self.acknowledged, self.lost)?;
         write!(f, "  {} states checked, {} wrong, ", self.answers_checked, self.wrong)?;

@@ -25,7 +25,6 @@ use std::process::{Command, ExitCode};
 
 use anyhow::Result;
 use rayon::prelude::*;
-use serde_json::Value;
 
 use summary::Summary;
 use trial::{Outcome, TRACE_FILE};
@@ -120,6 +119,6 @@ fn launch(program: &Path, library: &Path, seed: u64, folder: &Path) -> Result<Ou
     Ok(serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {
         let (status, said) = (output.status, String::from_utf8_lossy(&output.stderr));
         let text = format!("{said}seed {seed} FAILED without a verdict: {status}");
-        Outcome { passed: false, digest: String::new(), text, figures: Value::Null }
+        Outcome { text, ..Outcome::default() }
     }))
 }

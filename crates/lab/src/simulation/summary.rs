@@ -9,10 +9,12 @@ use super::trace::digest;
 use super::trial::Outcome;
 
 /// The figures of a seed's report that add up.
-const COUNTS: [&str; 10] = [
+const COUNTS: [&str; 12] = [
     "calls",
     "refused",
     "unanswered",
+    "owed",
+    "owed_but_refused",
     "acknowledged",
     "lost",
     "answers_checked",
@@ -22,6 +24,11 @@ const COUNTS: [&str; 10] = [
     "joins",
 ];
 
+/// One seed in this many may need more than one act, or else `FEW`. About one in a hundred does.
+/// Without this limit, the later acts would hide a server that is slow to come back.
+const MOST_PROLONGED: usize = 30;
+const FEW: usize = 3;
+
 #[derive(Default, Serialize)]
 pub struct Summary {
     first_seed: u64,
@@ -29,6 +36,7 @@ pub struct Summary {
     /// Of all the seeds' traces, in their order.
     digest: String,
     failed: Vec<u64>,
+    prolonged: usize,
     /// How many seeds broke each promise.
     broken: BTreeMap<String, u64>,
     faults: BTreeMap<String, u64>,
@@ -45,7 +53,8 @@ impl Summary {
         let mut summary =
             Self { first_seed, seeds: outcomes.len(), digest: digest(digests), ..Self::default() };
         let mut times = Vec::new();
-        for (seed, Outcome { passed, figures, .. }) in outcomes {
+        for (seed, Outcome { passed, prolonged, figures, .. }) in outcomes {
+            summary.prolonged += usize::from(*prolonged);
             summary.failed.extend((!passed).then_some(seed));
             for name in COUNTS {
                 *summary.counts.entry(name).or_default() += figures[name].as_u64().unwrap_or(0);
@@ -58,6 +67,9 @@ impl Summary {
             }
             times.extend(figures["converged_seconds"].as_f64());
         }
+        if summary.prolonged > FEW.max(summary.seeds / MOST_PROLONGED) {
+            summary.broken.insert("too-many-prolonged".into(), summary.prolonged as u64);
+        }
         times.sort_by(f64::total_cmp);
         summary.median_converged_seconds = times.get(times.len() / 2).copied().unwrap_or(0.0);
         summary.worst_converged_seconds = times.last().copied().unwrap_or(0.0);
@@ -66,7 +78,7 @@ impl Summary {
 
     /// Whether every seed kept every promise.
     pub fn passed(&self) -> bool {
-        self.failed.is_empty()
+        self.failed.is_empty() && self.broken.is_empty()
     }
 }
 
@@ -94,6 +106,7 @@ impl Display for Summary {
             f,
             "  the servers agreed after {median:.1} s in the median, and {worst:.1} s at worst"
         )?;
+        writeln!(f, "  {} seeds went on with more faults, to show enough", self.prolonged)?;
         writeln!(f, "  the digest of all traces is {digest}")?;
         match self.passed() {
             true => write!(f, "every seed kept every promise"),

@@ -37,9 +37,11 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const LONGEST_TICK_MICROS: u64 = 10_000;
 
 /// What a run tells the process that started it.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Outcome {
     pub passed: bool,
+    /// Whether too little was answered in the first act.
+    pub prolonged: bool,
     /// Of the whole trace.
     pub digest: String,
     /// The [`Report`], as text and as JSON.
@@ -75,7 +77,7 @@ pub fn run(seed: u64) -> Result<Outcome> {
     };
     let trace = trace::take();
     fs::write(TRACE_FILE, &trace.text)?;
-    ended?;
+    let acts = ended?;
 
     let mut record = clients.record.take();
     record.crashes.extend(trace.panics);
@@ -85,6 +87,7 @@ pub fn run(seed: u64) -> Result<Outcome> {
     std::mem::forget(machines);
     Ok(Outcome {
         passed: report.passed(),
+        prolonged: acts > 1,
         digest: trace::digest(&trace.text),
         text: report.to_string(),
         figures: serde_json::to_value(&report)?,
@@ -96,21 +99,22 @@ fn thread_delay() -> Option<Duration> {
     rand::random_bool(0.3).then(|| Duration::from_micros(1 << rand::random_range(8..17)))
 }
 
+/// Gives the number of acts.
 async fn story(
     clients: &mut Clients,
     machines: &[RefCell<Machine>],
     mut random: Random,
-) -> Result<()> {
+) -> Result<usize> {
     machines.iter().try_for_each(|machine| machine.borrow_mut().start())?;
     create_room(clients, random.random()).await?;
     let load = Load::new(clients, LENGTH, &mut random);
     let nemesis = Nemesis::new(clients, &load, machines);
     let mut loading = pin!(load.run(Random::from_rng(&mut random)));
     let run = async {
-        tokio::select! {
+        let acts = tokio::select! {
             played = play(clients, &nemesis, random) => played?,
             () = &mut loading => bail!("the clients have stopped early"),
-        }
+        };
         load.is_healed.set(true);
         let deadline = Instant::now() + PATIENCE;
         let all_is_in = timeout_at(deadline, loading).await;
@@ -118,27 +122,28 @@ async fn story(
         let all_is_in = all_is_in.map_err(|_| "some posts or joins never succeeded".into());
         clients.record.borrow_mut().converged =
             Some(converged.and_then(|time| all_is_in.map(|()| time)));
-        Ok(())
+        Ok(acts)
     };
     tokio::select! {
         ended = run => ended,
-        failed = nemesis.supervise() => failed,
+        Err(error) = nemesis.supervise() => Err(error),
     }
 }
 
 /// Some draws leave no server that may answer, as when all restart within a long partition. Such a
 /// run has shown too little to pass, so it goes on with other faults, and is judged as a whole.
-async fn play(clients: &Clients, nemesis: &Nemesis<'_>, mut random: Random) -> Result<()> {
-    for _ in 0..MAX_ACTS {
+/// A campaign may have only a few of those.
+async fn play(clients: &Clients, nemesis: &Nemesis<'_>, mut random: Random) -> Result<usize> {
+    for act in 1..=MAX_ACTS {
         nemesis.play(LENGTH, &mut random).await?;
         let (mut record, mut findings) = (clients.record.borrow_mut(), check::Findings::default());
         record.healed = trace::now();
         check::enough_was_answered(&record, &mut findings);
         if findings.broken.is_empty() {
-            break;
+            return Ok(act);
         }
     }
-    Ok(())
+    Ok(MAX_ACTS)
 }
 
 /// Has the first resident create a room, as soon as it can.

@@ -1,11 +1,12 @@
 //! Holds a record against the promises of `docs/promises.md`, and against an offline resolution.
 //!
 //! It knows the public interface and nothing of how a server works. `answers` judges each call by
-//! itself, and `memory` judges calls by what came before them.
+//! itself, `memory` by what came before it, and `refusals` by the faults that might excuse it.
 
 mod answers;
 mod memory;
 mod oracle;
+mod refusals;
 #[cfg(test)]
 mod tests;
 
@@ -31,7 +32,8 @@ pub enum Promise {
     CatchesUpFirst,
     Converges,
     StaysUp,
-    /// No promise to users: a run in which little was answered has shown nothing.
+    /// No promise to users: a run in which little was answered has shown nothing, and a server that
+    /// refuses without need would keep all the others.
     EnoughAnswered,
 }
 
@@ -43,6 +45,9 @@ pub struct Findings {
     pub answers_checked: usize,
     /// Answers about events that were never acknowledged, and then went down with a disk.
     pub answers_unchecked: usize,
+    /// Calls that no fault kept a server from answering, and those of them that it did not answer.
+    pub owed: usize,
+    pub owed_but_refused: usize,
 }
 
 /// Checks a record. Its calls are in the order in which they ended.
@@ -61,6 +66,10 @@ pub fn check(record: &Record, oracles: &mut [Oracle]) -> Findings {
         findings.add(Promise::Converges, difference);
     }
     record.crashes.iter().for_each(|crash| findings.add(Promise::StaysUp, crash));
+    // Faults that come from elsewhere are not in the record, and might excuse anything.
+    if !record.faults.is_empty() {
+        refusals::have_a_reason(record, &mut findings);
+    }
     match &record.overload {
         Some(figures) if figures.are_good() => {}
         Some(figures) => findings.add(Promise::ClearRefusal, figures),

@@ -3,6 +3,7 @@
 use roomstate_event::{EventId, Pdu};
 
 use super::{Oracle, Promise, check};
+use crate::faults::nemesis::Fault;
 use crate::faults::record::*;
 use crate::hostile;
 
@@ -178,4 +179,21 @@ fn bad_refusals_disagreement_and_silence_are_noticed() {
     expect(&[Promise::EnoughAnswered], |it| {
         (0..20).for_each(|_| it.call(0, Asked::Send, Got::Silence))
     });
+}
+
+#[test]
+fn refusals_that_no_fault_excuses_are_noticed() {
+    let refuse = |asked: Asked, fault: Fault, servers: &[usize], broken: &[Promise]| {
+        expect(broken, |it| {
+            let (servers, time) = (servers.to_vec(), it.now()..1000);
+            it.record.faults.push(Injected { fault, servers, time });
+            (0..4).for_each(|_| it.call(0, asked.clone(), Got::Busy { retry_hint: true }));
+        })
+    };
+    refuse(Asked::Current, Fault::Kill, &[0], &[]);
+    refuse(Asked::Current, Fault::Kill, &[1], &[Promise::EnoughAnswered]);
+    refuse(Asked::Current, Fault::Partition, &[0], &[Promise::EnoughAnswered]);
+    refuse(Asked::Send, Fault::Partition, &[0], &[]);
+    refuse(Asked::Send, Fault::Pause, &[1, 2], &[]);
+    refuse(Asked::Send, Fault::Partition, &[0, 1], &[Promise::EnoughAnswered]);
 }
