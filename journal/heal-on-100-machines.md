@@ -1,7 +1,7 @@
 # The heal on 100 machines
 
 With 100 machines and bursts of 150 joins, the heal collapsed again. From 25 s after it most joins never finished, every
-room's worker was busy all the time, and no two residents agreed when the run ended. No answer that we checked was wrong.
+room's worker was busy all the time, and no two residents agreed when the run ended.
 Bursts of 15, on 48 machines, had hidden it, except that a backlog of 28,000 events took 12 s and more to pull.
 
 ## Three wrong guesses
@@ -37,6 +37,10 @@ Now a few candidates are compared with the wanted state, up to a bound, and one 
 | A resident has merged both sides, p50 / p90 | 21 / 34 s | 14 / 15 s |
 | A resident's processor time, p50 | 52 s | 12 s |
 | Its memory, p50 and worst | 810, 947 MiB | 693, 773 MiB |
+
+The [first run's report](../docs/results/100-collapse/report.txt) counts 73 joins as `wrong` and 137 events as `lost`. For all 73 the
+reason is that the event, or an ancestor, was in no record: the servers that write events down were far behind, and one's export timed out.
+So those could not be checked, and we did not look for them on the disks. No state hash that could be checked differed.
 
 The second run also had a smaller fix. A visit to a contact whose log we had last read 512 events ago counted as a backlog, and
 took the room's one lease, even when nothing was lacking. With 64 contacts that was most visits.
