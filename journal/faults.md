@@ -40,7 +40,8 @@ timeout, and every request to that peer waited for that one attempt. Further att
 The regression test is `a_connection_that_hangs_from_its_start_…`.
 
 The harness had rotted too. Once the local API refused foreign `Host` headers, the overload clients got no answer, and the
-slow readers were turned away without anything failing. Two runs side by side can also pick the same port, which is not fixed.
+slow readers were turned away without anything failing. Two runs side by side could also pick the same port, since
+a port is free whenever its server is down. Ports now come in blocks of 32, owned by whoever listens on the first (`497a2d0`).
 
 ## Decisions
 

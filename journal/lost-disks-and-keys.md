@@ -29,7 +29,7 @@ What remains:
   restored a backup of 1.8 s before that nobody in reach could tell from new. The window is smaller now, and not gone.
 - An ordinary restart still ends on the word of one server that is caught up, and that one may lag. Seed 48 then found a
   server that took a newcomer's word 0.2 s after its own peers had each failed once. For the first 10 s, only a
-  configured peer can now excuse another.
+  configured peer can now excuse another, and [most of them must answer](simulation.md#the-three-that-were-left-open).
 - A peer that never returns is given up after `limits.rebuild_wait_s`. The metric `awaited_peers` goes on showing it.
 - Only configured peers keep marks. A server without any cannot know on whom it left its copies.
 - If a peer is itself behind and has only *rejected* events that we lack, we count as level with it. They come a round

@@ -83,7 +83,43 @@ Seeds 20,001 to 23,000 passed at `a8f6ae9`. Later runs found three more, each ab
    seals. The worker throws such a room away, but only after the group's other jobs, and one of those panicked. Ending
    the group at the failure makes that seed pass, and is the fix.
 9. **A refused copy is kept, and may never be passed on** (2364, at `c7542e7`). It is what is left of bug 2: the copy no
-   longer counts, but its holder still takes it in. Open.
+   longer counts, but its holder still takes it in. See below.
+
+### The three that were left open
+
+All are in `1ca0415`. Each has a test, and the four in `cli/tests/serve/` were seen to fail without their fixes. No limit
+of the checker was changed.
+
+**An old disk on a stale peer's word** (what was left of 7). Any grace only moves the window, since a partition can outlast it.
+
+| Option | |
+|---|---|
+| Wait for every peer | One dead peer stops every restart |
+| A longer grace | The same bug in longer partitions |
+| Go on only while a majority holds our newest mark | The small side of a partition would stop taking events |
+| **All but one configured peer, or a majority, however long it takes** | Chosen. The wait ends after `rebuild_wait_s`, as a rebuild's does |
+| **A backup says that it is one** | Also chosen: the archive holds the file `rebuilding`. It does nothing for snapshots |
+
+[What remains](../docs/promises.md#what-is-outside-them) cannot be told from an ordinary restart. The price is that a
+server which restarts on the small side of a partition, or in one half of four, now waits for the heal. Over `simulate --seed 1
+--seeds 600`, refusals went from 27,646 of 189,833 calls to 27,802 of 190,102, with all three fixes.
+
+My first version took a peer that answers and does not deliver for a silent one. Two lying peers of three then kept a server
+unready, and `peers_that_stall_or_forge_cost_only_time` failed. Such an answer now counts after ten seconds.
+
+**The refused copy** (9). The newcomer did not hold the room yet, parked the copy, refused it, and resolved it after its join.
+It now asks whether it holds the room and lets the sender read *before* it takes a copy in. Pushing events back would also
+cover those that it pulled, but needs a durable note of where each came from: without one, it would hand a private room to
+any server that once served it. That was not built, so the gap for pulled events is stated in the promises.
+
+**Too few current states** (1867). We had put this down to its faults, and that was wrong. In the trace, the last partition ends
+at 52.8 s, all three mirrors are soon level with each other, and they stay unready until 61.7 s. The newcomer, restarted with
+them, would not let them read and was "undecided" until it had caught up, which it could do only from a mirror that had. Only
+the ten seconds of bug 6 ended that, and each blackout began them again. Once all configured peers are level, undecided now
+counts as a no. So a seed that fails for too few answers deserves to be read.
+
+With these two fixes alone put on `c7542e7`, both seeds pass. The faults of 1867 are the same, and its servers agree 5.2 s after
+the last, where it was 12.3 s. It still needs all four acts. The story of 2364 changes, so its pass shows less than its test does.
 
 ## Where the test itself was wrong
 
@@ -98,7 +134,7 @@ The checker and its limits were never changed. The clients and the length of a r
   partition or again and again, or a pause and a partition had left one that could answer. Promise 6 demands those
   refusals. Lowering the limit or drawing milder faults would have weakened the test. Such a seed now goes on with more
   faults, four acts at most, and is held to the same tenth over all of it. For that, posters keep posting new events
-  until the faults are over. One seed in 10,000 still falls short after four acts, and is reported as a failure.
+  until the faults are over. One seed in 10,000 still fell short after four acts, and that was a bug: see 1867 above.
 
 ### The further acts did hide something
 

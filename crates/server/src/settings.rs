@@ -108,7 +108,8 @@ pub struct Limits {
     pub ancient_entries: u64,
     /// How long an acknowledgement may wait for its copies.
     pub copy_timeout_ms: u64,
-    /// How long a server whose disk has lost something waits to hear from all of its `peers`.
+    /// How long a server whose disk has lost something waits to hear from all of its `peers`, and
+    /// any other that starts, from most of them.
     pub rebuild_wait_s: u64,
 }
 
