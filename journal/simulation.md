@@ -144,9 +144,10 @@ bugs, which only refuse, say that it was. Each ran seeds 1 to 100, by `tools/pla
 | Planted bug | Short of a tenth after one act | After up to four | What catches it now |
 |---|---|---|---|
 | none | 0 | 0 | |
-| Five needless seconds before a server is caught up | 38 | **0** | at most one seed in 30 may need more acts |
+| Five needless seconds before a server is caught up | 38 | **0** | at most three seeds, plus one in 30, may need more acts |
 | A copy on every peer, where one would do | **0** | **0** | calls that no fault excuses: 34 seeds |
 
 So the acts had turned 38 failures into none, and the tenth had never seen the second bug at all. Going back to one act
-would fail about one honest seed in a hundred, so the acts stay, and are counted. The second check, `check/refusals.rs`,
-asks of each call whether a fault excuses it. Without a planted bug, 0 of 32,088 such calls in 400 seeds went unanswered.
+would fail 19 of 1,500 seeds without a planted bug (from 70,001, at `0cafa64`), so the acts stay, and are counted. The second check, `check/refusals.rs`,
+asks of each call whether a fault excuses it. In those 1,500 seeds, 9 of the 124,415 that none excuses went unanswered.
+Neither check tells a server that is a little slow to come back, by a second or so, from bad luck.

@@ -24,7 +24,7 @@ const COUNTS: [&str; 12] = [
     "joins",
 ];
 
-/// One seed in this many may need more than one act, or else `FEW`. About one in a hundred does.
+/// One seed in this many may need more than one act, and a `FEW` by chance. About one in 80 does.
 /// Without this limit, the later acts would hide a server that is slow to come back.
 const MOST_PROLONGED: usize = 30;
 const FEW: usize = 3;
@@ -67,7 +67,7 @@ impl Summary {
             }
             times.extend(figures["converged_seconds"].as_f64());
         }
-        if summary.prolonged > FEW.max(summary.seeds / MOST_PROLONGED) {
+        if summary.prolonged > FEW + summary.seeds / MOST_PROLONGED {
             summary.broken.insert("too-many-prolonged".into(), summary.prolonged as u64);
         }
         times.sort_by(f64::total_cmp);
