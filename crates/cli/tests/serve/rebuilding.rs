@@ -12,15 +12,21 @@ use serde_json::{Value, json};
 use crate::federating::{assert_converge, federation, metric, start, through};
 use crate::harness::{BINARY, Node, eventually, room_path};
 
+/// Mirrors on a network that can be split, which all have the beginning of a room.
+pub fn mirrors_with_nine_events(size: usize) -> (hostile::HostileRoom, Network, Vec<Node>) {
+    let room = hostile::room(13, RoomVersion::V12);
+    let network = Network::new(|_, _| Duration::ZERO).unwrap();
+    let nodes = federation(size, &room.keys, |_, _| true);
+    let nodes = start(nodes.into_iter().map(|node| through(&network, node)));
+    nodes[0].save(&room.pdus[..9]);
+    assert_converge(&nodes, &room.pdus[..9]);
+    (room, network, nodes)
+}
+
 /// Node 0 acknowledges events whose only copy is on node 1, and then loses them by `lose`, which
 /// is given a backup of its disk. Meanwhile node 1 is cut off.
 fn lose_a_disk_while_its_copies_are_out_of_reach(lose: impl FnOnce(&Node, &Node)) {
-    let room = hostile::room(13, RoomVersion::V12);
-    let network = Network::new(|_, _| Duration::ZERO).unwrap();
-    let nodes = federation(3, &room.keys, |_, _| true);
-    let mut nodes = start(nodes.into_iter().map(|node| through(&network, node)));
-    nodes[0].save(&room.pdus[..9]);
-    assert_converge(&nodes, &room.pdus[..9]);
+    let (room, network, mut nodes) = mirrors_with_nine_events(3);
 
     // With its disk intact, a server does not wait for a peer that is out of reach.
     let backup = Node::new();

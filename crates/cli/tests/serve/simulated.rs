@@ -4,17 +4,17 @@ use std::fs;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use roomstate_event::{EventId, RoomVersion};
+use roomstate_event::EventId;
 use roomstate_federation::{MatrixError, escape};
-use roomstate_lab::hostile;
-use roomstate_lab::loopback::{Network, copy_folder};
+use roomstate_lab::loopback::copy_folder;
 use roomstate_room::Log;
 use roomstate_server::{Draft, Priority};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
-use crate::federating::{assert_converge, federation, start, through};
+use crate::federating::assert_converge;
 use crate::harness::{Node, eventually, room_path};
+use crate::rebuilding::mirrors_with_nine_events;
 use crate::rogue::{Cast, Rogue, room_of};
 use crate::settling::{let_it_go_on, not_now};
 
@@ -136,12 +136,7 @@ fn a_copy_that_would_never_be_given_back_is_not_kept_either() {
 
 #[test]
 fn an_old_disk_does_not_take_one_stale_peer_s_word_for_a_silent_majority() {
-    let room = hostile::room(13, RoomVersion::V12);
-    let network = Network::new(|_, _| Duration::ZERO).unwrap();
-    let nodes = federation(4, &room.keys, |_, _| true);
-    let mut nodes = start(nodes.into_iter().map(|node| through(&network, node)));
-    nodes[0].save(&room.pdus[..9]);
-    assert_converge(&nodes, &room.pdus[..9]);
+    let (room, network, mut nodes) = mirrors_with_nine_events(4);
 
     // Node 1 hears nothing after the backup, and so cannot tell that it is old.
     let backup = Node::new();
