@@ -63,3 +63,17 @@ a server that was silent is left alone for two minutes. A liar is convicted some
 - The network between rented machines is not the plan. The heal came 0.5 to 2 s late, which is within the burst, and joins that
   arrive before it look slow. The storm now measures that with bare handshakes.
 - These machines take back idle page cache within a minute, so a resident's reads of old events are cold.
+
+## With bursts of the real size
+
+All 3,000 newcomers then joined the 100 residents, in ten minutes, with bursts of 300 ([figures](../docs/performance.md#all-3000-newcomers)).
+Nothing collapsed, and it showed three more things. None of them is mended yet.
+
+- **A notary that is late costs minutes.** One side's notary came up 18 s after the start. Its newcomers had by then backed off to a
+  minute between tries, and spend every other try on the far side's notary. So we believe that many had no stapled key in the first
+  burst, and that each resident had to fetch each key before it could pass a join on. Gossip on that side fell 17 s behind, and the
+  notary took 3 s to answer. Asking all notaries at once, and again when a join begins, is the thing to try.
+- **A side that is one witness short must wait for the heal.** The most popular server is in nearly every list, and it is killed in
+  that burst. The network healed 6 to 9.5 s late, so those joins had nobody to turn to. A longer partition seems to heal later there.
+- **At 90 to 100 joins a second, the popular servers queue**, and the p90 is 1.2 s. Slow answers then look like doubt, and further
+  templates add to the load. A witness that said "busy" or "not here" at once, instead of being silent, would tell the two apart.
