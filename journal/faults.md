@@ -90,6 +90,28 @@ a third place refuses a certificate that no witness at all has signed. With the 
 bug gave 29 wrong states. It is now planted in all three. The patch had also rotted unnoticed: `patch` put three
 hunks in wrong places without complaint, so it now runs with no fuzz.
 
+## An independent check
+
+The campaign before the last, at `ec3e66d`, had 1,195 faults in 12 runs, with nothing lost or wrong. But seeds 513 and 517 **failed**
+promise 8: they ran side by side and had picked the same port. And in all twelve, most slow readers were turned away at once for
+naming a wrong host, which nothing noticed. Each run now owns its ports, and a slow reader that gets 401 or 403 fails the run.
+
+Somebody who wrote none of the server then read the checker, and each test that had been changed after it failed.
+
+| Change | As strict as before? |
+|---|---|
+| Simulation: readers always ask for a certificate; withheld parents come when the faults end | Yes. More is verified, and every acknowledged orphan must still turn up |
+| Simulation: more acts for a seed that has shown too little | **No**, [it hid a planted bug](simulation.md#the-further-acts-did-hide-something). Two checks were added |
+| The reversed assertion on `caught_up` | Yes. It forbids what caused a stale answer, and still wants the old outcome after three seconds |
+| Three tests that switch off the wait for peers, or the borrowing of keys | Yes, but one left the default untested: a wiped server that borrows the creator's key now has a test too |
+| `rebuilding.rs` waits for three requests, not four | Yes. That is set-up, and gives the server less |
+| `Host: localhost`; the planted bug in three places | Yes. Before, they tested nothing. In the simulation that bug is in the client's verifier too, so it can show only as a wrong state |
+| `settling.rs`: several sources of history | Weaker in `b053577`, which hid a real gap. Stricter than at first since `86e7d08` |
+| `settling.rs`: asking until the forger has had its chance | Yes. Every answer on the way is checked |
+| `deceiving.rs` and `joining.rs` in `0465cd1` | Stricter |
+
+In the checker itself, the servers' last exports were compared by their lengths. They are now compared as sets.
+
 ## What is weak
 
 - **Availability under this much fire.** With a fault every 0.6 s among nine servers, 30 to 60% of all calls are
@@ -101,4 +123,4 @@ hunks in wrong places without complaint, so it now runs with no fuzz.
 - The disk's folder operations count as durable at once, and the proxy has no packets to lose.
 - Flipped bits always hit the same server, which is from then on excused from remembering. It must still be right.
 - A signing key is never lost in these runs.
-- A seed does not replay a run. There is no simulation with a virtual clock and network.
+- A seed does not replay a run. One of the [simulation](simulation.md) does.
