@@ -121,6 +121,9 @@ counts as a no. So a seed that fails for too few answers deserves to be read.
 With these two fixes alone put on `c7542e7`, both seeds pass. The faults of 1867 are the same, and its servers agree 5.2 s after
 the last, where it was 12.3 s. It still needs all four acts. The story of 2364 changes, so its pass shows less than its test does.
 
+No seed has failed since: 30,001 to 33,000 with the server of `1ca0415`, 33,001 to 35,500 at `ae9995c`, and 40,001 to 50,000 at
+`03d8cf7` (`simulate --seed 40001 --seeds 5000`, and the same from 45001). No seed has shown the two gaps that remain.
+
 ## Where the test itself was wrong
 
 The checker and its limits were never changed. The clients and the length of a run were, after failures:
