@@ -37,7 +37,6 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [stage-3.md](stage-3.md): becoming a resident in idle time; strict batches of signatures; hashing only on demand.
 - [join-under-attack.md](join-under-attack.md): the holes that two hostile readings found in the verified join, and their fixes.
 - [live-or-stapled.md](live-or-stapled.md): who asks the witnesses. Having the contact do it doubled the p99, and saved no work.
-- [join-under-attack.md](join-under-attack.md): three holes in the verified join, and their fixes.
 - [faults.md](faults.md): checking the promises while servers fail, and the five bugs that it found.
 - [interop.md](interop.md): joining through Synapse, who sends to it, and what it did that was a surprise.
 - [simulation.md](simulation.md): real servers on one thread, so that a seed replays a failure, and the bugs that it found.
