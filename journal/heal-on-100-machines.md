@@ -77,3 +77,6 @@ Nothing collapsed, and it showed three more things. None of them is mended yet.
   that burst. The network healed 6 to 9.5 s late, so those joins had nobody to turn to. A longer partition seems to heal later there.
 - **At 90 to 100 joins a second, the popular servers queue**, and the p90 is 1.2 s. Slow answers then look like doubt, and further
   templates add to the load. A witness that said "busy" or "not here" at once, instead of being silent, would tell the two apart.
+
+A second run had its notaries and its heal on time. Its p99 was 3.2 s, and its bursts from the second on were slow, so the mishaps
+are not the whole story. It kept no logs.

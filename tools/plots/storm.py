@@ -1,6 +1,6 @@
 """Plots the joins of storms: their distribution, and their times across the heal.
 
-    python3 tools/plots/storm.py OUT.png HEAL_SECONDS LABEL=joins.jsonl...
+    python3 tools/plots/storm.py OUT.png LABEL=HEAL_SECONDS=joins.jsonl...
 
 It needs matplotlib. `roomstate-lab storm --out DIR` writes the rows.
 """
@@ -11,10 +11,10 @@ import sys
 import matplotlib.pyplot as plt
 
 
-def main(out, heal_seconds, *runs):
+def main(out, *runs):
     figure, (spread, timeline) = plt.subplots(1, 2, figsize=(11, 4), layout="constrained")
     for run in runs:
-        label, path = run.split("=")
+        label, heal_seconds, path = run.split("=")
         with open(path) as lines:
             joins = [join for join in map(json.loads, lines) if join["in_reach"]]
         done = [join for join in joins if join["verified_ms"] is not None]
