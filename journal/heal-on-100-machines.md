@@ -46,7 +46,7 @@ The second run also had a smaller fix. A visit to a contact whose log we had las
 took the room's one lease, even when nothing was lacking. With 64 contacts that was most visits.
 In both runs the network itself healed late for a few machines, by up to 40 s, which is in the p99.
 
-The memory that we had been [hunting in the allocator](heal-memory.md) was largely these copies.
+The median memory fell by 117 MiB too. We think that was these copies, which we had been [hunting in the allocator](heal-memory.md), but took no profile.
 
 ## Disputes
 
@@ -69,8 +69,8 @@ a server that was silent is left alone for two minutes. A liar is convicted some
 All 3,000 newcomers then joined the 100 residents, in ten minutes, with bursts of 300 ([figures](../docs/performance.md#all-3000-newcomers)).
 Nothing collapsed, and it showed three more things. None of them is mended yet.
 
-- **A notary that is late costs minutes.** One side's notary came up 18 s after the start. Its newcomers had by then backed off to a
-  minute between tries, and spend every other try on the far side's notary. So we believe that many had no stapled key in the first
+- **A notary that is late costs minutes.** One side's notary came up 18 s after the start. By the code, its newcomers would by then have backed off to a
+  minute between tries, and they spend every other try on the far side's notary. So we believe that many had no stapled key in the first
   burst, and that each resident had to fetch each key before it could pass a join on. Gossip on that side fell 17 s behind, and the
   notary took 3 s to answer. Asking all notaries at once, and again when a join begins, is the thing to try.
 - **A side that is one witness short must wait for the heal.** The most popular server is in nearly every list, and it is killed in
