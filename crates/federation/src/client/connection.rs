@@ -21,7 +21,7 @@ const PING_AFTER: Duration = Duration::from_secs(3);
 const PING_TIMEOUT: Duration = Duration::from_secs(7);
 /// TLS begins a round trip after TCP does, which is when QUIC is done. So unless QUIC is this late,
 /// the peer is spared a second handshake, at any distance.
-const QUIC_HEAD_START: Duration = Duration::from_millis(50);
+const QUIC_HEAD_START: Duration = Duration::from_millis(150);
 /// Enough to fill 200 Mbit/s at a round trip of 230 ms, with several streams.
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;

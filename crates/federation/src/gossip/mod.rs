@@ -4,6 +4,7 @@
 //! topic; here the server decides link by link who may listen. Whom to dial, and when to dial
 //! again, is the caller's choice as well, since it knows who answers.
 
+mod corked;
 mod transport;
 
 use std::collections::HashMap;
@@ -30,6 +31,8 @@ use crate::{Client, MatrixError};
 
 /// The largest message: room for a batch of events, or for one of the largest size.
 pub const MAX_MESSAGE_BYTES: usize = 128 << 10;
+/// Telling the neighbours that we have a smaller one costs as much as getting it twice.
+const LARGE_MESSAGE_BYTES: usize = 8 << 10;
 const FRAMING_BYTES: usize = 1024;
 const MAX_INBOUND_LINKS: usize = 12;
 /// Messages that wait for one peer, and messages being validated. Gossip may forget: what is
@@ -158,6 +161,7 @@ fn behaviour() -> gossipsub::Behaviour {
         .message_id_fn(|message| MessageId::new(&Sha256::digest(&message.data)[..20]))
         .max_transmit_size(MAX_MESSAGE_BYTES + FRAMING_BYTES)
         .connection_handler_queue_len(MAX_QUEUED)
+        .idontwant_message_size_threshold(LARGE_MESSAGE_BYTES)
         .heartbeat_initial_delay(Duration::from_millis(100))
         .prune_backoff(Duration::from_secs(10))
         .build()

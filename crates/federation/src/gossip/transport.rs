@@ -19,8 +19,9 @@ use libp2p_core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade};
 use libp2p_core::{Multiaddr, PeerId, Transport};
 use sha2::{Digest, Sha256};
 use tokio::sync::mpsc;
-use tokio_util::compat::TokioAsyncReadCompatExt;
+use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
 
+use super::corked::Corked;
 use crate::Client;
 
 /// The value of the `Upgrade` header.
@@ -80,7 +81,7 @@ impl Transport for Upgrades {
         let request = self.client.get(&server, &self.path);
         let dialling = async move {
             let stream = request.upgrade(PROTOCOL).await.map_err(io::Error::other)?;
-            let muxer = yamux().upgrade_outbound(TokioIo::new(stream).compat(), PROTOCOL).await?;
+            let muxer = yamux().upgrade_outbound(wrap(stream), PROTOCOL).await?;
             Ok((peer_id(&server), StreamMuxerBox::new(muxer)))
         };
         Ok(dialling.boxed())
@@ -93,7 +94,7 @@ impl Transport for Upgrades {
         let Poll::Ready(Some((server, stream))) = self.accepted.poll_recv(context) else {
             return Poll::Pending;
         };
-        let muxer = yamux().upgrade_inbound(TokioIo::new(stream).compat(), PROTOCOL).into_inner();
+        let muxer = yamux().upgrade_inbound(wrap(stream), PROTOCOL).into_inner();
         Poll::Ready(TransportEvent::Incoming {
             listener_id: self.listener,
             upgrade: ready(muxer.map(|muxer| (peer_id(&server), StreamMuxerBox::new(muxer)))),
@@ -101,6 +102,10 @@ impl Transport for Upgrades {
             send_back_addr: address_of(&server),
         })
     }
+}
+
+fn wrap(stream: Upgraded) -> Compat<Corked<TokioIo<Upgraded>>> {
+    Corked::new(TokioIo::new(stream)).compat()
 }
 
 fn yamux() -> libp2p_yamux::Config {

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
+use std::sync::{Arc, OnceLock};
 
 use super::{KeyDocument, KeyName, Keyring};
 
@@ -24,9 +25,12 @@ struct Held {
     arrival: u64,
 }
 
+#[derive(Clone)]
 pub(super) struct Filed {
     pub name: String,
     pub document: KeyDocument,
+    /// With our signature as its notary. Every new resident of a room asks for the same keys.
+    pub countersigned: Arc<OnceLock<Option<KeyDocument>>>,
 }
 
 pub(super) enum Put {
@@ -124,7 +128,8 @@ impl Archive {
         self.retired.extend(retired.map(|listed| (server.to_owned(), listed.id.clone())));
         let held = self.by_server.entry(server.to_owned()).or_default();
         held.documents.retain(|filed| filed.name != name);
-        held.documents.push(Filed { name: name.to_owned(), document: document.clone() });
+        let (name, document) = (name.to_owned(), document.clone());
+        held.documents.push(Filed { name, document, countersigned: Arc::default() });
         held.arrival = self.arrivals;
         Put::Stored
     }

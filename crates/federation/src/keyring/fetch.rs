@@ -103,19 +103,28 @@ impl Keyring {
             tokio::spawn(async move { keyring.get_acquainted(&notary).await });
         }
         let mut pause = FIRST_PAUSE;
-        for notary in self.notaries().collect::<Vec<_>>().into_iter().cycle() {
-            self.ask(notary, QUERY_PATH, &own).await;
-            let lasting = now_ms() + STAPLE_LIFETIME.as_millis() as i64;
-            let fit = |d: &KeyDocument| d.key(&own[0].1).is_some() && d.valid_until_ms() > lasting;
-            pause = match self.notarised(self.own_name()).into_iter().find(fit) {
+        while self.notaries().next().is_some() {
+            // All at once: taking turns with one that is out of reach would leave us unstapled.
+            let mut asking: FuturesUnordered<_> =
+                self.notaries().map(|notary| self.ask(notary, QUERY_PATH, &own)).collect();
+            while asking.next().await.is_some() && self.lasting_staple().is_none() {}
+            drop(asking);
+            pause = match self.lasting_staple() {
                 Some(document) => {
                     self.0.client.staple(&document);
                     STAPLE_LIFETIME
                 }
-                None => (pause * 2).min(6 * LONGEST_PAUSE),
+                None => (pause * 2).min(LONGEST_PAUSE),
             };
             sleep(pause).await;
         }
+    }
+
+    fn lasting_staple(&self) -> Option<KeyDocument> {
+        let key_id = self.0.client.signing_key().key_id();
+        let lasting = now_ms() + STAPLE_LIFETIME.as_millis() as i64;
+        let documents = self.notarised(self.own_name());
+        documents.into_iter().find(|it| it.key(key_id).is_some() && it.valid_until_ms() > lasting)
     }
 
     /// Asks the server itself, or waits for the request that is already under way.

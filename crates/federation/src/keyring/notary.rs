@@ -13,6 +13,7 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use super::archive::Filed;
 use super::{KeyDocument, Keyring, RetiredKey};
 use crate::{MatrixError, now_ms, read_body};
 
@@ -81,15 +82,21 @@ impl Keyring {
         let _ = tokio::time::timeout(REFRESH_TIMEOUT, refreshing).await;
         let mut documents = Vec::new();
         for server in query.server_keys.keys() {
-            let mut held = self.documents(server, |_| true);
+            let mut held = self.countersigned(server);
             held.extend((server == self.own_name()).then(|| self.own_document()).flatten());
             // Newest last: a client that keeps one document for each key ID keeps the last.
             held.sort_by_key(KeyDocument::valid_until_ms);
-            let key = self.0.client.signing_key();
-            documents.extend(held.iter().filter_map(|document| document.countersigned(key)));
+            documents.extend(held);
             tokio::task::coop::consume_budget().await;
         }
         listing(documents)
+    }
+
+    fn countersigned(&self, server: &str) -> Vec<KeyDocument> {
+        let (key, held) = (self.0.client.signing_key(), self.0.archive.lock().of(server).to_vec());
+        let sign =
+            |it: &Filed| it.countersigned.get_or_init(|| it.document.countersigned(key)).clone();
+        held.iter().filter_map(sign).collect()
     }
 
     /// Asks the server again if what we hold does not meet the criteria. Other notaries are not

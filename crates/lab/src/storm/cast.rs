@@ -1,5 +1,6 @@
 //! Who the servers of a schedule are: their names, addresses, keys and users.
 
+use std::collections::HashMap;
 use std::net::IpAddr;
 
 use anyhow::{Context, Result};
@@ -19,14 +20,15 @@ pub struct Cast {
 }
 
 impl Cast {
-    /// `hosts` has one name for each machine, or one for all of them.
+    /// `hosts` has one name for each machine, or one for all of them. Machines may share a name.
     pub fn new(schedule: Schedule, hosts: &[String], first_port: u16) -> Result<Self> {
-        let mut next_ports = vec![usize::from(first_port); hosts.len()];
+        let mut next_ports = HashMap::new();
         let places = schedule.servers.iter().map(|server| {
-            let host = server.machine % hosts.len();
-            next_ports[host] += PORTS_PER_SERVER;
-            let end = u16::try_from(next_ports[host]).context("a host has too few ports")?;
-            Ok((hosts[host].clone(), end - PORTS_PER_SERVER as u16))
+            let host = &hosts[server.machine % hosts.len()];
+            let next_port = next_ports.entry(host).or_insert(usize::from(first_port));
+            *next_port += PORTS_PER_SERVER;
+            let end = u16::try_from(*next_port).context("a host has too few ports")?;
+            Ok((host.clone(), end - PORTS_PER_SERVER as u16))
         });
         Ok(Self { places: places.collect::<Result<_>>()?, schedule })
     }

@@ -115,11 +115,13 @@ impl Dispute {
             let in_record = evidence.record.is_some();
             lies.extend(below.into_iter().map(|event| Lie { event, evidence, in_record }));
         }
+        let Some(&oldest) = lies.iter().min_by_key(|lie| lie.event) else { return Ok(Move::Agree) };
         let history = &room.dag.history;
-        let vouched = Vouched::by(history, self.right.iter().map(|(event, _)| *event));
+        let vouched =
+            Vouched::by(history, self.right.iter().map(|(event, _)| *event), oldest.event);
         // A lie that is vouched for comes first, and the nearest of those. Else the oldest.
         let rank = |lie: &Lie| (vouched.distance(lie.event).unwrap_or(u32::MAX), lie.event);
-        let Some(lie) = lies.into_iter().min_by_key(rank) else { return Ok(Move::Agree) };
+        let lie = lies.into_iter().min_by_key(rank).unwrap_or(oldest);
         let questions = match vouched.distance(lie.event).map(|_| vouched.way_to(lie.event)) {
             None => vouched.questions(history, lie.event),
             Some(way) if way.len() <= MAX_TRAIL => return self.contradiction(room, lie, &way),

@@ -80,7 +80,7 @@ impl HistoryProver {
 }
 
 /// By event up to the newest of `events`, whether it is one of them or an ancestor of one.
-pub fn ancestors(history: &History, events: impl IntoIterator<Item = Event>) -> Vec<bool> {
+fn ancestors(history: &History, events: impl IntoIterator<Item = Event>) -> Vec<bool> {
     let mut marked = Vec::new();
     for event in events {
         marked.resize(marked.len().max(event.index() + 1), false);

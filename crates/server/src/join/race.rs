@@ -38,6 +38,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const GLANCE: Duration = Duration::from_millis(15);
 /// A witness that has been silent for this long may lack the parents.
 const DOUBT: Duration = Duration::from_millis(300);
+/// By now even the furthest contact has had its two round trips.
+const OVERDUE: Duration = Duration::from_millis(550);
 /// While a fresher join is in sight, a stale answer is held back until the join is this old.
 const WAIT_FOR_FRESHER: Duration = Duration::from_millis(800);
 /// It is held back this long in any case.
@@ -61,6 +63,7 @@ struct Race<'a> {
     /// Once there is a template, witnesses that are still being connected to are spared the question.
     has_template: CancellationToken,
     spared: BTreeSet<String>,
+    has_offer_from_contact: bool,
     leads: Vec<Lead>,
     turns: Vec<Turn>,
     /// By contact, its last failure and the pause before it is asked again.
@@ -91,6 +94,7 @@ pub(super) async fn run(
         asked: BTreeSet::new(),
         has_template: CancellationToken::new(),
         spared: BTreeSet::new(),
+        has_offer_from_contact: false,
         leads: Vec::new(),
         turns: Vec::new(),
         failures: BTreeMap::new(),
@@ -143,6 +147,7 @@ impl Race<'_> {
                 let is_contact = self.contacts.contains(&*by);
                 match offer {
                     Ok(offer) => {
+                        self.has_offer_from_contact |= is_contact;
                         let (offered_at, round_trip) = (Instant::now(), took / 2);
                         let lead = Lead { proposer: by, is_contact, offer, offered_at, round_trip };
                         self.leads.push(lead);
@@ -249,7 +254,8 @@ impl Race<'_> {
     }
 
     /// The sender never counts as a witness, and those that can vouch may be on another strand
-    /// than the contacts. Other residents then help, which the servers name with their templates.
+    /// than the contacts, or a contact may fall silent. Other residents then help, which the
+    /// servers name with their templates.
     /// Some contact must have done what it could.
     fn follow_referrals(&mut self) {
         if self.stale.is_some() {
@@ -262,11 +268,15 @@ impl Race<'_> {
         let is_idle = !self.turns.iter().any(Turn::is_under_way);
         let is_late = self.turns.first().is_some_and(|turn| turn.began.elapsed() > SHORTEST_TURN);
         let lacks_witnesses = (is_idle || is_late) && self.claims.iter().any(is_plausible);
+        let is_overdue = self.has_offer_from_contact && self.joiner.began.elapsed() > OVERDUE;
         for number in 0..self.turns.len() {
             let turn = &mut self.turns[number];
-            let lacks_sender = !turn.is_saved()
-                && turn.senders.values().any(|it| *it == Progress::Behind)
-                && turn.panel.as_ref().is_some_and(Panel::has_decided);
+            let has = |progress| turn.senders.values().any(|it| *it == progress);
+            let is_vouched = turn.panel.as_ref().is_some_and(Panel::has_decided);
+            // A later template is there because the first has failed, so it is not made to wait.
+            let is_elsewhere = has(Progress::Behind) && (is_vouched || number > 0);
+            let is_held_up = is_overdue && is_vouched && has(Progress::Sent);
+            let lacks_sender = !turn.is_saved() && (is_elsewhere || is_held_up);
             if !lacks_witnesses && !lacks_sender {
                 continue;
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use roomstate_event::EventId;
 use roomstate_federation::{Gossip, ServerName};
 use tokio::sync::{Notify, mpsc};
@@ -237,8 +237,15 @@ impl Rounds {
     }
 
     async fn begin_round(&self) {
-        if let Some(peer) = self.server.peers().ranked().choose(&mut rand::rng()) {
+        let peers = self.server.peers().ranked();
+        if let Some(peer) = peers.choose(&mut rand::rng()) {
             self.circle.introduce(&peer.name);
+        }
+        // One that has been silent since we started may be our only way across a partition.
+        let silent = peers.iter().filter(|peer| peer.configured && peer.is_failing());
+        if let Some(peer) = silent.choose(&mut rand::rng()) {
+            self.circle.introduce(&peer.name);
+            self.circle.contacts.lock().try_again(&peer.name);
         }
         // A neighbour that has left the room, or was banned, must stop hearing of it.
         let Some(gossip) = &self.circle.gossip else { return };

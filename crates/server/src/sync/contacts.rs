@@ -15,6 +15,8 @@ pub(super) const MAX_VISITS: usize = 8;
 const PARTNERS: usize = 4;
 /// One answering stranger in so many replaces a partner, which keeps the mesh well mixed.
 const ROTATION: u32 = 16;
+/// With a full list, each visit to a stranger takes a new connection. One round in so many has one.
+const STRANGERS_WHEN_FULL: u32 = 3;
 /// A partner that has no free gossip link after this many dials makes room for another.
 const MAX_DIALS: u32 = 3;
 const FAR: Duration = Duration::from_millis(60);
@@ -115,6 +117,13 @@ impl Contacts {
         self.0.values_mut().for_each(|contact| contact.urgent |= contact.is_partner());
     }
 
+    /// Has a contact visited as soon as its pause is over, unless it has answered since.
+    pub fn try_again(&mut self, name: &str) {
+        if let Some(contact) = self.0.get_mut(name) {
+            contact.urgent |= matches!(contact.outcome, None | Some(Outcome::Unreachable));
+        }
+    }
+
     /// Notes that a contact has shown itself alive, and perhaps ahead of us.
     pub fn heard_from(&mut self, name: &str, has_news: bool, now: Instant) {
         let Some(contact) = self.0.get_mut(name) else { return };
@@ -155,7 +164,8 @@ impl Contacts {
             let partners = self.0.iter().filter(|(_, it)| it.is_partner() && it.is_due(now));
             let next = partners.min_by_key(|(_, it)| it.visited_at).map(|(name, _)| name.clone());
             choose(self, next);
-            for _ in 0..PARTNERS.saturating_sub(self.partners().len()).max(1) {
+            let is_curious = self.has_room() || rand::random_ratio(1, STRANGERS_WHEN_FULL);
+            for _ in 0..PARTNERS.saturating_sub(self.partners().len()).max(is_curious.into()) {
                 choose(self, self.any(|it| !it.is_partner() && it.is_due(now)));
             }
             if rand::random_ratio(1, 4) {

@@ -53,7 +53,7 @@ pub(crate) struct Syncing {
     /// The same for backlogs, which whole histories must not crowd out.
     backlogs: Semaphore,
     readers: Mutex<readers::Readers>,
-    /// Threads that may check pulled events' signatures.
+    /// Threads that may unpack pulled events and check their signatures.
     checking: Arc<Semaphore>,
     /// Tells this run of the server from others.
     epoch: u32,

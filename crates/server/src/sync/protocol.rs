@@ -192,7 +192,9 @@ impl Remote<'_> {
         let request = request.bytes(pack_ids(ids.iter().copied())).lane(class(ids.len()).0);
         let bytes = request.timeout(timeout).send().await?.bytes().await?;
         let room = self.room.clone();
+        let turn = self.server.sync.checking.clone().acquire_owned().await;
         let unpacked = blocking(move || {
+            let _turn = turn;
             Ok(room.pace().run(|| chunk::unpack(&bytes, room.version(), room.room_id())))
         });
         let events = unpacked.await.map_err(ClientError::Refused)?;

@@ -31,6 +31,9 @@ const MAX_DOCUMENTS: usize = 32;
 const FULL_MESSAGE_BYTES: usize = (MAX_MESSAGE_BYTES - MAX_EVENT_BYTES) / 2;
 /// More events than this at once are an import, which peers had better pull.
 const MAX_BURST: usize = 200;
+/// Up to this many get a message each. All of a newcomer's contacts publish its join, and the
+/// mesh carries only one of those messages if they are the same.
+const MAX_SINGLY: usize = 8;
 /// At least this long between batches, so that a busy room sends large messages, not many.
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// How long an event waits for a parent that is still on its way through the mesh, and then
@@ -86,9 +89,11 @@ fn write_messages(
 ) -> Result<Vec<Vec<u8>>, JobError> {
     let mut positions: Vec<_> = ids.iter().filter_map(|id| room.position(id)).collect();
     positions.sort_unstable();
+    let per_message = if positions.len() <= MAX_SINGLY { 1 } else { usize::MAX };
     let (mut positions, mut messages) = (positions.into_iter().peekable(), Vec::new());
     while positions.peek().is_some() {
         let (mut documents, mut packer, mut bytes) = (Vec::new(), Packer::default(), 0);
+        let mut positions = positions.by_ref().take(per_message);
         while bytes + packer.size() < FULL_MESSAGE_BYTES
             && documents.len() < MAX_DOCUMENTS
             && let Some(position) = positions.next()
