@@ -22,6 +22,10 @@ use crate::{AppState, Peer, Priority, Server, Source, errors, sync};
 const PATH: &str = "/_roomstate/v1/copies";
 /// A peer is given twice its usual time and this much more, and then the next is asked as well.
 const HEDGE_MARGIN: Duration = Duration::from_millis(50);
+/// After so many refusals the next peer is asked only after a respite, if another is still at work.
+/// They have most likely all fallen behind, and asking each in turn would keep them there.
+const EAGER_TRIES: usize = 3;
+const RESPITE: Duration = Duration::from_millis(400);
 /// The most events that one request for copies may hold.
 pub(crate) const MAX_EVENTS: usize = 2048;
 const EVENTS_PER_PAGE: usize = 128;
@@ -75,9 +79,9 @@ impl Server {
         // Where there is another machine, a copy on this one is no answer to losing this one.
         let mut elsewhere_needed = peers.iter().any(|peer| peer.elsewhere);
         let (mut untried, mut asked) = (peers.iter(), FuturesUnordered::new());
-        let mut to_ask = copies_needed;
+        let (mut to_ask, mut refusals) = (copies_needed, 0);
         loop {
-            let mut patience = Duration::MAX;
+            let mut patience = if to_ask == 0 { RESPITE } else { Duration::MAX };
             let useful = |peer: &&Peer| peer.elsewhere || !elsewhere_needed || copies_needed > 1;
             for peer in untried.by_ref().filter(useful).take(to_ask) {
                 patience = patience.min(patience_with(peer));
@@ -93,7 +97,11 @@ impl Server {
                     }
                     1
                 }
-                Ok(Some(None)) | Err(_) => 1,
+                Ok(Some(None)) => {
+                    refusals += 1;
+                    usize::from(refusals < EAGER_TRIES || asked.is_empty())
+                }
+                Err(_) => 1,
             };
         }
     }

@@ -29,6 +29,7 @@ const NOTES_PER_GATHERING: usize = 32;
 const GATHERING_INTERVAL: Duration = Duration::from_secs(60);
 /// A note can be a little ahead of this server. It cannot make it store much else.
 const MAX_EVENTS_AHEAD: usize = 1024;
+const COUNTED_AT_ONCE: usize = 8192;
 const MAX_NOTE_BYTES: usize = 32 << 20;
 
 /// Who made a room's events. It is brought up to date when it is read.
@@ -58,14 +59,16 @@ impl LiveRoom {
 
     fn own_note(&mut self, key: &SigningKey) -> Result<OriginNote, MatrixError> {
         self.require_caught_up()?;
-        self.count_origins();
+        self.count_origins(self.len());
         let events = self.origins.own_positions.iter().map(|&at| self.id_at(at as usize)).collect();
         Ok(OriginNote::new(self.create_id(), events, key))
     }
 
-    fn count_origins(&mut self) {
+    /// Counts up to so many more events. Says whether that was all.
+    fn count_origins(&mut self, at_most: usize) -> bool {
         let mut origins = std::mem::take(&mut self.origins);
-        for position in origins.counted..self.len() {
+        let end = self.len().min(origins.counted + at_most);
+        for position in origins.counted..end {
             let server = server_of(self.sender_at(position)).unwrap_or_default();
             if server == self.context.settings.name {
                 origins.own_positions.push(position as u32);
@@ -75,7 +78,8 @@ impl LiveRoom {
                 origins.by_server.insert(server.into(), Origin { events: 1, events_when_asked: 0 });
             }
         }
-        self.origins = Origins { counted: self.len(), ..origins };
+        self.origins = Origins { counted: end, ..origins };
+        end == self.len()
     }
 
     /// The servers whose fresh notes would save the most, each with the longest note to take.
@@ -84,7 +88,7 @@ impl LiveRoom {
             return Vec::new();
         }
         self.origins.gathered_at = Some(Instant::now());
-        self.count_origins();
+        self.count_origins(self.len());
         let mut origins: Vec<_> = self.origins.by_server.iter_mut().collect();
         // A note is fetched whole, so a long one has to have grown by a share of its length.
         origins.retain(|(_, it)| {
@@ -96,6 +100,14 @@ impl LiveRoom {
             (server.clone(), origin.events + MAX_EVENTS_AHEAD)
         };
         origins.into_iter().take(NOTES_PER_GATHERING).map(ask).collect()
+    }
+}
+
+impl RoomHandle {
+    /// Gets ready for notes, a little at a time. The first count in a large room takes seconds.
+    pub(crate) async fn count_origins(&self) -> Result<(), MatrixError> {
+        while !self.run(Priority::Bulk, |room| Ok(room.count_origins(COUNTED_AT_ONCE))).await? {}
+        Ok(())
     }
 }
 
@@ -181,5 +193,8 @@ async fn serve_own_note(
 ) -> Result<Json<OriginNote>, MatrixError> {
     let key = server.signing_key().clone();
     let job = move |room: &mut LiveRoom| Ok(room.own_note(&key)?);
-    server.room(&room_id)?.run_for(&origin, Priority::Bulk, job).await.map(Json)
+    let room = server.room(&room_id)?;
+    room.run_for(&origin, Priority::Live, |_| Ok(())).await?;
+    room.count_origins().await?;
+    room.run_for(&origin, Priority::Bulk, job).await.map(Json)
 }

@@ -56,6 +56,7 @@ impl Server {
     ) -> Result<Body, MatrixError> {
         let place = self.history_streams.clone().try_acquire_owned();
         let place = place.map_err(|_| errors::overloaded("too many histories are being sent"))?;
+        room.count_origins().await?;
         let (keys, key) = (self.keys_snapshot(), self.signing_key().clone());
         let begin = {
             let keys = keys.clone();

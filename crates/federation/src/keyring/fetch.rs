@@ -9,13 +9,13 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use lru::LruCache;
 use roomstate_event::VerifyingKey;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
 use super::document::MAX_DOCUMENT_BYTES;
 use super::notary::{Criteria, MAX_QUERIED_SERVERS, Query, ServerKeys};
 use super::notary::{OWN_KEYS_PATH, QUERY_PATH, STORED_KEYS_PATH};
 use super::{KeyDocument, KeyName, Keyring};
-use crate::{Lane, now_ms};
+use crate::Lane;
 
 const MAX_FETCHES: usize = 512;
 /// One caller's share of those, so that a download leaves room for the keys of joining servers.
@@ -25,7 +25,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(250);
 /// Short, because a partition may heal at any moment.
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 const DIRECT_TIMEOUT: Duration = Duration::from_secs(5);
-const STAPLE_LIFETIME: Duration = Duration::from_secs(6 * 3600);
+/// All residents of a room want a new server's key at once, and they share a few notaries.
+const DIRECT_HEAD_START: Duration = Duration::from_secs(1);
 
 pub(super) struct Fetches {
     running: HashMap<String, Shared<BoxFuture<'static, ()>>>,
@@ -40,17 +41,21 @@ impl Default for Fetches {
 }
 
 impl Keyring {
-    /// Finds one key by asking its server and our notaries at the same time.
+    /// Finds one key by asking its server and, if that fails or is slow, our notaries.
     pub async fn obtain_one(&self, server: &str, key_id: &str) -> Option<VerifyingKey> {
         if let Some(key) = self.key(server, key_id) {
             return Some(key);
         }
-        let wanted = [(server.to_owned(), key_id.to_owned())];
-        let mut attempts = FuturesUnordered::new();
-        if self.0.fetches.lock().may_ask(server) {
-            attempts.extend(self.notaries().map(|n| self.ask(n, QUERY_PATH, &wanted).boxed()));
+        let may_ask = self.0.fetches.lock().may_ask(server);
+        let _ = timeout(DIRECT_HEAD_START, self.fetch_directly(server, key_id)).await;
+        if let Some(key) = self.key(server, key_id) {
+            return Some(key);
         }
-        attempts.push(self.fetch_directly(server, key_id).boxed());
+        let wanted = [(server.to_owned(), key_id.to_owned())];
+        let notaries = self.notaries().filter(|_| may_ask);
+        let mut attempts: FuturesUnordered<_> =
+            notaries.map(|notary| self.ask(notary, QUERY_PATH, &wanted).boxed()).collect();
+        attempts.extend(self.0.fetches.lock().running.get(server).cloned().map(FutureExt::boxed));
         while attempts.next().await.is_some() && self.key(server, key_id).is_none() {}
         self.key(server, key_id)
     }
@@ -91,40 +96,6 @@ impl Keyring {
         self.borrow(&wanted).await;
         self.drop_known(&mut wanted);
         wanted
-    }
-
-    /// Keeps a notary's signature on our own key, for the client to staple to its requests.
-    /// It runs for as long as it is polled, unless there are no notaries.
-    pub async fn keep_stapled(self) {
-        let own = [(self.own_name().to_owned(), self.0.client.signing_key().key_id().to_owned())];
-        // Others' stapled keys are of use only with the keys of whichever notary signed them.
-        for notary in self.notaries().filter(|notary| !self.keys().knows(notary)) {
-            let (keyring, notary) = (self.clone(), notary.to_owned());
-            tokio::spawn(async move { keyring.get_acquainted(&notary).await });
-        }
-        let mut pause = FIRST_PAUSE;
-        while self.notaries().next().is_some() {
-            // All at once: taking turns with one that is out of reach would leave us unstapled.
-            let mut asking: FuturesUnordered<_> =
-                self.notaries().map(|notary| self.ask(notary, QUERY_PATH, &own)).collect();
-            while asking.next().await.is_some() && self.lasting_staple().is_none() {}
-            drop(asking);
-            pause = match self.lasting_staple() {
-                Some(document) => {
-                    self.0.client.staple(&document);
-                    STAPLE_LIFETIME
-                }
-                None => (pause * 2).min(LONGEST_PAUSE),
-            };
-            sleep(pause).await;
-        }
-    }
-
-    fn lasting_staple(&self) -> Option<KeyDocument> {
-        let key_id = self.0.client.signing_key().key_id();
-        let lasting = now_ms() + STAPLE_LIFETIME.as_millis() as i64;
-        let documents = self.notarised(self.own_name());
-        documents.into_iter().find(|it| it.key(key_id).is_some() && it.valid_until_ms() > lasting)
     }
 
     /// Asks the server itself, or waits for the request that is already under way.
@@ -189,7 +160,10 @@ impl Keyring {
             let criteria = query.server_keys.entry(name.clone()).or_default();
             criteria.insert(key_id.clone(), Criteria::default());
         }
-        let request = self.0.client.post(server, path).json(&query);
+        // Our own key is asked for by joins, and by thousands of servers that start together.
+        let is_own = matches!(wanted, [(name, _)] if name == self.own_name());
+        let lane = if is_own { Lane::Join } else { Lane::Interactive };
+        let request = self.0.client.post(server, path).lane(lane).json(&query);
         let answer = async { request.send().await?.json::<ServerKeys>().await }.await;
         let answer = answer.inspect_err(|error| tracing::debug!(server, %error, "no keys")).ok()?;
         let documents = answer.server_keys.iter().filter_map(|raw| KeyDocument::parse(raw.get()));

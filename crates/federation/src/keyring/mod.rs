@@ -10,10 +10,12 @@ mod borrow;
 mod document;
 mod fetch;
 mod notary;
+mod staple;
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 
+use futures::FutureExt;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use roomstate_event::{Keys, VerifyingKey};
 use tokio::sync::watch;
@@ -22,6 +24,7 @@ use self::archive::{Archive, Filed, Put};
 pub use self::borrow::Lenders;
 pub use self::document::{KeyDocument, RetiredKey};
 use self::fetch::Fetches;
+use self::staple::Stapling;
 use crate::{Client, now_ms};
 
 const NOTARISED: &str = "notarised";
@@ -48,6 +51,7 @@ struct Inner {
     /// The document that we publish. Every newcomer asks its witnesses for theirs.
     own: Mutex<Option<KeyDocument>>,
     fetches: Mutex<Fetches>,
+    stapling: Stapling,
     save: SaveDocument,
     learnt: watch::Sender<()>,
 }
@@ -71,6 +75,7 @@ impl Keyring {
             archive: Mutex::default(),
             own: Mutex::default(),
             fetches: Mutex::default(),
+            stapling: Stapling::default(),
             save,
             learnt: watch::Sender::new(()),
         }))
@@ -134,12 +139,16 @@ impl Keyring {
         key_id: &str,
         stapled: &str,
     ) -> Option<VerifyingKey> {
-        if self.key(server, key_id).is_none()
+        let is_known = self.key(server, key_id).is_some();
+        // Only a notarised document can travel on with the sender's events.
+        if (!is_known || !self.0.notaries.is_empty() && self.notarised(server).is_empty())
             && let Some(document) = KeyDocument::parse(stapled)
             && document.server() == server
             && document.valid_until_ms() > now_ms()
         {
-            self.offer(&document).await;
+            // Checking it may take the notary's key, which is worth a wait only if we need to.
+            let offering = self.offer(&document);
+            let _ = if is_known { offering.now_or_never() } else { Some(offering.await) };
         }
         self.obtain_one(server, key_id).await?;
         self.current_key(server, key_id)

@@ -8,7 +8,7 @@ use roomstate_resolve::{Event, History};
 use crate::{Log, Room, RoomError};
 
 /// About how many bytes each piece has.
-const PIECE_BYTES: usize = 256 << 10;
+const PIECE_BYTES: usize = 64 << 10;
 const NO_ANCESTOR: u32 = u32::MAX;
 
 /// A certificate that is being written. Its room is free for other work between pieces.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use roomstate_certificate::Signed;
@@ -38,6 +38,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const GLANCE: Duration = Duration::from_millis(15);
 /// A witness that has been silent for this long may lack the parents.
 const DOUBT: Duration = Duration::from_millis(300);
+/// How long a join waits for a notary. It then goes without, and all residents must fetch our key.
+const STAPLING: Duration = Duration::from_millis(600);
 /// By now even the furthest contact has had its two round trips.
 const OVERDUE: Duration = Duration::from_millis(550);
 /// While a fresher join is in sight, a stale answer is held back until the join is this old.
@@ -75,6 +77,8 @@ struct Race<'a> {
     /// When to make do with that.
     cutoff: Instant,
     refused_at: Option<Instant>,
+    /// Ends once our key is stapled, or has been waited for long enough.
+    stapled: Shared<BoxFuture<'a, ()>>,
 }
 
 pub(super) async fn run(
@@ -102,7 +106,10 @@ pub(super) async fn run(
         stale: None,
         cutoff: joiner.began + WAIT_FOR_FRESHER,
         refused_at: None,
+        stapled: timeout(STAPLING, server.keyring().until_stapled()).map(drop).boxed().shared(),
     };
+    // The first look has the notaries asked.
+    race.stapled.clone().now_or_never();
     let witnesses = policy.iter().flat_map(|policy| policy.witnesses());
     for name in request.via.iter().chain(witnesses.clone()).filter(|it| *it != server.name()) {
         race.ask(name.clone(), Duration::ZERO);
@@ -305,7 +312,9 @@ impl Race<'_> {
         }
         self.turns[turn].senders.insert(sender.clone(), Progress::Sent);
         let (server, join) = (self.joiner.server, self.turns[turn].lead.offer.join.clone());
+        let stapled = self.stapled.clone();
         let sending = async move {
+            stapled.await;
             let welcome = attempt::send(server, &sender, &join).await;
             News::Welcomed { turn, by: sender, welcome }
         };
