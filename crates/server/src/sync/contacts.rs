@@ -15,8 +15,12 @@ pub(super) const MAX_VISITS: usize = 8;
 const PARTNERS: usize = 4;
 /// One answering stranger in so many replaces a partner, which keeps the mesh well mixed.
 const ROTATION: u32 = 16;
-/// With a full list, each visit to a stranger takes a new connection. One round in so many has one.
-const STRANGERS_WHEN_FULL: u32 = 3;
+/// Names come faster than they can be tried. Past this many they only replace each other, so that
+/// most contacts are ones that have answered, and can be named to newcomers.
+const MAX_UNASKED: usize = 16;
+/// Among many contacts, each visit to a stranger takes a new connection. Once most of them have been
+/// asked, only one round in so many has such a visit.
+const STRANGER_ROUNDS: u32 = 3;
 /// A partner that has no free gossip link after this many dials makes room for another.
 const MAX_DIALS: u32 = 3;
 const FAR: Duration = Duration::from_millis(60);
@@ -87,9 +91,14 @@ impl Contacts {
             let lost = self.0.iter().filter(|(_, it)| it.lost_at.is_some() && !it.visiting);
             let lost_longest = lost.clone().min_by_key(|(_, it)| it.lost_at);
             let spare = |it: &Contact| !it.is_partner() && !it.visiting && it.lost_at.is_none();
+            let are_many_unasked = self.unasked() >= MAX_UNASKED;
+            let unasked = || self.any(|it| spare(it) && are_many_unasked && it.outcome.is_none());
             let leaving = match lost_longest {
                 Some((name, _)) if lost.count() > MAX_LOST => Some(name.clone()),
-                _ => self.any(|it| spare(it) && it.is_failing()).or_else(|| self.any(spare)),
+                _ => {
+                    let failing = self.any(|it| spare(it) && it.is_failing());
+                    failing.or_else(unasked).or_else(|| self.any(spare))
+                }
             };
             leaving.map(|name| self.0.remove(&name));
         }
@@ -164,9 +173,13 @@ impl Contacts {
             let partners = self.0.iter().filter(|(_, it)| it.is_partner() && it.is_due(now));
             let next = partners.min_by_key(|(_, it)| it.visited_at).map(|(name, _)| name.clone());
             choose(self, next);
-            let is_curious = self.has_room() || rand::random_ratio(1, STRANGERS_WHEN_FULL);
+            let knows_enough = self.0.len() - self.unasked() >= MAX_CONTACTS - MAX_UNASKED;
+            let is_curious = !knows_enough || rand::random_ratio(1, STRANGER_ROUNDS);
             for _ in 0..PARTNERS.saturating_sub(self.partners().len()).max(is_curious.into()) {
-                choose(self, self.any(|it| !it.is_partner() && it.is_due(now)));
+                let unasked = self.any(|it| it.outcome.is_none() && it.is_due(now));
+                let stranger = || self.any(|it| !it.is_partner() && it.is_due(now));
+                let next = unasked.filter(|_| rand::random_ratio(3, 4)).or_else(stranger);
+                choose(self, next);
             }
             if rand::random_ratio(1, 4) {
                 choose(self, self.any(|it| it.lost_at.is_some() && it.is_due(now)));
@@ -302,6 +315,10 @@ impl Contacts {
         for contact in self.0.values_mut() {
             (contact.cursor, contact.outcome, contact.visiting) = (None, None, false);
         }
+    }
+
+    fn unasked(&self) -> usize {
+        self.0.values().filter(|it| it.outcome.is_none()).count()
     }
 
     fn any(&self, wanted: impl Fn(&Contact) -> bool) -> Option<String> {
@@ -443,6 +460,19 @@ mod tests {
         assert!(is_named_after(Ahead, true));
         assert!(is_named_after(Ahead, false));
         assert!(!is_named_after(Unhelpful, false));
+    }
+
+    #[test]
+    fn hearsay_does_not_crowd_out_the_contacts_that_have_answered() {
+        let (mut contacts, mut now) = (Contacts::default(), Instant::now());
+        for round in 0..200 {
+            now += Duration::from_secs(1);
+            (0..5).for_each(|number| contacts.add(&format!("{round}.{number}")));
+            for visit in contacts.due(now, MAX_VISITS, true, false) {
+                contacts.visited(visit, READY, false, now);
+            }
+        }
+        assert!(contacts.answering(MAX_CONTACTS).len() >= MAX_CONTACTS - MAX_UNASKED);
     }
 
     #[test]

@@ -226,7 +226,7 @@ fn upload_priority(room: &RoomHandle, items: usize, first_position: usize) -> Pr
 
 fn admit_reader(server: &Server, name: &str) -> Result<(), MatrixError> {
     let admitted = server.peers().is_configured(name)
-        || server.sync.readers.lock().admit(name, Instant::now());
+        || server.sync.readers.lock().admit(name, server.witnessing.is_in_demand(), Instant::now());
     if admitted { Ok(()) } else { Err(overloaded("enough servers are reading history from here")) }
 }
 

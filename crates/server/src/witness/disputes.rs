@@ -1,7 +1,6 @@
 //! Disputes between servers, and the fraud proofs that come of them.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::extract::{Path, State};
@@ -20,8 +19,8 @@ pub(super) const MAX_AT_ONCE: usize = 4;
 pub(super) const LOCKS: usize = 32;
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 const LARGE_ROOM_EVENTS: usize = 100_000;
-/// A witness is calm if it has had no more than this many questions in this time.
-const CALM: (u64, Duration) = (3, Duration::from_millis(400));
+/// A witness is calm unless it has had this many questions in this time.
+const UNREST: (usize, Duration) = (4, Duration::from_millis(400));
 const LONGEST_UNREST: Duration = Duration::from_secs(15);
 /// In a large room, a server that has not answered is not disputed with again for this long.
 const SILENT_FOR: Duration = Duration::from_secs(120);
@@ -196,15 +195,13 @@ impl Server {
         }
     }
 
-    /// A round sweeps over the whole history, which in a large room holds up joins for a tenth of
+    /// A round about an old lie, and the proof of any, hold up a large room's joins for a tenth of
     /// a second or more. Nobody waits for a dispute, so it keeps out of bursts and heals.
     async fn until_calm(self: &Arc<Self>, room: &RoomHandle) {
         let calming = async {
             while is_large(room) {
-                let asked = self.witnessing.asked.load(Ordering::Relaxed);
-                sleep(CALM.1).await;
-                let asked = self.witnessing.asked.load(Ordering::Relaxed) - asked;
-                if asked <= CALM.0 && !self.circle(room).is_transferring() {
+                sleep(UNREST.1).await;
+                if !self.witnessing.has_had(UNREST) && !self.circle(room).is_transferring() {
                     break;
                 }
             }

@@ -6,7 +6,6 @@ pub mod protocol;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use axum::Router;
@@ -39,6 +38,8 @@ const ANCIENT: usize = 200_000;
 const REST_AFTER_ANCIENT: Duration = Duration::from_secs(20);
 /// Of how many of the newest events a witness counts those that the asked events lack.
 pub(crate) const FRESHNESS_WINDOW: usize = 1024;
+/// A witness that has had this many questions in this time is a popular one, in a storm.
+const DEMAND: (usize, Duration) = (48, Duration::from_secs(120));
 const SIGNED_KEPT: usize = 16;
 
 /// What a server needs to act as a witness.
@@ -46,8 +47,8 @@ pub(crate) struct Witnessing {
     questions: Semaphore,
     ancient: Arc<Semaphore>,
     disputes: Arc<Semaphore>,
-    /// How many questions there have been.
-    asked: AtomicU64,
+    /// When the last few questions came, the newest first.
+    asked: Mutex<VecDeque<Instant>>,
     /// Held while a server is disputed with, by the hash of its name. Each has the last that was silent.
     accusations: [tokio::sync::Mutex<Option<(String, Instant)>>; disputes::LOCKS],
     /// The statements that were signed last.
@@ -74,10 +75,26 @@ impl Witnessing {
             ancient: Arc::new(Semaphore::new(1)),
             disputes: Arc::new(Semaphore::new(disputes::MAX_AT_ONCE)),
             signed: Mutex::default(),
-            asked: AtomicU64::new(0),
+            asked: Mutex::default(),
             accusations: Default::default(),
             convictions,
         }
+    }
+
+    /// Whether many newcomers rely on this server, so that it had better keep its core for them.
+    pub fn is_in_demand(&self) -> bool {
+        self.has_had(DEMAND)
+    }
+
+    /// Whether so many questions have come within this time.
+    fn has_had(&self, (questions, span): (usize, Duration)) -> bool {
+        self.asked.lock().get(questions - 1).is_some_and(|at| at.elapsed() < span)
+    }
+
+    fn note_question(&self) {
+        let mut asked = self.asked.lock();
+        asked.push_front(Instant::now());
+        asked.truncate(DEMAND.0);
     }
 }
 
@@ -101,7 +118,7 @@ async fn serve_statement(
         .questions
         .try_acquire()
         .map_err(|_| errors::overloaded("too many questions are waiting"))?;
-    server.witnessing.asked.fetch_add(1, Ordering::Relaxed);
+    server.witnessing.note_question();
     let body = read_body(body, MAX_QUESTION_BYTES).await?;
     let question: Question = serde_json::from_slice(&body).map_err(MatrixError::bad_json)?;
     let room = server.room(&room_id)?;
