@@ -13,7 +13,7 @@ use roomstate_lab::loopback::copy_folder;
 use roomstate_server::{LiveRoom, Priority, keep_note};
 use roomstate_store::Database;
 
-const SHELVES: [&str; 15] = [
+const SHELVES: [&str; 14] = [
     "assumptions",
     "trails",
     "create",
@@ -27,7 +27,6 @@ const SHELVES: [&str; 15] = [
     "marks",
     "peers",
     "parked",
-    "chunks",
     "joins",
 ];
 
@@ -78,7 +77,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 
 fn blobs_of(stock: &Federation, server: usize) -> Vec<Blob> {
     let data = stock.data(server);
-    let entries = ["", "rooms", "joins"].into_iter().flat_map(|it| fs::read_dir(data.join(it)));
+    let entries = ["", "rooms"].into_iter().flat_map(|it| fs::read_dir(data.join(it)));
     let mut paths: Vec<_> = entries.flatten().map(|entry| entry.unwrap().path()).collect();
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "db"));
     paths.sort();

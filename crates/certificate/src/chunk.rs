@@ -118,8 +118,18 @@ pub fn write(proof: &Proof, contents: Contents) -> Vec<u8> {
 /// The bytes fit behind any proof: references count backwards, and no event cites a trie node.
 pub fn pack(events: Vec<Pdu>) -> Arc<[u8]> {
     let mut out = Encoder::after(Vec::new());
+    out.expect_events(events.len());
     out.list(events, |out, pdu| out.event(&pdu.retain_signatures(|_, _| false)));
     out.out.into()
+}
+
+/// The events that [`pack`] was given, which had these IDs. Nothing is checked, so this is only for
+/// bytes that have never left memory.
+pub fn unpack_own(packed: &[u8], room: &RoomRef, ids: &[EventId]) -> Result<Vec<Pdu>, DecodeError> {
+    let mut input = Decoder::new(packed);
+    require(input.input.count(ids.len())? == ids.len(), "there are more IDs than events")?;
+    input.expect_events(ids.len());
+    ids.iter().map(|id| input.own_event(room, *id)).collect()
 }
 
 /// The events of exactly the entries in `range`, of the state with this hash. Some may be
@@ -130,31 +140,14 @@ pub fn check(
     state_hash: Hash,
     range: Range,
 ) -> Result<Vec<Pdu>, Invalid> {
-    require(chunk.len() <= MAX_BYTES, "the chunk is too large")?;
-    let input = &mut Decoder::of_kind(chunk, Kind::Chunk)?;
-    let proof = Proof(input.list(range.depth, Decoder::hash)?);
-    let (mut events, mut leaves) = (Vec::new(), Vec::new());
-    if input.flag()? {
-        let (path, id) = (Path(input.hash()?.0), input.id()?);
-        require(!range.contains(&path), "an entry comes without its event")?;
-        leaves.push((path, state_leaf(&path, &id)));
-    } else {
-        events = input.list(MAX_ENTRIES, |input| input.event(room))?;
-    }
-    input.input.finish()?;
-    for pdu in &events {
-        let path = state_path(
-            pdu.event_type(),
-            pdu.state_key().ok_or(DecodeError("an entry is no state event"))?,
-        );
-        require(range.contains(&path), "an entry is outside the range")?;
-        require(pdu.signatures().len() == 0, "an entry has a signature")?;
-        room.check_copy(pdu)?;
-        leaves.push((path, state_leaf(&path, &pdu.id())));
-    }
-    require(proof.0.len() == range.depth || leaves.len() <= 1, "the proof stops above the range")?;
-    proof.check(state_hash, &range.path, &leaves)?;
-    Ok(events)
+    let mut events = Vec::new();
+    read(chunk, room, state_hash, range, |event| events.push(event)).map(|()| events)
+}
+
+/// Checks a chunk as [`check`] does, but only counts its entries.
+pub fn count(chunk: &[u8], room: &RoomRef, state_hash: Hash, range: Range) -> Result<u64, Invalid> {
+    let mut entries = 0;
+    read(chunk, room, state_hash, range, |_| entries += 1).map(|()| entries)
 }
 
 /// The event of one entry of the state with this hash, or `None` if the state has no such entry.
@@ -166,4 +159,39 @@ pub fn check_entry(
     state_key: &str,
 ) -> Result<Option<Pdu>, Invalid> {
     Ok(check(proof, room, state_hash, Range::entry(event_type, state_key))?.pop())
+}
+
+/// What `take` is given is not proven until this has returned.
+fn read(
+    chunk: &[u8],
+    room: &RoomRef,
+    state_hash: Hash,
+    range: Range,
+    mut take: impl FnMut(Pdu),
+) -> Result<(), Invalid> {
+    require(chunk.len() <= MAX_BYTES, "the chunk is too large")?;
+    let input = &mut Decoder::of_kind(chunk, Kind::Chunk)?;
+    let proof = Proof(input.list(range.depth, Decoder::hash)?);
+    let mut leaves = Vec::new();
+    if input.flag()? {
+        let (path, id) = (Path(input.hash()?.0), input.id()?);
+        require(!range.contains(&path), "an entry comes without its event")?;
+        leaves.push((path, state_leaf(&path, &id)));
+    } else {
+        let count = input.input.count(MAX_ENTRIES)?;
+        input.expect_events(count.min(USUAL_ENTRIES as usize));
+        for _ in 0..count {
+            let pdu = input.event(room)?;
+            let state_key = pdu.state_key().ok_or(DecodeError("an entry is no state event"))?;
+            let path = state_path(pdu.event_type(), state_key);
+            require(range.contains(&path), "an entry is outside the range")?;
+            require(pdu.signatures().len() == 0, "an entry has a signature")?;
+            room.check_copy(&pdu)?;
+            leaves.push((path, state_leaf(&path, &pdu.id())));
+            take(pdu);
+        }
+    }
+    input.input.finish()?;
+    require(proof.0.len() == range.depth || leaves.len() <= 1, "the proof stops above the range")?;
+    Ok(proof.check(state_hash, &range.path, &leaves)?)
 }

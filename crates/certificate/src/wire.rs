@@ -1,6 +1,8 @@
 //! What all the formats share: their first bytes, and a table that lets each hash appear once.
 
-use hashbrown::HashMap;
+use std::hash::BuildHasher;
+
+use hashbrown::{DefaultHashBuilder, HashTable};
 use roomstate_event::codec::{DecodeError, Reader, Write};
 use roomstate_event::{EventId, MAX_AUTH_EVENTS, MAX_PREV_EVENTS, Pdu};
 use roomstate_resolve::{Link, RULE_SET, Record, Roots};
@@ -13,6 +15,8 @@ use crate::{Invalid, RoomRef};
 const MAGIC: [u8; 4] = *b"RSC\x01";
 /// Room version 10 allows 255 characters of any width.
 const MAX_NAME_BYTES: usize = 4 * 255;
+/// About how many new ones an event brings that is far from the others: its own, and those it cites.
+const HASHES_PER_EVENT: usize = 4;
 
 /// What some bytes are. It is their sixth, after the magic and the rule set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,20 +79,37 @@ pub(crate) struct Encoder {
 pub(crate) struct Decoder<'a> {
     pub input: Reader<'a>,
     table: Table,
-    hashes: Vec<[u8; 32]>,
 }
 
-struct Table(HashMap<[u8; 32], usize>);
+type Ids = smallvec::SmallVec<[EventId; 4]>;
+
+#[derive(Default)]
+struct Table {
+    hashes: Vec<[u8; 32]>,
+    /// Of each hash in `hashes`.
+    places: HashTable<usize>,
+    hasher: DefaultHashBuilder,
+}
 
 impl Table {
     fn new() -> Self {
-        Self([(Hash::EMPTY.0, 0)].into())
+        let mut table = Self::default();
+        table.enter(&Hash::EMPTY.0);
+        table
+    }
+
+    fn reserve(&mut self, more: usize) {
+        self.hashes.reserve(more);
+        self.places.reserve(more, |&place| self.hasher.hash_one(self.hashes[place]));
     }
 
     /// Returns how far back the hash was, if it was there already.
     fn enter(&mut self, hash: &[u8; 32]) -> Option<usize> {
-        let len = self.0.len();
-        let place = *self.0.entry(*hash).or_insert(len);
+        let Self { hashes, places, hasher } = self;
+        let (len, rehash) = (hashes.len(), |&place: &usize| hasher.hash_one(hashes[place]));
+        let entry = places.entry(hasher.hash_one(hash), |&place| hashes[place] == *hash, rehash);
+        let place = *entry.or_insert(len).get();
+        hashes.extend((place == len).then_some(hash));
         (place < len).then(|| len - place)
     }
 
@@ -109,6 +130,11 @@ impl Encoder {
 
     pub fn hash(&mut self, hash: &[u8; 32]) {
         self.table.put(&mut self.out, hash);
+    }
+
+    /// Makes room for the hashes of so many events.
+    pub fn expect_events(&mut self, count: usize) {
+        self.table.reserve(count * HASHES_PER_EVENT);
     }
 
     /// Enters a hash that the reader works out by itself.
@@ -156,7 +182,7 @@ impl Encoder {
 
 impl<'a> Decoder<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { input: Reader::new(bytes), table: Table::new(), hashes: vec![Hash::EMPTY.0] }
+        Self { input: Reader::new(bytes), table: Table::new() }
     }
 
     /// Starts after the prefix, which must be that of `kind`.
@@ -168,9 +194,9 @@ impl<'a> Decoder<'a> {
     pub fn hash(&mut self) -> Result<Hash, DecodeError> {
         let back = usize::try_from(self.input.varint()?).unwrap_or(usize::MAX);
         if back > 0 {
-            let place = self.hashes.len().checked_sub(back);
+            let place = self.table.hashes.len().checked_sub(back);
             return place
-                .map(|place| Hash(self.hashes[place]))
+                .map(|place| Hash(self.table.hashes[place]))
                 .ok_or(DecodeError("a reference leads before the table"));
         }
         let hash = self.input.array()?;
@@ -180,9 +206,12 @@ impl<'a> Decoder<'a> {
 
     /// Enters a hash into the table. Returns whether it is new.
     pub fn implied(&mut self, hash: &[u8; 32]) -> bool {
-        let is_new = self.table.enter(hash).is_none();
-        self.hashes.extend(is_new.then_some(hash));
-        is_new
+        self.table.enter(hash).is_none()
+    }
+
+    /// Makes room for the hashes of so many events.
+    pub fn expect_events(&mut self, count: usize) {
+        self.table.reserve(count * HASHES_PER_EVENT);
     }
 
     /// At most `max` items. Room is made only for those that have been read.
@@ -223,9 +252,29 @@ impl<'a> Decoder<'a> {
     }
 
     pub fn event(&mut self, room: &RoomRef) -> Result<Pdu, DecodeError> {
-        let prev: smallvec::SmallVec<[_; 2]> = self.list(MAX_PREV_EVENTS, Self::id)?;
-        let auth: smallvec::SmallVec<[_; 4]> = self.list(MAX_AUTH_EVENTS, Self::id)?;
-        let pdu = Pdu::unpack_body(&mut self.input, room.version, &room.room_id, &prev, &auth)?;
+        self.event_by(|body, prev, auth| {
+            Pdu::unpack_body(body, room.version, &room.room_id, prev, auth)
+        })
+    }
+
+    /// An event that we have packed ourselves, and whose ID we know.
+    pub fn own_event(&mut self, room: &RoomRef, id: EventId) -> Result<Pdu, DecodeError> {
+        self.event_by(|body, prev, auth| {
+            Pdu::unpack_stored(body, room.version, &room.room_id, prev, auth, id)
+        })
+    }
+
+    fn event_by(
+        &mut self,
+        unpack: impl FnOnce(&mut Reader, &[EventId], &[EventId]) -> Result<Pdu, DecodeError>,
+    ) -> Result<Pdu, DecodeError> {
+        let (mut prev, mut auth) = (Ids::new(), Ids::new());
+        for (ids, max) in [(&mut prev, MAX_PREV_EVENTS), (&mut auth, MAX_AUTH_EVENTS)] {
+            for _ in 0..self.input.count(max)? {
+                ids.push(self.id()?);
+            }
+        }
+        let pdu = unpack(&mut self.input, &prev, &auth)?;
         self.implied(pdu.id().as_bytes());
         Ok(pdu)
     }

@@ -59,14 +59,58 @@ fn digit_value(character: u8) -> Option<u8> {
 /// The length of a SHA-256 hash in unpadded base64.
 pub(crate) const HASH_CHARS: usize = 43;
 
-pub(crate) fn encode_hash(alphabet: &GeneralPurpose, hash: &[u8; 32]) -> [u8; HASH_CHARS] {
-    let mut text = [0; HASH_CHARS];
-    alphabet.encode_slice(hash, &mut text).expect("32 bytes take 43 characters");
-    text
+/// For each value of twelve bits, its two characters.
+pub(crate) struct Pairs([[u8; 2]; 4096]);
+
+pub(crate) static STANDARD_PAIRS: Pairs = Pairs::ending_in(*b"+/");
+pub(crate) static URL_SAFE_PAIRS: Pairs = Pairs::ending_in(*b"-_");
+
+impl Pairs {
+    const fn ending_in(last: [u8; 2]) -> Self {
+        let mut alphabet = *b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789..";
+        [alphabet[62], alphabet[63]] = last;
+        let (mut pairs, mut bits) = ([[0; 2]; 4096], 0);
+        while bits < pairs.len() {
+            pairs[bits] = [alphabet[bits / 64], alphabet[bits % 64]];
+            bits += 1;
+        }
+        Self(pairs)
+    }
+
+    /// Hashing an event spells out five hashes or so, which the general encoder is slow at.
+    #[inline]
+    pub fn encode_hash(&self, hash: &[u8; 32]) -> [u8; HASH_CHARS] {
+        let mut text = [0; HASH_CHARS];
+        let pair = |bits: u64| self.0[bits as usize % 4096];
+        for (group, characters) in text.as_chunks_mut::<8>().0.iter_mut().enumerate() {
+            let bits = u64::from_be_bytes(std::array::from_fn(|at| hash[6 * group + at]));
+            characters.copy_from_slice([52, 40, 28, 16].map(|by| pair(bits >> by)).as_flattened());
+        }
+        let bits = u64::from(u16::from_be_bytes([hash[30], hash[31]]));
+        [text[40], text[41]] = pair(bits >> 4);
+        text[42] = pair(bits << 8)[0];
+        text
+    }
 }
 
-/// Accepts only what [`encode_hash`] writes.
+/// Accepts only what [`Pairs::encode_hash`] writes.
 pub(crate) fn decode_hash(alphabet: &GeneralPurpose, text: &str) -> Option<[u8; 32]> {
     let mut hash = [0; 32];
     (alphabet.decode_slice(text, &mut hash) == Ok(32)).then_some(hash)
+}
+
+#[cfg(test)]
+mod tests {
+    use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+    use sha2::{Digest, Sha256};
+
+    use super::*;
+
+    #[test]
+    fn hashes_are_spelled_as_the_general_encoder_spells_them() {
+        for hash in (0..=255).map(|seed: u8| Sha256::digest([seed]).into()) {
+            assert_eq!(STANDARD_PAIRS.encode_hash(&hash), STANDARD_NO_PAD.encode(hash).as_bytes());
+            assert_eq!(URL_SAFE_PAIRS.encode_hash(&hash), URL_SAFE_NO_PAD.encode(hash).as_bytes());
+        }
+    }
 }

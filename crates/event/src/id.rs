@@ -7,7 +7,7 @@ use std::str::FromStr;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 
 use crate::EventError;
-use crate::base64::{HASH_CHARS, decode_hash, encode_hash};
+use crate::base64::{HASH_CHARS, URL_SAFE_PAIRS, decode_hash};
 
 /// An event's reference hash, written as `$` and unpadded URL-safe base64.
 ///
@@ -38,7 +38,7 @@ impl EventId {
 
     /// The text after the `$`.
     pub(crate) fn base64(&self) -> [u8; HASH_CHARS] {
-        encode_hash(&URL_SAFE_NO_PAD, &self.0)
+        URL_SAFE_PAIRS.encode_hash(&self.0)
     }
 
     /// The character that stands for this bit of the hash, among others.

@@ -16,7 +16,7 @@ use crate::commitments::Commitments;
 use crate::entry::{self, Entry};
 use crate::log::Log;
 use crate::places::Places;
-use crate::proving::PackedSubtrees;
+use crate::proving::PackedRanges;
 use crate::recent::Recent;
 use crate::servers::Servers;
 use crate::waiting::Waiting;
@@ -43,7 +43,7 @@ pub(crate) struct Dag {
     pub waiting: Waiting,
     pub ancient: Ancient,
     pub servers: Servers,
-    pub packed: PackedSubtrees,
+    pub packed: PackedRanges,
     pub recent: Recent,
 }
 
@@ -186,7 +186,7 @@ impl<L: Log> Room<L> {
 
     fn keep_better_copy(&mut self, event: Event, pdu: &Pdu) -> Result<(), RoomError> {
         if pdu.is_whole() && self.dag.redacted.remove(&event) {
-            self.dag.packed = PackedSubtrees::default();
+            self.dag.packed = PackedRanges::default();
             let entry = self.read_entry(event)?;
             entry::write_resolved(&mut self.buffer, &entry, pdu);
             self.dag.places.set(event, self.log.append(&self.buffer)?);
@@ -227,7 +227,7 @@ impl Dag {
             waiting: Waiting::default(),
             ancient: Ancient::default(),
             servers: Servers::default(),
-            packed: PackedSubtrees::default(),
+            packed: PackedRanges::default(),
             recent: Recent::default(),
         }
     }

@@ -4,7 +4,7 @@
 //! signing.key      unless the settings put it elsewhere
 //! server.db        the list of rooms, keys, peers, parked events
 //! rooms/HASH.db    one room's events and whatever was signed about them
-//! joins/HASH.db    the state at a join, until the room has been recomputed
+//! joins/HASH       the state at a join, until the room has been recomputed
 //! backup-keys.json from a backup: the keys that were known when it ended
 //! rebuilding       there from when a loss is noticed, or a backup unpacked, until every peer has been heard
 //! damaged/         files that failed a checksum, kept for the operator to look at or delete
@@ -55,7 +55,7 @@ impl Folder {
     }
 
     pub fn state_file(&self, room_id: &str) -> PathBuf {
-        self.0.join("joins").join(self.room_file(room_id).file_name().unwrap_or_default())
+        self.0.join("joins").join(self.room_file(room_id).file_stem().unwrap_or_default())
     }
 
     pub fn room_files(&self) -> io::Result<Vec<PathBuf>> {

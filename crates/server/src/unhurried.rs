@@ -3,15 +3,51 @@
 //! Becoming a resident of a large room keeps a core busy for minutes. It must not slow down the
 //! joins of other rooms, or of other servers on the same machine.
 
+use std::sync::mpsc;
+
+use roomstate_federation::MatrixError;
+use tokio::sync::oneshot;
+
+use crate::errors;
+
 /// How work competes for a core. Only Linux tells these apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Pace {
     /// On equal terms.
     Full,
-    /// With a tenth of a busy core.
+    /// With a quarter of a busy core.
     Polite,
     /// With what nobody else wants. Any other thread that wakes has the core at once.
     Idle,
+}
+
+/// One thread that does pieces of work in turn. A thread for each would have many times the share.
+pub(crate) struct PacedThread(Option<mpsc::Sender<Box<dyn FnOnce() + Send>>>);
+
+impl PacedThread {
+    /// The thread ends when this is dropped.
+    pub fn start(pace: Pace) -> std::io::Result<Self> {
+        if crate::blocking::threads_are_simulated() {
+            return Ok(Self(None));
+        }
+        let (sender, pieces) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
+        std::thread::Builder::new().spawn(move || {
+            pace.lower_this_thread();
+            pieces.into_iter().for_each(|work| work());
+        })?;
+        Ok(Self(Some(sender)))
+    }
+
+    /// Runs `work` after what came before it.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, MatrixError> + Send + 'static,
+    ) -> Result<T, MatrixError> {
+        let Some(pieces) = &self.0 else { return errors::blocking(work).await };
+        let (answer, answered) = oneshot::channel();
+        let _ = pieces.send(Box::new(move || drop(answer.send(work()))));
+        answered.await.map_err(MatrixError::internal)?
+    }
 }
 
 impl Pace {
@@ -23,7 +59,6 @@ impl Pace {
         // A thread cannot get its priority back, so this one is not borrowed from a pool.
         std::thread::scope(|scope| {
             let thread = scope.spawn(|| {
-                #[cfg(target_os = "linux")]
                 self.lower_this_thread();
                 work()
             });
@@ -31,11 +66,15 @@ impl Pace {
         })
     }
 
+    #[cfg(not(target_os = "linux"))]
+    fn lower_this_thread(self) {}
+
     /// Where that is not allowed, the work is only less considerate.
     #[cfg(target_os = "linux")]
     fn lower_this_thread(self) {
         use thread_priority::{NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
-        let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 10);
+        let nice = if self == Self::Idle { 10 } else { 5 };
+        let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), nice);
         if self == Self::Idle {
             let _ = thread_priority::set_thread_priority_and_policy(
                 thread_priority::thread_native_id(),

@@ -9,7 +9,7 @@ mod strings;
 
 pub use read::{elements, get, integer, members};
 pub use strings::string;
-pub(crate) use strings::write_string;
+pub(crate) use strings::{after_plain_string, write_string};
 
 use canonical::{Numbers, rewrite};
 

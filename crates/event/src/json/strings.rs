@@ -25,6 +25,12 @@ pub(crate) fn write_string(text: &str, out: &mut Vec<u8>) {
     }
 }
 
+/// What follows the closing quote, if `text` is the inside of a string that has no escapes.
+#[inline]
+pub(crate) fn after_plain_string(text: &str) -> Option<&str> {
+    text[plain_len(text.as_bytes())..].strip_prefix('"')
+}
+
 /// Where a string ends.
 pub(super) struct StringEnd {
     /// Just past the closing quote.

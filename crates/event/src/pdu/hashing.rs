@@ -5,6 +5,8 @@
 //! | whole                     | `hashes`, `signatures` | the content hash       |
 //! | redacted                  | `signatures`           | the ID; what is signed |
 
+use std::ops::Range;
+
 use ::base64::engine::general_purpose::STANDARD_NO_PAD;
 use sha2::{Digest, Sha256};
 
@@ -18,6 +20,7 @@ const USUAL_HASHES: (&str, &str) = (r#"{"sha256":""#, r#""}"#);
 /// An event's canonical JSON without `hashes` and `signatures`, and the places where those go.
 struct Outline {
     json: Vec<u8>,
+    content: Range<usize>,
     hashes_at: usize,
     signatures_at: usize,
 }
@@ -63,16 +66,22 @@ impl Pdu {
     pub(super) fn identify(&mut self) -> bool {
         let stripped = self.strip();
         let mut outline = self.outline(None);
-        // With nothing to strip, both hashes start with the same bytes, a good third of the event.
-        let mut id = Sha256::new_with_prefix(&outline.json[..outline.hashes_at]);
-        let content_hash = id.clone().chain_update(&outline.json[outline.hashes_at..]).finalize();
+        // Both hashes start with the same bytes, a good third of the event, unless extra fields go.
+        let shared = match &stripped {
+            None => outline.hashes_at,
+            Some(it) if it.extra.len() == self.str(self.extra).len() => outline.content.start,
+            Some(_) => 0,
+        };
+        let mut id = Sha256::new_with_prefix(&outline.json[..shared]);
+        let content_hash = id.clone().chain_update(&outline.json[shared..]).finalize();
         self.compare_content_hash(content_hash.into());
 
-        let mut hashed_len = outline.hashes_at;
-        if stripped.is_some() {
-            (outline, id, hashed_len) = (self.outline(stripped.as_ref()), Sha256::new(), 0);
+        match &stripped {
+            None => {}
+            Some(stripped) if shared > 0 => outline.shorten_content(&stripped.content),
+            Some(stripped) => outline = self.outline(Some(stripped)),
         }
-        id.update(&self.with_hashes(outline)[hashed_len..]);
+        id.update(&self.with_hashes(outline)[shared..]);
         self.set_id(EventId::from_bytes(id.finalize().into()));
         self.whole || stripped.is_none()
     }
@@ -105,7 +114,7 @@ impl Pdu {
             }
         };
         let (before, after) = USUAL_HASHES;
-        let hash = base64::encode_hash(&STANDARD_NO_PAD, &hash);
+        let hash = base64::STANDARD_PAIRS.encode_hash(&hash);
         insert(&mut json, hashes_at, &[KEY, before.as_bytes(), &hash, after.as_bytes(), b","]);
         json
     }
@@ -113,7 +122,7 @@ impl Pdu {
     /// The outline of this copy, or of what is left of it after redaction.
     fn outline(&self, stripped: Option<&Stripped>) -> Outline {
         let (content, extra) = match stripped {
-            Some(stripped) => (stripped.content.as_str(), stripped.extra.as_str()),
+            Some(stripped) => (&*stripped.content, stripped.extra.as_str()),
             None => (self.content(), self.str(self.extra)),
         };
         let mut out = Vec::with_capacity(self.text.len() + 47 * self.edges.len() + 256);
@@ -121,6 +130,7 @@ impl Pdu {
         let mut object = ObjectWriter { out, extra: json::members(extra).peekable() };
         object.member("auth_events", |out| write_ids(self.auth_events(), out));
         object.member("content", |out| out.extend_from_slice(content.as_bytes()));
+        let content_end = object.out.len() - 1;
         object.member("depth", |out| write_integer(self.depth, out));
         let hashes_at = object.place_of("hashes");
         object.member("origin_server_ts", |out| write_integer(self.origin_server_ts, out));
@@ -134,7 +144,19 @@ impl Pdu {
             object.member("state_key", |out| write_string(state_key, out));
         }
         object.member("type", |out| write_string(self.event_type(), out));
-        Outline { json: object.finish(), hashes_at, signatures_at }
+        let content = content_end - content.len()..content_end;
+        Outline { json: object.finish(), content, hashes_at, signatures_at }
+    }
+}
+
+impl Outline {
+    fn shorten_content(&mut self, content: &str) {
+        let end = self.content.start + content.len();
+        self.json[self.content.start..end].copy_from_slice(content.as_bytes());
+        let removed = self.json.drain(end..self.content.end).len();
+        self.content.end = end;
+        self.hashes_at -= removed;
+        self.signatures_at -= removed;
     }
 }
 
@@ -208,7 +230,7 @@ fn write_integer(integer: impl itoa::Integer, out: &mut Vec<u8>) {
     out.extend_from_slice(itoa::Buffer::new().format(integer).as_bytes());
 }
 
-#[inline]
+#[inline(always)]
 fn insert(json: &mut Vec<u8>, mut at: usize, pieces: &[&[u8]]) {
     let (end, len) = (json.len(), pieces.iter().map(|piece| piece.len()).sum::<usize>());
     json.resize(end + len, 0);

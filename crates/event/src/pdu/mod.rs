@@ -30,6 +30,13 @@ const POWER_LEVELS: &str = "m.room.power_levels";
 const REDACTION: &str = "m.room.redaction";
 const THIRD_PARTY_INVITE: &str = "m.room.third_party_invite";
 
+const BARE_MEMBERSHIPS: [&str; 4] = [
+    r#"{"membership":"join"}"#,
+    r#"{"membership":"leave"}"#,
+    r#"{"membership":"ban"}"#,
+    r#"{"membership":"invite"}"#,
+];
+
 /// One immutable copy of an event, well-formed and within the limits, with its ID computed.
 ///
 /// Copies of one event share the ID. They differ in their signatures, and in being whole or
@@ -191,15 +198,23 @@ impl Pdu {
         if self.event_type() != MEMBER {
             return None;
         }
-        self.bare_membership().or_else(|| json::get(self.content(), "membership"))
+        match self.usual_membership() {
+            Some(redacted) => Some(&redacted[r#"{"membership":"#.len()..redacted.len() - 1]),
+            None => json::get(self.content(), "membership"),
+        }
     }
 
-    /// The `membership`, as JSON, if the content is one of the usual few that hold nothing else.
-    /// Most of a history is like that once redacted, and needs no further look at its content.
-    fn bare_membership(&self) -> Option<&str> {
-        let membership = self.content().strip_prefix(r#"{"membership":"#)?.strip_suffix('}')?;
-        matches!(membership, r#""join""# | r#""leave""# | r#""ban""# | r#""invite""#)
-            .then_some(membership)
+    /// What redaction leaves of a member event's content, if that is canonical and holds only a
+    /// usual `membership` and a profile. Most of a history is so, and needs no further look.
+    fn usual_membership(&self) -> Option<&'static str> {
+        let mut rest = self.content().strip_prefix('{')?;
+        if let Some(url) = rest.strip_prefix(r#""avatar_url":""#) {
+            rest = json::after_plain_string(url)?.strip_prefix(',')?;
+        }
+        if let Some(name) = rest.strip_prefix(r#""displayname":""#) {
+            rest = json::after_plain_string(name)?.strip_prefix(',')?;
+        }
+        BARE_MEMBERSHIPS.into_iter().find(|bare| bare[1..] == *rest)
     }
 
     /// Whether this is a create event that takes its room ID from its own ID.

@@ -292,7 +292,7 @@ impl Pdu {
                 && extra.starts_with("{\"")
                 && json::members(extra).all(|(key, _)| is_extra(&key))
         };
-        (self.bare_membership().is_some() || is_canonical(self.content(), json::MAX_NESTING - 1))
+        (self.usual_membership().is_some() || is_canonical(self.content(), json::MAX_NESTING - 1))
             && (extra.is_empty() || is_extra_object())
             && (hashes.is_empty() || is_canonical(hashes, 1))
     }

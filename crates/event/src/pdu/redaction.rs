@@ -9,7 +9,7 @@ use crate::json;
 
 /// What redaction leaves of the parts of an event that it touches.
 pub(super) struct Stripped {
-    pub content: String,
+    pub content: Cow<'static, str>,
     pub extra: String,
 }
 
@@ -42,17 +42,19 @@ impl Pdu {
     pub(super) fn strip(&self) -> Option<Stripped> {
         let (content, extra) = (self.redacted_content(), self.redacted_extra());
         // Redaction only removes, so the same length means the same text.
-        let untouched =
-            content.len() == self.content().len() && extra.len() == self.str(self.extra).len();
-        (!untouched).then(|| Stripped { content: content.into_owned(), extra })
+        let untouched = content.as_ref().is_none_or(|kept| kept.len() == self.content().len())
+            && extra.len() == self.str(self.extra).len();
+        let content = || content.unwrap_or_else(|| self.content().to_owned().into());
+        (!untouched).then(|| Stripped { content: content(), extra })
     }
 
-    fn redacted_content(&self) -> Cow<'_, str> {
+    /// `None` if all of it is kept, whatever it holds.
+    fn redacted_content(&self) -> Option<Cow<'static, str>> {
         let updated = self.version.updated_redaction();
         let event_type = self.event_type();
-        match event_type {
-            CREATE if updated => return self.content().into(),
-            MEMBER if self.bare_membership().is_some() => return self.content().into(),
+        match (event_type, self.usual_membership()) {
+            (CREATE, _) if updated => return None,
+            (MEMBER, Some(bare)) => return Some(bare.into()),
             _ => {}
         }
         let kept = json::members(self.content()).filter_map(|(key, value)| {
@@ -72,7 +74,7 @@ impl Pdu {
             };
             is_kept.then_some((key, Cow::Borrowed(value)))
         });
-        json::object(kept).into()
+        Some(json::object(kept).into())
     }
 
     fn redacted_extra(&self) -> String {

@@ -131,7 +131,7 @@ impl Pdu {
 
     /// `Some` for a join that names an authoriser, with that user's server if it has one.
     pub(super) fn authorising_server(&self) -> Option<Option<Cow<'_, str>>> {
-        if self.event_type() != MEMBER || self.bare_membership().is_some() {
+        if self.event_type() != MEMBER || self.usual_membership().is_some() {
             return None;
         }
         let user = json::get(self.content(), "join_authorised_via_users_server")?;

@@ -9,6 +9,7 @@ mod plan;
 mod suspects;
 
 pub use dispute::{Dispute, Move};
+use hashbrown::HashMap;
 pub use history::HistoryProver;
 use roomstate_certificate::chunk::{self, Contents, Range};
 use roomstate_certificate::steps::{self, Anchor};
@@ -19,7 +20,8 @@ use roomstate_resolve::{Event, Record, Roots, StateId};
 use roomstate_trie::{Node, Nodes, leaves, subtree};
 
 use self::oracle::Oracle;
-pub(crate) use self::packed::PackedSubtrees;
+use self::packed::Packed;
+pub(crate) use self::packed::PackedRanges;
 use crate::commitments::Trie;
 use crate::{Log, Room, RoomError};
 
@@ -109,14 +111,15 @@ impl<L: Log> Room<L> {
             return Ok(Some(chunk::write(&proof, outsider)));
         }
         let hash = trie.hash(node);
-        let packed = match dag.packed.get(&hash) {
-            Some(packed) => packed,
-            None => {
+        let packed = match dag.packed.get(&range) {
+            Some(packed) if packed.hash == hash => packed.bytes,
+            earlier => {
                 let Ok(found) = leaves(&mut trie, node, proof.0.len(), chunk::MAX_ENTRIES + 1);
-                let Some(events) = self.read_chunk(found)? else { return Ok(None) };
-                let packed = chunk::pack(events);
-                self.dag.packed.insert(hash, packed.clone());
-                packed
+                let Some(events) = self.read_chunk(&found, earlier)? else { return Ok(None) };
+                let bytes = chunk::pack(events);
+                let packed = Packed { hash, leaves: found.into(), bytes: bytes.clone() };
+                self.dag.packed.insert(range, packed);
+                bytes
             }
         };
         Ok(Some(chunk::write(&proof, Contents::Events(packed)))
@@ -134,14 +137,27 @@ impl<L: Log> Room<L> {
         Ok(proof.ok_or(DecodeError("one event does not fit in a chunk"))?)
     }
 
-    /// The events of some leaves, unless they are sure to be too much for one chunk.
-    fn read_chunk(&mut self, leaves: Vec<u32>) -> Result<Option<Vec<Pdu>>, RoomError> {
+    /// The events of some leaves, unless they are sure to be too much for one chunk. Only those
+    /// that were not packed `earlier` are read from the log.
+    fn read_chunk(
+        &mut self,
+        leaves: &[u32],
+        earlier: Option<Packed>,
+    ) -> Result<Option<Vec<Pdu>>, RoomError> {
         if leaves.len() > chunk::MAX_ENTRIES {
             return Ok(None);
         }
+        let (mut at_hand, mut places) = (Vec::new(), HashMap::new());
+        if let Some(Packed { leaves, bytes, .. }) = earlier {
+            let ids = Vec::from_iter(leaves.iter().map(|&leaf| self.id_at(leaf as usize)));
+            at_hand
+                .extend(chunk::unpack_own(&bytes, &self.room_ref(), &ids)?.into_iter().map(Some));
+            places.extend(leaves.iter().copied().zip(0..));
+        }
         let (mut events, mut content_bytes) = (Vec::with_capacity(leaves.len()), 0);
         for leaf in leaves {
-            let pdu = self.event_at(leaf as usize)?;
+            let kept = places.get(leaf).and_then(|&place: &usize| at_hand[place].take());
+            let pdu = kept.map_or_else(|| self.event_at(*leaf as usize), Ok)?;
             content_bytes += pdu.content().len();
             events.push(pdu);
             if content_bytes > chunk::MAX_BYTES {

@@ -16,6 +16,7 @@ pub mod protocol;
 mod race;
 pub(crate) mod resident;
 mod settle;
+mod state_file;
 mod status;
 mod trail;
 mod turns;
@@ -35,9 +36,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::follow::Followed;
+pub(crate) use self::state_file::StateFile;
 pub use self::status::{JoinRequest, JoinStatus, Stage};
 pub(crate) use self::trail::Trail;
-pub(crate) use self::whole_state::StateFile;
 use crate::overview::JoinOverview;
 use crate::{Records, Server, errors, folder};
 
@@ -357,7 +358,7 @@ impl Join {
         tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
         *self.state.lock() = None;
         let path = server.folder().state_file(&self.room_id);
-        errors::blocking(move || folder::remove_database(&path).map_err(errors::unavailable)).await
+        errors::blocking(move || folder::remove_if_there(&path).map_err(errors::unavailable)).await
     }
 
     /// Only liars have the chunks of a false state. If stage 3 waited for all of stage 2, they

@@ -2,29 +2,23 @@
 //!
 //! Each chunk is checked alone against the verified hash, so a bad one costs only its source.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::io;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
+use roomstate_certificate::Hash;
 use roomstate_certificate::chunk::{self, Range};
-use roomstate_certificate::{Finding, Hash};
-use roomstate_event::Pdu;
 use roomstate_federation::{ClientError, Lane, MatrixError, escape};
-use roomstate_store::{Database, is_damage};
 use tokio::time::{Instant, sleep};
 
-use super::{Join, Verified, attempt};
+use super::{Join, StateFile, Verified, attempt};
 use crate::sync::room_path;
-use crate::unhurried::Pace;
-use crate::{Server, errors, folder};
+use crate::unhurried::{Pace, PacedThread};
+use crate::{Server, errors};
 
-/// Chunks by their range. Each is checked again whenever it is read.
-const SHELF: &str = "chunks";
 const SOURCES_AT_ONCE: usize = 8;
 /// Requests in flight to each source, to keep a long line full.
 const REQUESTS_PER_SOURCE: usize = 4;
@@ -34,13 +28,7 @@ const PAUSE: Duration = Duration::from_millis(500);
 /// If it still lacks the join after this long, the sender kept it to itself, and we hand it over.
 const WITHHELD: Duration = Duration::from_secs(3);
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
-
-/// The checked chunks of one state, in a file of their own.
-pub struct StateFile {
-    database: Mutex<Database>,
-    finding: Finding,
-    ranges: Mutex<BTreeSet<Range>>,
-}
+const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Why a source gave no chunk.
 enum Miss {
@@ -54,6 +42,7 @@ struct Download<'a> {
     server: &'a Arc<Server>,
     verified: &'a Verified,
     file: Arc<StateFile>,
+    checker: PacedThread,
     began: Instant,
 }
 
@@ -64,10 +53,24 @@ pub(super) async fn fetch(
     verified: &Verified,
 ) -> Result<Arc<StateFile>, MatrixError> {
     let (path, finding) = (server.folder().state_file(&join.room_id), verified.finding.clone());
-    let (file, mut wanted, mut fetched) =
-        errors::blocking(move || StateFile::open(&path, finding).map_err(errors::unavailable))
-            .await?;
-    let download = Download { server, verified, file: Arc::new(file), began: Instant::now() };
+    let checker = PacedThread::start(Pace::Polite).map_err(errors::unavailable)?;
+    let open = move || StateFile::open(&path, finding).map_err(errors::unavailable);
+    let (file, fetched) = checker.run(open).await?;
+    let download =
+        Download { server, verified, file: Arc::new(file), checker, began: Instant::now() };
+    tokio::select! {
+        done = complete(&download, join, fetched) => done,
+        failed = download.keep_syncing() => failed,
+    }?;
+    download.sync().await.map(|()| download.file)
+}
+
+async fn complete(
+    download: &Download<'_>,
+    join: &Join,
+    mut fetched: u64,
+) -> Result<(), MatrixError> {
+    let (Download { server, verified, .. }, mut wanted) = (download, download.file.lacking());
     // One slot is one request in flight. Spare slots wait their turn behind those that work.
     let all_slots =
         || verified.residents.iter().flat_map(|name| [name.as_str(); REQUESTS_PER_SOURCE]);
@@ -106,12 +109,10 @@ pub(super) async fn fetch(
         if reported.elapsed() > REPORT_INTERVAL {
             reported = Instant::now();
             join.update(|saved| saved.status.entries_fetched = fetched);
-            download.commit().await?;
         }
     }
-    download.commit().await?;
     join.update(|saved| saved.status.entries_fetched = fetched);
-    Ok(download.file.clone())
+    Ok(())
 }
 
 /// The range that is nearest to the hash of `source`'s name. So all newcomers ask it for the same
@@ -138,7 +139,7 @@ impl<'a> Download<'a> {
             Ok(bytes) => {
                 let file = self.file.clone();
                 let add = move || file.add(range, &bytes).map_err(errors::unavailable);
-                errors::blocking(move || Pace::Polite.run(add)).await
+                self.checker.run(add).await.map(|entries| entries.ok_or(Miss::Useless))
             }
             Err(ClientError::Refused(error)) => {
                 Ok(Err(self.consider_refusal(source, &error).await))
@@ -163,90 +164,16 @@ impl<'a> Download<'a> {
         Miss::NotNow
     }
 
-    async fn commit(&self) -> Result<(), MatrixError> {
+    /// So that little is left to wait for at the end.
+    async fn keep_syncing(&self) -> Result<(), MatrixError> {
+        loop {
+            sleep(SYNC_INTERVAL).await;
+            self.sync().await?;
+        }
+    }
+
+    async fn sync(&self) -> Result<(), MatrixError> {
         let file = self.file.clone();
-        errors::blocking(move || file.database.lock().commit().map_err(errors::unavailable)).await
-    }
-}
-
-impl StateFile {
-    /// The chunk that holds `range`, or else the first one after it, with its own range.
-    pub fn chunk_from(&self, range: Range) -> io::Result<Option<(Range, Vec<Pdu>)>> {
-        let found = {
-            let ranges = self.ranges.lock();
-            let holding =
-                ranges.range(..=range).next_back().filter(|held| held.contains(range.path()));
-            holding.or_else(|| ranges.range(range..).next()).copied()
-        };
-        let Some(found) = found else { return Ok(None) };
-        let bytes =
-            self.database.lock().get(SHELF, found.to_string().as_bytes())?.unwrap_or_default();
-        Ok(Some((found, self.check(found, &bytes).map_err(io::Error::other)?)))
-    }
-
-    /// The range of the chunk that follows the one of `range`.
-    pub fn range_after(&self, range: Range) -> Option<Range> {
-        self.ranges.lock().range(range..).find(|other| **other != range).copied()
-    }
-
-    /// The file, the ranges that it still lacks, and how many entries it has.
-    fn open(path: &std::path::Path, finding: Finding) -> io::Result<(Self, VecDeque<Range>, u64)> {
-        std::fs::create_dir_all(path.parent().unwrap_or(path))?;
-        let open = || {
-            Database::open(path).and_then(|mut database| database.check_blobs().map(|()| database))
-        };
-        let database = match open() {
-            Err(error) if is_damage(&error) => {
-                folder::remove_database(path).and_then(|()| open())?
-            }
-            other => other?,
-        };
-        let (file, mut entries) =
-            (Self { database: Mutex::new(database), finding, ranges: Mutex::default() }, 0);
-        file.database.lock().each(SHELF, |name, bytes| {
-            let range = str::from_utf8(name).ok().and_then(|name| name.parse().ok());
-            if let Some((range, Ok(events))) = range.map(|range| (range, file.check(range, bytes)))
-            {
-                file.ranges.lock().insert(range);
-                entries += events.len() as u64;
-            }
-        })?;
-        let lacking = file.lacking();
-        Ok((file, lacking, entries))
-    }
-
-    fn lacking(&self) -> VecDeque<Range> {
-        let (held, mut lacking) = (self.ranges.lock(), VecDeque::new());
-        let mut pending = Range::cover(self.finding.entries);
-        while let Some(range) = pending.pop() {
-            match held.range(range..).next().filter(|held| range.contains(held.path())) {
-                None => lacking.push_front(range),
-                Some(held) if *held == range => {}
-                Some(_) => pending.extend(range.halves().into_iter().flatten()),
-            }
-        }
-        lacking
-    }
-
-    fn add(&self, range: Range, bytes: &[u8]) -> io::Result<Result<u64, Miss>> {
-        let Ok(events) = self.check(range, bytes) else { return Ok(Err(Miss::Useless)) };
-        self.database.lock().put(SHELF, range.to_string().as_bytes(), bytes)?;
-        self.ranges.lock().insert(range);
-        Ok(Ok(events.len() as u64))
-    }
-
-    fn check(
-        &self,
-        range: Range,
-        bytes: &[u8],
-    ) -> Result<Vec<Pdu>, roomstate_certificate::Invalid> {
-        let events = chunk::check(bytes, &self.finding.room, self.finding.state_hash, range)?;
-        match events.iter().find(|event| event.needs_whole() && !event.is_whole()) {
-            Some(event) => Err(roomstate_certificate::Invalid::Event(
-                event.id(),
-                roomstate_room::HistoryError::NeedsWhole,
-            )),
-            None => Ok(events),
-        }
+        errors::blocking(move || file.sync().map_err(errors::unavailable)).await
     }
 }

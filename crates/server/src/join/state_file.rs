@@ -1,0 +1,124 @@
+//! The checked chunks of one state, in a file of their own.
+//!
+//! ```text
+//! file   = record*
+//! record = length[4] range  length[4] chunk        the range as text, lengths little-endian
+//! ```
+//!
+//! A chunk is checked against the state's hash whenever it is read, so the file needs no checksums
+//! and no journal. It ends before the first record that fails, and the rest is fetched again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::Path;
+
+use parking_lot::Mutex;
+use roomstate_certificate::Finding;
+use roomstate_certificate::chunk::{self, Range};
+use roomstate_event::Pdu;
+use roomstate_store::sync_folder_of;
+
+/// The state at a join, or as much of it as has come.
+pub struct StateFile {
+    finding: Finding,
+    file: Mutex<File>,
+    /// Where the record of each range begins.
+    places: Mutex<BTreeMap<Range, u64>>,
+}
+
+impl StateFile {
+    /// The chunk that holds `range`, or else the first one after it, with its own range.
+    pub fn chunk_from(&self, range: Range) -> io::Result<Option<(Range, Vec<Pdu>)>> {
+        let found = {
+            let places = self.places.lock();
+            let holding = places.range(..=range).next_back();
+            let holding = holding.filter(|(held, _)| held.contains(range.path()));
+            holding.or_else(|| places.range(range..).next()).map(|(held, place)| (*held, *place))
+        };
+        let Some((found, place)) = found else { return Ok(None) };
+        let record = {
+            let mut file = self.file.lock();
+            file.seek(SeekFrom::Start(place))?;
+            read_record(&mut file)?
+        };
+        let bytes = record.map(|(_, bytes)| bytes).unwrap_or_default();
+        let events = chunk::check(&bytes, &self.finding.room, self.finding.state_hash, found);
+        Ok(Some((found, events.map_err(io::Error::other)?)))
+    }
+
+    /// The range of the chunk that follows the one of `range`.
+    pub fn range_after(&self, range: Range) -> Option<Range> {
+        self.places.lock().range(range..).map(|(held, _)| *held).find(|held| *held != range)
+    }
+
+    /// The file, and how many entries it has.
+    pub(super) fn open(path: &Path, finding: Finding) -> io::Result<(Self, u64)> {
+        std::fs::create_dir_all(path.parent().unwrap_or(path))?;
+        let mut file = File::options().read(true).append(true).create(true).open(path)?;
+        sync_folder_of(path)?;
+        let (mut places, mut end, mut entries) = (BTreeMap::new(), 0, 0);
+        while let Some((range, bytes)) = read_record(&mut file)?
+            && let Ok(count) = chunk::count(&bytes, &finding.room, finding.state_hash, range)
+        {
+            if places.insert(range, end).is_none() {
+                entries += count;
+            }
+            end = file.stream_position()?;
+        }
+        file.set_len(end)?;
+        Ok((Self { finding, file: Mutex::new(file), places: Mutex::new(places) }, entries))
+    }
+
+    /// The ranges that are still to come.
+    pub(super) fn lacking(&self) -> VecDeque<Range> {
+        let (places, mut lacking) = (self.places.lock(), VecDeque::new());
+        let mut pending = Range::cover(self.finding.entries);
+        while let Some(range) = pending.pop() {
+            match places.range(range..).next().filter(|(held, _)| range.contains(held.path())) {
+                None => lacking.push_front(range),
+                Some((held, _)) if *held == range => {}
+                Some(_) => pending.extend(range.halves().into_iter().flatten()),
+            }
+        }
+        lacking
+    }
+
+    /// Checks a chunk and keeps it. Returns how many entries it has, or `None` if it is bad.
+    pub(super) fn add(&self, range: Range, bytes: &[u8]) -> io::Result<Option<u64>> {
+        let checked = chunk::count(bytes, &self.finding.room, self.finding.state_hash, range);
+        let Ok(entries) = checked else { return Ok(None) };
+        let name = range.to_string();
+        let length = |part: &[u8]| (part.len() as u32).to_le_bytes();
+        let mut file = self.file.lock();
+        let place = file.seek(SeekFrom::End(0))?;
+        file.write_all(&[&length(name.as_bytes()), name.as_bytes(), &length(bytes)].concat())?;
+        file.write_all(bytes)?;
+        self.places.lock().insert(range, place);
+        Ok(Some(entries))
+    }
+
+    /// Makes what has been added durable. More can be added meanwhile.
+    pub(super) fn sync(&self) -> io::Result<()> {
+        let file = self.file.lock().try_clone()?;
+        file.sync_data()
+    }
+}
+
+/// `None` at the end of the file, or at what is no record.
+fn read_record(file: &mut File) -> io::Result<Option<(Range, Vec<u8>)>> {
+    let range = read_part(file)?.and_then(|name| String::from_utf8(name).ok()?.parse().ok());
+    Ok(range.zip(read_part(file)?))
+}
+
+fn read_part(file: &mut File) -> io::Result<Option<Vec<u8>>> {
+    let mut length = [0; 4];
+    let part = file.read_exact(&mut length).and_then(|()| {
+        let mut part = vec![0; chunk::MAX_BYTES.min(u32::from_le_bytes(length) as usize)];
+        file.read_exact(&mut part).map(|()| part)
+    });
+    match part {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+        other => other.map(Some),
+    }
+}
