@@ -67,12 +67,12 @@ impl<'a, L: Log> Scribe<'a, L> {
 
     fn checks(&mut self, event: Event) -> Vec<Check> {
         let history = self.room.history();
-        let (gist, auth) = (history.gist_at(event).clone(), history.auth_of(event).to_vec());
+        let (gist, auth) = (history.gist_at(event), history.auth_of(event).to_vec());
         let before = history.snapshot(history.before(event));
         let Ok(mut checks) = trace_verdict(history, &gist, &auth, before);
         // The first check is given all that the event cites, and so looks nothing up.
         checks[0].reads.extend(auth.iter().filter_map(|&cited| {
-            let key = history.gist_at(cited).key()?;
+            let key = history.key_at(cited)?;
             Some(resolve::Read { key, entry: Some(cited), in_auth_events: true })
         }));
         self.named.extend(auth);
@@ -207,11 +207,11 @@ impl<'a, L: Log> Scribe<'a, L> {
         let history = &*self.room.history();
         // The create event is the room's first.
         let mut state = |key| match key {
-            Key::CREATE => Some(history.gist_at(Event::from_index(0)).clone()),
-            _ => read.entry.map(|levels| history.gist_at(levels).clone()),
+            Key::CREATE => Some(history.gist_at(Event::from_index(0))),
+            _ => read.entry.map(|levels| history.gist_at(levels)),
         };
         let sender_power = (read.key == Key::POWER_LEVELS)
-            .then(|| sender_power(history.version(), history.gist_at(event), &mut state));
+            .then(|| sender_power(history.version(), &history.gist_at(event), &mut state));
         let (event_type, state_key) = self.spell(read.key);
         let from = if read.in_auth_events { Source::AuthEvents } else { Source::State };
         let event_id = read.entry.map(|entry| self.name(entry));
@@ -233,8 +233,7 @@ impl<'a, L: Log> Scribe<'a, L> {
         for event in self.named {
             let (pdu, history) = (room.event_at(event.index())?, room.history());
             let replaced = history.replaced(event);
-            let levels =
-                replaced.filter(|&it| history.gist_at(it).key() == Some(Key::POWER_LEVELS));
+            let levels = replaced.filter(|&it| history.key_at(it) == Some(Key::POWER_LEVELS));
             let levels = levels.map(|it| room.event_at(it.index())).transpose()?;
             let summary = EventSummary {
                 event_type: pdu.event_type().into(),

@@ -135,7 +135,7 @@ impl Excerpt {
             let Ok(underlies_settings) = history.may_underlie_settings(first, event);
             let row = Row {
                 id: history.id(event),
-                gist: history.gist_at(event).clone(),
+                gist: history.gist_at(event),
                 timestamp,
                 auth: history.auth_of(event).into(),
                 replaced: history.replaced(event),

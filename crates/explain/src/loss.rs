@@ -101,8 +101,7 @@ impl Search {
             }
             if mark == Mark::BelowPlace {
                 self.open -= 1;
-                if history.gist_at(event).key() == Some(self.key) && history.verdict(event).is_ok()
-                {
+                if history.key_at(event) == Some(self.key) && history.verdict(event).is_ok() {
                     self.changes.push(event);
                 }
             }

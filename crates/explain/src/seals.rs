@@ -43,8 +43,7 @@ pub fn seals_of(room: &Room<impl Log>, ids: &[EventId]) -> Vec<Option<String>> {
 pub fn keys_of(room: &mut Room<impl Log>, ids: &[EventId]) -> Vec<Option<(String, String)>> {
     let history = room.history();
     let name = |id| {
-        let (event_type, state_key) =
-            history.names().name(history.gist_at(history.find(id)?).key()?);
+        let (event_type, state_key) = history.names().name(history.key_at(history.find(id)?)?);
         Some((event_type.into(), state_key.into()))
     };
     ids.iter().map(name).collect()

@@ -67,6 +67,9 @@ pub trait World {
     /// Says that `event` is about to be read, and is most likely in the closure of `state`.
     fn expect_in(&mut self, _state: Self::State, _event: Event) {}
 
+    /// Says that `events` are about to be read, and with `cited` the keys of their `auth_events` too.
+    fn expect(&self, _events: impl Iterator<Item = Event> + Clone, _cited: bool) {}
+
     /// False only if the auth chain of `event` holds no event of another key for which
     /// [`may_underlie_settings`](Self::may_underlie_settings) has been false in this merge.
     ///
@@ -127,6 +130,9 @@ impl Event {
         NonZeroU32::new(number).map(Self)
     }
 }
+
+/// How many events a world is told to [expect](World::expect) at a time.
+pub(crate) const EXPECTED: usize = 128;
 
 /// The one among `events` that has `key`.
 pub(crate) fn find<W: World>(

@@ -6,7 +6,6 @@ use roomstate_resolve::{
     ClosureLeaf, Event, History, Roots, Snapshot, StateId, World, closure_path, state_leaf,
     state_path,
 };
-use roomstate_rules::Key;
 use roomstate_trie::{Change, Forest, Hash, Leaves, Nodes, Path, Root, View};
 
 /// How many states are committed to between two looks at which are still wanted.
@@ -24,8 +23,6 @@ const SAMPLE: usize = 32;
 pub struct Commitments {
     forest: Forest,
     committed: HashMap<StateId, Committed>,
-    /// By key, where it is in the state trie.
-    paths: Vec<Path>,
     clock: u64,
     /// How many states may be committed to before some are let go.
     limit: usize,
@@ -52,13 +49,13 @@ pub struct Meaning<'a> {
     state: Snapshot,
     history: &'a History,
     seals: &'a [Hash],
-    paths: &'a [Path],
 }
 
-/// What a leaf of either trie holds.
-pub enum Value {
-    Entry(EventId),
-    Member(ClosureLeaf),
+/// What a leaf of either trie holds. An entry has its type and state key, and not yet its path:
+/// hashing between two reads would keep them from overlapping.
+pub enum Value<'a> {
+    Entry((&'a str, &'a str), EventId),
+    Member(Path, ClosureLeaf),
 }
 
 impl Commitments {
@@ -77,7 +74,7 @@ impl Commitments {
     ) -> (View<'a, Meaning<'a>>, Root) {
         let root = self.commit(history, seals, state).tries[trie as usize];
         let state = history.snapshot(state);
-        (self.forest.view(Meaning { trie, state, history, seals, paths: &self.paths }), root)
+        (self.forest.view(Meaning { trie, state, history, seals }), root)
     }
 
     fn commit(&mut self, history: &mut History, seals: &[Hash], state: StateId) -> Committed {
@@ -86,11 +83,6 @@ impl Commitments {
             committed.last_used = self.clock;
             return *committed;
         }
-        let names = history.names();
-        let new_keys = (self.paths.len()..names.len()).map(|key| names.name(Key::from_index(key)));
-        self.paths
-            .extend(new_keys.map(|(event_type, state_key)| state_path(event_type, state_key)));
-
         let start = self.nearest(history, state);
         self.make_room(history, start);
         let (start, wanted) = (history.snapshot(start), history.snapshot(state));
@@ -103,13 +95,7 @@ impl Commitments {
                         .map_or(Root::EMPTY, |from| from.tries[trie as usize])
                 };
                 let changes = |from| trie.changes(history, [from, wanted]);
-                let mut view = self.forest.view(Meaning {
-                    trie,
-                    state: wanted,
-                    history,
-                    seals,
-                    paths: &self.paths,
-                });
+                let mut view = self.forest.view(Meaning { trie, state: wanted, history, seals });
                 let root = match donor {
                     Some(donor) => {
                         view.blend([start, donor].map(root), [start, donor].map(changes))
@@ -222,39 +208,46 @@ impl Trie {
     }
 }
 
-impl Meaning<'_> {
+impl<'a> Meaning<'a> {
     /// The value of the closure trie's leaf for `event`.
     pub fn closure_leaf(&self, event: Event) -> ClosureLeaf {
         let count = self.history.count_in(self.state, event);
         ClosureLeaf { id: self.history.id(event), seal: self.seals[event.index()], count }
     }
+
+    fn name(&self, event: Event) -> (&'a str, &'a str) {
+        self.history.key_at(event).map(|key| self.history.names().name(key)).unwrap_or_default()
+    }
 }
 
-impl Leaves for Meaning<'_> {
-    type Contents = (Path, Value);
+impl<'a> Leaves for Meaning<'a> {
+    type Contents = Value<'a>;
 
     fn path(&self, leaf: u32) -> Path {
         let event = Event::from_index(leaf as usize);
-        let key = self.history.gist_at(event).key();
         match self.trie {
-            Trie::State => key.map(|key| self.paths[key.index()]).unwrap_or_default(),
-            Trie::Closure => closure_path(key, &self.history.id(event)),
+            Trie::State => {
+                let (event_type, state_key) = self.name(event);
+                state_path(event_type, state_key)
+            }
+            Trie::Closure => closure_path(self.history.key_at(event), &self.history.id(event)),
         }
     }
 
-    fn contents(&self, leaf: u32) -> Self::Contents {
+    fn contents(&self, leaf: u32) -> Value<'a> {
         let event = Event::from_index(leaf as usize);
-        let value = match self.trie {
-            Trie::State => Value::Entry(self.history.id(event)),
-            Trie::Closure => Value::Member(self.closure_leaf(event)),
-        };
-        (self.path(leaf), value)
+        match self.trie {
+            Trie::State => Value::Entry(self.name(event), self.history.id(event)),
+            Trie::Closure => Value::Member(self.path(leaf), self.closure_leaf(event)),
+        }
     }
 
-    fn hash(&self, (path, value): &Self::Contents) -> Hash {
+    fn hash(&self, value: &Value) -> Hash {
         match value {
-            Value::Entry(id) => state_leaf(path, id),
-            Value::Member(leaf) => leaf.hash(path),
+            Value::Entry((event_type, state_key), id) => {
+                state_leaf(&state_path(event_type, state_key), id)
+            }
+            Value::Member(path, leaf) => leaf.hash(path),
         }
     }
 }

@@ -137,14 +137,14 @@ impl<L: Log> Room<L> {
     /// The sender of the event at a position below [`Self::len`].
     pub fn sender_at(&self, position: usize) -> &str {
         let history = &self.dag.history;
-        history.names().name(history.gist_at(Event::from_index(position)).sender()).1
+        history.names().name(history.sender_at(Event::from_index(position))).1
     }
 
     /// The positions, from `start` on, of the events with this type and state key.
     pub fn positions_of(&self, event_type: &str, state_key: &str, start: usize) -> Vec<usize> {
         let history = &self.dag.history;
         let Some(key) = history.names().find(event_type, state_key) else { return Vec::new() };
-        let has_key = |&at: &usize| history.gist_at(Event::from_index(at)).key() == Some(key);
+        let has_key = |&at: &usize| history.key_at(Event::from_index(at)) == Some(key);
         (start..history.len()).filter(has_key).collect()
     }
 
@@ -155,7 +155,7 @@ impl<L: Log> Room<L> {
 
     /// Whether the event at a position has a state key.
     pub fn is_state_at(&self, position: usize) -> bool {
-        self.dag.history.gist_at(Event::from_index(position)).key().is_some()
+        self.dag.history.key_at(Event::from_index(position)).is_some()
     }
 
     /// The verdict of the event at a position below [`Self::len`].
@@ -174,8 +174,8 @@ impl<L: Log> Room<L> {
     }
 
     /// The positions of the `prev_events` alone.
-    pub fn prev_events_at(&self, position: usize) -> impl Iterator<Item = usize> + use<L> {
-        self.dag.history.edges(Event::from_index(position)).prev.into_iter().map(Event::index)
+    pub fn prev_events_at(&self, position: usize) -> impl Iterator<Item = usize> {
+        self.dag.history.prev_of(Event::from_index(position)).iter().map(|event| event.index())
     }
 
     pub(crate) fn resolved(&self, id: &EventId) -> Result<Event, RoomError> {
@@ -273,9 +273,8 @@ impl<L: Log> Room<L> {
     pub fn auth_chain(&mut self, state: StateId) -> Vec<EventId> {
         let (state, history) = (self.snapshot(state), &mut self.dag.history);
         let Ok(closure) = history.differing_counts([Snapshot::default(), state]);
-        let in_state = |event| {
-            history.gist_at(event).key().and_then(|key| history.get(state, key)) == Some(event)
-        };
+        let in_state =
+            |event| history.key_at(event).and_then(|key| history.get(state, key)) == Some(event);
         let cited =
             closure.into_iter().filter(|&(event, [_, count])| count > u32::from(in_state(event)));
         cited.map(|(event, _)| history.id(event)).collect()
@@ -326,8 +325,7 @@ impl<L: Log> Room<L> {
     pub fn check_against(&mut self, state: StateId, pdu: &Pdu) -> Verdict {
         let (state, history) = (self.snapshot(state), &mut self.dag.history);
         history.with_gist(pdu, |history, gist| {
-            let mut lookup =
-                |key| history.get(state, key).map(|event| history.gist_at(event).clone());
+            let mut lookup = |key| history.get(state, key).map(|event| history.gist_at(event));
             check(history.version(), gist, &mut lookup)
         })
     }

@@ -255,7 +255,7 @@ impl Dag {
         let Ok(facts) = self.history.facts(event);
         let history = &self.history;
         let outcome = Outcome { before, verdict: history.verdict(event), facts };
-        let key = history.gist_at(event).key().map(|key| history.names().name(key));
+        let key = history.key_at(event).map(|key| history.names().name(key));
         let link = |event| Ok::<_, std::convert::Infallible>(self.link(event));
         let Ok(record) = Record::of(history.id(event), key, &history.edges(event), &outcome, link);
         record

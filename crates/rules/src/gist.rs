@@ -116,6 +116,22 @@ impl Gist {
         keys
     }
 
+    /// All that a plain gist holds beside its key and sender.
+    pub(crate) fn pattern(&self) -> Option<(Symbol, Symbol, Option<Key>, Kind)> {
+        let Repr::Plain(facts) = &self.0 else { return None };
+        let Facts { key: _, sender: _, server, event_type, via, kind } = *facts;
+        Some((server, event_type, via, kind))
+    }
+
+    /// A gist of the same [pattern](Self::pattern). One that has none stays as it is.
+    #[inline]
+    pub(crate) fn with_names(&self, key: Option<Key>, sender: Key) -> Gist {
+        match &self.0 {
+            Repr::Plain(facts) => Gist(Repr::Plain(Facts { key, sender, ..*facts })),
+            Repr::Detailed(_) => self.clone(),
+        }
+    }
+
     #[inline]
     pub(crate) fn facts(&self) -> &Facts {
         match &self.0 {
@@ -168,7 +184,7 @@ pub(crate) struct Facts {
     pub kind: Kind,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Kind {
     /// Rejected in any state.
     Flawed(Rule),
@@ -180,7 +196,7 @@ pub(crate) enum Kind {
     Other,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct MemberChange {
     pub membership: Membership,
     pub target_server: TargetServer,
@@ -189,14 +205,14 @@ pub(crate) struct MemberChange {
 }
 
 /// The server of the user in the state key, as seen from the sender's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum TargetServer {
     Same,
     Other,
     Missing,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum JoinRule {
     Public,
     Invite,

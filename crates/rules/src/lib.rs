@@ -19,6 +19,7 @@
 mod check;
 mod create;
 mod gist;
+mod gists;
 mod json;
 mod member;
 mod names;
@@ -28,5 +29,6 @@ mod third_party;
 
 pub use check::{AuthEvent, AuthState, check, check_auth_events, sender_power};
 pub use gist::{Gist, Membership};
+pub use gists::{Gists, PackedGist};
 pub use names::{Key, Mark, Names};
 pub use rule::Rule;

@@ -82,6 +82,7 @@ impl Names {
     }
 
     /// The type and state key of `key`, which must have come from this interner.
+    #[inline]
     pub fn name(&self, key: Key) -> (&str, &str) {
         let (event_type, state_key) = self.keys.entries.get(key.index() as u32);
         (self.symbols.entries.get(event_type.0).1, state_key)
@@ -91,6 +92,12 @@ impl Names {
     #[expect(clippy::len_without_is_empty, reason = "the constant keys are always there")]
     pub fn len(&self) -> usize {
         self.keys.entries.len()
+    }
+
+    /// Whether the 32-bit offsets leave room for the names of any one more event.
+    pub fn has_room(&self) -> bool {
+        let bytes = self.keys.entries.text.len().max(self.symbols.entries.text.len());
+        bytes < (u32::MAX - (1 << 24)) as usize
     }
 
     /// A point to [`rewind`](Self::rewind) to.
@@ -157,7 +164,7 @@ impl<Tag: Copy + Eq + std::hash::Hash> Interner<Tag> {
             }
         }
         self.entries.ends.truncate(len);
-        self.entries.text.truncate(self.entries.ends.last().map_or(0, |(end, _)| *end));
+        self.entries.text.truncate(self.entries.ends.last().map_or(0, |(end, _)| *end as usize));
     }
 
     fn intern(&mut self, tag: Tag, text: &str) -> u32 {
@@ -182,7 +189,7 @@ impl<Tag: Copy + Eq + std::hash::Hash> Interner<Tag> {
 #[derive(Clone, Debug)]
 struct Entries<Tag> {
     /// Where each string ends, and its tag.
-    ends: Vec<(usize, Tag)>,
+    ends: Vec<(u32, Tag)>,
     text: String,
 }
 
@@ -194,13 +201,14 @@ impl<Tag: Copy> Entries<Tag> {
     fn get(&self, index: u32) -> (Tag, &str) {
         let (end, tag) = self.ends[index as usize];
         let start = index.checked_sub(1).map_or(0, |before| self.ends[before as usize].0);
-        (tag, &self.text[start..end])
+        (tag, &self.text[start as usize..end as usize])
     }
 
     fn push(&mut self, tag: Tag, text: &str) -> u32 {
         let index = u32::try_from(self.ends.len()).expect("memory ends before 2^32 names");
         self.text.push_str(text);
-        self.ends.push((self.text.len(), tag));
+        let end = u32::try_from(self.text.len()).expect("a room is full before 4 GiB of names");
+        self.ends.push((end, tag));
         index
     }
 }

@@ -55,7 +55,6 @@ fn main() -> Result<()> {
         return Err("usage: heal DATABASE SIDE SIDE SEED THREADS".into());
     };
     let (heal, threads) = (Heal::begin(database, [left, right], seed.parse()?)?, threads.parse()?);
-    println!("with both sides: {}", memory()?);
 
     // A server's jobs run on whichever thread of a pool is free, and the allocator notices.
     let (heal, turn) = (Mutex::new(heal), Condvar::new());
@@ -84,7 +83,11 @@ fn main() -> Result<()> {
 
 impl Heal {
     fn begin(database: &str, files: [&String; 2], seed: u64) -> Result<Self> {
+        let start = Instant::now();
         let mut room = Room::restore(Database::open(database.as_ref())?)?;
+        room.state_hash(room.state_before(&room.id_at(room.len() - 1))?);
+        println!("restored in {:.2?}: {}", start.elapsed(), memory()?);
+        let start = Instant::now();
         let (mut sent, mut backlogs) = (Vec::<Sent>::new(), [Vec::new(), Vec::new()]);
         for (side, file) in files.into_iter().enumerate() {
             for line in BufReader::new(File::open(file)?).lines() {
@@ -101,6 +104,7 @@ impl Heal {
                 parents: Vec::new(),
             }));
         }
+        println!("with both sides, after {:.2?}: {}", start.elapsed(), memory()?);
         let mut random = StdRng::seed_from_u64(seed);
         let pulls = (0..SERVERS).map(|_| random.random_range(0..HEALED - PULL)).collect();
         Ok(Self { room, random, backlogs, pulls, sent, times: Vec::new() })

@@ -84,6 +84,7 @@ impl<L: Leaves> View<'_, L> {
     fn update_placed(&mut self, mut root: Root, changes: &[Placed]) -> Root {
         self.forest.keep(root);
         for batch in changes.chunks(BATCH) {
+            self.fetch_leaves(batch.iter().map(|&(_, (leaf, _))| leaf));
             let batch =
                 batch.iter().map(|&(_, (leaf, set))| (self.leaves.path(leaf), set.then_some(leaf)));
             let mut batch: Vec<_> = batch.collect();
@@ -107,8 +108,8 @@ impl<L: Leaves> View<'_, L> {
             return self.join(children);
         }
         let leaves = leaves.iter().map(|&(_, (leaf, _))| leaf);
-        let paths: Vec<_> = leaves.clone().map(|leaf| self.leaves.path(leaf)).collect();
         let contents: Vec<_> = leaves.clone().map(|leaf| self.leaves.contents(leaf)).collect();
+        let paths: Vec<_> = leaves.clone().map(|leaf| self.leaves.path(leaf)).collect();
         let hashed =
             leaves.zip(&contents).map(|(leaf, it)| (Root::of_leaf(leaf), self.leaves.hash(it)));
         let mut hashed: Vec<_> = paths.into_iter().zip(hashed).collect();
@@ -184,8 +185,11 @@ impl<L: Leaves> View<'_, L> {
                 break;
             }
         }
-        let leaves = walkers.iter().filter_map(|(_, end)| end.leaf());
-        black_box(leaves.fold(0, |any, leaf| any | self.leaves.path(leaf).0[0]));
+        self.fetch_leaves(walkers.iter().filter_map(|(_, end)| end.leaf()));
+    }
+
+    fn fetch_leaves(&self, leaves: impl Iterator<Item = u32>) {
+        leaves.for_each(|leaf| drop(black_box(self.leaves.contents(leaf))));
     }
 
     /// Hashes branches that are given children first.

@@ -6,19 +6,22 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use hashbrown::{HashMap, HashTable};
 use roomstate_event::EventId;
-use roomstate_rules::{Gist, Key};
+use roomstate_rules::{Gist, Gists, Key, PackedGist};
 
 use super::StateId;
 use crate::merge::SETTINGS;
 use crate::{Edges, Event, Facts, Verdict};
 
-/// Events in an order that has ancestors first, at about 110 bytes each.
+/// Events in an order that has ancestors first, at about 90 bytes each.
 #[derive(Clone, Debug, Default)]
 pub struct EventTable {
     ids: Vec<EventId>,
     by_id: HashTable<Event>,
     hasher: RandomState,
     rows: Vec<Row>,
+    gists: Gists,
+    /// The timestamp and height of each event whose row is too narrow for one of them.
+    outsized: HashMap<Event, (i64, u32)>,
     /// For each event, its `prev_events` and then its `auth_events`.
     edges: Vec<Event>,
     /// The depth and skip pointer of each accepted power-levels event.
@@ -26,52 +29,55 @@ pub struct EventTable {
     heads: BTreeSet<Event>,
 }
 
-#[derive(Clone, Debug)]
-pub struct Row {
+/// What is known of a new event, beside its edges.
+pub struct Arrival {
+    pub id: EventId,
     pub gist: Gist,
     pub timestamp: i64,
     pub verdict: Verdict,
+    pub facts: Facts,
+    /// The state before it, which is also the one after it until [`EventTable::set_after`].
     pub before: StateId,
+}
+
+/// Half a cache line.
+#[derive(Clone, Debug)]
+pub struct Row {
+    pub gist: PackedGist,
+    pub verdict: Verdict,
     pub after: StateId,
     edges_start: u32,
     prev_len: u8,
     auth_len: u8,
-    height: u32,
-    power_levels: Option<Event>,
+    /// Its lower 48 bits, which last until the year 10,000.
+    timestamp: [u8; 6],
+    /// Or [`OUTSIZED`].
+    height: u16,
+    /// Above the marks, which of its `auth_events` are the power levels, from 1 up.
     marks: u8,
 }
 
+const _: () = assert!(size_of::<Row>() == 32);
+
 const MOST_UNINDEXED: usize = 8;
+const OUTSIZED: u16 = u16::MAX;
 
 const HAS_ACCEPTED_DESCENDANT: u8 = 1;
 const UNDERLIES_SETTINGS: u8 = 2;
 const INVOLVES_OTHERS: u8 = 4;
+const CHANGES_STATE: u8 = 8;
+/// That leaves four bits, and an accepted event cites fewer than 16 others.
+const MARK_BITS: u32 = 4;
 
 impl Row {
-    pub fn new(
-        gist: Gist,
-        timestamp: i64,
-        verdict: Verdict,
-        [before, after]: [StateId; 2],
-    ) -> Self {
-        Self {
-            gist,
-            timestamp,
-            verdict,
-            before,
-            after,
-            edges_start: 0,
-            prev_len: 0,
-            auth_len: 0,
-            height: 0,
-            power_levels: None,
-            marks: 0,
-        }
+    /// Whether the state after it was made for it, from the one before. If not, they are the same.
+    pub fn changes_state(&self) -> bool {
+        self.marks & CHANGES_STATE != 0
     }
 
     /// Reads fields far enough apart to bring the whole row into the cache.
     pub fn touch(&self) -> u32 {
-        self.gist.sender().index() as u32 ^ self.timestamp as u32 ^ u32::from(self.marks)
+        self.gist.sender.index() as u32 ^ self.edges_start ^ u32::from(self.marks)
     }
 
     /// Returns whether the mark is new.
@@ -102,30 +108,64 @@ impl EventTable {
         }
     }
 
+    #[inline]
     pub fn id(&self, event: Event) -> EventId {
         self.ids[event.index()]
     }
 
+    #[inline]
     pub fn row(&self, event: Event) -> &Row {
         &self.rows[event.index()]
     }
 
+    #[inline]
+    pub fn gist(&self, event: Event) -> Gist {
+        self.gists.unpack(self.row(event).gist)
+    }
+
+    #[inline]
+    pub fn timestamp(&self, event: Event) -> i64 {
+        match self.row(event) {
+            Row { height: OUTSIZED, .. } => self.outsized[&event].0,
+            &Row { timestamp: [a, b, c, d, e, f], .. } => {
+                i64::from_le_bytes([a, b, c, d, e, f, 0, 0])
+            }
+        }
+    }
+
+    /// Its `prev_events`, and then its `auth_events`.
+    #[inline]
+    pub fn parents(&self, event: Event) -> &[Event] {
+        let row = self.row(event);
+        let len = usize::from(row.prev_len) + usize::from(row.auth_len);
+        &self.edges[row.edges_start as usize..][..len]
+    }
+
+    #[inline]
     pub fn prev(&self, event: Event) -> &[Event] {
         let row = self.row(event);
         &self.edges[row.edges_start as usize..][..row.prev_len.into()]
     }
 
+    #[inline]
     pub fn auth(&self, event: Event) -> &[Event] {
         let row = self.row(event);
         &self.edges[row.edges_start as usize + usize::from(row.prev_len)..][..row.auth_len.into()]
     }
 
+    /// Inlined, since most callers want one field, and each may cost a wait for memory.
+    #[inline(always)]
     pub fn facts(&self, event: Event) -> Facts {
         let row = self.row(event);
-        let is_power_levels = row.gist.key() == Some(Key::POWER_LEVELS);
+        let is_power_levels = row.gist.key == Some(Key::POWER_LEVELS);
         let mainline = is_power_levels.then(|| self.mainlines.get(&event).copied()).flatten();
         let (depth, skip) = mainline.unwrap_or_default();
-        Facts { height: row.height, power_levels: row.power_levels, depth, skip }
+        let height = match row.height {
+            OUTSIZED => self.outsized[&event].1,
+            height => height.into(),
+        };
+        let place = usize::from(row.marks >> MARK_BITS).checked_sub(1);
+        Facts { height, power_levels: place.map(|at| self.auth(event)[at]), depth, skip }
     }
 
     pub fn involves_others(&self, event: Event) -> bool {
@@ -140,24 +180,36 @@ impl EventTable {
         &self.heads
     }
 
-    pub fn push(&mut self, id: EventId, row: Row, edges: &Edges, facts: Facts) -> Event {
+    pub fn push(&mut self, arrival: Arrival, edges: &Edges) -> Event {
+        let Arrival { id, gist, timestamp, verdict, facts, before } = arrival;
         let event = Event::from_index(self.len());
-        if row.verdict.is_ok() {
+        if verdict.is_ok() {
             self.cover(&edges.prev);
             self.heads.insert(event);
         }
         if facts.depth > 0 {
             self.mainlines.insert(event, (facts.depth, facts.skip));
         }
+        let [narrow @ .., high, highest] = timestamp.to_le_bytes();
+        let height = facts.height.try_into().ok().filter(|_| [high, highest] == [0; 2]);
+        let height = height.unwrap_or(OUTSIZED);
+        if height == OUTSIZED {
+            self.outsized.insert(event, (timestamp, facts.height));
+        }
+        let levels = edges.auth.iter().position(|&cited| Some(cited) == facts.power_levels);
         self.rows.push(Row {
+            gist: self.gists.pack(gist),
+            verdict,
+            after: before,
             edges_start: self.edges.len() as u32,
             prev_len: edges.prev.len() as u8,
             auth_len: edges.auth.len() as u8,
-            height: facts.height,
-            power_levels: facts.power_levels,
-            ..row
+            timestamp: narrow,
+            height,
+            marks: levels.map_or(0, |at| at as u8 + 1) << MARK_BITS,
         });
-        self.edges.extend(edges.iter());
+        self.edges.extend_from_slice(&edges.prev);
+        self.edges.extend_from_slice(&edges.auth);
         self.ids.push(id);
         self.derive_hints(event);
         event
@@ -178,13 +230,16 @@ impl EventTable {
         }
     }
 
+    /// For an event that changes the state.
     pub fn set_after(&mut self, event: Event, after: StateId) {
-        self.rows[event.index()].after = after;
+        let row = &mut self.rows[event.index()];
+        row.after = after;
+        row.mark(CHANGES_STATE);
     }
 
     fn derive_hints(&mut self, event: Event) {
         let row = self.row(event);
-        let (Some(key), Ok(())) = (row.gist.key(), row.verdict) else { return };
+        let (Some(key), Ok(())) = (row.gist.key, row.verdict) else { return };
         if SETTINGS.contains(&key) {
             let mut pending = vec![event];
             while let Some(event) = pending.pop() {
@@ -194,7 +249,7 @@ impl EventTable {
             }
             return;
         }
-        let involves_others = |cited: &Row| match cited.gist.key() {
+        let involves_others = |cited: &Row| match cited.gist.key {
             Some(other) if other != key => !SETTINGS.contains(&other),
             _ => cited.marks & INVOLVES_OTHERS != 0,
         };

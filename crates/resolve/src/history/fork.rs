@@ -6,7 +6,7 @@ use hashbrown::HashMap;
 use roomstate_event::Pdu;
 use roomstate_rules::Key;
 
-use super::events::Row;
+use super::events::Arrival;
 use super::reuse::Reuse;
 use super::{History, HistoryError, Snapshot, StateId};
 use crate::step::{derive_facts, verdict};
@@ -62,8 +62,9 @@ impl Fork {
         if let Some(before) = before {
             return Ok(history.push(pdu, gist, &edges, Outcome { before, verdict, facts }));
         }
-        let row = Row::new(gist, pdu.origin_server_ts(), verdict, [StateId::EMPTY; 2]);
-        let event = history.events.push(pdu.id(), row, &edges, facts);
+        let (id, timestamp, before) = (pdu.id(), pdu.origin_server_ts(), StateId::EMPTY);
+        let arrival = Arrival { id, gist, timestamp, verdict, facts, before };
+        let event = history.events.push(arrival, &edges);
         history.events.index();
         Ok(event)
     }

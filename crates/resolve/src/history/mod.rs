@@ -20,13 +20,14 @@ use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_rules::{Gist, Key, Names};
 
 use self::arrays::Arrays;
-use self::events::{EventTable, Row};
+use self::events::{Arrival, EventTable};
 pub use self::fork::{Fork, Past};
 use self::reuse::Reuse;
 pub use self::saved::Saved;
 use self::states::States;
 pub use self::states::{Change, Moment, Snapshot, StateId};
-use crate::{Edges, Event, Outcome, Verdict, World, apply, step};
+use crate::closure::recount;
+use crate::{Edges, Event, Outcome, Verdict, World, step};
 
 /// How many of the states that were used last stay ready to read: one for every 64 events,
 /// within these bounds. A server holds many small rooms, and in those any state is cheap to recall.
@@ -109,8 +110,7 @@ impl History {
         }
     }
 
-    /// The same, for one pass that asks nothing until its end. It keeps few states ready to read,
-    /// and nothing that makes [saving](Self::saved) quick.
+    /// The same, for one pass that asks nothing until its end. It keeps few states ready to read.
     pub fn streamed(create: &Pdu) -> Self {
         Self { is_streamed: true, ..Self::new(create) }
     }
@@ -142,14 +142,18 @@ impl History {
     fn push(&mut self, pdu: &Pdu, gist: Gist, edges: &Edges, outcome: Outcome<Snapshot>) -> Event {
         let Outcome { before, verdict, facts } = outcome;
         let key = gist.key().filter(|_| verdict.is_ok());
-        let row = Row::new(gist, pdu.origin_server_ts(), verdict, [before.id; 2]);
-        let event = self.events.push(pdu.id(), row, edges, facts);
+        let (id, timestamp) = (pdu.id(), pdu.origin_server_ts());
+        let arrival = Arrival { id, gist, timestamp, verdict, facts, before: before.id };
+        let event = self.events.push(arrival, edges);
         self.events.index();
-        let Ok(after) = apply(self, before, key.map(|key| (key, Some(event))));
-        self.events.set_after(event, after.id);
-        if !self.is_streamed {
-            self.states.claim(before.id, event);
-            self.states.claim(after.id, event);
+        self.states.claim(before.id, event);
+        if let Some(key) = key {
+            let replaced = self.get(before, key);
+            let entries = [(key, [replaced, Some(event)])];
+            let Ok(counts) = recount(self, before, &entries);
+            let after = self.states.add_after(before.id, replaced, event);
+            self.write(after, before, &entries, &counts);
+            self.events.set_after(event, after);
         }
         event
     }
@@ -184,12 +188,12 @@ impl History {
         let is_crowded = self.states.live().len() > self.live_limit;
         if is_crowded {
             let heads = self.events.heads().iter().rev().take(PINNED_HEADS);
-            let heads =
-                heads.map(|&head| self.events.row(head)).flat_map(|row| [row.before, row.after]);
+            let heads = heads.flat_map(|&head| [self.before(head), self.after(head)]);
+            let pinned = heads.chain(self.reuse.iter().flat_map(Reuse::states)).collect();
             let (least, most) = RECENT_STATES.into_inner();
             let recent =
                 if self.is_streamed { least } else { (self.len() / 64).clamp(least, most) };
-            self.states.forget(recent, heads.chain(self.reuse.iter().flat_map(Reuse::states)));
+            self.states.forget(recent, &pinned);
             self.live_limit =
                 self.states.live().len() + if self.is_streamed { 4 * recent } else { recent };
         }
@@ -250,18 +254,32 @@ impl History {
     }
 
     /// An event's parents of both kinds.
+    #[inline]
     pub fn parents(&self, event: Event) -> impl Iterator<Item = Event> {
-        self.events.prev(event).iter().chain(self.events.auth(event)).copied()
+        self.events.parents(event).iter().copied()
     }
 
     /// What the rules need of an event.
-    pub fn gist_at(&self, event: Event) -> &Gist {
-        &self.events.row(event).gist
+    #[inline]
+    pub fn gist_at(&self, event: Event) -> Gist {
+        self.events.gist(event)
+    }
+
+    /// The state entry that an event sets, if it is a state event.
+    #[inline]
+    pub fn key_at(&self, event: Event) -> Option<Key> {
+        self.events.row(event).gist.key
+    }
+
+    /// Who sent an event.
+    #[inline]
+    pub fn sender_at(&self, event: Event) -> Key {
+        self.events.row(event).gist.sender
     }
 
     /// An event's `origin_server_ts`.
     pub fn timestamp_of(&self, event: Event) -> i64 {
-        self.events.row(event).timestamp
+        self.events.timestamp(event)
     }
 
     /// An event's verdict.
@@ -271,7 +289,8 @@ impl History {
 
     /// The state before an event.
     pub fn before(&self, event: Event) -> StateId {
-        self.events.row(event).before
+        let row = self.events.row(event);
+        if row.changes_state() { self.states.base(row.after) } else { row.after }
     }
 
     /// The state after an event.
@@ -305,11 +324,13 @@ impl History {
     }
 
     /// A state's entry for `key`.
+    #[inline]
     pub fn get(&self, state: Snapshot, key: Key) -> Option<Event> {
         Event::decode(self.arrays.get(state.entries, key.index()))
     }
 
     /// The count of `event` in a state's closure.
+    #[inline]
     pub fn count_in(&self, state: Snapshot, event: Event) -> u32 {
         self.arrays.get(state.counts, event.index())
     }
@@ -328,14 +349,15 @@ impl History {
     fn check_size(&self) -> Result<(), HistoryError> {
         // One event names fewer keys than it has bytes.
         let numbers = self.len().max(self.names.len() + 65_536);
-        if numbers >= arrays::LENGTH || !self.events.has_room() || !self.states.has_room() {
+        let has_room = self.events.has_room() && self.states.has_room() && self.names.has_room();
+        if numbers >= arrays::LENGTH || !has_room {
             return Err(HistoryError::Full);
         }
         Ok(())
     }
 
     fn key_of(&self, [old, new]: Change) -> Option<Key> {
-        self.gist_at(new.or(old)?).key()
+        self.key_at(new.or(old)?)
     }
 
     /// Makes `state` ready to read, from another state and changes that are in order.

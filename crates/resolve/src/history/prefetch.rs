@@ -16,17 +16,24 @@ impl History {
         touch(parents, |&event| self.id(event).as_bytes()[0] ^ self.id(event).as_bytes()[31]);
         touch(parents, |&event| self.events.row(event).touch());
         touch(parents, |&event| self.count_in(state, event));
-        let keys: Vec<_> = parents.iter().filter_map(|&event| self.gist_at(event).key()).collect();
+        let keys: Vec<_> = parents.iter().filter_map(|&event| self.key_at(event)).collect();
         touch(&keys, |&key| self.names.name(key).1.len() as u32);
         touch(&keys, |&key| Event::encode(self.get(state, key)));
         // A merge reads one level further.
-        touch(parents, |&event| Event::encode(self.auth_of(event).first().copied()));
-        let cited: Vec<_> =
-            parents.iter().flat_map(|&event| self.auth_of(event)).copied().collect();
-        touch(&cited, |&event| self.events.row(event).touch());
+        self.prefetch_rows(parents.iter().copied(), true);
+    }
+
+    /// The rows and edges of `events`, and with `cited` the rows of their `auth_events`.
+    pub(super) fn prefetch_rows(&self, events: impl Iterator<Item = Event> + Clone, cited: bool) {
+        let touch_row = |event| self.events.row(event).touch();
+        touch(events.clone(), touch_row);
+        touch(events.clone(), |event| Event::encode(self.auth_of(event).last().copied()));
+        if cited {
+            touch(events.flat_map(|event| self.auth_of(event)).copied(), touch_row);
+        }
     }
 }
 
-fn touch<T, U: Into<u32>>(items: &[T], read: impl Fn(&T) -> U) {
-    black_box(items.iter().fold(0, |all, item| all ^ read(item).into()));
+fn touch<T, U: Into<u32>>(items: impl IntoIterator<Item = T>, read: impl Fn(T) -> U) {
+    black_box(items.into_iter().fold(0, |all, item| all ^ read(item).into()));
 }

@@ -54,22 +54,27 @@ impl World for History {
         self.version
     }
 
+    #[inline]
     fn id(&self, event: Event) -> EventId {
         self.events.id(event)
     }
 
+    #[inline]
     fn gist(&mut self, event: Event) -> Result<Gist, Infallible> {
-        Ok(self.gist_at(event).clone())
+        Ok(self.gist_at(event))
     }
 
+    #[inline]
     fn timestamp(&mut self, event: Event) -> Result<i64, Infallible> {
-        Ok(self.events.row(event).timestamp)
+        Ok(self.events.timestamp(event))
     }
 
+    #[inline]
     fn key(&mut self, event: Event) -> Result<Option<Key>, Infallible> {
-        Ok(self.gist_at(event).key())
+        Ok(self.key_at(event))
     }
 
+    #[inline]
     fn auth_events(&mut self, event: Event) -> Result<Events, Infallible> {
         Ok(Events::from_slice(self.events.auth(event)))
     }
@@ -78,6 +83,7 @@ impl World for History {
         Ok(self.verdict(event).is_ok())
     }
 
+    #[inline(always)]
     fn facts(&mut self, event: Event) -> Result<Facts, Infallible> {
         Ok(self.events.facts(event))
     }
@@ -93,6 +99,10 @@ impl World for History {
         })
     }
 
+    fn expect(&self, events: impl Iterator<Item = Event> + Clone, cited: bool) {
+        self.prefetch_rows(events, cited);
+    }
+
     fn may_involve_others(&self, event: Event) -> bool {
         self.events.involves_others(event)
     }
@@ -101,10 +111,12 @@ impl World for History {
         Ok(self.events.underlies_settings(event))
     }
 
+    #[inline]
     fn entry(&mut self, state: Snapshot, key: Key) -> Result<Option<Event>, Infallible> {
         Ok(self.get(state, key))
     }
 
+    #[inline]
     fn count(&mut self, state: Snapshot, event: Event) -> Result<u32, Infallible> {
         Ok(self.count_in(state, event))
     }

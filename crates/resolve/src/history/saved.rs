@@ -4,7 +4,7 @@ use hashbrown::HashMap;
 use roomstate_event::Pdu;
 use roomstate_rules::Gist;
 
-use super::events::Row;
+use super::events::Arrival;
 use super::{Change, History, HistoryError, Moment, StateId};
 use crate::step::derive_facts;
 use crate::{Edges, Event, Verdict};
@@ -25,9 +25,8 @@ pub struct Saved {
 impl History {
     /// What [`Self::restore`] needs to add `event` again.
     pub fn saved(&self, event: Event) -> Saved {
-        let row = self.events.row(event);
         // On the way may lie states that only a query has made. They will not exist next time.
-        let (mut at, mut unsaved) = (row.before, Vec::new());
+        let (mut at, mut unsaved) = (self.before(event), Vec::new());
         let earlier_owner = |state| self.states.owner(state).filter(|&owner| owner < event);
         while at != StateId::EMPTY && earlier_owner(at).is_none() {
             unsaved.push(at);
@@ -40,7 +39,7 @@ impl History {
         let mut changes: Vec<_> = changes.into_values().filter(|[old, new]| old != new).collect();
         changes.sort_unstable();
         Saved {
-            verdict: row.verdict,
+            verdict: self.verdict(event),
             base: earlier_owner(at).map(|event| Moment { event, after: self.before(event) != at }),
             changes,
             replaced: self.replaced(event),
@@ -50,7 +49,7 @@ impl History {
     /// The entry whose place an accepted state event took, in the state before it.
     pub fn replaced(&self, event: Event) -> Option<Event> {
         let row = self.events.row(event);
-        self.states.changes(row.after).first().filter(|_| row.after != row.before)?[0]
+        self.states.changes(row.after).first().filter(|_| row.changes_state())?[0]
     }
 
     /// Adds an event as [`Self::add`] once did. `saved` may name only events that are here.
@@ -68,7 +67,6 @@ impl History {
             Some(sender) => Gist::with_sender(pdu, sender, self.create, &mut self.names),
             None => self.gist_of(pdu),
         };
-        let event = Event::from_index(self.len());
         let mut before = match saved.base {
             Some(Moment { event, after: true }) => self.after(event),
             Some(Moment { event, after: false }) => self.before(event),
@@ -77,17 +75,16 @@ impl History {
         if !saved.changes.is_empty() {
             before = self.states.add(before, saved.changes);
         }
-        let after = match gist.key() {
-            Some(_) if saved.verdict.is_ok() => {
-                self.states.add(before, [[saved.replaced, Some(event)]])
-            }
-            _ => before,
-        };
-        let Ok(facts) = derive_facts(self, &gist, saved.verdict, &edges.auth);
+        let (id, timestamp, verdict) = (pdu.id(), pdu.origin_server_ts(), saved.verdict);
+        let changes_state = gist.key().is_some() && verdict.is_ok();
+        let Ok(facts) = derive_facts(self, &gist, verdict, &edges.auth);
+        let event =
+            self.events.push(Arrival { id, gist, timestamp, verdict, facts, before }, edges);
         self.states.claim(before, event);
-        self.states.claim(after, event);
-        let row = Row::new(gist, pdu.origin_server_ts(), saved.verdict, [before, after]);
-        Ok(self.events.push(pdu.id(), row, edges, facts))
+        if changes_state {
+            self.events.set_after(event, self.states.add_after(before, saved.replaced, event));
+        }
+        Ok(event)
     }
 
     /// Indexes the restored events.

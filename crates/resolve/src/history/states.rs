@@ -1,6 +1,6 @@
 //! Every state that a room has had, as changes to another, with the recent ones ready to read.
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 
 use super::arrays::Array;
 use crate::Event;
@@ -37,18 +37,28 @@ pub struct Moment {
 #[derive(Clone, Debug)]
 pub struct States {
     rows: Vec<Row>,
+    others: Vec<Other>,
+    /// Those of `others`.
     changes: Vec<Change>,
-    /// By state, the first event that had it before or after it, as far as any were claimed.
-    owners: Vec<Option<Event>>,
     live: HashMap<StateId, Live>,
     clock: u64,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 struct Row {
     base: StateId,
-    /// Its changes end here, and start where those of the previous row end.
+    /// Nearly every state is the one after an event, and this is its only change. Any other has no
+    /// second side here, and its place in `others` as the first.
+    change: Change,
+}
+
+/// A state that a merge or a query has made.
+#[derive(Clone, Debug, Default)]
+struct Other {
+    /// Its changes end here, and start where those of the previous one end.
     changes_end: u32,
+    /// The first event that had it before it.
+    owner: Option<Event>,
 }
 
 #[derive(Clone, Debug)]
@@ -88,12 +98,18 @@ impl Snapshot {
     }
 }
 
+impl Row {
+    fn place(&self) -> Option<usize> {
+        self.change[1].is_none().then(|| Event::encode(self.change[0]) as usize)
+    }
+}
+
 impl Default for States {
     fn default() -> Self {
         Self {
-            rows: vec![Row::default()],
+            rows: vec![Row { base: StateId::EMPTY, change: [None; 2] }],
+            others: vec![Other::default()],
             changes: Vec::new(),
-            owners: Vec::new(),
             live: HashMap::new(),
             clock: 0,
         }
@@ -103,7 +119,18 @@ impl Default for States {
 impl States {
     pub fn add(&mut self, base: StateId, changes: impl IntoIterator<Item = Change>) -> StateId {
         self.changes.extend(changes);
-        self.rows.push(Row { base, changes_end: self.changes.len() as u32 });
+        let place = Event::decode(self.others.len() as u32);
+        self.others.push(Other { changes_end: self.changes.len() as u32, owner: None });
+        self.push(Row { base, change: [place, None] })
+    }
+
+    /// Adds the state after `event`, which owns it.
+    pub fn add_after(&mut self, base: StateId, replaced: Option<Event>, event: Event) -> StateId {
+        self.push(Row { base, change: [replaced, Some(event)] })
+    }
+
+    fn push(&mut self, row: Row) -> StateId {
+        self.rows.push(row);
         StateId(self.rows.len() as u32 - 1)
     }
 
@@ -117,17 +144,22 @@ impl States {
     }
 
     pub fn changes(&self, state: StateId) -> &[Change] {
-        let end = |row: u32| self.rows[row as usize].changes_end as usize;
-        &self.changes[end(state.0.saturating_sub(1))..end(state.0)]
+        let row = &self.rows[state.0 as usize];
+        let Some(place) = row.place() else { return std::slice::from_ref(&row.change) };
+        let end = |place: usize| self.others[place].changes_end as usize;
+        &self.changes[end(place.saturating_sub(1))..end(place)]
     }
 
+    /// The first event that had the state before or after it.
     pub fn owner(&self, state: StateId) -> Option<Event> {
-        *self.owners.get(state.0 as usize)?
+        let row = &self.rows[state.0 as usize];
+        row.place().map_or(row.change[1], |place| self.others[place].owner)
     }
 
     pub fn claim(&mut self, state: StateId, event: Event) {
-        self.owners.resize(self.rows.len(), None);
-        self.owners[state.0 as usize].get_or_insert(event);
+        if let Some(place) = self.rows[state.0 as usize].place() {
+            self.others[place].owner.get_or_insert(event);
+        }
     }
 
     /// The state, if it is ready to read.
@@ -153,8 +185,7 @@ impl States {
     }
 
     /// Forgets the snapshots of all but `pinned` and the `recent` states that were used last.
-    pub fn forget(&mut self, recent: usize, pinned: impl IntoIterator<Item = StateId>) {
-        let pinned: hashbrown::HashSet<_> = pinned.into_iter().collect();
+    pub fn forget(&mut self, recent: usize, pinned: &HashSet<StateId>) {
         let mut uses: Vec<_> = self.live.values().map(|live| live.last_used).collect();
         let Some(surplus) = uses.len().checked_sub(recent + 1) else { return };
         let cutoff = *uses.select_nth_unstable(surplus).1;

@@ -10,6 +10,7 @@ use roomstate_rules::Key;
 
 use super::subgraph::Subgraph;
 use super::{SETTINGS, sorted, spread};
+use crate::world::EXPECTED;
 use crate::{Event, Events, World};
 
 /// The full conflicted set, with who writes and who reads each key.
@@ -144,7 +145,10 @@ impl Conflict {
             }
             *old = new;
         }
-        for (event, new) in observed.presence {
+        for (at, &(event, new)) in observed.presence.iter().enumerate() {
+            if has_subgraph && at % EXPECTED == 0 {
+                world.expect(observed.presence[at..].iter().map(|it| it.0).take(EXPECTED), false);
+            }
             let old = std::mem::replace(&mut self.events.entry(event).or_default().presence, new);
             let change = i32::from(new == Presence::SomeWithFirst)
                 - i32::from(old == Presence::SomeWithFirst);
@@ -238,8 +242,12 @@ impl Conflict {
         mut pending: Vec<Event>,
         has_subgraph: bool,
     ) -> Result<Vec<(Key, Event)>, W::Error> {
-        let mut moved = Vec::new();
+        let (mut moved, mut unexpected) = (Vec::new(), pending.len());
         while let Some(event) = pending.pop() {
+            if pending.len() < unexpected {
+                unexpected = pending.len().saturating_sub(EXPECTED);
+                world.expect(pending[unexpected..].iter().copied(), false);
+            }
             let standing = self.events.entry(event).or_default();
             let belongs = standing.is_disputed()
                 || (standing.citers > 0 && self.subgraph.leads_to_an_end(world, first, event)?);

@@ -19,6 +19,7 @@ use self::conflict::{Conflict, Observed};
 use self::power::PowerPhase;
 use self::replay::{Base, Written, replay};
 use crate::trace::{Rank, Tracer};
+use crate::world::EXPECTED;
 use crate::{Event, World, apply, mainline};
 
 /// The resolution of `first` and `others`.
@@ -157,8 +158,12 @@ fn mainline_order<W: World>(
     positions: &mut HashMap<Option<Event>, u32>,
     tracer: &mut impl Tracer,
 ) -> Result<Vec<Event>, W::Error> {
-    let mut order = Vec::new();
-    for event in events {
+    let events = Vec::from_iter(events);
+    let mut order = Vec::with_capacity(events.len());
+    for (at, &event) in events.iter().enumerate() {
+        if at % EXPECTED == 0 {
+            world.expect(events[at..].iter().copied().take(EXPECTED), false);
+        }
         let cited = world.facts(event)?.power_levels;
         let position = match positions.get(&cited) {
             Some(&position) => position,

@@ -6,7 +6,7 @@ use roomstate_rules::Key;
 use super::conflict::Conflict;
 use crate::step::judge;
 use crate::trace::{Read, Tracer};
-use crate::world::find;
+use crate::world::{EXPECTED, find};
 use crate::{Event, World};
 
 /// The entries that a replay has set.
@@ -39,7 +39,10 @@ pub fn replay<W: World>(
     mut start: impl FnMut(&mut W, Key) -> Result<Option<Event>, W::Error>,
 ) -> Result<Written, W::Error> {
     let mut written = Written::with_capacity(order.len());
-    for &event in order {
+    for (at, &event) in order.iter().enumerate() {
+        if at % EXPECTED == 0 {
+            world.expect(order[at..].iter().copied().take(EXPECTED), true);
+        }
         let (gist, auth) = (world.gist(event)?, world.auth_events(event)?);
         let verdict = judge(world, &gist, tracer, |world, key| {
             let so_far = match written.get(&key) {

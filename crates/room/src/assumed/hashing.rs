@@ -31,7 +31,7 @@ impl Leaves for Entries<'_> {
     type Contents = (Path, EventId);
 
     fn path(&self, leaf: u32) -> Path {
-        let key = self.0.gist_at(Event::from_index(leaf as usize)).key();
+        let key = self.0.key_at(Event::from_index(leaf as usize));
         let name = key.map(|key| self.0.names().name(key));
         name.map(|(event_type, state_key)| state_path(event_type, state_key)).unwrap_or_default()
     }

@@ -277,7 +277,7 @@ impl Shadow {
         let mut entries = HashMap::with_capacity(events.len());
         for event in events {
             let id = self.fork.id(event);
-            let key = self.fork.gist_at(event).key().ok_or(Flaw::NotState(id))?;
+            let key = self.fork.key_at(event).ok_or(Flaw::NotState(id))?;
             self.fork.verdict(event).map_err(|_| Flaw::Rejected(id))?;
             if let Some(other) = entries.insert(key, event).filter(|&other| other != event) {
                 return Err(Flaw::Clash(self.fork.id(other), id));

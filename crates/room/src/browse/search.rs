@@ -46,7 +46,7 @@ impl Search {
     }
 
     fn meet(&mut self, history: &History, [old, new]: [Option<Event>; 2]) {
-        let Some(key) = new.or(old).and_then(|event| history.gist_at(event).key()) else { return };
+        let Some(key) = new.or(old).and_then(|event| history.key_at(event)) else { return };
         let (word, bit) = (&mut self.met[key.index() / 64], 1 << (key.index() % 64));
         let is_first = std::mem::replace(word, *word | bit) & bit == 0;
         let Some(event) = new.filter(|_| is_first) else { return };

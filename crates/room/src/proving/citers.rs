@@ -55,6 +55,6 @@ impl Search {
 
 /// How many members of the closure cite this one, unless it is a setting.
 fn citations(history: &History, state: Snapshot, event: Event) -> Option<u32> {
-    let key = history.gist_at(event).key().filter(|key| !SETTINGS.contains(key))?;
+    let key = history.key_at(event).filter(|key| !SETTINGS.contains(key))?;
     history.count_in(state, event).checked_sub((history.get(state, key) == Some(event)).into())
 }

@@ -10,7 +10,7 @@ use roomstate_event::{EventId, Keys};
 use roomstate_resolve::{Event, Link, Record, World};
 
 use super::oracle::Oracle;
-use super::suspects::Vouched;
+use super::suspects::{Vouched, Ways};
 use crate::{Log, Room, RoomError};
 
 /// In how many rounds the accused may leave questions open. Any other round makes progress.
@@ -25,6 +25,7 @@ pub struct Dispute {
     wrong: Vec<Evidence>,
     /// The right answers.
     right: Vec<(Event, Signed)>,
+    vouched: Vouched,
     asked: Vec<EventId>,
     rounds: usize,
     stalls: usize,
@@ -70,7 +71,14 @@ impl Dispute {
             return Err(Invalid::OtherRoom(statement.statement.create));
         }
         let wrong = vec![Evidence { signed: statement, record: None }];
-        Ok(Self { wrong, right: Vec::new(), asked: Vec::new(), rounds: 0, stalls: 0 })
+        Ok(Self {
+            wrong,
+            right: Vec::new(),
+            vouched: Vouched::default(),
+            asked: Vec::new(),
+            rounds: 0,
+            stalls: 0,
+        })
     }
 
     /// The server that signed the statement.
@@ -116,12 +124,15 @@ impl Dispute {
             lies.extend(below.into_iter().map(|event| Lie { event, evidence, in_record }));
         }
         let history = &room.dag.history;
-        let vouched = Vouched::by(history, self.right.iter().map(|(event, _)| *event));
+        let right = self.right.iter().map(|(event, _)| *event);
+        self.vouched.extend(history, right.clone());
+        let lowest = lies.iter().map(|lie| lie.event).filter(|&it| self.vouched.contains(it)).min();
+        let ways = lowest.map(|lowest| Ways::down_to(lowest, history, right)).unwrap_or_default();
         // A lie that is vouched for comes first, and the nearest of those. Else the oldest.
-        let rank = |lie: &Lie| (vouched.distance(lie.event).unwrap_or(u32::MAX), lie.event);
+        let rank = |lie: &Lie| (ways.distance(lie.event).unwrap_or(u32::MAX), lie.event);
         let Some(lie) = lies.into_iter().min_by_key(rank) else { return Ok(Move::Agree) };
-        let questions = match vouched.distance(lie.event).map(|_| vouched.way_to(lie.event)) {
-            None => vouched.questions(history, lie.event),
+        let questions = match ways.distance(lie.event).map(|_| ways.to(lie.event)) {
+            None => self.vouched.questions(history, lie.event),
             Some(way) if way.len() <= MAX_TRAIL => return self.contradiction(room, lie, &way),
             Some(way) => {
                 let stride = way.len().div_ceil(Self::MAX_QUESTIONS).max(MAX_TRAIL / 2);

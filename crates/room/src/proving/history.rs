@@ -80,17 +80,26 @@ impl HistoryProver {
 }
 
 /// By event up to the newest of `events`, whether it is one of them or an ancestor of one.
-pub fn ancestors(history: &History, events: impl IntoIterator<Item = Event>) -> Vec<bool> {
+fn ancestors(history: &History, events: impl IntoIterator<Item = Event>) -> Vec<bool> {
+    ancestors_until(history, events, |_| false)
+}
+
+/// The same, without the events that are `known`, and without going on below them.
+pub fn ancestors_until(
+    history: &History,
+    events: impl IntoIterator<Item = Event>,
+    known: impl Fn(Event) -> bool,
+) -> Vec<bool> {
     let mut marked = Vec::new();
     for event in events {
         marked.resize(marked.len().max(event.index() + 1), false);
         marked[event.index()] = true;
     }
-    for index in (0..marked.len()).rev() {
-        if marked[index] {
-            history
-                .parents(Event::from_index(index))
-                .for_each(|parent| marked[parent.index()] = true);
+    for event in (0..marked.len()).rev().map(Event::from_index) {
+        if marked[event.index()] && known(event) {
+            marked[event.index()] = false;
+        } else if marked[event.index()] {
+            history.parents(event).for_each(|parent| marked[parent.index()] = true);
         }
     }
     marked
@@ -117,7 +126,7 @@ fn place_note(
             continue;
         };
         events.push(Noted::At(position as usize));
-        let (_, sender) = history.names().name(history.gist_at(event).sender());
+        let (_, sender) = history.names().name(history.sender_at(event));
         if !noted[event.index()] && server_of(sender) == Some(&note.signature.server) {
             covered.push(event);
         }

@@ -71,7 +71,8 @@ fn count_ancestors<I: Iterator<Item = usize>>(
         below[distance] |= tips;
     };
     tips.into_iter().for_each(|(position, bit)| mark(&mut below, &mut undecided, position, bit));
-    let mut distance = 0;
+    // Neighbours are mostly below the same tips, and are counted together.
+    let (mut distance, mut run) = (0, (0, 0));
     while undecided > 0 && distance < WINDOW {
         let tips = below[distance];
         if tips != 0 {
@@ -79,11 +80,16 @@ fn count_ancestors<I: Iterator<Item = usize>>(
                 .for_each(|it| mark(&mut below, &mut undecided, it, tips));
         }
         if tips != 0 && tips != all {
-            *counts.entry(tips).or_default() += 1;
+            if tips != run.0 {
+                *counts.entry(run.0).or_default() += run.1;
+                run = (tips, 0);
+            }
+            run.1 += 1;
             undecided -= 1;
         }
         distance += 1;
     }
+    *counts.entry(run.0).or_default() += run.1;
     counts
 }
 
