@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
@@ -15,17 +15,24 @@ use crate::{KeyError, SignatureError, base64};
 pub(crate) const KEY_ID_PREFIX: &str = "ed25519:";
 
 /// The keys that we know, by server and key ID. They only accumulate.
+///
+/// A server copies all of them whenever it has learnt one, so copies share each server's keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Keys(BTreeMap<String, BTreeMap<String, VerifyingKey>>);
+pub struct Keys(BTreeMap<Arc<str>, Arc<ServerKeys>>);
+
+/// In the order of their IDs. There is mostly one, for which a map would take 2.5 KB.
+type ServerKeys = Vec<(String, VerifyingKey)>;
 
 impl Keys {
     /// Learns a key, and says whether its ID is new. A known ID keeps the key that it has.
     pub fn insert(&mut self, server: &str, key_id: &str, key: VerifyingKey) -> bool {
-        let is_new = self.get(server, key_id).is_none();
-        if is_new {
-            self.0.entry(server.into()).or_default().insert(key_id.into(), key);
-        }
-        is_new
+        let Err(at) = place(self.0.get(server).map_or(&[], |keys| keys), key_id) else {
+            return false;
+        };
+        let empty = || Arc::new(Vec::with_capacity(1));
+        let keys = self.0.entry(server.into()).or_insert_with(empty);
+        Arc::make_mut(keys).insert(at, (key_id.into(), key));
+        true
     }
 
     /// Drops all keys of a server.
@@ -35,7 +42,8 @@ impl Keys {
 
     /// A server's key.
     pub fn get(&self, server: &str, key_id: &str) -> Option<&VerifyingKey> {
-        self.0.get(server)?.get(key_id)
+        let keys = self.0.get(server)?;
+        Some(&keys[place(keys, key_id).ok()?].1)
     }
 
     /// Whether any key of `server` is here.
@@ -45,13 +53,17 @@ impl Keys {
 
     /// One server's key IDs and keys, in order.
     pub fn of(&self, server: &str) -> impl Iterator<Item = (&str, &VerifyingKey)> {
-        self.0.get(server).into_iter().flatten().map(|(key_id, key)| (key_id.as_str(), key))
+        self.0
+            .get(server)
+            .into_iter()
+            .flat_map(|keys| keys.iter())
+            .map(|(key_id, key)| (key_id.as_str(), key))
     }
 
     /// Every server, key ID and key, in order.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &str, &VerifyingKey)> {
         self.0.iter().flat_map(|(server, keys)| {
-            keys.iter().map(move |(key_id, key)| (server.as_str(), key_id.as_str(), key))
+            keys.iter().map(move |(key_id, key)| (&**server, key_id.as_str(), key))
         })
     }
 
@@ -75,7 +87,9 @@ impl Keys {
 
     /// Writes what [`from_json`](Self::from_json) reads.
     pub fn to_json(&self) -> String {
-        serde_json::to_string(&self.0).expect("maps of strings are JSON")
+        let by_id = |server| BTreeMap::from_iter(self.of(server));
+        let file = BTreeMap::from_iter(self.0.keys().map(|server| (&**server, by_id(server))));
+        serde_json::to_string(&file).expect("maps of strings are JSON")
     }
 
     /// The rule for "signed by this server": at least one of its signatures is under a key that we
@@ -107,6 +121,10 @@ impl Keys {
             None => Err(SignatureError::Missing { server: server.into() }),
         }
     }
+}
+
+fn place(keys: &[(String, VerifyingKey)], key_id: &str) -> Result<usize, usize> {
+    keys.binary_search_by(|(id, _)| id.as_str().cmp(key_id))
 }
 
 /// A public key, decompressed once so that it can be used many times.
