@@ -4,6 +4,7 @@
 //! changing and comparing them needs no hashing, and touches far less memory than a Merkle trie.
 
 use std::hash::BuildHasher;
+use std::hint::black_box;
 use std::ops::ControlFlow;
 
 use foldhash::fast::RandomState;
@@ -210,7 +211,13 @@ impl Arrays {
         visit: &mut impl FnMut(usize, [u32; 2]) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
         let [a, b] = nodes.map(|node| &self.nodes[node as usize].0);
-        for slot in (0..WIDTH).filter(|&slot| a[slot] != b[slot]) {
+        let differing = (0..WIDTH).fold(0, |bits, at| bits | u32::from(a[at] != b[at]) << at);
+        if shift > 0 {
+            // Asked for together, the children arrive together.
+            let first = |node: u32| self.nodes[node as usize].0[0];
+            black_box(slots(differing).fold(0, |any, at| any | first(a[at]) | first(b[at])));
+        }
+        for slot in slots(differing) {
             let (index, sides) = (start | slot << shift, [a[slot], b[slot]]);
             if shift == 0 {
                 visit(index, sides)?
@@ -220,6 +227,15 @@ impl Arrays {
         }
         ControlFlow::Continue(())
     }
+}
+
+/// The places of the bits that are set.
+fn slots(mut bits: u32) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lowest = bits.trailing_zeros() as usize;
+        bits &= bits.checked_sub(1)?;
+        Some(lowest)
+    })
 }
 
 fn slot(index: usize, shift: u32) -> usize {

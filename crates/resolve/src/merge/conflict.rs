@@ -246,7 +246,7 @@ impl Conflict {
         while let Some(event) = pending.pop() {
             if pending.len() < unexpected {
                 unexpected = pending.len().saturating_sub(EXPECTED);
-                world.expect(pending[unexpected..].iter().copied(), false);
+                world.expect(pending[unexpected..].iter().copied(), has_subgraph);
             }
             let standing = self.events.entry(event).or_default();
             let belongs = standing.is_disputed()
