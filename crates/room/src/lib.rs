@@ -10,6 +10,7 @@ mod commitments;
 mod entry;
 mod log;
 mod places;
+mod prefetch;
 mod proving;
 mod queries;
 mod recent;
