@@ -77,18 +77,6 @@ impl Commitments {
         (self.forest.view(Meaning { trie, state, history, seals }), root)
     }
 
-    /// One of the tries of `state`, if it is at hand.
-    pub fn peek<'a>(
-        &'a mut self,
-        history: &'a mut History,
-        seals: &'a [Hash],
-        state: StateId,
-        trie: Trie,
-    ) -> Option<(View<'a, Meaning<'a>>, Root)> {
-        let is_at_hand = self.committed.contains_key(&state) && history.is_live(state);
-        is_at_hand.then(|| self.open(history, seals, state, trie))
-    }
-
     fn commit(&mut self, history: &mut History, seals: &[Hash], state: StateId) -> Committed {
         self.clock += 1;
         if let Some(committed) = self.committed.get_mut(&state) {

@@ -10,7 +10,6 @@ mod commitments;
 mod entry;
 mod log;
 mod places;
-mod prefetch;
 mod proving;
 mod queries;
 mod recent;

@@ -28,8 +28,6 @@ const HEALED: usize = 560;
 const PULL: usize = 140;
 /// How long an event may take to reach a server.
 const LAG: usize = 140;
-/// As in a server that pulls a backlog.
-const READ_AHEAD: usize = 32;
 const BOTH: u8 = 0b11;
 
 /// An event since the heal, or a head from before it.
@@ -92,16 +90,10 @@ impl Heal {
         let start = Instant::now();
         let (mut sent, mut backlogs) = (Vec::<Sent>::new(), [Vec::new(), Vec::new()]);
         for (side, file) in files.into_iter().enumerate() {
-            let mut lines = BufReader::new(File::open(file)?).lines().peekable();
-            while lines.peek().is_some() {
-                let parse = |line: String| Ok(Pdu::parse(line.as_bytes(), room.version())?);
-                let events = lines.by_ref().take(READ_AHEAD).map(|line| parse(line?));
-                let events = events.collect::<Result<Vec<_>>>()?;
-                room.prefetch(&events);
-                for event in events {
-                    room.insert(&event)?;
-                    backlogs[side].push(event.id());
-                }
+            for line in BufReader::new(File::open(file)?).lines() {
+                let event = Pdu::parse(line?.as_bytes(), room.version())?;
+                room.insert(&event)?;
+                backlogs[side].push(event.id());
             }
             let mut heads = room.heads();
             heads.retain(|head| sent.iter().all(|it| it.id != *head));

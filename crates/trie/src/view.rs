@@ -73,28 +73,6 @@ impl<L: Leaves> View<'_, L> {
         self.update_placed(grafted, &left_over)
     }
 
-    /// Brings into the cache what changes at these paths will read. Made one by one, as events make
-    /// them, each change would wait for every branch on its way in turn.
-    pub fn prefetch(&self, root: Root, paths: &[Path]) {
-        let mut walkers: Vec<_> = paths.iter().map(|path| (path, root)).collect();
-        let (mut beside, mut depth) = (Vec::with_capacity(24 * paths.len()), 0);
-        while !walkers.is_empty() && depth < Path::BITS {
-            for (path, at) in &mut walkers {
-                let (children, side) = (self.forest.children(*at), path.side(depth));
-                *at = children[side];
-                beside.push(children[1 - side]);
-            }
-            let ended = walkers.extract_if(.., |(_, at)| !at.is_branch());
-            beside.extend(ended.map(|(_, end)| end));
-            depth += 1;
-        }
-        self.forest.fetch(beside.iter().copied());
-        self.fetch_hashes(&beside);
-        let mut leaves = Vec::with_capacity(4 * paths.len());
-        beside.into_iter().for_each(|node| self.bare_leaves(node, &mut leaves));
-        self.fetch_leaves(leaves.into_iter());
-    }
-
     fn place(&self, changes: Vec<Change>) -> Vec<Placed> {
         let prefix = |Path([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]);
         let placed = |change: Change| (prefix(self.leaves.path(change.0)), change);
@@ -210,11 +188,6 @@ impl<L: Leaves> View<'_, L> {
         self.fetch_leaves(walkers.iter().filter_map(|(_, end)| end.leaf()));
     }
 
-    fn fetch_hashes(&self, nodes: &[Root]) {
-        let kept = nodes.iter().map(|&node| self.forest.kept_hash(node));
-        black_box(kept.fold(0, |any, Hash(bytes)| any | bytes[0] | bytes[31]));
-    }
-
     fn fetch_leaves(&self, leaves: impl Iterator<Item = u32>) {
         leaves.for_each(|leaf| drop(black_box(self.leaves.contents(leaf))));
     }
@@ -223,7 +196,8 @@ impl<L: Leaves> View<'_, L> {
     fn hash_branches(&mut self, branches: &[Root]) {
         let children: Vec<_> =
             branches.iter().map(|&branch| self.forest.children(branch)).collect();
-        self.fetch_hashes(children.as_flattened());
+        let kept = children.as_flattened().iter().map(|&child| self.forest.kept_hash(child));
+        black_box(kept.fold(0, |any, Hash(bytes)| any | bytes[0] | bytes[31]));
         let mut leaves = Vec::with_capacity(children.len());
         children.as_flattened().iter().for_each(|&child| self.bare_leaves(child, &mut leaves));
         let contents: Vec<_> = leaves.into_iter().map(|leaf| self.leaves.contents(leaf)).collect();

@@ -33,8 +33,6 @@ const CHUNKS_IN_FLIGHT: usize = 8;
 const HELPERS: usize = 3;
 /// How long one job may keep the room from joins, unless a single event takes longer.
 const SLICE: Duration = Duration::from_millis(10);
-/// For how many events at a time the room reads ahead.
-const READ_AHEAD: usize = 32;
 /// After this long another peer may lead, so one that is slow on purpose does not set the pace.
 const TURN: Duration = Duration::from_secs(20);
 /// Nobody waits for an unhurried room. So it has fewer commits, and fewer changes of leader.
@@ -341,11 +339,9 @@ fn insert_some(
     unusable: &mut HashSet<EventId>,
 ) -> Result<Option<usize>, JobError> {
     let (began, mut inserted) = (Instant::now(), 0);
-    for taken in (0..).take_while(|_| began.elapsed() < slice) {
-        if taken % READ_AHEAD == 0 {
-            room.prefetch(events.iter().take(READ_AHEAD));
-        }
-        let Some(event) = events.pop_front() else { break };
+    while began.elapsed() < slice
+        && let Some(event) = events.pop_front()
+    {
         let mut cited = event.prev_events().iter().chain(event.auth_events());
         match cited.find(|id| room.position(id).is_none()) {
             Some(absent) if unusable.contains(absent) => drop(unusable.insert(event.id())),
