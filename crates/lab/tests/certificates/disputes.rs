@@ -230,6 +230,20 @@ fn a_liar_cannot_outlast_a_dispute_in_a_wide_room() {
 }
 
 #[test]
+fn a_long_history_is_searched_only_once_the_accused_has_answered() {
+    let mut script = Script::new(RoomVersion::V12);
+    let mut chain = vec![script.head];
+    (0..40_000).for_each(|at| chain.push(script.add(script.message(&[chain[at]]))));
+    let (Script { mut fixture, .. }, last) = (script, chain[40_000]);
+    let (mut liar, mut asked) = (Liar::new(&mut fixture.room, &chain[777]).unwrap(), Vec::new());
+    let trial = try_with(&mut fixture, &mut liar, &At::Event(last), |liar, room, id| {
+        asked.push(*id);
+        liar.record(room, id).ok()
+    });
+    assert_eq!((asked[0], convicted_at(&fixture, &trial)), (last, chain[777]));
+}
+
+#[test]
 fn a_true_statement_is_agreed_with() {
     let mut fixture = Fixture::new(1);
     for at in fixture.places() {

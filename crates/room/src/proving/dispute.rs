@@ -17,6 +17,9 @@ use crate::{Log, Room, RoomError};
 const MAX_STALLS: usize = 16;
 /// A longer way from a right seal to a wrong one is cut short by asking about points on it.
 const MAX_TRAIL: usize = 32;
+/// Cutting more suspects than this into parts takes a while, and most of the accused never answer.
+/// So the first round asks only about the lie itself.
+const LONG_HISTORY: usize = 32_768;
 
 /// One side of a dispute. The other only has to sign [`Testimony`] for the events that it is asked.
 #[derive(Debug)]
@@ -132,6 +135,7 @@ impl Dispute {
         let rank = |lie: &Lie| (ways.distance(lie.event).unwrap_or(u32::MAX), lie.event);
         let Some(lie) = lies.into_iter().min_by_key(rank) else { return Ok(Move::Agree) };
         let questions = match ways.distance(lie.event).map(|_| ways.to(lie.event)) {
+            None if self.rounds == 0 && lie.event.index() > LONG_HISTORY => vec![lie.event],
             None => self.vouched.questions(history, lie.event),
             Some(way) if way.len() <= MAX_TRAIL => return self.contradiction(room, lie, &way),
             Some(way) => {

@@ -196,8 +196,8 @@ impl Server {
         }
     }
 
-    /// A round sweeps over the whole history, which in a large room holds up joins for a tenth of
-    /// a second or more. Nobody waits for a dispute, so it keeps out of bursts and heals.
+    /// A round may sweep over the whole history, which in a large room holds up joins for a tenth
+    /// of a second. Nobody waits for a dispute, so it keeps out of bursts and heals.
     async fn until_calm(self: &Arc<Self>, room: &RoomHandle) {
         let calming = async {
             while is_large(room) {
