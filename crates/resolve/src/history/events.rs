@@ -275,3 +275,32 @@ impl EventTable {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use roomstate_event::{RoomVersion, Template};
+    use roomstate_rules::Names;
+
+    use super::*;
+
+    #[test]
+    fn what_a_row_is_too_narrow_for_comes_back_all_the_same() {
+        let (room_id, sender) = ("!room:a".into(), "@ada:a".into());
+        let (event_type, content) = ("m.room.message".into(), "{}".into());
+        let message = Template { room_id, sender, event_type, content, ..Template::default() };
+        let message = message.build(RoomVersion::V11).unwrap();
+        let (id, mut table) = (message.id(), EventTable::default());
+        let gist = Gist::of(&message, id, &mut Names::default());
+        for timestamp in [0, -1, (1 << 48) - 1, 1 << 48, i64::MIN, i64::MAX] {
+            for height in [0, 65_534, 65_535, 65_536, u32::MAX] {
+                let auth: crate::Events = (0..table.len().min(8)).map(Event::from_index).collect();
+                let facts =
+                    Facts { height, power_levels: auth.last().copied(), ..Facts::default() };
+                let (gist, before) = (gist.clone(), StateId::EMPTY);
+                let arrival = Arrival { id, gist, timestamp, verdict: Ok(()), facts, before };
+                let event = table.push(arrival, &Edges { auth, ..Edges::default() });
+                assert_eq!((table.timestamp(event), table.facts(event)), (timestamp, facts));
+            }
+        }
+    }
+}
