@@ -8,7 +8,7 @@ use roomstate_resolve::{Event, History};
 use crate::{Log, Room, RoomError};
 
 /// About how many bytes each piece has.
-const PIECE_BYTES: usize = 256 << 10;
+const PIECE_BYTES: usize = 64 << 10;
 const NO_ANCESTOR: u32 = u32::MAX;
 
 /// A certificate that is being written. Its room is free for other work between pieces.
@@ -81,25 +81,16 @@ impl HistoryProver {
 
 /// By event up to the newest of `events`, whether it is one of them or an ancestor of one.
 fn ancestors(history: &History, events: impl IntoIterator<Item = Event>) -> Vec<bool> {
-    ancestors_until(history, events, |_| false)
-}
-
-/// The same, without the events that are `known`, and without going on below them.
-pub fn ancestors_until(
-    history: &History,
-    events: impl IntoIterator<Item = Event>,
-    known: impl Fn(Event) -> bool,
-) -> Vec<bool> {
     let mut marked = Vec::new();
     for event in events {
         marked.resize(marked.len().max(event.index() + 1), false);
         marked[event.index()] = true;
     }
-    for event in (0..marked.len()).rev().map(Event::from_index) {
-        if marked[event.index()] && known(event) {
-            marked[event.index()] = false;
-        } else if marked[event.index()] {
-            history.parents(event).for_each(|parent| marked[parent.index()] = true);
+    for index in (0..marked.len()).rev() {
+        if marked[index] {
+            history
+                .parents(Event::from_index(index))
+                .for_each(|parent| marked[parent.index()] = true);
         }
     }
     marked

@@ -1,94 +1,86 @@
 //! The shape of a dispute: which events are vouched for, and which to ask about next.
+//!
+//! A sweep over millions of events would keep the room from its joins, and most lies are recent.
+//! So a round looks back only to a horizon, which recedes as older lies come to light.
 
 use roomstate_resolve::{Event, History};
 
-use super::history::ancestors_until;
-
 /// Into how many parts one round cuts the suspects.
 const PARTS: usize = 16;
+/// The horizon is this many times as far back as the oldest lie, and at least so many events.
+const REACH: usize = 4;
+const LEAST_REACH: usize = 1 << 16;
 const FAR: u32 = u32::MAX;
 
 /// The events for which an accused server has signed the right seal, and all their ancestors.
-/// It lasts from round to round, so that a whole dispute looks at each of them once.
-#[derive(Debug, Default)]
-pub struct Vouched(Vec<bool>);
-
-/// The shortest ways from right seals down to the events that they vouch for.
-#[derive(Default)]
-pub struct Ways {
-    lowest: usize,
-    /// By event from `lowest` up, how many records lead down to it, and the last of them.
+pub struct Vouched {
+    /// The index of the oldest event that is looked at.
+    horizon: usize,
+    /// By event from there on, how many records lead down to it from such a seal, and the last.
     ways: Vec<(u32, Option<Event>)>,
 }
 
 impl Vouched {
-    /// Takes in right seals. Those that it has already cost nothing.
-    pub fn extend(&mut self, history: &History, right: impl IntoIterator<Item = Event>) {
-        let new = self.lacking(history, right);
-        self.0.resize(self.0.len().max(new.len()), false);
-        self.0.iter_mut().zip(new).for_each(|(vouched, new)| *vouched |= new);
+    /// It is exact for `oldest_lie` and all that is newer.
+    pub fn by(history: &History, right: impl Iterator<Item = Event>, oldest_lie: Event) -> Self {
+        let reach = (REACH * (history.len() - oldest_lie.index())).max(LEAST_REACH);
+        let (horizon, mut ways) = (history.len().saturating_sub(reach), Vec::new());
+        for place in right.filter_map(|event| event.index().checked_sub(horizon)) {
+            ways.resize(ways.len().max(place + 1), (FAR, None));
+            ways[place].0 = 0;
+        }
+        for place in (0..ways.len()).rev() {
+            let Some(further) = ways[place].0.checked_add(1) else { continue };
+            for parent in parents(history, horizon, place) {
+                if further < ways[parent].0 {
+                    ways[parent] = (further, Some(Event::from_index(horizon + place)));
+                }
+            }
+        }
+        Self { horizon, ways }
     }
 
-    pub fn contains(&self, event: Event) -> bool {
-        self.0.get(event.index()) == Some(&true)
+    /// How many records it takes to reach the seal of `event`, if it is vouched for.
+    pub fn distance(&self, event: Event) -> Option<u32> {
+        let way = self.ways.get(event.index().checked_sub(self.horizon)?)?;
+        Some(way.0).filter(|&distance| distance != FAR)
+    }
+
+    /// The shortest way from a signed seal down to `event`, which is vouched for, with both ends.
+    pub fn way_to(&self, event: Event) -> Vec<Event> {
+        let child = |event: &Event| self.ways[event.index() - self.horizon].1;
+        let mut way: Vec<_> = std::iter::successors(Some(event), child).collect();
+        way.reverse();
+        way
     }
 
     /// The suspects are `wrong` and its ancestors that are not vouched for. This cuts them into
     /// parts, oldest first, and gives the heads of each. The first part with a wrong head then has
-    /// a first wrong step.
+    /// a first wrong step, or cites a lie from beyond the horizon.
     pub fn questions(&self, history: &History, wrong: Event) -> Vec<Event> {
-        let is_suspect = self.lacking(history, [wrong]);
-        let part_len = is_suspect.iter().filter(|&&it| it).count().div_ceil(PARTS);
-        let suspects = (0..is_suspect.len()).filter(|&at| is_suspect[at]).map(Event::from_index);
-        let mut suspects = suspects.peekable();
-        let (mut is_cited, mut heads) = (vec![false; is_suspect.len()], Vec::new());
-        while suspects.peek().is_some() {
-            let part: Vec<_> = suspects.by_ref().take(part_len).collect();
-            for &event in &part {
-                history.parents(event).for_each(|parent| is_cited[parent.index()] = true);
+        let event = |place| Event::from_index(self.horizon + place);
+        let mut is_head = vec![false; wrong.index() - self.horizon];
+        is_head.push(true);
+        let mut suspects = Vec::new();
+        for place in (0..is_head.len()).rev() {
+            if is_head[place] && self.distance(event(place)).is_none() {
+                suspects.push(place);
+                parents(history, self.horizon, place).for_each(|parent| is_head[parent] = true);
             }
-            heads.extend(part.iter().rev().filter(|event| !is_cited[event.index()]));
+        }
+        suspects.reverse();
+        let mut heads = Vec::new();
+        for part in suspects.chunks(suspects.len().div_ceil(PARTS).max(1)) {
+            let cited = part.iter().flat_map(|&place| parents(history, self.horizon, place));
+            cited.for_each(|parent| is_head[parent] = false);
+            heads.extend(part.iter().rev().filter(|&&place| is_head[place]).map(|&it| event(it)));
         }
         heads
     }
-
-    /// By event, whether it is among `events` and their ancestors, and is not vouched for.
-    fn lacking(&self, history: &History, events: impl IntoIterator<Item = Event>) -> Vec<bool> {
-        ancestors_until(history, events, |event| self.contains(event))
-    }
 }
 
-impl Ways {
-    /// The ways from `right` to `lowest` and all later events.
-    pub fn down_to(lowest: Event, history: &History, right: impl Iterator<Item = Event>) -> Self {
-        let (lowest, mut ways) = (lowest.index(), Vec::new());
-        let place = |event: Event| event.index().checked_sub(lowest);
-        for at in right.filter_map(place) {
-            ways.resize(ways.len().max(at + 1), (FAR, None));
-            ways[at].0 = 0;
-        }
-        for at in (0..ways.len()).rev() {
-            let (child, further) = (Event::from_index(lowest + at), ways[at].0.saturating_add(1));
-            for parent in history.parents(child).filter_map(place) {
-                if further < ways[parent].0 {
-                    ways[parent] = (further, Some(child));
-                }
-            }
-        }
-        Self { lowest, ways }
-    }
-
-    /// How many records it takes to reach the seal of `event`, if there is a way to it.
-    pub fn distance(&self, event: Event) -> Option<u32> {
-        let way = self.ways.get(event.index().checked_sub(self.lowest)?)?;
-        Some(way.0).filter(|&distance| distance != FAR)
-    }
-
-    /// The way from a signed seal down to `event`, which has a distance, with both ends.
-    pub fn to(&self, event: Event) -> Vec<Event> {
-        let last = |event: &Event| self.ways[event.index() - self.lowest].1;
-        let mut way: Vec<_> = std::iter::successors(Some(event), last).collect();
-        way.reverse();
-        way
-    }
+/// The parents on this side of the horizon. Events are named by their distance from it.
+fn parents(history: &History, horizon: usize, place: usize) -> impl Iterator<Item = usize> {
+    let parents = history.parents(Event::from_index(horizon + place));
+    parents.filter_map(move |parent| parent.index().checked_sub(horizon))
 }
