@@ -352,3 +352,45 @@ async fn a_connection_that_hangs_from_its_start_does_not_keep_a_peer_out_of_reac
     });
     echo(&node(1, &[], ClientSettings { proxy, ..trial() }).client, &b.name).await.unwrap();
 }
+
+#[tokio::test]
+async fn over_quic_refusals_arrive_a_cut_body_is_an_error_and_giving_up_ends_the_handler() {
+    let identity = Identity::self_signed("127.0.0.1").unwrap();
+    let any_port = ([127, 0, 0, 1], 0).into();
+    let mut listener = Listener::bind(any_port, Some(identity), Limits::default()).unwrap();
+    listener.add_quic().unwrap();
+    let name = listener.local_addr().unwrap().to_string();
+    let cut = async || {
+        let pieces = [Ok("half"), Err(std::io::Error::other("no more"))];
+        axum::body::Body::from_stream(futures::stream::iter(pieces))
+    };
+    let (began, mut handlers) = mpsc::unbounded_channel();
+    let hang = async move || {
+        let (_running, ended) = tokio::sync::oneshot::channel::<()>();
+        began.send(ended).unwrap();
+        pending::<()>().await;
+    };
+    let echo = async |request: Request| read_body(request.into_body(), 100_000).await;
+    let routes = Router::new().route("/cut", get(cut)).route("/hang", get(hang));
+    tokio::spawn(listener.serve(routes.route("/echo", post(echo)), pending()));
+
+    let settings = ClientSettings { quic: true, ..trial() };
+    let client = Client::new(key_of("a.example", 1), &settings).unwrap();
+    let echo = |bytes| client.post(&name, "/echo").lane(Lane::Join).bytes(vec![7; bytes]).send();
+    assert_eq!(echo(50_000).await.unwrap().bytes().await.unwrap(), vec![7; 50_000]);
+    assert_eq!(errcode(echo(5 << 20).await), "M_TOO_LARGE");
+    let cut = async { client.get(&name, "/cut").lane(Lane::Join).send().await?.bytes().await };
+    assert!(cut.await.is_err());
+    let ended = tokio::select! {
+        _ = client.get(&name, "/hang").lane(Lane::Join).send() => panic!("it answered"),
+        ended = handlers.recv() => ended.unwrap(),
+    };
+    // The connection stays in use, so only the stream's end can have told the listener.
+    let in_use = async {
+        loop {
+            echo(1).await.unwrap();
+        }
+    };
+    let ended = futures::future::select(ended, Box::pin(in_use));
+    assert!(tokio::time::timeout(Duration::from_secs(30), ended).await.is_ok());
+}

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use bytes::Bytes;
 use http_body_util::Full;
-use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
 use hyper::header;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -20,8 +20,9 @@ use crate::{ServerName, quic, tls};
 const PING_AFTER: Duration = Duration::from_secs(3);
 const PING_TIMEOUT: Duration = Duration::from_secs(7);
 /// TLS begins a round trip after TCP does, which is when QUIC is done. So unless QUIC is this late,
-/// the peer is spared a second handshake, at any distance.
-const QUIC_HEAD_START: Duration = Duration::from_millis(50);
+/// the peer is spared a second handshake, at any distance. A busy peer is late too, and would be
+/// sunk by two handshakes for each caller.
+const QUIC_HEAD_START: Duration = Duration::from_millis(250);
 /// Enough to fill 200 Mbit/s at a round trip of 230 ms, with several streams.
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
@@ -177,26 +178,21 @@ impl Connection {
     pub async fn send(
         &mut self,
         mut request: hyper::Request<Full<Bytes>>,
-    ) -> Result<hyper::Response<Incoming>, ClientError> {
-        let host = self.authority.parse().map_err(|_| ClientError::BadName)?;
+    ) -> Result<hyper::Response<Body>, ClientError> {
         match &mut self.sender {
             Sender::Quic(connection) => {
-                let (output, input) = connection.open_bi().await.map_err(std::io::Error::from)?;
-                let (mut sender, driver) =
-                    http1::handshake(TokioIo::new(tokio::io::join(input, output))).await?;
-                tokio::spawn(driver);
-                request.headers_mut().insert(header::HOST, host);
-                Ok(quic::pinging(connection, sender.send_request(request)).await?)
+                Ok(quic::pinging(connection, quic::exchange::ask(connection, request)).await?)
             }
             Sender::Http1(sender) => {
+                let host = self.authority.parse().map_err(|_| ClientError::BadName)?;
                 request.headers_mut().insert(header::HOST, host);
                 sender.ready().await?;
-                Ok(sender.send_request(request).await?)
+                Ok(sender.send_request(request).await?.map(Body::new))
             }
             Sender::Http2(sender) => {
                 let uri = format!("https://{}{}", self.authority, request.uri());
                 *request.uri_mut() = uri.parse().map_err(|_| ClientError::BadName)?;
-                Ok(sender.send_request(request).await?)
+                Ok(sender.send_request(request).await?.map(Body::new))
             }
         }
     }
