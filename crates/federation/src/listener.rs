@@ -12,10 +12,10 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::ConnectInfo;
 use axum::http::{Request, StatusCode};
-use axum::response::{IntoResponse, Response};
+use axum::response::IntoResponse;
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, Incoming, SizeHint};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -30,12 +30,11 @@ use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
 use crate::addresses::Addresses;
-use crate::quic::exchange::{self, Outgoing};
 use crate::{Identity, MatrixError};
 
 /// Connections that the kernel holds for us during a burst.
 const BACKLOG: u32 = 4096;
-pub(crate) const MAX_HEADER_BYTES: usize = 32 << 10;
+const MAX_HEADER_BYTES: usize = 32 << 10;
 const MAX_STREAMS: u32 = 256;
 /// Requests being handled at once, on all connections together.
 const MAX_HANDLERS: usize = 8192;
@@ -242,51 +241,22 @@ impl Shared {
         // Only the handshake proves the address. Counting before would let anybody use up another's.
         let Some(_share) = self.addresses.admit(connection.remote_address().ip()) else { return };
         let (mut exchanges, mut active_at) = (FuturesUnordered::new(), Instant::now());
-        let mut closed = pin!(self.stopping.cancelled().then(|()| sleep(CLOSING)));
         loop {
             let idle = exchanges.is_empty();
             tokio::select! {
                 stream = connection.accept_bi() => {
                     let Ok((output, input)) = stream else { return };
-                    let peer = connection.remote_address();
-                    exchanges.push(self.exchange(input, Outgoing::new(output), peer));
+                    let stream = tokio::io::join(input, output);
+                    exchanges.push(self.converse(stream, connection.remote_address()));
                 }
                 Some(()) = exchanges.next() => active_at = Instant::now(),
                 () = self.stopping.cancelled(), if idle => return,
-                () = &mut closed => return,
                 () = sleep_until(active_at + QUIC_IDLE), if idle => return,
                 () = self.crowded.notified(), if idle => {
                     if active_at.elapsed() >= CROWDED_IDLE {
                         return;
                     }
                 }
-            }
-        }
-    }
-
-    async fn exchange(&self, input: quinn::RecvStream, output: Outgoing, peer: SocketAddr) {
-        let request = timeout(self.limits.header_timeout, exchange::read_request(input)).await;
-        let Ok(Ok(request)) = request else { return };
-        let response = tokio::select! {
-            biased;
-            response = self.handle(request, peer) => response,
-            () = output.abandoned() => return,
-        };
-        let _ = output.respond(response).await;
-    }
-
-    fn handle(
-        &self,
-        request: Request<Body>,
-        peer: SocketAddr,
-    ) -> impl Future<Output = Response> + use<> {
-        let mut request = request.map(|body| Deadlined::new(body, self.limits.body_timeout));
-        request.extensions_mut().insert(ConnectInfo(peer));
-        let (mut router, turn) = (self.router.clone(), self.handlers.clone().try_acquire_owned());
-        async move {
-            match turn {
-                Ok(_turn) => router.call(request).await.into_response(),
-                Err(_) => too_busy().into_response(),
             }
         }
     }
@@ -307,9 +277,15 @@ impl Shared {
         let activity = Arc::new(Activity::new());
         let service = hyper::service::service_fn(|request: Request<Incoming>| {
             let handling = Handling::begin(activity.clone());
-            let response = self.handle(request.map(Body::new), peer);
+            let mut request = request.map(|body| Deadlined::new(body, self.limits.body_timeout));
+            request.extensions_mut().insert(ConnectInfo(peer));
+            let (mut router, turn) =
+                (self.router.clone(), self.handlers.clone().try_acquire_owned());
             async move {
-                let response = response.await;
+                let response = match turn {
+                    Ok(_turn) => router.call(request).await?,
+                    Err(_) => too_busy().into_response(),
+                };
                 let activity = handling.0.clone();
                 drop(handling);
                 Ok::<_, Infallible>(response.map(|body| Watched { body, activity }))
@@ -422,12 +398,12 @@ impl hyper::body::Body for Watched {
 
 /// A request body that fails when it arrives too slowly.
 struct Deadlined {
-    body: Body,
+    body: Incoming,
     deadline: Pin<Box<Sleep>>,
 }
 
 impl Deadlined {
-    fn new(body: Body, timeout: Duration) -> Self {
+    fn new(body: Incoming, timeout: Duration) -> Self {
         Self { body, deadline: Box::pin(sleep(timeout)) }
     }
 }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
 use bytes::Bytes;
 use http_body_util::Full;
+use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
 use hyper::header;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -178,21 +178,26 @@ impl Connection {
     pub async fn send(
         &mut self,
         mut request: hyper::Request<Full<Bytes>>,
-    ) -> Result<hyper::Response<Body>, ClientError> {
+    ) -> Result<hyper::Response<Incoming>, ClientError> {
+        let host = self.authority.parse().map_err(|_| ClientError::BadName)?;
         match &mut self.sender {
             Sender::Quic(connection) => {
-                Ok(quic::pinging(connection, quic::exchange::ask(connection, request)).await?)
+                let (output, input) = connection.open_bi().await.map_err(std::io::Error::from)?;
+                let (mut sender, driver) =
+                    http1::handshake(TokioIo::new(tokio::io::join(input, output))).await?;
+                tokio::spawn(driver);
+                request.headers_mut().insert(header::HOST, host);
+                Ok(quic::pinging(connection, sender.send_request(request)).await?)
             }
             Sender::Http1(sender) => {
-                let host = self.authority.parse().map_err(|_| ClientError::BadName)?;
                 request.headers_mut().insert(header::HOST, host);
                 sender.ready().await?;
-                Ok(sender.send_request(request).await?.map(Body::new))
+                Ok(sender.send_request(request).await?)
             }
             Sender::Http2(sender) => {
                 let uri = format!("https://{}{}", self.authority, request.uri());
                 *request.uri_mut() = uri.parse().map_err(|_| ClientError::BadName)?;
-                Ok(sender.send_request(request).await?.map(Body::new))
+                Ok(sender.send_request(request).await?)
             }
         }
     }

@@ -103,7 +103,9 @@ impl Request {
             let mut connection = self.client.0.pool.open(&self.server, None).await?;
             let response = connection.send(request).await?;
             if response.status() != StatusCode::SWITCHING_PROTOCOLS {
-                return Err(Response::new(response, 0, self.timeout).refusal().await);
+                return Err(Response::new(response.map(Body::new), 0, self.timeout)
+                    .refusal()
+                    .await);
             }
             Ok(hyper::upgrade::on(response).await?)
         };
@@ -124,7 +126,7 @@ impl Request {
             match connection.send(request.clone()).await {
                 Ok(response) => {
                     pool.give_back(&self.server, self.lane, connection);
-                    return Ok(response);
+                    return Ok(response.map(Body::new));
                 }
                 // The peer may have closed an idle connection just as we used it.
                 Err(_) if reused && may_retry => pool.forget(&self.server, self.lane),

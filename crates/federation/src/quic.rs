@@ -1,9 +1,7 @@
 //! QUIC for the requests of a join. Its handshake takes one round trip, where TCP and TLS take two.
 //!
-//! It uses the listener's port number and certificate. Each request is one [`exchange`] on a
-//! stream of its own, and the same router answers it. This is not HTTP/3.
-
-pub(crate) mod exchange;
+//! It uses the listener's port number and certificate. Each request is one HTTP/1.1 exchange on a
+//! stream of its own, so the same router answers it. This is not HTTP/3.
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -20,7 +18,7 @@ use quinn::{
 
 use crate::Identity;
 
-const PROTOCOL: &[u8] = b"roomstate/2";
+const PROTOCOL: &[u8] = b"roomstate/1";
 /// A lost first packet is sent again after three times this, which is past the longest round trip.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// Packets are paced to spread the window over a round trip. So that an answer of some tens of
