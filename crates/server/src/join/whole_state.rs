@@ -99,7 +99,11 @@ async fn complete(
             }
             Err(Miss::NotNow) => {
                 wanted.push_front(range);
-                slots.push_back(source);
+                // At first all lack the join. Those behind are our witnesses, who have enough to do.
+                match download.began.elapsed() < WITHHELD {
+                    true => slots.push_front(source),
+                    false => slots.push_back(source),
+                }
             }
             Err(Miss::Useless | Miss::TooLarge) => {
                 wanted.push_front(range);
