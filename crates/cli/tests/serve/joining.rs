@@ -1,5 +1,6 @@
 //! The verified join, through honest, dead, paused and refusing contacts.
 
+use std::fs;
 use std::process::Command;
 
 use serde_json::{Value, json};
@@ -105,6 +106,22 @@ fn a_newcomer_passes_all_stages_across_restarts_and_vouches_only_after_the_last(
             (&whole["event_id"], &whole["entries_fetched"]),
             (&verified["event_id"], &verified["entries"])
         );
+
+        // The chunks that a disk has spoilt or lost are fetched again.
+        node.kill();
+        let file = fs::read_dir(node.path("data/joins")).unwrap().next().unwrap().unwrap().path();
+        let mut bytes = fs::read(&file).unwrap();
+        let (length, middle) = (bytes.len(), bytes.len() / 2);
+        match version {
+            "10" => bytes[middle] ^= 1,
+            "11" => bytes.truncate(middle),
+            _ => bytes.extend([0xff; 9]),
+        }
+        fs::write(&file, bytes).unwrap();
+        node.start();
+        eventually(|| node.get(&room_path(&federation.room, "join/state")).status == 200);
+        assert_eq!(fs::read(&file).unwrap().len(), length);
+
         let (mut next, mut entries) = (json!(""), 0);
         while let Some(from) = next.as_str() {
             let page =

@@ -195,6 +195,26 @@ fn redaction_keeps_what_the_spec_lists() {
 }
 
 #[test]
+fn a_profile_neither_hides_nor_feigns_a_membership() {
+    let names = ["Ada", "", "é", "\\", r#"","membership":"ban"}"#];
+    for (version, name) in RoomVersion::ALL.into_iter().flat_map(|it| names.map(|name| (it, name)))
+    {
+        for content in [
+            json!({"displayname": name, "membership": "invite"}),
+            json!({"avatar_url": name, "displayname": name, "membership": "invite"}),
+            json!({"avatar_url": name, "membership": "invite", "reason": name}),
+        ] {
+            let changes = json!({"type": "m.room.member", "state_key": "@b:a", "content": content});
+            let whole = parse(&event(changes), version);
+            assert!(whole.needs_whole());
+            assert_eq!(whole.redacted().content(), r#"{"membership":"invite"}"#);
+            let reread = Pdu::parse(whole.redacted().to_json().as_bytes(), version).unwrap();
+            assert_eq!(reread.id(), whole.id());
+        }
+    }
+}
+
+#[test]
 fn redaction_of_third_party_invites() {
     for (invite, version, kept) in [
         (json!({"signed": 1, "other": 2}), V11, r#","third_party_invite":{"signed":1}"#),

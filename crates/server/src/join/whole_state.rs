@@ -19,9 +19,11 @@ use crate::sync::room_path;
 use crate::unhurried::{Pace, PacedThread};
 use crate::{Server, errors};
 
-const SOURCES_AT_ONCE: usize = 8;
-/// Requests in flight to each source, to keep a long line full.
-const REQUESTS_PER_SOURCE: usize = 4;
+/// The more sources, the nearer each one's ranges are to those that it has packed already.
+const SOURCES_AT_ONCE: usize = 16;
+/// Enough to keep a long line full.
+const REQUESTS_IN_FLIGHT: usize = 32;
+const MAX_REQUESTS_PER_SOURCE: usize = 4;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a source that lacks the join is left alone, while gossip brings it.
 const PAUSE: Duration = Duration::from_millis(500);
@@ -72,8 +74,10 @@ async fn complete(
 ) -> Result<(), MatrixError> {
     let (Download { server, verified, .. }, mut wanted) = (download, download.file.lacking());
     // One slot is one request in flight. Spare slots wait their turn behind those that work.
-    let all_slots =
-        || verified.residents.iter().flat_map(|name| [name.as_str(); REQUESTS_PER_SOURCE]);
+    let all_slots = || {
+        let groups = verified.residents.chunks(SOURCES_AT_ONCE);
+        groups.flat_map(|group| [group; MAX_REQUESTS_PER_SOURCE]).flatten().map(String::as_str)
+    };
     let (mut slots, mut running, mut reported) =
         (VecDeque::new(), FuturesUnordered::new(), Instant::now());
     while !wanted.is_empty() || !running.is_empty() {
@@ -81,7 +85,7 @@ async fn complete(
             sleep(download.began.elapsed().min(8 * PAUSE)).await;
             slots.extend(all_slots().filter(|name| !server.witnessing.convictions.names(name)));
         }
-        while running.len() < SOURCES_AT_ONCE * REQUESTS_PER_SOURCE
+        while running.len() < REQUESTS_IN_FLIGHT
             && let Some(source) = slots.front()
             && let Some(range) = take_for(source, &mut wanted)
         {
