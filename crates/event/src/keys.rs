@@ -16,14 +16,17 @@ pub(crate) const KEY_ID_PREFIX: &str = "ed25519:";
 
 /// The keys that we know, by server and key ID. They only accumulate.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Keys(BTreeMap<String, BTreeMap<String, VerifyingKey>>);
+pub struct Keys(BTreeMap<String, KeysById>);
+
+/// Boxed, since a map has room for eleven however few it holds, and a key is 200 bytes.
+type KeysById = BTreeMap<String, Box<VerifyingKey>>;
 
 impl Keys {
     /// Learns a key, and says whether its ID is new. A known ID keeps the key that it has.
     pub fn insert(&mut self, server: &str, key_id: &str, key: VerifyingKey) -> bool {
         let is_new = self.get(server, key_id).is_none();
         if is_new {
-            self.0.entry(server.into()).or_default().insert(key_id.into(), key);
+            self.0.entry(server.into()).or_default().insert(key_id.into(), key.into());
         }
         is_new
     }
@@ -35,7 +38,7 @@ impl Keys {
 
     /// A server's key.
     pub fn get(&self, server: &str, key_id: &str) -> Option<&VerifyingKey> {
-        self.0.get(server)?.get(key_id)
+        self.0.get(server)?.get(key_id).map(Box::as_ref)
     }
 
     /// Whether any key of `server` is here.
@@ -45,13 +48,13 @@ impl Keys {
 
     /// One server's key IDs and keys, in order.
     pub fn of(&self, server: &str) -> impl Iterator<Item = (&str, &VerifyingKey)> {
-        self.0.get(server).into_iter().flatten().map(|(key_id, key)| (key_id.as_str(), key))
+        self.0.get(server).into_iter().flatten().map(|(key_id, key)| (key_id.as_str(), &**key))
     }
 
     /// Every server, key ID and key, in order.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &str, &VerifyingKey)> {
         self.0.iter().flat_map(|(server, keys)| {
-            keys.iter().map(move |(key_id, key)| (server.as_str(), key_id.as_str(), key))
+            keys.iter().map(move |(key_id, key)| (server.as_str(), key_id.as_str(), &**key))
         })
     }
 

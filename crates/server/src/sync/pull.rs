@@ -30,6 +30,9 @@ const SAMPLES: usize = 1024;
 const NEAR_ENOUGH: usize = 4096;
 /// Enough to keep the line full at a round trip of 230 ms.
 const CHUNKS_IN_FLIGHT: usize = 8;
+/// A signature costs less in a larger batch, so an unhurried room takes so many chunks as one.
+const UNHURRIED_GROUP: usize = 4;
+const UNHURRIED_GROUPS_IN_FLIGHT: usize = 3;
 const HELPERS: usize = 3;
 /// How long one job may keep the room from joins, unless a single event takes longer.
 const SLICE: Duration = Duration::from_millis(10);
@@ -278,19 +281,19 @@ impl Pull<'_> {
         unusable: &mut HashSet<EventId>,
     ) -> Result<bool, Halt> {
         let sources = self.sources.clone();
-        let lists: Vec<_> = ids.chunks(MAX_EVENTS).map(<[_]>::to_vec).enumerate().collect();
         let spawn = move |(number, ids)| {
             AbortOnDropHandle::new(tokio::spawn(sources.clone().fetch(number, ids)))
         };
-        let (slice, turn) = match self.circle.room.is_unhurried() {
-            true => (UNHURRIED_SLICE, UNHURRIED_TURN),
-            false => (SLICE, TURN),
+        let (slice, turn, group, in_flight) = match self.circle.room.is_unhurried() {
+            true => (UNHURRIED_SLICE, UNHURRIED_TURN, UNHURRIED_GROUP, UNHURRIED_GROUPS_IN_FLIGHT),
+            false => (SLICE, TURN, 1, CHUNKS_IN_FLIGHT),
         };
+        let lists: Vec<_> = ids.chunks(group * MAX_EVENTS).map(<[_]>::to_vec).enumerate().collect();
         // The chunks that are under way when the turn ends have been paid for, and are taken in.
         let (mut chunks_left, began, is_first) = (lists.len(), self.began, self.inserted == 0);
         let in_turn = move |(number, _): &_| (is_first && *number == 0) || began.elapsed() < turn;
         let lists = lists.into_iter().take_while(in_turn);
-        let mut chunks = stream::iter(lists).map(spawn).buffered(CHUNKS_IN_FLIGHT);
+        let mut chunks = stream::iter(lists).map(spawn).buffered(in_flight);
         while let Some(chunk) = chunks.next().await {
             let Chunk { mut events, lacking } = chunk.map_err(|_| Halt::Later)??;
             chunks_left -= 1;

@@ -4,11 +4,13 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use roomstate_event::{EventId, Keys, Pdu, verify_all};
 use roomstate_federation::{ClientError, KeyName};
 use tokio::time::{Instant, sleep};
 
+use super::chunk::MAX_EVENTS;
 use super::protocol::Remote;
 use crate::unhurried::Pace;
 use crate::{RoomHandle, Server, errors};
@@ -90,12 +92,26 @@ impl Sources {
         ids: &[EventId],
         copies: &mut HashMap<EventId, Pdu>,
     ) -> Result<(), ClientError> {
-        let remote = Remote { server: &self.server, room: &self.room, name };
         let wanted = ids.iter().filter(|id| !copies.get(id).is_some_and(Pdu::is_whole));
-        let mut wanted: Vec<_> = wanted.copied().collect();
-        let (mut received, deadline) = (Vec::new(), Instant::now() + patience);
+        let (wanted, deadline) = (Vec::from_iter(wanted.copied()), Instant::now() + patience);
+        let parts = wanted.chunks(MAX_EVENTS).map(|part| self.receive(name, deadline, part));
+        let received = try_join_all(parts).await?.into_iter().flatten().collect();
+        let checked = self.server.keep_signed_at(received, name, self.room.pace()).await;
+        copies.extend(checked.into_iter().map(|event| (event.id(), event)));
+        Ok(())
+    }
+
+    /// One peer's copies of a chunk's worth of events, unchecked.
+    async fn receive(
+        &self,
+        name: &str,
+        deadline: Instant,
+        mut wanted: &[EventId],
+    ) -> Result<Vec<Pdu>, ClientError> {
+        let remote = Remote { server: &self.server, room: &self.room, name };
+        let mut received = Vec::new();
         while !wanted.is_empty() {
-            let events = match remote.packed(&wanted, deadline - Instant::now()).await {
+            let events = match remote.packed(wanted, deadline - Instant::now()).await {
                 Err(ClientError::Refused(error))
                     if error.retry_after().is_some() && name == self.leader =>
                 {
@@ -106,12 +122,10 @@ impl Sources {
             };
             // A chunk that got too large ends early, and the rest takes another request.
             let last = events.last().and_then(|last| wanted.iter().position(|id| *id == last.id()));
-            wanted.drain(..last.map_or(wanted.len(), |last| last + 1));
+            wanted = last.map_or(&[], |last| &wanted[last + 1..]);
             received.extend(events);
         }
-        let checked = self.server.keep_signed_at(received, name, self.room.pace()).await;
-        copies.extend(checked.into_iter().map(|event| (event.id(), event)));
-        Ok(())
+        Ok(received)
     }
 }
 
