@@ -117,7 +117,7 @@ fn place_note(
             continue;
         };
         events.push(Noted::At(position as usize));
-        let (_, sender) = history.names().name(history.gist_at(event).sender());
+        let (_, sender) = history.names().name(history.sender_at(event));
         if !noted[event.index()] && server_of(sender) == Some(&note.signature.server) {
             covered.push(event);
         }
