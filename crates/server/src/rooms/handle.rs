@@ -17,6 +17,7 @@ use crate::{JobError, Peers, errors};
 /// How many templates may be on their way through a room's queue and back. It is reached when the
 /// core is behind, or the room has stood still for a second of a storm.
 const MAX_TEMPLATES: usize = 128;
+const LARGE_ROOM_EVENTS: usize = 100_000;
 
 /// A room that the server holds. Cheap to clone.
 #[derive(Clone)]
@@ -56,6 +57,13 @@ pub struct Summary {
     pub waiting: usize,
     /// Those of them that only wait for their turn, because they have ancient parents.
     pub postponed: usize,
+}
+
+impl Summary {
+    /// Whether work on the whole room takes noticeable time and memory.
+    pub(crate) fn is_large(&self) -> bool {
+        self.resolved >= LARGE_ROOM_EVENTS
+    }
 }
 
 pub(super) struct Shared {

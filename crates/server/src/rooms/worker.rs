@@ -23,7 +23,6 @@ const GATHERING: Duration = Duration::from_millis(3);
 /// How long the worker of a large room waits for another job. The allocator keeps what a large
 /// merge has freed for the thread that did it, so such a room should stay on one thread.
 const LINGERING: Duration = Duration::from_secs(1);
-const LARGE_ROOM_EVENTS: usize = 100_000;
 
 /// Runs jobs until the queue is empty.
 pub(super) fn work(shared: &Shared) {
@@ -70,7 +69,7 @@ fn let_jobs_gather(shared: &Shared) {
 }
 
 fn next_or_retire(shared: &Shared) -> Option<Job> {
-    let lingers = shared.summary.borrow().resolved >= LARGE_ROOM_EVENTS;
+    let lingers = shared.summary.borrow().is_large();
     let mut inbox = shared.inbox.lock();
     let mut next = inbox.queue.pop();
     if next.is_none() && lingers {

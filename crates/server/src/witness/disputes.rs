@@ -19,7 +19,6 @@ use crate::{LiveRoom, Priority, Records, RoomHandle, Server, errors};
 pub(super) const MAX_AT_ONCE: usize = 4;
 pub(super) const LOCKS: usize = 32;
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
-const LARGE_ROOM_EVENTS: usize = 100_000;
 /// A witness is calm if it has had no more than this many questions in this time.
 const CALM: (u64, Duration) = (3, Duration::from_millis(400));
 const LONGEST_UNREST: Duration = Duration::from_secs(15);
@@ -187,7 +186,7 @@ impl Server {
             };
             if testimonies.is_empty() {
                 if let Ok(silent) = silent.as_deref_mut()
-                    && is_large(&room)
+                    && room.summary().is_large()
                 {
                     *silent = Some((accused, Instant::now()));
                 }
@@ -200,7 +199,7 @@ impl Server {
     /// a second or more. Nobody waits for a dispute, so it keeps out of bursts and heals.
     async fn until_calm(self: &Arc<Self>, room: &RoomHandle) {
         let calming = async {
-            while is_large(room) {
+            while room.summary().is_large() {
                 let asked = self.witnessing.asked.load(Ordering::Relaxed);
                 sleep(CALM.1).await;
                 let asked = self.witnessing.asked.load(Ordering::Relaxed) - asked;
@@ -238,10 +237,6 @@ impl Server {
         self.reconsider_joins(&conviction).await;
         Ok(proof)
     }
-}
-
-fn is_large(room: &RoomHandle) -> bool {
-    room.summary().resolved >= LARGE_ROOM_EVENTS
 }
 
 pub(super) async fn serve_dispute(
