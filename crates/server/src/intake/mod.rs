@@ -129,6 +129,12 @@ impl Intake {
             arrivals: broadcast::Sender::new(ARRIVALS_KEPT),
         }
     }
+
+    /// Waits for the batches that are queued for screening just now. They then reach their rooms
+    /// together, and share each room's fsync.
+    async fn let_others_catch_up(&self) {
+        drop(self.screening.acquire().await);
+    }
 }
 
 /// An event whose signatures are good and whose room is held.
@@ -161,6 +167,9 @@ impl Server {
         let server = self.clone();
         errors::detached(async move {
             let screened = server.screen(&source, priority, events.clone()).await?;
+            if source == Source::Operator && priority == Priority::Live && events.len() > 1 {
+                server.intake.let_others_catch_up().await;
+            }
             // From here on each room's own queue is the bound, so a stuck room holds up no other.
             drop(permit);
             let outcomes = server.take_in(source, priority, events, screened).await?;
