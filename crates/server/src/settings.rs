@@ -68,6 +68,8 @@ pub struct FederationSettings {
     pub notaries: Vec<String>,
     /// Whether, without notaries, peers and witnesses may vouch for a vanished server's keys.
     pub borrow_keys: bool,
+    /// Whether a join may go through a server that speaks only Matrix, and so has no certificates.
+    pub plain_joins: bool,
 }
 
 /// The `[witnesses]` table.
@@ -181,8 +183,11 @@ impl Settings {
 
     /// `threads`, with 0 worked out.
     pub fn thread_count(&self) -> usize {
+        // Asking the system reads several files, and this is called for every batch of events.
+        static CORES: std::sync::LazyLock<usize> =
+            std::sync::LazyLock::new(|| std::thread::available_parallelism().map_or(1, Into::into));
         match self.threads {
-            0 => std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4)),
+            0 => (*CORES).min(4),
             threads => threads,
         }
     }
@@ -260,6 +265,7 @@ impl Default for FederationSettings {
             quic: true,
             notaries: Vec::new(),
             borrow_keys: true,
+            plain_joins: true,
         }
     }
 }

@@ -195,6 +195,15 @@ fn a_join_that_the_rules_reject_fails_although_the_server_took_it() {
 }
 
 #[test]
+fn plain_joins_can_be_turned_off() {
+    let home = Homeserver::new("public");
+    let node = Node::new().with("--set", "federation.plain_joins=false").started();
+    let before = home.events().len();
+    assert_eq!(home.join(&node, "unverified").json["errcode"], "M_UNRECOGNIZED");
+    assert_eq!(home.events().len(), before);
+}
+
+#[test]
 fn a_gap_is_filled_that_is_longer_than_what_may_wait() {
     let home = Homeserver::new("public");
     let node = Node::new().with("--set", "limits.stranger_waiting_mib=1").started();

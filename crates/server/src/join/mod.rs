@@ -280,8 +280,9 @@ impl Join {
         earlier: Option<Arc<Self>>,
     ) {
         let verified = async {
+            let may_be_plain = server.settings().federation.plain_joins;
             let mut saved = match race::run(&server, &self.room_id, &user, &request).await {
-                Err(error) if plain::is_called_for(&error) => {
+                Err(error) if may_be_plain && plain::is_called_for(&error) => {
                     plain::begin(&server, &self.room_id, &user, &request).await
                 }
                 outcome => outcome,
