@@ -8,7 +8,7 @@ use roomstate_resolve::{Event, History};
 use crate::{Log, Room, RoomError};
 
 /// About how many bytes each piece has.
-const PIECE_BYTES: usize = 256 << 10;
+const PIECE_BYTES: usize = 64 << 10;
 const NO_ANCESTOR: u32 = u32::MAX;
 
 /// A certificate that is being written. Its room is free for other work between pieces.
@@ -80,7 +80,7 @@ impl HistoryProver {
 }
 
 /// By event up to the newest of `events`, whether it is one of them or an ancestor of one.
-pub fn ancestors(history: &History, events: impl IntoIterator<Item = Event>) -> Vec<bool> {
+fn ancestors(history: &History, events: impl IntoIterator<Item = Event>) -> Vec<bool> {
     let mut marked = Vec::new();
     for event in events {
         marked.resize(marked.len().max(event.index() + 1), false);
@@ -117,7 +117,7 @@ fn place_note(
             continue;
         };
         events.push(Noted::At(position as usize));
-        let (_, sender) = history.names().name(history.gist_at(event).sender());
+        let (_, sender) = history.names().name(history.sender_at(event));
         if !noted[event.index()] && server_of(sender) == Some(&note.signature.server) {
             covered.push(event);
         }

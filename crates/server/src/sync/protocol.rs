@@ -192,7 +192,9 @@ impl Remote<'_> {
         let request = request.bytes(pack_ids(ids.iter().copied())).lane(class(ids.len()).0);
         let bytes = request.timeout(timeout).send().await?.bytes().await?;
         let room = self.room.clone();
+        let turn = self.server.sync.checking.clone().acquire_owned().await;
         let unpacked = blocking(move || {
+            let _turn = turn;
             Ok(room.pace().run(|| chunk::unpack(&bytes, room.version(), room.room_id())))
         });
         let events = unpacked.await.map_err(ClientError::Refused)?;
@@ -224,7 +226,7 @@ fn upload_priority(room: &RoomHandle, items: usize, first_position: usize) -> Pr
 
 fn admit_reader(server: &Server, name: &str) -> Result<(), MatrixError> {
     let admitted = server.peers().is_configured(name)
-        || server.sync.readers.lock().admit(name, Instant::now());
+        || server.sync.readers.lock().admit(name, server.witnessing.is_in_demand(), Instant::now());
     if admitted { Ok(()) } else { Err(overloaded("enough servers are reading history from here")) }
 }
 
