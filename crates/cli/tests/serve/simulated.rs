@@ -99,6 +99,7 @@ fn a_join_goes_on_by_itself_once_its_disk_takes_writes_again() {
 
     fs::remove_file(node.path("data/joins")).unwrap();
     eventually(|| node.get(&cast.path("join")).json["stage"] == "resident");
+    assert_eq!(fs::read_dir(node.path("data/joins")).unwrap().count(), 0);
 }
 
 #[test]

@@ -356,10 +356,16 @@ impl Join {
             self.wanted(Stage::Resident).await?;
             settle::run(server, self, &verified).await
         };
-        tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
-        *self.state.lock() = None;
+        let is_right = tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
+        // Nothing comes back for the file once the last stage is saved. Readers still have it open.
         let path = server.folder().state_file(&self.room_id);
-        errors::blocking(move || folder::remove_if_there(&path).map_err(errors::unavailable)).await
+        errors::blocking(move || folder::remove_if_there(&path).map_err(errors::unavailable))
+            .await?;
+        if is_right {
+            self.reach(server, Stage::Resident).await?;
+        }
+        *self.state.lock() = None;
+        Ok(())
     }
 
     /// Only liars have the chunks of a false state. If stage 3 waited for all of stage 2, they

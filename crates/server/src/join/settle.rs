@@ -10,7 +10,7 @@ use roomstate_event::{Pdu, SignatureError};
 use roomstate_federation::MatrixError;
 use tokio::time::sleep;
 
-use super::{Join, Stage, Verified, attempt};
+use super::{Join, Verified, attempt};
 use crate::{LiveRoom, Priority, Server, Source, Standing};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
@@ -18,11 +18,12 @@ const PAUSE: Duration = Duration::from_secs(2);
 /// The history behind a state of this many entries takes seconds at least.
 const LARGE_STATE: u64 = 20_000;
 
+/// Says whether the result is what stage 1 was told.
 pub(super) async fn run(
     server: &Arc<Server>,
     join: &Join,
     verified: &Verified,
-) -> Result<(), MatrixError> {
+) -> Result<bool, MatrixError> {
     let sender = join.status().map(|status| status.sender).unwrap_or_default();
     // A server that has never met a peer takes its disk to be complete when it restarts.
     server.peers().met(&sender).await?;
@@ -65,10 +66,10 @@ pub(super) async fn run(
             ),
         )
         .await;
-        return Ok(());
+        return Ok(false);
     }
     join.update(|saved| saved.status.missing_keys.clear());
-    join.reach(server, Stage::Resident).await
+    Ok(true)
 }
 
 /// A copy of the create event with a good signature. Stage 1 has checked only its ID.
