@@ -18,7 +18,6 @@ use crate::{LiveRoom, Priority, Records, RoomHandle, Server, errors};
 pub(super) const MAX_AT_ONCE: usize = 4;
 pub(super) const LOCKS: usize = 32;
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
-const LARGE_ROOM_EVENTS: usize = 100_000;
 /// A witness is calm unless it has had this many questions in this time.
 const UNREST: (usize, Duration) = (4, Duration::from_millis(400));
 const LONGEST_UNREST: Duration = Duration::from_secs(15);
@@ -186,7 +185,7 @@ impl Server {
             };
             if testimonies.is_empty() {
                 if let Ok(silent) = silent.as_deref_mut()
-                    && is_large(&room)
+                    && room.summary().is_large()
                 {
                     *silent = Some((accused, Instant::now()));
                 }
@@ -199,7 +198,7 @@ impl Server {
     /// a second or more. Nobody waits for a dispute, so it keeps out of bursts and heals.
     async fn until_calm(self: &Arc<Self>, room: &RoomHandle) {
         let calming = async {
-            while is_large(room) {
+            while room.summary().is_large() {
                 sleep(UNREST.1).await;
                 if !self.witnessing.has_had(UNREST) && !self.circle(room).is_transferring() {
                     break;
@@ -235,10 +234,6 @@ impl Server {
         self.reconsider_joins(&conviction).await;
         Ok(proof)
     }
-}
-
-fn is_large(room: &RoomHandle) -> bool {
-    room.summary().resolved >= LARGE_ROOM_EVENTS
 }
 
 pub(super) async fn serve_dispute(
