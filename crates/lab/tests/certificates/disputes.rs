@@ -214,6 +214,26 @@ fn a_contradiction_is_proven_briefly_however_far_apart_its_sides_are() {
     assert!(matches!(trial.outcome, Move::Convict(proof) if proof.len() < 8192));
 }
 
+/// A round looks back 65,536 events at first.
+#[test]
+fn lies_and_contradictions_beyond_the_first_horizon_are_found() {
+    let mut script = Script::new(RoomVersion::V12);
+    let join = script.join(BOB);
+    let messages: Vec<_> =
+        (0..70_000).map(|_| script.add(script.message(&[script.head]))).collect();
+    let last = script.add(script.message(&[script.head, join]));
+    let (Script { mut fixture, .. }, at) = (script, At::Event(last));
+    for first in [messages[100], messages[4470], messages[69_000]] {
+        let mut liar = Liar::new(&mut fixture.room, &first).unwrap();
+        let trial = try_liar(&mut fixture, &mut liar, &at);
+        assert_eq!(convicted_at(&fixture, &trial), first);
+        assert!(trial.rounds <= 7, "{} rounds", trial.rounds);
+    }
+    let mut liar = Liar::with(&mut fixture.room, &last, |last| last.prev[1].seal = JUNK).unwrap();
+    let trial = try_liar(&mut fixture, &mut liar, &at);
+    assert_eq!(convicted_at(&fixture, &trial), join);
+}
+
 /// More events stand side by side than 48 rounds can ask about.
 #[test]
 fn a_liar_cannot_outlast_a_dispute_in_a_wide_room() {
