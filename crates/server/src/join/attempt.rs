@@ -11,7 +11,7 @@ use roomstate_event::{Pdu, base64};
 use roomstate_federation::{ClientError, Lane, MatrixError};
 use serde_json::value::RawValue;
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::protocol::{Welcome, first_entries};
 use super::{JoinStatus, Saved, Stage, history};
@@ -24,6 +24,7 @@ pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(6);
 /// If too few witnesses have vouched by now, the whole history is checked instead.
 const HISTORY_AFTER: Duration = Duration::from_secs(15);
+const BETWEEN_PANELS: Duration = Duration::from_secs(1);
 const MAX_WELCOME_BYTES: usize = 2 << 20;
 
 /// Who is joining what.
@@ -124,14 +125,37 @@ impl Joiner<'_> {
             Err(Failure::Unvouched)
                 if self.policy.is_none() || self.began.elapsed() > HISTORY_AFTER =>
             {
-                let _turn = self.histories.acquire().await;
-                let (verified, certificate_bytes) =
-                    history::verify(self.server, contact, &join).await?;
-                Proven { verified, certificate_bytes, statements: Vec::new(), behind: None }
+                tokio::select! {
+                    proven = self.on_history(contact, &join) => proven?,
+                    Some(proven) = self.on_late_witnesses(contact, &join, &welcome) => proven?,
+                }
             }
             other => other?,
         };
         self.conclude(contact, join, welcome, proven)
+    }
+
+    async fn on_history(&self, contact: &str, join: &Pdu) -> Result<Proven, Failure> {
+        let _turn = self.histories.acquire().await;
+        let (verified, certificate_bytes) = history::verify(self.server, contact, join).await?;
+        Ok(Proven { verified, certificate_bytes, statements: Vec::new(), behind: None })
+    }
+
+    /// A large history takes minutes, and the witnesses may be back in seconds. `None` if there are none.
+    async fn on_late_witnesses(
+        &self,
+        contact: &str,
+        join: &Pdu,
+        welcome: &Welcome,
+    ) -> Option<Result<Proven, Failure>> {
+        loop {
+            sleep(BETWEEN_PANELS).await;
+            let panel = self.ask_witnesses(contact, join)?.without(contact);
+            match self.on_witnesses(contact, join, welcome, panel).await {
+                Err(Failure::Unvouched) => {}
+                decided => return Some(decided),
+            }
+        }
     }
 
     async fn on_witnesses(
@@ -315,7 +339,7 @@ async fn pursue_disagreement(
     if all().all(|signed| signed.statement == senders.statement) {
         return;
     }
-    tokio::time::sleep(ADMISSION).await;
+    sleep(ADMISSION).await;
     let support = |signed: &Signed| panel.agreeing(&signed.statement).count();
     let mut suspects: Vec<_> = all().collect();
     suspects.sort_by_key(|signed| support(signed));
