@@ -34,6 +34,7 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [one-core.md](one-core.md): cheaper cold connections, a throng of joins, convoys of events, and a load balancer.
 - [wire.md](wire.md): counting round trips, QUIC, how keys travel and where gossip runs.
 - [spread.md](spread.md): gossip, healing a partition and refilling a disk.
+- [stage-2.md](stage-2.md): the whole state in half the time: a plain file, one thread, and repacking only what changed.
 - [stage-3.md](stage-3.md): becoming a resident in idle time; strict batches of signatures; hashing only on demand.
 - [join-under-attack.md](join-under-attack.md): the holes that two hostile readings found in the verified join, and their fixes.
 - [live-or-stapled.md](live-or-stapled.md): who asks the witnesses. Having the contact do it doubled the p99, and saved no work.

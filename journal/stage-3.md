@@ -129,3 +129,20 @@ The hostile heal now peaks at 742 MiB, which still misses the target.
 Building the first tries by 8,000 updates made and freed their tops each time, and restoring fetched the IDs of auth events that
 it never read. Without both, restoring up to the first hash takes 5.1 to 5.2 s against 5.8 to 6.2, in three runs by turns.
 A server needs about half a second more, so **5 s is still missed**. The rest is cache misses and page faults, thinly spread.
+
+## A second look
+
+About a third of stage 3 was still signatures, and the rest is the flat profile above. An unhurried room now takes four chunks as one
+batch, which the table above puts at 13.6 µs against 17.7. They are still asked for in four requests, so a source is held no longer.
+A heal keeps its single chunks, whose first must not wait. Copying a chunk's keys cost a map node of 2.5 KB for each server, which is gone too, and
+[stage 2's](stage-2.md) faster hashing of member events helps here as well.
+
+| Processor time of a newcomer, stage 2 included | `f823932` | `077e470` |
+|---|---|---|
+| The full room, side by side on a core each, and then swapped | 151, 162 s | 134, 150 s |
+| … peak memory | 629, 631 MiB | 599, 598 MiB |
+| `tools/stage3.sh` at a twentieth of the room, in turn | 7.3, 8.0 s | 6.6, 6.1 s |
+| … a user's join is acknowledged meanwhile, p99 | 16, 16 ms | 17, 20 ms |
+
+That is a tenth at full size. We saw no larger gain that keeps every check and the seals as they are. Not tried: dalek's backend
+for AVX-512, which only some machines have, and which needs a flag on the whole build.
