@@ -31,7 +31,7 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [store.md](store.md): SQLite or redb, and how many files.
 - [server.md](server.md): rooms, acknowledgements, copies and overload.
 - [joins-a-second.md](joins-a-second.md): how many verified joins one core serves, and what they cost.
-- [one-core.md](one-core.md): cheaper cold connections, a throng of joins, convoys of events, and a load balancer.
+- [one-core.md](one-core.md): cheaper cold connections, a throng of joins, convoys of events, a load balancer, and what did not help.
 - [wire.md](wire.md): counting round trips, QUIC, how keys travel and where gossip runs.
 - [spread.md](spread.md): gossip, healing a partition and refilling a disk.
 - [stage-3.md](stage-3.md): becoming a resident in idle time; strict batches of signatures; hashing only on demand.

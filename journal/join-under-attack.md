@@ -117,8 +117,14 @@ room but the memo of third-party invites, which tells copies apart. These were r
   ID and the names of the room's Matrix servers, and may be named to newcomers.
 - A borrowed key is lent on, and notarised, like one that came from its server.
 - A stolen key that has been retired still convicts its server, by signing two contradicting statements.
-- The plain join cannot be turned off, has no `behind`, and fetches a history of any size. In versions
-  10 and 11 the server in a room's ID can give it a second create event, which then stays.
+- The plain join has no `behind`, and fetches a history of any size. In versions 10 and 11 the server
+  in a room's ID can give it a second create event, which then stays. `plain_joins = false` now turns it off.
+
+The other four were looked at again, and each cure costs more than it saves. Borrowing a key for a server
+that has told us others would let one peer speak for any live server. A mirror has no member, and it is by
+the newest ID and the names that it keeps up with those who do. If borrowed keys were not lent on, a vanished
+server's key would be gone once each peer in turn had lost its disk. And if a retired key convicted nobody,
+a liar would only have to change its key.
 
 **Tests that had got weaker.** Once one join went to all contacts, the honest one could answer before
 a liar's answer was looked at; it now waits half a second. The test of the stale contact could pass on

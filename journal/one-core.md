@@ -87,3 +87,45 @@ Behind HAProxy one server took 1,130 to 1,270 cold joins a second, since TLS was
 A new connection costs about 0.5 ms on top of a join's 0.8, and a stranger's key 0.2 more. 1,000 cold joins a second with room to
 spare needs half of all that gone, and no one part is large. Refusing comes after the handshake, so under overload the
 listener, not the room, should be the one to say no.
+
+## A second pass over new servers
+
+Each pair below ran at the same time **on the same core**, at 250 a second, each in a network namespace of its own. That was
+the only way to see a few percent on the shared machine.
+
+    roomstate-lab bench joining --scale 0.01 --visitors strangers    # and askers
+
+**A busy resident made everybody shake hands twice.** Once it was 50 ms behind, TCP began beside QUIC, and won. In a profile of an
+overrun, the handshakes were 8% for TCP and 7% for QUIC, and most requests came over HTTP/2. So falling behind made each join dearer.
+QUIC now has a head start of 250 ms, which is what a newcomer loses where UDP is blocked. In two runs at `--scale 0.05`, on
+neighbouring cores and with the framing below, a witness that was offered 1,000 a second had a p99 of 140 ms where it had been
+4.9 s, and a contact at 750 had 47 ms where it had been 238 ms. But in the first of those runs the contact was worse at 500, with
+762 against 310 ms, and that run was on the shared disk. It puts the collapse off, and does not make a join cheaper.
+
+| Tried, and not kept | Gain |
+|---|---|
+| A framing of our own in place of HTTP/1.1 on QUIC's streams (`d537269`). Each request had ended with a FIN, a STOP_SENDING and a RESET in packets of their own | 21,200 packets for 1,000 joins became 15,400. But processor time fell by 4% at most, in six pairs. I had expected 12%. It may be worth more on a real network card |
+| mimalloc, preloaded | 2 and 3% |
+| Larger caches in glibc's allocator | 2 and −1% |
+| The AVX-512 code of `curve25519-dalek`, which takes a compiler flag | A single check takes 38 µs for 40. A term of a batch takes 3.6 µs for 5.6 |
+
+What is left is flat: the room's work 25%, QUIC's packets 21%, the handshake 11%, four signature checks 10%, and `malloc` and
+fresh pages about 12%. **1,000 new servers a second stays missed.** Not tried: skipping a notarised document's own signature,
+since anybody could then strip it from the copy that we pass on.
+
+## Batches that had got slower
+
+`bench serving` had shown a fifth less than at `27e23bc`. We posted 38,173 events of such rooms, 16 clients and 100 a request, to both servers
+from one script. Sharing one core, an event cost 2 to 7% more than it had, in six pairs, with the same number of fsyncs. The profiles show
+no single cause. So **we could not reproduce most of the fifth**. Each commit had run its own harness, which may explain it.
+
+The profile did show 3.4 events an fsync. A batch touches dozens of rooms, and had committed in all of them before the next was
+screened. Now a batch that has been screened queues once more, behind those that wait, so all reach their rooms together. With nobody waiting it costs nothing.
+
+| Four runs each, in turn, without LTO | Events a second on one core | fsyncs | On four cores |
+|---|---|---|---|
+| `27e23bc` | 6,563–7,398 | 11,100 | 18,400–24,200 |
+| Before | 6,567–7,081 | 11,100 | 18,400–21,700 |
+| After | **7,702–7,919** | 6,800 | 18,400–21,100 |
+
+In a single room it changes nothing. Two earlier runs on four cores, at a load of about 36, had `27e23bc` ahead: 29,000 against 25,000 to 26,700.

@@ -154,3 +154,34 @@ So the acts had turned 38 failures into none, and the tenth had never seen the s
 would fail 19 of 1,500 seeds without a planted bug (from 70,001, at `0cafa64`), so the acts stay, and are counted. The second check, `check/refusals.rs`,
 asks of each call whether a fault excuses it. In those 1,500 seeds, 9 of the 124,415 that none excuses went unanswered.
 Neither check tells a server that is a little slow to come back, by a second or so, from bad luck.
+
+## A second reader
+
+**The two checks can fail, and are right as far as they go.** Somebody who wrote neither ran seeds 1 to 100 of a build with
+the planted bugs again, and planted one more.
+
+| Planted bug | Seeds that fail | Needed more acts | Unanswered, of the calls that no fault excuses |
+|---|---|---|---|
+| none | 0 | 1 | 0 of 8,055 |
+| Five needless seconds | 0 | **34** | 0 of 5,443 |
+| A copy on every peer | **36** | 0 | 519 of 8,638 |
+| One question in 20 is refused | **4** | 1 | 217 of 8,331 |
+| One question in 50 is refused | 0 | 1 | 105 of 7,997 |
+
+The last passed, at nearly 200 times the honest rate, since a seed has only about 80 such calls and may lose a tenth. The
+campaign already added them up, and now it judges the sum: ten, plus one in 500. That catches it, and seeds 1 to 400 without a bug pass, with 0 of 32,150.
+`faults` has no campaign, and keeps the tenth.
+`ef01721` had loosened the limit on acts, from three to six in 100 seeds. That is fair: at one seed in 80, three would fail one
+honest campaign in 27. Neither check sees a server that has not given a current state since its last fault. Only the acts do.
+
+**The gap in promise 7** now has a test, and stays. Every cure gives something away or is not small.
+
+| The member could | But |
+|---|---|
+| hand back what it pulled from that server | A pull takes the list from one server and the events from several, so a server could list IDs that it never had. It may have given a redacted copy of what is now whole. The note would have to be durable, and the next member that pulls the event has none |
+| let anybody read the state events of a public room | That is another rule of who may read, and the event may be a message |
+| pull only from servers that it lets read | No newcomer could get its history from a mirror |
+| be shown only what a second mirror has | It closes the gap, and leaks nothing. But every event would wait for its copy before it spreads, and a mirror's log would have two ends |
+
+By reading, and not tried: an event that the member then builds on the lost one is acknowledged once a mirror keeps it, and
+waits there for a parent that the mirror may not fetch.

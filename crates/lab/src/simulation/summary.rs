@@ -28,6 +28,10 @@ const COUNTS: [&str; 12] = [
 /// Without this limit, the later acts would hide a server that is slow to come back.
 const MOST_PROLONGED: usize = 30;
 const FEW: usize = 3;
+/// Of the calls that no fault excuses, one in this many may go unanswered, and a `FEW_REFUSED`. About
+/// one in 14,000 does. A single seed has too few to tell a server that refuses one in 50.
+const MOST_REFUSED: u64 = 500;
+const FEW_REFUSED: u64 = 10;
 
 #[derive(Default, Serialize)]
 pub struct Summary {
@@ -69,6 +73,11 @@ impl Summary {
         }
         if summary.prolonged > FEW + summary.seeds / MOST_PROLONGED {
             summary.broken.insert("too-many-prolonged".into(), summary.prolonged as u64);
+        }
+        let count = |name| summary.counts.get(name).copied().unwrap_or(0);
+        let (owed, refused) = (count("owed"), count("owed_but_refused"));
+        if refused > FEW_REFUSED + owed / MOST_REFUSED {
+            summary.broken.insert("too-many-refused".into(), refused);
         }
         times.sort_by(f64::total_cmp);
         summary.median_converged_seconds = times.get(times.len() / 2).copied().unwrap_or(0.0);
@@ -112,5 +121,28 @@ impl Display for Summary {
             true => write!(f, "every seed kept every promise"),
             false => write!(f, "FAILED ({}): seeds {failed:?}", named(&self.broken)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn seeds_that_each_pass_can_fail_together() {
+        let broken = |prolonged: u64, refusing: u64| {
+            let outcome = |seed| Outcome {
+                passed: true,
+                prolonged: seed < prolonged,
+                figures: serde_json::json!({"owed": 80, "owed_but_refused": u64::from(seed < refusing)}),
+                ..Outcome::default()
+            };
+            let summary = Summary::of(&Vec::from_iter((0..100).map(|seed| (seed, outcome(seed)))));
+            assert_eq!(summary.passed(), summary.broken.is_empty());
+            Vec::from_iter(summary.broken.into_keys())
+        };
+        assert!(broken(6, 26).is_empty());
+        assert_eq!(broken(7, 0), ["too-many-prolonged"]);
+        assert_eq!(broken(0, 27), ["too-many-refused"]);
     }
 }

@@ -1,7 +1,7 @@
 //! Whether servers answer when they can.
 //!
 //! Faults leave many refusals that are right, so the share of all calls that was answered says
-//! little. This looks only at the calls that no fault excuses, and calm times cannot dilute those.
+//! little. This looks only at the calls that no fault excuses, of which nearly none should fail.
 
 use std::collections::HashMap;
 use std::ops::Range;
