@@ -67,7 +67,7 @@ a server that was silent is left alone for two minutes. A liar is convicted some
 ## With bursts of the real size
 
 All 3,000 newcomers then joined the 100 residents, in ten minutes, with bursts of 300 ([figures](../docs/performance.md#all-3000-newcomers)).
-Nothing collapsed, and it showed three more things. None of them is mended yet.
+Nothing collapsed, and it showed three more things. [bursts.md](bursts.md) tells what became of them.
 
 - **A notary that is late costs minutes.** One side's notary came up 18 s after the start. By the code, its newcomers would by then have backed off to a
   minute between tries, and they spend every other try on the far side's notary. So we believe that many had no stapled key in the first
