@@ -24,3 +24,4 @@ mod strangers;
 #[allow(dead_code, reason = "other tests use the rest")]
 #[path = "../support/mod.rs"]
 mod support;
+mod waiting;
