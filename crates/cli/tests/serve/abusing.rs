@@ -9,6 +9,7 @@ use tokio::runtime::Runtime;
 
 use crate::federating::metric;
 use crate::harness::{Node, eventually, room_path};
+use crate::rogue::{Cast, room_of};
 use crate::strangers::Stranger;
 
 /// A stranger with a user in a room.
@@ -153,4 +154,31 @@ fn fake_servers_lose_their_place_in_the_key_store_and_those_with_events_keep_it(
     node.start();
     assert!(held(&node, fakes) < fakes.len() / 2);
     assert_eq!(held(&node, with_events), with_events.len());
+}
+
+#[test]
+fn only_questions_that_a_newcomer_would_ask_keep_readers_away_from_a_witness() {
+    // A smaller room has no limit on readers.
+    let cast = Cast::new(room_of(81_000), 1, &[]);
+    let (node, room_id) = (&cast.honest[0], &cast.room.manifest.room_id);
+    let members = [(); 2].map(|()| Member::of(node, room_id));
+    let stranger = Stranger::serving(Router::new());
+    let readers_after = |room_id: &str, question: Value| {
+        for _ in 0..50 {
+            let request = stranger.client.post(&node.name, room_path(room_id, "statement"));
+            stranger.is_answered(request.json(&question));
+        }
+        let may_read = |Member { stranger, .. }: &&Member| {
+            let path = cast.path("log?from=0&to=1000&step=1");
+            stranger.is_answered(stranger.client.get(&node.name, path))
+        };
+        members.iter().filter(may_read).count()
+    };
+    // Whoever knows a room's ID knows that of its create event.
+    let create_of = |room_id: &str| EventId::from_room_id(room_id).unwrap();
+    let small = node.create_room(json!({"creator": node.user("ada")}));
+    assert_eq!(readers_after("!none:a", json!("junk")), 2);
+    assert_eq!(readers_after(room_id, json!({"event": create_of(room_id)})), 2);
+    assert_eq!(readers_after(&small, json!({"heads": [create_of(&small)]})), 2);
+    assert_eq!(readers_after(room_id, json!({"heads": [members[1].join.id()]})), 1);
 }

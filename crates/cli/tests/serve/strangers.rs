@@ -58,6 +58,11 @@ impl Stranger {
         })
     }
 
+    /// Whether it gets an answer, which need not be JSON.
+    pub fn is_answered(&self, request: Request) -> bool {
+        self.runtime.block_on(request.send()).is_ok()
+    }
+
     fn get(&self, node: &Node, path: &str) -> Result<Value, String> {
         self.ask(self.client.get(&node.name, path))
     }

@@ -47,7 +47,7 @@ pub(crate) struct Witnessing {
     questions: Semaphore,
     ancient: Arc<Semaphore>,
     disputes: Arc<Semaphore>,
-    /// When the last few questions came, the newest first.
+    /// When it answered the last few questions about a large room's newest events, the newest first.
     asked: Mutex<VecDeque<Instant>>,
     /// Held while a server is disputed with, by the hash of its name. Each has the last that was silent.
     accusations: [tokio::sync::Mutex<Option<(String, Instant)>>; disputes::LOCKS],
@@ -86,7 +86,7 @@ impl Witnessing {
         self.has_had(DEMAND)
     }
 
-    /// Whether so many questions have come within this time.
+    /// Whether so many questions have been answered within this time.
     fn has_had(&self, (questions, span): (usize, Duration)) -> bool {
         self.asked.lock().get(questions - 1).is_some_and(|at| at.elapsed() < span)
     }
@@ -118,7 +118,6 @@ async fn serve_statement(
         .questions
         .try_acquire()
         .map_err(|_| errors::overloaded("too many questions are waiting"))?;
-    server.witnessing.note_question();
     let body = read_body(body, MAX_QUESTION_BYTES).await?;
     let question: Question = serde_json::from_slice(&body).map_err(MatrixError::bad_json)?;
     let room = server.room(&room_id)?;
@@ -135,6 +134,10 @@ async fn serve_statement(
             answering.await?
         }
     };
+    // Anybody can ask, and so keep readers and disputes away. Only what a newcomer asks counts.
+    if behind < FRESHNESS_WINDOW && room.summary().is_large() {
+        server.witnessing.note_question();
+    }
     Ok(Word { signed: server.sign_statement(statement), behind }.to_bytes())
 }
 
