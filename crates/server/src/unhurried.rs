@@ -38,14 +38,18 @@ impl PacedThread {
         Ok(Self(Some(sender)))
     }
 
-    /// Runs `work` after what came before it.
+    /// Runs `work` after what came before it, unless nobody waits for it by then.
     pub async fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> Result<T, MatrixError> + Send + 'static,
     ) -> Result<T, MatrixError> {
         let Some(pieces) = &self.0 else { return errors::blocking(work).await };
         let (answer, answered) = oneshot::channel();
-        let _ = pieces.send(Box::new(move || drop(answer.send(work()))));
+        let _ = pieces.send(Box::new(move || {
+            if !answer.is_closed() {
+                let _ = answer.send(work());
+            }
+        }));
         answered.await.map_err(MatrixError::internal)?
     }
 }
@@ -82,5 +86,24 @@ impl Pace {
                 ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle),
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// A download that has failed must not write on into the file that the next has opened.
+    #[tokio::test]
+    async fn work_that_was_given_up_before_its_turn_is_not_done() {
+        let thread = PacedThread::start(Pace::Polite).unwrap();
+        let ((open, gate), (done, deeds)) = (mpsc::channel(), mpsc::channel());
+        let mut first = Box::pin(thread.run(move || Ok(gate.recv())));
+        assert!((&mut first).now_or_never().is_none());
+        assert!(thread.run(move || Ok(done.send(()))).now_or_never().is_none());
+        open.send(()).unwrap();
+        assert!(deeds.recv().is_err());
     }
 }
