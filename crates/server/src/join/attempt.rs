@@ -10,9 +10,9 @@ use roomstate_certificate::{At, Basis, Conditional, Invalid, Policy, Signed, Tru
 use roomstate_event::{Pdu, base64};
 use roomstate_federation::{ClientError, Lane, MatrixError};
 use serde_json::value::RawValue;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use super::history::Histories;
 use super::protocol::{Welcome, first_entries};
 use super::{JoinStatus, Saved, Stage, history};
 use crate::Server;
@@ -34,8 +34,7 @@ pub(super) struct Joiner<'a> {
     pub user: &'a str,
     pub policy: Option<&'a Policy>,
     pub began: Instant,
-    /// Each history that is being checked takes hundreds of megabytes.
-    pub histories: Semaphore,
+    pub histories: Histories,
 }
 
 /// Why an attempt failed.
@@ -136,7 +135,7 @@ impl Joiner<'_> {
     }
 
     async fn on_history(&self, contact: &str, join: &Pdu) -> Result<Proven, Failure> {
-        let _turn = self.histories.acquire().await;
+        let _turn = self.histories.turn_of(contact).await;
         let (verified, certificate_bytes) = history::verify(self.server, contact, join).await?;
         Ok(Proven { verified, certificate_bytes, statements: Vec::new(), behind: None })
     }

@@ -1,5 +1,6 @@
 //! Stage 1 on the `history` basis, for a newcomer that has no witnesses or cannot reach them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use bytes::Bytes;
 use roomstate_certificate::{At, Invalid, Trust, Verified, Verifier};
 use roomstate_event::{Pdu, SignatureError};
 use roomstate_federation::{ClientError, KeyName, Lane, escape};
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::timeout;
 
 use super::attempt::Failure;
@@ -21,6 +22,31 @@ const MAX_DURATION: Duration = Duration::from_secs(20 * 60);
 const MAX_SILENCE: Duration = Duration::from_secs(30);
 const MAX_SIGNERS_BYTES: usize = 2 << 20;
 const PIECES_AHEAD: usize = 64;
+/// Each history that is being checked takes hundreds of megabytes.
+const CONTACTS_AT_ONCE: usize = 2;
+
+/// Whose histories one join checks just now. A liar can spin its own out, so no contact has more
+/// than one place, and all the referrals, whom anybody may have named, share one of their own.
+pub(super) struct Histories {
+    places: Semaphore,
+    by_contact: BTreeMap<String, Mutex<()>>,
+    referrals: Mutex<()>,
+}
+
+impl Histories {
+    pub fn new(contacts: &[String]) -> Self {
+        let by_contact = contacts.iter().map(|name| (name.clone(), Mutex::default())).collect();
+        Self { places: Semaphore::new(CONTACTS_AT_ONCE), by_contact, referrals: Mutex::default() }
+    }
+
+    /// The turn lasts until this is dropped.
+    pub async fn turn_of(&self, sender: &str) -> impl Sized {
+        match self.by_contact.get(sender) {
+            Some(own) => (own.lock().await, self.places.acquire().await.ok()),
+            None => (self.referrals.lock().await, None),
+        }
+    }
+}
 
 /// The verified answer at `join`, and the size of the certificate.
 pub(super) async fn verify(
@@ -74,4 +100,19 @@ async fn stream(
     }
     drop(pieces);
     Ok((checking.await.map_err(|_| Failure::Wrong("it could not be checked"))??, bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn one_liar_and_its_fellows_leave_a_place_for_another_contact() {
+        let histories = Histories::new(&["liar", "honest", "third"].map(String::from));
+        let turns = ["liar", "liar", "fellow", "other fellow", "honest", "third"]
+            .map(|sender| histories.turn_of(sender).now_or_never());
+        assert_eq!(turns.map(|turn| turn.is_some()), [true, false, true, false, true, false]);
+    }
 }

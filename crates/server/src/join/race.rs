@@ -15,11 +15,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use roomstate_certificate::Signed;
 use roomstate_federation::{MatrixError, ServerName};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::attempt::{self, Failure, Joiner};
+use super::history::Histories;
 use super::offer::{self, Offer};
 use super::protocol::Welcome;
 use super::turns::{Lead, Progress, SHORTEST_TURN, STALE, Turn};
@@ -31,7 +31,6 @@ use crate::witness::Panel;
 const DEADLINE: Duration = Duration::from_secs(30);
 /// Once most contacts have said that the user may not join, the others get only this long.
 const DEADLINE_AFTER_REFUSAL: Duration = Duration::from_secs(2);
-const HISTORIES_AT_ONCE: usize = 2;
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 /// Between two looks at what has become due.
@@ -88,7 +87,7 @@ pub(super) async fn run(
     request: &JoinRequest,
 ) -> Result<Saved, MatrixError> {
     let policy = server.settings().witnesses.policy().map_err(MatrixError::internal)?;
-    let histories = Semaphore::new(HISTORIES_AT_ONCE);
+    let histories = Histories::new(&request.via);
     let joiner =
         Joiner { server, room_id, user, policy: policy.as_ref(), began: Instant::now(), histories };
     let mut race = Race {
