@@ -79,10 +79,9 @@ impl LiveRoom {
             return Ok(None);
         }
         self.crowd.dealt.extend(heads.iter().map(|head| (*head, Instant::now())));
-        let positions =
-            |ids: &[EventId]| Vec::from_iter(ids.iter().filter_map(|it| self.position(it)));
-        let strands =
-            strands::classify(&positions(&heads), &positions(chosen), |it| self.prev_events_at(it));
+        let strands = strands::classify(&self.positions(&heads), &self.positions(chosen), |it| {
+            self.prev_events_at(it)
+        });
         let mut parents = Vec::from_iter(chosen.iter().copied().max_by_key(|it| self.position(it)));
         let present = self.state_after(chosen)?;
         for (head, strand) in heads.into_iter().zip(strands) {

@@ -199,13 +199,12 @@ impl LiveRoom {
     /// The heads of the main strand. The others are noted as deferred.
     fn defer_far_heads(&mut self, heads: Vec<EventId>) -> Vec<EventId> {
         let heads = self.at_most(strands::MAX_HEADS, heads);
-        let positions =
-            |ids: &[EventId]| Vec::from_iter(ids.iter().filter_map(|it| self.position(it)));
         let followed = self.parents.chosen.as_ref().filter(|_| self.parents.is_amid_backlog());
         let followed = followed.map(|(_, chosen)| chosen.clone()).unwrap_or_default();
-        let strands = strands::classify(&positions(&heads), &positions(&followed), |it| {
-            self.prev_events_at(it)
-        });
+        let strands =
+            strands::classify(&self.positions(&heads), &self.positions(&followed), |it| {
+                self.prev_events_at(it)
+            });
         let (main, deferred): (Vec<_>, _) =
             heads.into_iter().zip(strands).partition(|(_, it)| *it == Strand::Main);
         let deferred = self.set_ancient_aside(deferred);

@@ -107,9 +107,7 @@ impl LiveRoom {
         let newest = self.choose_parents()?;
         let present = self.state_after(&newest)?;
         let heads = self.heads();
-        let positions =
-            |ids: &[EventId]| Vec::from_iter(ids.iter().filter_map(|it| self.position(it)));
-        let (newest, mut tips) = (positions(&newest), positions(&heads));
+        let (newest, mut tips) = (self.positions(&newest), self.positions(&heads));
         tips.retain(|&head| !self.is_left_out(&self.id_at(head)));
         // An event from the future would never ripen.
         let unripe = cut_ms..cut_ms + 2 * RIPENING_MS;
