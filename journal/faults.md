@@ -112,6 +112,22 @@ Somebody who wrote none of the server then read the checker, and each test that 
 
 In the checker itself, the servers' last exports were compared by their lengths. They are now compared as sets.
 
+## A second independent check
+
+At `6c3b1ca`, after the work on bursts, memory and stage 2. [The figures](../docs/promises.md#what-was-found) are much as before.
+
+**Seed 804 failed promise 8**, with `signal: 1 (SIGHUP)`. Nothing in the server or the lab sends that. The server had been paused
+from 0.3 to 1.5 s into the run, and in that second the shell ended that had put the campaign in the background. Two `sleep`
+processes, started the same way, showed the same: the stopped one died of SIGHUP, and the running one lived. So the checker was
+right that a process had ended without a cause that it knew. It is unchanged, and the seed was not run again. Keep the shell alive.
+
+**Two new promises had no test**: that other residents stand in for a silent contact, and that witnesses are asked again during a
+history check. Both hold. Each now has a test, which fails with 502 if its line is taken out.
+
+**`2bc8996` is stricter than before, and right.** It adds a limit on a campaign's sum of needless refusals, and leaves each seed's own
+as it was. Its planted bug left 124 calls unanswered in 100 seeds, where about 26 may be. Honest servers left 37 in 454,623, a
+25th of the limit. So a server that needlessly refuses one call in 600 would still pass.
+
 ## What is weak
 
 - **Availability under this much fire.** With a fault every 0.6 s among nine servers, 30 to 60% of all calls are

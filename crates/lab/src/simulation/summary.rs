@@ -41,7 +41,7 @@ pub struct Summary {
     digest: String,
     failed: Vec<u64>,
     prolonged: usize,
-    /// How many seeds broke each promise.
+    /// How many seeds broke each promise. For `too-many-refused`, how many calls.
     broken: BTreeMap<String, u64>,
     faults: BTreeMap<String, u64>,
     #[serde(flatten)]
