@@ -122,7 +122,8 @@ processes, started the same way, showed the same: the stopped one died of SIGHUP
 right that a process had ended without a cause that it knew. It is unchanged, and the seed was not run again. Keep the shell alive.
 
 **Two new promises had no test**: that other residents stand in for a silent contact, and that witnesses are asked again during a
-history check. Both hold. Each now has a test, which fails with 502 if its line is taken out.
+history check. Both hold. A test was written for each, which failed with 502 once its line was taken out. They gave way to those
+of `waiting.rs`, which came at the same time.
 
 **`2bc8996` is stricter than before, and right.** It adds a limit on a campaign's sum of needless refusals, and leaves each seed's own
 as it was. Its planted bug left 124 calls unanswered in 100 seeds, where about 26 may be. Honest servers left 37 in 454,623, a
