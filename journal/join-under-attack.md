@@ -130,3 +130,33 @@ a liar would only have to change its key.
 a liar's answer was looked at; it now waits half a second. The test of the stale contact could pass on
 a witness's template, or on the stale join from the fresh contact; it now forces the stale place first
 and checks `behind`. A newcomer that had been kept running for the sake of its key vanishes again.
+
+## A third look, after the join and the resident got cheaper
+
+No wrong answer was found. Three things were cured, each with a test that failed before.
+
+**Anybody could make a witness look popular.** A witness that has had 48 questions in two minutes keeps one place for
+readers of history, and not eight. Questions are unsigned, and were counted before they were read: 50 pieces of junk
+about no room turned a member away. Counting only those that are answered would not do, since a version 12 room's ID
+is that of its create event. Now a question counts if it is answered, in a large room, about events that descend from some of its
+newest 1,024. The same count puts disputes off. Whoever can get a template can still do it, and two members can then
+take the one place back from a reader as soon as it has waited its minute. A least stay, and a queue in order of arrival,
+were thought through and not built: with enough names, either keeps a reader out for longer than now.
+
+**One liar could take both places for checking histories.** With the witnesses away, a later template's referrals are
+followed unvouched. A contact could name two fellows, each of which may spin a history out for 20 minutes. Now a contact has
+one place at most, and all referrals share a third. Charging a referral to whoever named it was built first, and was
+wrong: an honest contact that names a liar would wait behind it. Two lying contacts can still take both places.
+
+**A failed stage 2 went on writing.** Up to 32 chunks that were queued for its thread were still appended, and the next
+try opens the same file two seconds later. Reads are checked, so it could only have cost errors. They are now dropped.
+
+**What held**, against `f823932`, with programs that were not kept:
+
+| | |
+|---|---|
+| Both versions of `roomstate-event` on odd events, as JSON and packed, and with bytes changed | 8.2 million inputs, half of them accepted. The same errors, IDs, signed bytes, redactions and packings |
+| `roomstate resolve --all --json` on 300 `hostile` rooms, and on `busy-user` and `invite-chain` at scale 2.5 | The same output |
+| The dispute tests, with the least reach of the horizon cut from 65,536 events to 1 | Every liar is convicted where it lied. The limits on rounds were raised to 16 for this |
+
+Torn and overlapping records in stage 2's file, stapling and the corked gossip link were read, and not run.
