@@ -98,6 +98,11 @@ impl LiveRoom {
         }
     }
 
+    /// The positions of those of the events that have resolved.
+    pub(super) fn positions(&self, ids: &[EventId]) -> Vec<usize> {
+        ids.iter().filter_map(|id| self.position(id)).collect()
+    }
+
     /// The operator's assumptions if they have been read, beside the room that they are about.
     pub(crate) fn with_assumed(&mut self) -> (&mut Option<assumed::Kept>, &mut Room<Database>) {
         (&mut self.assumed, &mut self.room)
