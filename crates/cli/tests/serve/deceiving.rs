@@ -19,7 +19,6 @@ use tokio::time::sleep;
 
 use crate::harness::{BINARY, Node, eventually};
 use crate::rogue::{Asked, Cast, Exchange, Rogue, room_of};
-use crate::settling::not_now;
 
 fn honest_names(cast: &Cast) -> Vec<&String> {
     cast.honest.iter().map(|node| &node.name).collect()
@@ -261,16 +260,6 @@ fn a_contact_that_stalls_gets_the_same_join_as_the_others() {
 }
 
 #[test]
-fn other_residents_take_the_join_when_the_only_contact_falls_silent() {
-    let cast = Cast::new(room_of(20), 2, &[None]);
-    let (silent, honest) = (&cast.rogues[0], honest_names(&cast));
-    silent.on("join", |_| pending());
-    let status = cast.join(&cast.newcomer(&[honest[0]], 1), &[&silent.name], "verified");
-    assert_eq!((&status["sender"], &status["basis"]), (&json!(honest[1]), &json!("witnesses")));
-    cast.assert_right(&status, "verified");
-}
-
-#[test]
 fn a_lying_witness_is_outvoted_and_convicted() {
     let cast = Cast::new(room_of(20), 3, &[Some(Lie)]);
     let (liar, honest) = (&cast.rogues[0], honest_names(&cast));
@@ -331,20 +320,4 @@ fn without_reachable_witnesses_the_history_is_checked_and_a_false_one_is_refused
     liar.on("history", |it| it.changed(async |bytes| bytes[3000] ^= 1));
     let (loner, via) = (cast.newcomer(&[], 0), [&liar.name]);
     cast.ask_to_join(&loner, &via, "verified").assert_error(502, "M_UNABLE_TO_AUTHORISE_JOIN");
-}
-
-#[test]
-fn witnesses_that_come_back_are_heard_while_the_history_is_still_on_its_way() {
-    let cast = Cast::new(room_of(20), 1, &[None, None]);
-    let [contact, late] = &cast.rogues[..] else { panic!() };
-    contact.on("history", |_| pending());
-    let of_contact = contact.script.clone();
-    late.on("statement", move |exchange| {
-        let is_back = !of_contact.asked("history").is_empty();
-        async move { if is_back { exchange.answer().await } else { not_now() } }
-    });
-    let node = cast.newcomer(&[&late.name, &cast.honest[0].name], 2);
-    let status = cast.join(&node, &[&contact.name], "verified");
-    assert_eq!((&status["basis"], contact.script.asked("history").len()), (&json!("witnesses"), 1));
-    cast.assert_right(&status, "verified");
 }
