@@ -204,6 +204,27 @@ async fn a_stapled_key_saves_the_fetch() {
     assert_eq!(newcomer.key_requests.load(SeqCst), before);
 }
 
+#[tokio::test]
+async fn notaries_are_spared_while_a_key_s_own_server_answers() {
+    let notary = node(1, &[], trial());
+    let (newcomer, resident) = (node(2, &[], trial()), node(3, &[&notary], trial()));
+    resident.keyring.obtain_one(&newcomer.name, KEY_ID).await.unwrap();
+    assert_eq!((notary.key_requests.load(SeqCst), notary.client.connections()), (0, 0));
+}
+
+#[tokio::test]
+async fn a_staple_is_kept_even_if_its_key_is_known_so_that_it_can_travel_on() {
+    let notary = node(1, &[], trial());
+    let (newcomer, resident) = (node(2, &[&notary], trial()), node(3, &[&notary], trial()));
+    resident.keyring.get_acquainted(&notary.name).await;
+    echo(&newcomer.client, &resident.name).await.unwrap();
+    assert!(resident.keyring.notarised(&newcomer.name).is_empty());
+    tokio::spawn(newcomer.keyring.clone().keep_stapled());
+    newcomer.keyring.until_stapled().await;
+    echo(&newcomer.client, &resident.name).await.unwrap();
+    assert_eq!(resident.keyring.notarised(&newcomer.name).len(), 1);
+}
+
 /// A proxy that reports the target of each tunnel.
 async fn proxy() -> (String, mpsc::UnboundedReceiver<String>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
