@@ -72,6 +72,18 @@ None of these shows with 100 residents, and none was measured alone.
 - **Every newcomer's stage 3 knows the popular witnesses**, so their eight places for readers would always be full. A witness in demand keeps one.
 - **A configured peer that was cut off before the start** was tried in one round out of thousands, once there were many names. It is now tried all the time.
 
+## What it came to
+
+[Three runs](../docs/performance.md#the-verified-join) of `af64b84`, on new seeds. The real schedule had a p99 of 770 ms, and the run through all stages met every target.
+They also have [a cheaper stage 2](stage-2.md) and [narrower columns](heal-memory.md#narrower-columns).
+
+We could not get 1,000 machines, so the third put ten residents on each core, with a tenth of the events. We expected each machine's load to be
+as at full size. It was more: an idle machine was a quarter busy, and a burst of 30 made it three quarters. Visits, links and wake-ups do not shrink
+with the events. Its p99 was 3.2 s. On its slowest machines, pulls took over from each other every 5 s and checked the same chunks again.
+
+A dispute's horizon costs a round in `bench disputes --scale 0.3`, 6 against 5. It gains little there, where lies are anywhere in the history:
+a median of 182 to 210 ms against 205 to 268. The proof of a lie still holds the room for about 250 ms.
+
 ## Left as it is
 
 The first event of a backlog needs the tries of the state at the fork. That holds every resident for 0.4 s in the median, once, just as
