@@ -29,6 +29,7 @@ mod error;
 mod id;
 pub mod json;
 mod keys;
+mod names;
 mod pdu;
 mod signed_json;
 mod version;
@@ -37,6 +38,7 @@ pub use batch::{SignatureBatch, verify_all};
 pub use error::{EventError, KeyError, SignatureError};
 pub use id::EventId;
 pub use keys::{Keys, SigningKey, VerifyingKey};
+pub use names::{RoomId, ServerName};
 pub use pdu::{
     MAX_AUTH_EVENTS, MAX_EVENT_BYTES, MAX_INPUT_BYTES, MAX_PREV_EVENTS, Pdu, Signature, Template,
 };

@@ -8,6 +8,7 @@
 
 mod addresses;
 mod client;
+mod clock;
 mod error;
 mod gossip;
 mod keyring;
@@ -20,16 +21,11 @@ mod tls;
 pub use client::{
     Carrier, Carry, Client, ClientError, ClientSettings, Lane, Request, Response, escape,
 };
+pub use clock::{now, now_ms, sleep_until};
 pub use error::MatrixError;
 pub use gossip::{Gossip, MAX_MESSAGE_BYTES, Rumour, Validation};
 pub use keyring::{KeyDocument, KeyName, Keyring, Lenders, RetiredKey, SaveDocument};
 pub use listener::{Limits, Listener, read_body};
-pub use name::ServerName;
+pub use name::HostPort;
 pub use signed::{Claim, Signed, Unchecked};
 pub use tls::{Identity, TlsError};
-
-/// Milliseconds since the Unix epoch, which is how Matrix tells the time.
-pub fn now_ms() -> i64 {
-    let elapsed = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-    i64::try_from(elapsed.as_millis()).unwrap_or(i64::MAX)
-}

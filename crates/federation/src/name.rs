@@ -2,14 +2,14 @@
 
 /// A server name taken apart: `host` or `host:port`, with an IPv6 host in brackets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ServerName<'a> {
+pub struct HostPort<'a> {
     /// A DNS name or an IP address, as written.
     pub host: &'a str,
     /// The port, if the name has one.
     pub port: Option<u16>,
 }
 
-impl<'a> ServerName<'a> {
+impl<'a> HostPort<'a> {
     /// Follows the spec's grammar, so a valid name is safe in a URL and in a header.
     pub fn parse(name: &'a str) -> Option<Self> {
         let (host, port) = match name.rsplit_once(':') {
@@ -43,7 +43,7 @@ mod tests {
 
     #[test]
     fn names_follow_the_grammar() {
-        let parts = |name| ServerName::parse(name).map(|name| (name.bare_host(), name.port));
+        let parts = |name| HostPort::parse(name).map(|name| (name.bare_host(), name.port));
         assert_eq!(parts("example.org"), Some(("example.org", None)));
         assert_eq!(parts("127.0.0.1:8448"), Some(("127.0.0.1", Some(8448))));
         assert_eq!(parts("[::1]"), Some(("::1", None)));

@@ -189,7 +189,7 @@ impl Claim {
             signature: base64::decode_array(&parameter("sig")?)?,
         };
         let valid = scheme.eq_ignore_ascii_case("X-Matrix") && claim.key_id.len() <= 255;
-        (valid && crate::ServerName::parse(&claim.origin).is_some()).then_some(claim)
+        (valid && crate::HostPort::parse(&claim.origin).is_some()).then_some(claim)
     }
 }
 

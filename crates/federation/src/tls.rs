@@ -42,7 +42,7 @@ impl Identity {
 
     /// A fresh certificate for trials. Peers accept it only when they are told to.
     pub fn self_signed(server_name: &str) -> Result<Self, TlsError> {
-        let host = crate::ServerName::parse(server_name).map_or(server_name, |n| n.bare_host());
+        let host = crate::HostPort::parse(server_name).map_or(server_name, |n| n.bare_host());
         // With the library's default curve, P-384, a handshake costs more than all else in a join.
         let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         let certificate = rcgen::CertificateParams::new([host.to_owned()])?.self_signed(&key)?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use roomstate_federation::{MatrixError, ServerName};
+use roomstate_federation::{HostPort, MatrixError};
 
 use crate::{Records, Settings};
 
@@ -131,7 +131,7 @@ impl Peer {
 
 /// A server name without its port. Every loopback address is the same machine.
 fn machine(name: &str) -> &str {
-    match ServerName::parse(name) {
+    match HostPort::parse(name) {
         Some(name) if name.ip().is_some_and(|address| address.is_loopback()) => "localhost",
         Some(name) => name.host,
         None => name,

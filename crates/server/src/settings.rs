@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use roomstate_certificate::Policy;
-use roomstate_federation::ServerName;
+use roomstate_federation::HostPort;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -163,7 +163,7 @@ impl Settings {
             .chain(&self.federation.notaries)
             .chain(&self.witnesses.servers)
         {
-            ensure!(ServerName::parse(name).is_some(), "{name:?} is not a server name (HOST:PORT)");
+            ensure!(HostPort::parse(name).is_some(), "{name:?} is not a server name (HOST:PORT)");
         }
         ensure!(self.api_token.as_deref() != Some(""), "api_token is empty");
         ensure!(

@@ -13,7 +13,7 @@ use tokio_rustls::TlsConnector;
 
 use super::dial::{Dialer, Proxy};
 use super::{ClientError, ClientSettings, Lane};
-use crate::{ServerName, quic, tls};
+use crate::{HostPort, quic, tls};
 
 /// While requests are open, silence for this long is met with a ping. If that goes unanswered
 /// too, the connection is dropped, so that no request waits behind TCP's own long back-off.
@@ -38,7 +38,7 @@ pub(super) struct Endpoint {
 
 impl Endpoint {
     pub fn at(authority: &str, default_port: u16) -> Option<Self> {
-        let name = ServerName::parse(authority)?;
+        let name = HostPort::parse(authority)?;
         let (host, port) = (name.bare_host().to_owned(), name.port.unwrap_or(default_port));
         Some(Self { host, port, authority: authority.to_owned() })
     }
@@ -97,7 +97,7 @@ impl Connector {
     }
 
     async fn connect_quic(&self, endpoint: &Endpoint) -> Option<Connection> {
-        let (caller, name) = (self.quic.as_ref()?, ServerName::parse(&endpoint.authority)?);
+        let (caller, name) = (self.quic.as_ref()?, HostPort::parse(&endpoint.authority)?);
         let address = *self.dialer.addresses(&endpoint.host, endpoint.port).await.ok()?.first()?;
         let sender = Sender::Quic(caller.call(address, name.bare_host()).await.ok()?);
         Some(Connection { sender, authority: endpoint.authority.clone() })
@@ -109,7 +109,7 @@ impl Connector {
         endpoint: &Endpoint,
         lane: Option<Lane>,
     ) -> Result<Connection, ClientError> {
-        let name = ServerName::parse(&endpoint.authority)
+        let name = HostPort::parse(&endpoint.authority)
             .and_then(|name| name.bare_host().to_owned().try_into().ok())
             .ok_or(ClientError::BadName)?;
         let stream = self.dialer.dial(&endpoint.host, endpoint.port).await?;

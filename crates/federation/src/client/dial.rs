@@ -89,7 +89,7 @@ impl Proxy {
             }
             None => (String::new(), rest),
         };
-        crate::ServerName::parse(address)?.port?;
+        crate::HostPort::parse(address)?.port?;
         Some(Self { address: address.to_owned(), authorization })
     }
 

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::connection::{Connector, Endpoint};
 use super::{ClientError, Lane, Response};
-use crate::ServerName;
+use crate::HostPort;
 
 const DEFAULT_PORT: u16 = 8448;
 const HTTPS_PORT: u16 = 443;
@@ -44,15 +44,15 @@ pub(super) async fn discover(connector: &Connector, server: &str) -> Result<Endp
 }
 
 async fn follow_steps(directory: &impl Directory, server: &str) -> Result<Endpoint, ClientError> {
-    let parsed = ServerName::parse(server).ok_or(ClientError::BadName)?;
+    let parsed = HostPort::parse(server).ok_or(ClientError::BadName)?;
     let mut delegated = None;
     if needs_lookup(parsed) {
         delegated = timeout(STEP_TIMEOUT, directory.delegation(server)).await.ok().flatten();
     }
-    let authority = delegated.as_deref().filter(|it| ServerName::parse(it).is_some());
+    let authority = delegated.as_deref().filter(|it| HostPort::parse(it).is_some());
     let authority = authority.unwrap_or(server);
     let mut endpoint = Endpoint::at(authority, DEFAULT_PORT).ok_or(ClientError::BadName)?;
-    if ServerName::parse(authority).is_some_and(needs_lookup)
+    if HostPort::parse(authority).is_some_and(needs_lookup)
         && let Ok(Some(best)) = timeout(STEP_TIMEOUT, best_target(directory, authority)).await
     {
         (endpoint.host, endpoint.port) = (best.host, best.port);
@@ -71,7 +71,7 @@ async fn best_target(directory: &impl Directory, host: &str) -> Option<Target> {
     None
 }
 
-fn needs_lookup(name: ServerName) -> bool {
+fn needs_lookup(name: HostPort) -> bool {
     name.port.is_none() && name.ip().is_none()
 }
 

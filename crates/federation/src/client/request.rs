@@ -137,7 +137,7 @@ impl Request {
     }
 
     fn build(&self) -> Result<hyper::Request<Full<Bytes>>, ClientError> {
-        crate::ServerName::parse(&self.server).ok_or(ClientError::BadName)?;
+        crate::HostPort::parse(&self.server).ok_or(ClientError::BadName)?;
         let key = &self.client.0.key;
         let (content_type, body) = self.body.clone()?.unzip();
         let body = body.unwrap_or_default();

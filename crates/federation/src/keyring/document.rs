@@ -150,7 +150,7 @@ impl KeyDocument {
         }
 
         let shape = Shape::deserialize(value.as_object()?).ok()?;
-        crate::ServerName::parse(&shape.server_name)?;
+        crate::HostPort::parse(&shape.server_name)?;
         let current = shape.verify_keys.into_iter().map(|entry| (entry, false));
         let retired = shape.old_verify_keys.into_iter().map(|entry| (entry, true));
         let keys = current.chain(retired).filter_map(|((id, entry), retired)| {

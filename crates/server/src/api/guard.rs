@@ -6,7 +6,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use roomstate_federation::{MatrixError, ServerName};
+use roomstate_federation::{HostPort, MatrixError};
 use sha2::{Digest, Sha256};
 
 use super::inspector;
@@ -62,9 +62,8 @@ fn require_token(headers: &HeaderMap, token: &str) -> Result<(), MatrixError> {
 fn refuse_other_sites(request: &Request) -> Result<(), MatrixError> {
     let text = |name| request.headers().get(name).map(|it| it.to_str().unwrap_or_default());
     let host = text("host").or(request.uri().authority().map(|it| it.as_str()));
-    let needs_no_dns = |host| {
-        ServerName::parse(host).is_some_and(|it| it.host == "localhost" || it.ip().is_some())
-    };
+    let needs_no_dns =
+        |host| HostPort::parse(host).is_some_and(|it| it.host == "localhost" || it.ip().is_some());
     if !host.is_none_or(needs_no_dns) {
         return Err(MatrixError::forbidden(
             "without an api_token, the Host header must be `localhost` or an IP address",

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use roomstate_event::{EventId, Pdu};
-use roomstate_federation::{ClientError, MatrixError, ServerName};
+use roomstate_federation::{ClientError, HostPort, MatrixError};
 
 use crate::matrix::Archive;
 use crate::{LiveRoom, Priority, RoomHandle, Server, Source};
@@ -23,7 +23,7 @@ impl<'a> Holder<'a> {
         room: &'a RoomHandle,
         holder: &'a str,
     ) -> Result<Self, MatrixError> {
-        ServerName::parse(holder)
+        HostPort::parse(holder)
             .ok_or_else(|| MatrixError::invalid_param("`from` names no server"))?;
         Ok(Self { server, archive: Archive { server, room, holder } })
     }

@@ -29,7 +29,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roomstate_certificate::{Conviction, Finding, RoomRef, Signed};
 use roomstate_event::{Pdu, RoomVersion, base64, server_of};
-use roomstate_federation::{MatrixError, ServerName};
+use roomstate_federation::{HostPort, MatrixError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -217,7 +217,7 @@ impl Server {
                 "this server holds that room already: change the user's membership instead",
             ));
         }
-        let is_contact = |name: &String| ServerName::parse(name).is_some() && name != self.name();
+        let is_contact = |name: &String| HostPort::parse(name).is_some() && name != self.name();
         if !(1..=MAX_CONTACTS).contains(&request.via.len()) || !request.via.iter().all(is_contact) {
             return Err(MatrixError::invalid_param(format!(
                 "`via` must name 1 to {MAX_CONTACTS} other servers"

@@ -12,7 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roomstate_certificate::At;
 use roomstate_event::{Pdu, RoomVersion};
-use roomstate_federation::{ClientError, MatrixError, ServerName};
+use roomstate_federation::{ClientError, HostPort, MatrixError};
 use tokio::time::{sleep, timeout};
 
 use super::protocol::MAX_RESIDENTS;
@@ -68,7 +68,7 @@ async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<Saved, Cli
         ClientError::BadResponse("no create event whose signature can be checked".into())
     })?;
     let is_other = |name: &String| {
-        ServerName::parse(name).is_some() && name != server.name() && name != resident
+        HostPort::parse(name).is_some() && name != server.name() && name != resident
     };
     let others = servers_in_room.into_iter().flatten().filter(is_other).take(MAX_RESIDENTS);
     Ok(Saved {

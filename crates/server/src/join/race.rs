@@ -14,7 +14,7 @@ use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use roomstate_certificate::Signed;
-use roomstate_federation::{MatrixError, ServerName};
+use roomstate_federation::{HostPort, MatrixError};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -295,7 +295,7 @@ impl Race<'_> {
     /// Keeps the referrals that could be senders, and connects to them in case they are needed.
     fn prepare_referrals(&self, named: &mut Vec<String>) {
         named.retain(|name| {
-            ServerName::parse(name).is_some()
+            HostPort::parse(name).is_some()
                 && self.joiner.policy.is_some_and(|policy| !policy.witnesses().contains(name))
                 && name != self.joiner.server.name()
         });

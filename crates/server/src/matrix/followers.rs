@@ -14,7 +14,7 @@ use axum::extract::{Path, State};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roomstate_event::{EventId, server_of};
-use roomstate_federation::{MatrixError, ServerName, Signed};
+use roomstate_federation::{HostPort, MatrixError, Signed};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::broadcast::error::RecvError;
@@ -139,7 +139,7 @@ impl LiveRoom {
             let runs_roomstate =
                 roster.mistaken.contains(name) || context.peers.is_configured(name);
             let is_known = roster.followers.contains_key(name) || hearsay && runs_roomstate;
-            !is_known && *name != context.settings.name && ServerName::parse(name).is_some()
+            !is_known && *name != context.settings.name && HostPort::parse(name).is_some()
         });
         let mut enrolled = Vec::new();
         for name in BTreeSet::from_iter(names) {

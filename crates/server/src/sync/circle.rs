@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use roomstate_event::EventId;
-use roomstate_federation::{Gossip, ServerName};
+use roomstate_federation::{Gossip, HostPort};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
@@ -115,7 +115,7 @@ impl Circle {
     pub(super) fn introduce(&self, name: &str) {
         let mut contacts = self.contacts.lock();
         let welcome = contacts.are_few() || self.room.summary().standing == Standing::Current;
-        if welcome && name != self.own_name && ServerName::parse(name).is_some() {
+        if welcome && name != self.own_name && HostPort::parse(name).is_some() {
             contacts.add(name);
         }
     }
