@@ -92,13 +92,10 @@ impl Server {
                         None => room.author(draft, &key)?,
                     });
                 }
-                Ok((events, first..room.len()))
+                room.note_delivery(first, &Source::Operator);
+                Ok(events)
             });
-            let (events, resolved) = job.await?;
-            if !resolved.is_empty() {
-                server.announce(handle, Source::Operator, events.clone(), resolved);
-            }
-            Ok(events)
+            Ok(job.await?)
         })
         .await
     }

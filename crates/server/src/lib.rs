@@ -41,12 +41,14 @@ pub use author::NewRoom;
 pub use blocking::simulate_threads;
 pub use errors::JobError;
 pub use identity::load_or_create_key;
-pub use intake::{Arrival, Incoming, Outcomes, Saved, Source};
+pub use intake::{Incoming, Outcomes, Saved};
 pub use notes::keep_note;
 pub use peers::{Peer, Peers};
 pub use process::{run, run_with, termination};
 pub use records::Records;
-pub use rooms::{Draft, LiveRoom, Priority, RoomHandle, Standing, Summary, preload};
+pub use rooms::{
+    Commit, Commits, Draft, LiveRoom, Priority, RoomHandle, Source, Standing, Summary, preload,
+};
 pub use server::{AppState, Routers, Server};
 pub use settings::{FederationSettings, Limits, LogSettings, Settings, WitnessSettings};
 pub use stop::{DiskFailure, Stop};

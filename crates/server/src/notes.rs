@@ -137,7 +137,7 @@ impl Server {
         self.keyring().obtain_one(origin, &note.signature.key_id).await;
         let keys = self.keys_snapshot();
         let job = move |room: &mut LiveRoom| Ok(keep_note(room, &note, &keys)?);
-        room.run(Priority::Bulk, job).await.map(drop).map_err(ClientError::Refused)
+        Ok(room.run(Priority::Bulk, job).await.map(drop)?)
     }
 }
 

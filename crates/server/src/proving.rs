@@ -43,7 +43,7 @@ impl Server {
             None if since.is_empty() => from_parents(room, &at, &keys, &sender),
             None => from_checkpoint(room, &at, &since, &keys, &sender),
         };
-        room.run(Priority::Live, job).await
+        Ok(room.run(Priority::Live, job).await?)
     }
 
     /// A certificate on the `history` basis, written as it is read. The room does other work

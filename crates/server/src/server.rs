@@ -203,13 +203,7 @@ impl Server {
 
     /// Runs a task until it ends or the server stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let stopping = self.stop().requested();
-        tokio::spawn(async move {
-            tokio::select! {
-                () = task => {}
-                () = stopping => {}
-            }
-        });
+        self.stop().spawn(task);
     }
 
     /// A room, or 404. A server that may be back from a lost disk says 503 instead.

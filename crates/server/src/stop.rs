@@ -27,6 +27,16 @@ impl Stop {
         self.token.clone().cancelled_owned()
     }
 
+    /// Runs a task until it ends or the server stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.token.clone().run_until_cancelled_owned(task));
+    }
+
+    /// A token that is cancelled when the server stops, and can be cancelled earlier by itself.
+    pub(crate) fn child_token(&self) -> CancellationToken {
+        self.token.child_token()
+    }
+
     /// Whether the server is stopping.
     pub fn is_requested(&self) -> bool {
         self.token.is_cancelled()

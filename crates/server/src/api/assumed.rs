@@ -143,7 +143,7 @@ pub(super) async fn gaps(
         room.event(&id)?.ok_or_else(|| room.unknown_event())?;
         Ok(Json(Gaps { assume_at: room.assuming(|all, room| all.gaps(room, id))? }))
     };
-    server.room(&room_id)?.run(Priority::Bulk, job).await
+    Ok(server.room(&room_id)?.run(Priority::Bulk, job).await?)
 }
 
 /// Assume the state before an event, or that a redacted copy of it will do

@@ -101,7 +101,7 @@ impl Owner {
         match self {
             Self::Server(server) => server.records().run(work).await,
             Self::Room(room) => {
-                room.run_admitted(Priority::Bulk, 1, |room| Ok(work(room.log_mut())?)).await
+                Ok(room.run_admitted(Priority::Bulk, 1, |room| Ok(work(room.log_mut())?)).await?)
             }
         }
     }

@@ -207,7 +207,7 @@ impl Visit {
             room.require_incarnation(incarnation)?;
             job(room)
         };
-        self.room.run_admitted(Priority::Bulk, 1, job).await
+        Ok(self.room.run_admitted(Priority::Bulk, 1, job).await?)
     }
 
     async fn scan<S: Scan + Send + 'static>(&self, mut scan: S) -> Result<S, MatrixError> {

@@ -42,7 +42,7 @@ pub(super) async fn seal_page(
     Query(Part { from, to, tips }): Query<Part>,
 ) -> Result<Json<SealPage>, MatrixError> {
     let list = move |room: &mut LiveRoom| Ok(SealPage::of(room, from..to, tips == Some(true)));
-    server.room(&room_id)?.run(Priority::Bulk, list).await.map(Json)
+    server.room(&room_id)?.run(Priority::Bulk, list).await.map(Json).map_err(Into::into)
 }
 
 /// The seals of up to 16,384 events, with null for each that is not resolved here
@@ -60,7 +60,7 @@ pub(super) async fn seals(
 ) -> Result<Json<Vec<Option<String>>>, MatrixError> {
     let ids = event_ids(body).await?;
     let look_up = move |room: &mut LiveRoom| Ok(seals_of(room, &ids));
-    server.room(&room_id)?.run(Priority::Bulk, look_up).await.map(Json)
+    server.room(&room_id)?.run(Priority::Bulk, look_up).await.map(Json).map_err(Into::into)
 }
 
 /// The IDs of a state's events, in no order and with no proof
@@ -100,7 +100,7 @@ pub(super) async fn state_keys(
 ) -> Result<impl IntoResponse, MatrixError> {
     let ids = event_ids(body).await?;
     let look_up = move |room: &mut LiveRoom| Ok(keys_of(room, &ids));
-    server.room(&room_id)?.run(Priority::Bulk, look_up).await.map(Json)
+    server.room(&room_id)?.run(Priority::Bulk, look_up).await.map(Json).map_err(Into::into)
 }
 
 /// A JSON array of up to a page of them.

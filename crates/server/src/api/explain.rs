@@ -66,7 +66,7 @@ pub(super) async fn explain(
     // The turn goes along, since this work goes on even if the client hangs up.
     let resolve = move || Ok((Pace::Polite.run(|| inquiry.resolve()), turn));
     let (findings, _turn) = errors::blocking(resolve).await?;
-    let findings = findings.map_err(|error| JobError::from(error).0)?;
+    let findings = findings.map_err(JobError::from)?;
     let findings = visit(&room, incarnation, findings, |it, room| it.search(room)).await?;
     let describe = move |room: &mut LiveRoom| {
         room.require_incarnation(incarnation)?;

@@ -125,7 +125,7 @@ async fn find(server: &Server, room_id: &str, id: EventId) -> Result<Found, Matr
         };
         Ok(Err(Wait { waits_for, has_assumptions: !room.assumed_subjects()?.is_empty() }))
     };
-    room.run(Priority::Live, job).await
+    Ok(room.run(Priority::Live, job).await?)
 }
 
 /// What the room lacks may be parked here. Then it is what *those* events lack that is missing.

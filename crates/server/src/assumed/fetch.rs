@@ -58,7 +58,7 @@ impl<'a> Holder<'a> {
         let job = move |room: &mut LiveRoom| {
             Ok(ids.iter().any(|id| room.position(id).is_none() && !room.is_waiting(id)))
         };
-        self.archive.room.run(Priority::Bulk, job).await
+        Ok(self.archive.room.run(Priority::Bulk, job).await?)
     }
 
     /// The operator has asked for these, so they take up no stranger's allowance. Any that do not

@@ -102,7 +102,7 @@ impl Server {
         };
         let origin = Origin { from, made_at_ms: now_ms() };
         tracing::warn!(room = room.room_id(), from = origin.from, "assuming {subject}");
-        room.run(Priority::Bulk, move |room| room.keep(assumption, origin)).await
+        Ok(room.run(Priority::Bulk, move |room| room.keep(assumption, origin)).await?)
     }
 
     /// Only the content is taken on trust. The ID, the room and the signatures are checked.

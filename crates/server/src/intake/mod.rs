@@ -11,37 +11,23 @@ mod release;
 mod screen;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::MatrixError;
 use roomstate_room::{Inserted, RoomError};
-use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub(crate) use self::allowance::{Allowance, Claim};
 use self::convoy::Convoys;
 pub(crate) use self::parked::{Parked, Wanting};
 use self::screen::Screened;
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, Settings, errors};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, Settings, Source, errors};
 
 /// Events in one job. Joins get their turn between jobs.
 const EVENTS_PER_JOB: usize = 256;
 const BULK_BATCHES_AT_ONCE: usize = 2;
-const ARRIVALS_KEPT: usize = 1024;
-
-/// Where events come from, which decides how much they are trusted to take up.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Source {
-    /// The local API.
-    Operator,
-    /// A server that sent them unasked. Only a configured peer can start a room this way.
-    Pushed(String),
-    /// A server that we asked for them. A create event starts its room.
-    Fetched(String),
-}
 
 /// An event on its way in. Its signatures have yet to be checked.
 #[derive(Clone)]
@@ -93,19 +79,6 @@ pub struct Saved {
 /// What became of each event of a submission, in order. An error with a retry hint is not final.
 pub type Outcomes = Vec<Result<Saved, MatrixError>>;
 
-/// Events that were new to a room, and are now durable.
-#[derive(Clone)]
-pub struct Arrival {
-    /// The room.
-    pub room: RoomHandle,
-    /// Where they came from.
-    pub source: Source,
-    /// The events, whether they resolved or wait.
-    pub events: Arc<[Pdu]>,
-    /// The positions of all that resolved, events that had been waiting included.
-    pub resolved: Range<usize>,
-}
-
 pub(crate) struct Intake {
     /// One permit for each live event that awaits screening. Taken before any work is spent on it, so that
     /// under overload a refusal costs next to nothing.
@@ -115,7 +88,6 @@ pub(crate) struct Intake {
     /// Held while parked events are released, so that no two tasks release the same ones.
     releasing: tokio::sync::Mutex<()>,
     convoys: Convoys,
-    pub arrivals: broadcast::Sender<Arrival>,
 }
 
 impl Intake {
@@ -126,7 +98,6 @@ impl Intake {
             screening: Semaphore::new(settings.thread_count()),
             releasing: tokio::sync::Mutex::new(()),
             convoys: Convoys::default(),
-            arrivals: broadcast::Sender::new(ARRIVALS_KEPT),
         }
     }
 
@@ -177,11 +148,6 @@ impl Server {
             Ok(outcomes)
         })
         .await
-    }
-
-    /// Every [`Arrival`] from now on. A receiver that falls too far behind misses some.
-    pub fn arrivals(&self) -> broadcast::Receiver<Arrival> {
-        self.intake.arrivals.subscribe()
     }
 
     async fn admit(
@@ -277,38 +243,16 @@ impl Server {
         slice: Vec<Ready>,
     ) -> Result<Vec<(usize, Result<Saved, MatrixError>)>, MatrixError> {
         let weight = slice.iter().map(|ready| weight_of(ready.event.content().len())).sum();
+        let source = source.clone();
         let job = room.run_admitted(priority, weight, move |room| {
-            let (first, mut outcomes, mut new) = (room.len(), Vec::new(), Vec::new());
+            let (first, mut outcomes) = (room.len(), Vec::new());
             for ready in slice {
-                let outcome = insert_one(room, &ready.event, &payer)?;
-                if outcome.as_ref().is_ok_and(|it| it.inserted != Some(Inserted::Duplicate)) {
-                    new.push(ready.event);
-                }
-                outcomes.push((ready.index, outcome));
+                outcomes.push((ready.index, insert_one(room, &ready.event, &payer)?));
             }
-            Ok((outcomes, new, first..room.len()))
+            room.note_delivery(first, &source);
+            Ok(outcomes)
         });
-        let (outcomes, new, resolved) = job.await?;
-        self.announce(room, source.clone(), new, resolved);
-        Ok(outcomes)
-    }
-
-    pub(crate) fn announce(
-        &self,
-        room: RoomHandle,
-        source: Source,
-        events: Vec<Pdu>,
-        resolved: Range<usize>,
-    ) {
-        if !events.is_empty() {
-            // That nobody listens is no error.
-            let _ = self.intake.arrivals.send(Arrival {
-                room,
-                source,
-                events: events.into(),
-                resolved,
-            });
-        }
+        Ok(job.await?)
     }
 
     fn stranger(&self, source: &Source) -> Option<Arc<str>> {

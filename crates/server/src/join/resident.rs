@@ -97,7 +97,7 @@ async fn serve_certificate(
     let prove = move |room: &mut LiveRoom| {
         Ok(room.prove_steps(Kind::Witnesses, &at, anchors, &keys, server.signing_key())?)
     };
-    room.run(Priority::Live, prove).await
+    Ok(room.run(Priority::Live, prove).await?)
 }
 
 /// The names of the keys that a `history` certificate may need. The keys themselves must come

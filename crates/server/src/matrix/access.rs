@@ -35,7 +35,7 @@ impl RoomHandle {
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
     ) -> Result<T, MatrixError> {
         let server = server.to_owned();
-        self.run(priority, move |room| room.admit(&server).and_then(|()| job(room))).await
+        Ok(self.run(priority, move |room| room.admit(&server).and_then(|()| job(room))).await?)
     }
 }
 

@@ -17,12 +17,11 @@ use roomstate_event::{EventId, server_of};
 use roomstate_federation::{HostPort, MatrixError, Signed};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tokio::sync::broadcast::error::RecvError;
 use tokio::time::timeout;
 
 use super::outbox;
 use crate::sync::{self, room_path};
-use crate::{Arrival, JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
+use crate::{Commit, JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
 
 const SHELF: &str = "followers";
 const TAKEN_SHELF: &str = "taken";
@@ -312,29 +311,25 @@ pub(super) async fn resume(server: Arc<Server>) {
 }
 
 /// Wakes the senders for our own events, and enrols the servers whose events followers bring.
-pub(super) async fn keep_watching(server: Arc<Server>) {
-    let mut arrivals = server.arrivals();
-    loop {
-        match arrivals.recv().await {
-            Ok(Arrival { room, source: Source::Operator, .. }) => server.matrix.outbox.ring(&room),
-            Ok(Arrival {
-                room,
-                source: Source::Pushed(from) | Source::Fetched(from),
-                resolved,
-                ..
-            }) if !resolved.is_empty() && server.matrix.is_follower(&room, &from) => {
+pub(super) async fn keep_watching(server: Arc<Server>, room: RoomHandle) {
+    let mut commits = room.commits();
+    while let Some(Commit { positions, source, .. }) = commits.next().await {
+        match source {
+            Some(Source::Operator) | None => server.matrix.outbox.ring(&room),
+            Some(Source::Pushed(from) | Source::Fetched(from))
+                if server.matrix.is_follower(&room, &from) =>
+            {
                 let enrol = move |room: &mut LiveRoom| {
-                    let positions = resolved.start..resolved.end.min(room.len());
+                    let positions = positions.start..positions.end.min(room.len());
                     let origins = positions.filter_map(|at| server_of(room.sender_at(at)));
                     let origins =
                         BTreeSet::from_iter(origins).into_iter().map(Into::into).collect();
                     room.enrol(origins, true)
                 };
-                let enrolling = server.clone();
-                server.spawn(async move { drop(enrolling.follow_with(&room, enrol).await) });
+                let (server, enrolled) = (server.clone(), room.clone());
+                room.spawn(async move { drop(server.follow_with(&enrolled, enrol).await) });
             }
-            Ok(_) | Err(RecvError::Lagged(_)) => {}
-            Err(RecvError::Closed) => return,
+            Some(_) => {}
         }
     }
 }

@@ -109,15 +109,15 @@ impl Server {
                 let outcome = match room.position(&join.id()).map(|at| room.verdict_at(at)) {
                     None => Err(errors::unavailable("the join has to wait")),
                     Some(Err(rule)) => Err(MatrixError::forbidden(rule)),
-                    Some(Ok(())) => then(room, &join).map_err(|JobError(error)| error),
+                    Some(Ok(())) => then(room, &join).map_err(MatrixError::from),
                 };
+                room.note_delivery(first, &Source::Pushed(join.origin().into()));
                 Ok((join, outcome, first..room.len()))
             };
             let (join, outcome, resolved) = handle.run(Priority::Join, insert).await?;
             if !resolved.is_empty() {
                 server.circle(&handle).spread([join.id()]);
                 server.matrix.outbox.ring(&handle);
-                server.announce(handle, Source::Pushed(join.origin().into()), vec![join], resolved);
             }
             outcome
         })
@@ -158,7 +158,8 @@ pub(super) async fn make_join(
         Ok(made) => made,
         Err(refused) => {
             require_user_of(&asker, &joiner)?;
-            let vouched = server.authorise(&room, Change::Join.draft(&joiner), refused).await?;
+            let vouched =
+                server.authorise(&room, Change::Join.draft(&joiner), refused.into()).await?;
             let make =
                 move |it: &mut LiveRoom| Ok((it.template(&asker, vouched)?, it.events_in_use()));
             room.run(Priority::Join, make).await?

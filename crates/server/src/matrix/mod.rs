@@ -101,7 +101,8 @@ pub(crate) fn routes() -> Router<AppState> {
 }
 
 pub(crate) fn start(server: &Arc<Server>) {
-    server.spawn(followers::keep_watching(server.clone()));
+    let watcher = server.clone();
+    server.rooms.for_each_room(move |room| followers::keep_watching(watcher.clone(), room));
     server.spawn(followers::resume(server.clone()));
 }
 

@@ -45,7 +45,7 @@ impl Server {
             }
             Err(unable("M_UNABLE_TO_GRANT_JOIN", "no user of this server may invite").into())
         };
-        room.run(Priority::Join, choose).await
+        Ok(room.run(Priority::Join, choose).await?)
     }
 
     /// Signs another server's join that names one of our users as its authoriser, if we can vouch

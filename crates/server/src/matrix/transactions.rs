@@ -96,7 +96,7 @@ async fn take_in(
     // The sender's own join may reach us after its first event, so only the ACL is asked.
     let sender = origin.clone();
     let allowed = room.run(Priority::Live, move |it: &mut LiveRoom| it.check_acl(&sender)).await;
-    if let Err(error) = final_outcome(allowed)? {
+    if let Err(error) = final_outcome(allowed.map_err(Into::into))? {
         return Ok(events.iter().map(|event| (event.id(), Err(error.clone()))).collect());
     }
     if !is_roomstate && !server.matrix.is_follower(room, origin) {

@@ -6,13 +6,15 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use roomstate_event::{Pdu, RoomVersion};
-use roomstate_federation::MatrixError;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
 
+use tokio_util::sync::CancellationToken;
+
+use super::commits::{CommitLog, Commits};
 use super::queue::Queue;
 use super::{Context, LiveRoom, Priority, worker};
 use crate::unhurried::Pace;
-use crate::{JobError, Peers, errors};
+use crate::{JobError, Peers};
 
 /// How many templates may be on their way through a room's queue and back. It is reached when the
 /// core is behind, or the room has stood still for a second of a storm.
@@ -75,6 +77,10 @@ pub(super) struct Shared {
     /// Locked by the worker for as long as it runs. Empty until loaded, and after a failure.
     pub room: Mutex<Option<LiveRoom>>,
     pub summary: watch::Sender<Summary>,
+    pub commits: watch::Sender<CommitLog>,
+    /// Cancelled when the room is removed, or the server stops.
+    closed: CancellationToken,
+    pub is_removed: AtomicBool,
     templates: Semaphore,
     is_unhurried: AtomicBool,
 }
@@ -106,6 +112,9 @@ impl RoomHandle {
         let summary = Summary { loaded: false, standing, resolved: 0, waiting: 0, postponed: 0 };
         let summary = watch::Sender::new(summary);
         Self(Arc::new(Shared {
+            closed: context.stop.child_token(),
+            is_removed: AtomicBool::new(false),
+            commits: watch::Sender::default(),
             context,
             create,
             inbox,
@@ -162,6 +171,29 @@ impl RoomHandle {
         self.0.summary.subscribe()
     }
 
+    /// A listener to every event that the room commits, whichever way it came in.
+    pub fn commits(&self) -> Commits {
+        Commits::new(self.0.commits.subscribe())
+    }
+
+    /// Resolves once the room has been removed, or the server is stopping.
+    pub fn closed(&self) -> impl Future<Output = ()> + Send + use<> {
+        self.0.closed.clone().cancelled_owned()
+    }
+
+    /// Runs a task until it ends or the room is [closed](Self::closed).
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.0.closed.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Ends the room's tasks, refuses all further jobs, and blocks until its file is closed.
+    pub(super) fn close(&self) {
+        self.0.is_removed.store(true, Ordering::Release);
+        self.0.closed.cancel();
+        self.0.has_job.notify_one();
+        *self.0.room.lock() = None;
+    }
+
     /// Runs a job with the room to itself, or refuses with 429 if too many wait at that priority.
     ///
     /// The result comes back only once everything that the job wrote or could have seen is
@@ -170,21 +202,21 @@ impl RoomHandle {
         &self,
         priority: Priority,
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
-    ) -> Result<T, MatrixError> {
+    ) -> Result<T, JobError> {
         self.check_queue(priority)?;
         self.run_admitted(priority, 1, job).await
     }
 
     /// The right to begin a join, or 429. Refusing at its first request wastes the least, and
     /// leaves the core to the joins that have begun.
-    pub(crate) fn template_turn(&self) -> Result<SemaphorePermit<'_>, MatrixError> {
-        self.0.templates.try_acquire().map_err(|_| errors::overloaded("too many are joining"))
+    pub(crate) fn template_turn(&self) -> Result<SemaphorePermit<'_>, JobError> {
+        self.0.templates.try_acquire().map_err(|_| JobError::overloaded("too many are joining"))
     }
 
     /// Refuses with 429 if the queue is full.
-    pub(crate) fn check_queue(&self, priority: Priority) -> Result<(), MatrixError> {
+    pub(crate) fn check_queue(&self, priority: Priority) -> Result<(), JobError> {
         if self.0.inbox.lock().queue.weight(priority) >= self.0.context.settings.limits.room_queue {
-            return Err(errors::overloaded("too much is waiting for this room"));
+            return Err(JobError::overloaded("too much is waiting for this room"));
         }
         Ok(())
     }
@@ -196,14 +228,14 @@ impl RoomHandle {
         priority: Priority,
         weight: usize,
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
-    ) -> Result<T, MatrixError> {
+    ) -> Result<T, JobError> {
         let (sender, receiver) = oneshot::channel();
         let name = std::any::type_name_of_val(&job);
         let work = Box::new(move |room: &mut LiveRoom| -> Reply {
             if sender.is_closed() {
                 return Box::new(|| ());
             }
-            let result = job(room).map_err(|JobError(error)| error);
+            let result = job(room);
             Box::new(move || drop(sender.send(result)))
         });
         let had_worker = {
@@ -217,6 +249,8 @@ impl RoomHandle {
             let shared = self.0.clone();
             crate::blocking::spawn(move || worker::work(&shared));
         }
-        receiver.await.map_err(|_| errors::unavailable("the room is being recovered or closed"))?
+        receiver
+            .await
+            .map_err(|_| JobError::unavailable("the room is being recovered or closed"))?
     }
 }

@@ -1,7 +1,7 @@
 //! A room as a job sees it.
 
 use std::collections::{HashMap, HashSet};
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
 
 use roomstate_event::{EventId, Pdu};
@@ -13,7 +13,8 @@ use super::crowd::Crowd;
 use super::parents::Parents;
 use super::ration::Ration;
 use super::ripe::Ripe;
-use super::{Context, Standing, Summary};
+use super::slots::Slots;
+use super::{Context, Source, Standing, Summary};
 use crate::intake::Claim;
 use crate::notes::Origins;
 use crate::{assumed, errors, matrix, sync};
@@ -32,6 +33,9 @@ pub struct LiveRoom {
     strangers: HashMap<Arc<str>, Vec<(EventId, usize)>>,
     settled_at: usize,
     incarnation: u64,
+    /// Who delivered the events that have resolved since the last commit.
+    pub(super) deliveries: Vec<(Range<usize>, Source)>,
+    slots: Slots,
     pub(crate) origins: Origins,
     pub(crate) tally: sync::Tally,
     pub(crate) matrix: matrix::Cache,
@@ -52,11 +56,41 @@ impl LiveRoom {
             strangers: HashMap::new(),
             settled_at: 0,
             incarnation: rand::random(),
+            deliveries: Vec::new(),
+            slots: Slots::default(),
             origins: Origins::default(),
             tally: sync::Tally::default(),
             matrix: matrix::Cache::default(),
             assumed: None,
             context,
+        }
+    }
+
+    /// The state of type `T` that a higher layer keeps for this room, beside the room itself.
+    /// It starts as `T::default()`, and does so again whenever the room is read from disk again.
+    pub fn slot<T: Default + Send + 'static>(&mut self) -> (&mut T, &mut Room<Database>) {
+        (self.slots.get(), &mut self.room)
+    }
+
+    /// Like [`slot`](Self::slot), for work that needs the whole `LiveRoom`. The slot holds a
+    /// default value while `work` runs.
+    pub fn with_slot<T: Default + Send + 'static, R>(
+        &mut self,
+        work: impl FnOnce(&mut T, &mut Self) -> R,
+    ) -> R {
+        let mut value = std::mem::take(self.slots.get::<T>());
+        let result = work(&mut value, self);
+        *self.slots.get() = value;
+        result
+    }
+
+    /// Records who delivered the events that have resolved from position `first` on.
+    pub(crate) fn note_delivery(&mut self, first: usize, source: &Source) {
+        let end = self.len();
+        match self.deliveries.last_mut() {
+            _ if first == end => {}
+            Some((last, same)) if last.end == first && same == source => last.end = end,
+            _ => self.deliveries.push((first..end, source.clone())),
         }
     }
 

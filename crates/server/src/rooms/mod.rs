@@ -4,6 +4,7 @@
 //! sits behind a [`RoomHandle`], which queues jobs for it and borrows a thread only while there
 //! are some. An idle room costs no thread, and a busy one holds up nobody else.
 
+mod commits;
 mod crowd;
 mod draft;
 mod handle;
@@ -13,6 +14,8 @@ mod preload;
 mod queue;
 mod ration;
 mod ripe;
+mod slots;
+mod source;
 mod strands;
 mod worker;
 
@@ -22,16 +25,19 @@ use std::sync::Arc;
 
 use anyhow::Context as _;
 use parking_lot::{Mutex, RwLock};
-use roomstate_event::{Pdu, RoomVersion};
+use roomstate_event::{Pdu, RoomId, RoomVersion};
 use roomstate_federation::MatrixError;
 use roomstate_room::{Answer, MemoryLog, Room};
 use roomstate_store::Database;
+use tokio::sync::mpsc;
 
+pub use self::commits::{Commit, Commits};
 pub use self::draft::Draft;
 pub use self::handle::{RoomHandle, Standing, Summary};
 pub use self::live::LiveRoom;
 pub use self::preload::preload;
 pub use self::queue::Priority;
+pub use self::source::Source;
 use crate::folder::Folder;
 use crate::intake::Allowance;
 use crate::metrics::Metrics;
@@ -53,18 +59,27 @@ pub(crate) struct Context {
     pub stop: Stop,
 }
 
+/// The rooms that a server holds. Cheap to clone.
+#[derive(Clone)]
 pub(crate) struct Rooms {
     context: Arc<Context>,
-    handles: RwLock<BTreeMap<String, RoomHandle>>,
+    registry: Arc<RwLock<Registry>>,
     /// Held while a room is added, so that the slow part does not hold up look-ups.
-    adding: Mutex<()>,
+    adding: Arc<Mutex<()>>,
+}
+
+#[derive(Default)]
+struct Registry {
+    handles: BTreeMap<RoomId, RoomHandle>,
+    /// Each is sent every room that is added. The limit on rooms bounds these channels.
+    listeners: Vec<mpsc::UnboundedSender<RoomHandle>>,
 }
 
 impl Rooms {
     /// Finds the rooms in the data folder. Each is read from disk by its first job.
     pub fn find(context: Arc<Context>) -> anyhow::Result<Self> {
         let standing = Standing::after_restart(&context.peers);
-        let rooms = Self { context, handles: RwLock::default(), adding: Mutex::new(()) };
+        let rooms = Self { context, registry: Arc::default(), adding: Arc::default() };
         let Context { folder, records, .. } = &*rooms.context;
         let mut listed = HashSet::new();
         let unfinished = join::unfinished_rooms(records)?;
@@ -85,15 +100,53 @@ impl Rooms {
     }
 
     pub fn get(&self, room_id: &str) -> Option<RoomHandle> {
-        self.handles.read().get(room_id).cloned()
+        self.registry.read().handles.get(room_id).cloned()
+    }
+
+    /// The settings, records, metrics and the like, which all of a server's parts share.
+    pub fn context(&self) -> &Arc<Context> {
+        &self.context
+    }
+
+    /// Every room that is held now, and then each room that is added.
+    /// [`RoomHandle::closed`] tells of a room's removal.
+    pub fn subscribe(&self) -> mpsc::UnboundedReceiver<RoomHandle> {
+        let (listener, rooms) = mpsc::unbounded_channel();
+        let mut registry = self.registry.write();
+        registry.handles.values().for_each(|room| drop(listener.send(room.clone())));
+        registry.listeners.push(listener);
+        rooms
+    }
+
+    /// Runs a task for every room, present and future, until that room is [closed](RoomHandle::closed).
+    pub fn for_each_room<F>(&self, mut task: impl FnMut(RoomHandle) -> F + Send + 'static)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let mut rooms = self.subscribe();
+        self.context().stop.spawn(async move {
+            while let Some(room) = rooms.recv().await {
+                room.clone().spawn(task(room));
+            }
+        });
+    }
+
+    /// Takes a room out of the registry and closes it, which ends its tasks and refuses its jobs.
+    /// It blocks until the room's file is closed, and leaves that file and the records as they are.
+    #[allow(dead_code, reason = "rooms cannot be deleted yet")]
+    pub fn remove(&self, room_id: &str) -> Option<RoomHandle> {
+        let _adding = self.adding.lock();
+        let room = self.registry.write().handles.remove(room_id)?;
+        room.close();
+        Some(room)
     }
 
     pub fn len(&self) -> usize {
-        self.handles.read().len()
+        self.registry.read().handles.len()
     }
 
     pub fn all(&self) -> Vec<RoomHandle> {
-        self.handles.read().values().cloned().collect()
+        self.registry.read().handles.values().cloned().collect()
     }
 
     /// The room with this create event's room ID, added durably if it is new. It blocks.
@@ -105,7 +158,7 @@ impl Rooms {
         if !can_start_room(&create) {
             return Err(MatrixError::invalid_param("that is not a valid create event"));
         }
-        if self.handles.read().len() >= self.context.settings.limits.rooms {
+        if self.registry.read().handles.len() >= self.context.settings.limits.rooms {
             return Err(errors::overloaded("this server holds as many rooms as it is allowed to"));
         }
         self.context.records.transact(|records| store_create(records, &create))?;
@@ -115,7 +168,9 @@ impl Rooms {
 
     fn insert(&self, create: Pdu, standing: Standing) -> RoomHandle {
         let handle = RoomHandle::new(self.context.clone(), create, standing);
-        self.handles.write().insert(handle.room_id().into(), handle.clone());
+        let mut registry = self.registry.write();
+        registry.handles.insert(handle.room_id().into(), handle.clone());
+        registry.listeners.retain(|listener| listener.send(handle.clone()).is_ok());
         handle
     }
 }

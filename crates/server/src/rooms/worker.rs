@@ -4,6 +4,7 @@ use std::io;
 use std::ops::ControlFlow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use roomstate_event::Pdu;
@@ -42,7 +43,7 @@ fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
             let_jobs_gather(shared);
         }
         let Some(first) = next_or_retire(shared) else { return ControlFlow::Break(()) };
-        if shared.context.stop.failure().is_some() {
+        if shared.context.stop.failure().is_some() || shared.is_removed.load(Ordering::Acquire) {
             continue;
         }
         let outcome = catch_unwind(AssertUnwindSafe(|| {
@@ -115,6 +116,8 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
         room.tidy_assumptions();
     }
     shared.summary.send_if_modified(|old| std::mem::replace(old, summary) != summary);
+    let deliveries = std::mem::take(&mut room.deliveries);
+    shared.commits.send_if_modified(|log| log.extend(room.incarnation(), room.len(), deliveries));
     replies.into_iter().for_each(|reply| reply());
     Ok(())
 }

@@ -99,8 +99,7 @@ async fn compare(remote: Remote<'_>, found: &mut PeerAgreement) -> Result<(), Cl
         let statements = compared.map(|head| Ok((head, room.statement(&At::Event(head))?)));
         Ok((agreement, statements.collect::<Result<Vec<_>, crate::JobError>>()?))
     };
-    let (agreement, statements) =
-        remote.room.run(Priority::Live, look).await.map_err(ClientError::Refused)?;
+    let (agreement, statements) = remote.room.run(Priority::Live, look).await?;
     if agreement != Agreement::Agrees {
         found.agreement = agreement;
     }

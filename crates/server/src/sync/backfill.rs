@@ -113,7 +113,7 @@ impl<'a> Backfill<'a> {
 
     async fn missing(&self) -> Result<Vec<EventId>, ClientError> {
         let list = |room: &mut LiveRoom| Ok(room.missing(CONSIDERED));
-        self.archive.room.run(Priority::Bulk, list).await.map_err(ClientError::Refused)
+        Ok(self.archive.room.run(Priority::Bulk, list).await?)
     }
 
     /// Saves those of the events that the seeds lead to, and says whether any was new.
@@ -128,23 +128,22 @@ impl<'a> Backfill<'a> {
 
     async fn save(&mut self, events: Vec<Pdu>) -> Result<bool, MatrixError> {
         let mut frontier = std::mem::take(&mut self.frontier);
+        let source = Source::Fetched(self.archive.holder.into());
         let insert = move |room: &mut LiveRoom| {
-            let (first, mut new) = (room.len(), Vec::new());
+            let (first, mut any_new) = (room.len(), false);
             for event in events {
                 match room.insert(&event) {
-                    Ok(Inserted::Resolved | Inserted::Waiting) => new.push(event),
+                    Ok(Inserted::Resolved | Inserted::Waiting) => any_new = true,
                     Err(error @ RoomError::Log(_)) => return Err(error.into()),
                     Ok(Inserted::Duplicate) | Err(_) => {}
                 }
             }
             frontier.retain(|(_, id)| room.position(id).is_none() && !room.is_waiting(id));
-            Ok((new, first..room.len(), frontier))
+            room.note_delivery(first, &source);
+            Ok((any_new, frontier))
         };
-        let Archive { room, holder, .. } = self.archive;
-        let (new, resolved, frontier) = room.run(Priority::Bulk, insert).await?;
+        let (any_new, frontier) = self.archive.room.run(Priority::Bulk, insert).await?;
         self.frontier = frontier;
-        let any_new = !new.is_empty();
-        self.server.announce(room.clone(), Source::Fetched(holder.into()), new, resolved);
         Ok(any_new)
     }
 }

@@ -118,7 +118,8 @@ pub(crate) fn routes() -> Router<AppState> {
 pub(crate) fn start(server: &Arc<Server>) {
     server.spawn(survey::keep_surveying(server.clone()));
     server.spawn(rebuild::keep_rebuilding(server.clone()));
-    server.spawn(spread::keep_spreading_own(server.clone()));
+    let spreader = server.clone();
+    server.rooms.for_each_room(move |room| spread::keep_spreading_own(spreader.clone(), room));
     server.spawn(keep_starting_circles(server.clone()));
 }
 

@@ -127,6 +127,12 @@ impl From<ClientError> for Halt {
 }
 
 /// Our own room could not take the job.
+impl From<JobError> for Halt {
+    fn from(_: JobError) -> Self {
+        Self::Later
+    }
+}
+
 impl From<MatrixError> for Halt {
     fn from(_: MatrixError) -> Self {
         Self::Later
@@ -306,11 +312,10 @@ impl Pull<'_> {
                     if is_backlog {
                         room.note_backlog(true);
                     }
-                    Ok((
-                        insert_some(room, &leader, slice, &mut events, &mut skipped)?,
-                        events,
-                        skipped,
-                    ))
+                    let first = room.len();
+                    let inserted = insert_some(room, &leader, slice, &mut events, &mut skipped);
+                    room.note_delivery(first, &Source::Fetched(leader));
+                    Ok((inserted?, events, skipped))
                 };
                 let inserted;
                 (inserted, events, *unusable) = self.circle.room.run(priority, job).await?;

@@ -17,14 +17,13 @@ use roomstate_federation::{
     Gossip, KeyDocument, Keyring, MAX_MESSAGE_BYTES, MatrixError, Rumour, Validation,
 };
 use roomstate_room::Inserted;
-use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::chunk::{self, Packer};
 use super::circle::Circle;
 use super::protocol::path;
-use crate::{Arrival, JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
 
 const MAX_DOCUMENTS: usize = 32;
 /// Leaves room for one more event and one more key document, both of the largest size.
@@ -41,20 +40,24 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 const OVERTAKEN: Duration = Duration::from_millis(400);
 
 /// Spreads what comes in through the local API.
-pub(super) async fn keep_spreading_own(server: Arc<Server>) {
-    let mut arrivals = server.arrivals();
-    loop {
-        match arrivals.recv().await {
-            Ok(Arrival { room, source: Source::Operator, events, resolved }) => {
-                let circle = server.circle(&room);
-                if resolved.len() <= events.len().min(MAX_BURST) {
-                    circle.spread(events.iter().map(Pdu::id));
-                } else {
-                    circle.tell_partners();
-                }
-            }
-            Ok(_) | Err(RecvError::Lagged(_)) => {}
-            Err(RecvError::Closed) => return,
+pub(super) async fn keep_spreading_own(server: Arc<Server>, room: RoomHandle) {
+    let mut commits = room.commits();
+    while let Some(first) = commits.next().await {
+        // One job covers all that was committed while the last one waited for the room.
+        let own = std::iter::once(first).chain(std::iter::from_fn(|| commits.try_next()));
+        let own = own.filter(|commit| commit.source == Some(Source::Operator));
+        let own: Vec<_> = own.map(|commit| commit.positions).collect();
+        if own.is_empty() {
+            continue;
+        }
+        let list = move |room: &mut LiveRoom| {
+            let is_import = own.iter().any(|positions| positions.len() > MAX_BURST);
+            let held = own.into_iter().flatten().filter(|at| *at < room.len());
+            Ok((!is_import).then(|| Vec::from_iter(held.map(|at| room.id_at(at)))))
+        };
+        match room.run_admitted(Priority::Live, 1, list).await {
+            Ok(Some(ids)) => server.circle(&room).spread(ids),
+            Ok(None) | Err(_) => server.circle(&room).tell_partners(),
         }
     }
 }
@@ -189,8 +192,9 @@ async fn have_parents(room: &RoomHandle, events: &[Pdu]) -> Result<bool, MatrixE
     let own: HashSet<_> = events.iter().map(Pdu::id).collect();
     let parents = events.iter().flat_map(Pdu::prev_events).filter(|id| !own.contains(id));
     let parents: Vec<_> = parents.copied().collect();
-    room.run(Priority::Live, move |room| Ok(parents.iter().all(|id| room.position(id).is_some())))
-        .await
+    Ok(room
+        .run(Priority::Live, move |room| Ok(parents.iter().all(|id| room.position(id).is_some())))
+        .await?)
 }
 
 /// Waits until the events have resolved.
