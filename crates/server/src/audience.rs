@@ -62,12 +62,12 @@ impl Server {
 
 impl Audience {
     fn of(room: &mut LiveRoom, peers: Vec<Peer>) -> Result<Self, JobError> {
-        let (mut audience, public) = (Self::default(), room.is_public()?);
+        let (mut audience, public) = (Self::default(), room.present().is_public()?);
         for Peer { name, .. } in peers.into_iter().filter(|peer| !peer.configured) {
-            if room.admit(&name).is_ok() {
+            if room.present().admit(&name).is_ok() {
                 audience.of_everything.insert(name.clone());
                 audience.of_state.insert(name);
-            } else if public && room.check_acl(&name).is_ok() {
+            } else if public && room.present().check_acl(&name).is_ok() {
                 audience.of_state.insert(name);
             }
         }

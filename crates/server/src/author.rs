@@ -159,13 +159,13 @@ fn first_drafts(NewRoom { creator, version, join_rule, name, .. }: &NewRoom) -> 
 /// The event of an earlier request for the same change, if that is still in force.
 pub(crate) fn already_sent(room: &mut LiveRoom, draft: &Draft) -> Result<Option<Pdu>, JobError> {
     let Some(state_key) = &draft.state_key else { return Ok(None) };
-    let parents = room.choose_parents()?;
-    let state = room.state_after(&parents)?;
+    room.require_caught_up()?;
+    let state = room.present().state()?;
     let Some(id) = room.get(state, &draft.event_type, state_key) else { return Ok(None) };
     let content = json::canonical(draft.content.as_bytes()).map_err(MatrixError::bad_json)?;
     let event = room.held(&id)?;
     // A strand that is yet to be merged may have replaced it, unless this is a retry.
-    let stands = room.deferred_heads().next().is_none()
-        || now_ms().abs_diff(event.origin_server_ts()) < RETRY_MS;
+    let stands =
+        !room.present().has_deferred() || now_ms().abs_diff(event.origin_server_ts()) < RETRY_MS;
     Ok((stands && event.sender() == draft.sender && event.content() == content).then_some(event))
 }

@@ -47,7 +47,8 @@ pub use peers::{Peer, Peers};
 pub use process::{run, run_with, termination};
 pub use records::Records;
 pub use rooms::{
-    Commit, Commits, Draft, LiveRoom, Priority, RoomHandle, Source, Standing, Summary, preload,
+    Access, Commit, Commits, Draft, Joiner, LiveRoom, Present, Priority, RoomHandle, Source,
+    Standing, Summary, preload,
 };
 pub use server::{AppState, Routers, Server};
 pub use settings::{FederationSettings, Limits, LogSettings, Settings, WitnessSettings};

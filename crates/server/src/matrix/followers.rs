@@ -142,7 +142,7 @@ impl LiveRoom {
         });
         let mut enrolled = Vec::new();
         for name in BTreeSet::from_iter(names) {
-            let present = self.present_state()?;
+            let present = self.present().state()?;
             let joins = self.joins_of(present, &name);
             let first = joins.iter().filter_map(|id| self.position(id)).min();
             let Some(first) = first.filter(|_| enrolled.len() < places) else { continue };
@@ -195,7 +195,7 @@ impl Server {
         room: &RoomHandle,
     ) -> Result<(), MatrixError> {
         let enrol = |room: &mut LiveRoom| {
-            let present = room.present_state()?;
+            let present = room.present().state()?;
             let names = room.joined_servers(present);
             room.enrol(names, true)
         };

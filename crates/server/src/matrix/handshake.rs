@@ -151,7 +151,7 @@ impl Server {
     pub(crate) async fn is_in(&self, room_id: &str) -> Result<bool, MatrixError> {
         let Some(room) = self.rooms.get(room_id) else { return Ok(false) };
         let own_name = self.name().to_owned();
-        Ok(room.run(Priority::Live, move |room| room.is_in_room(&own_name)).await?)
+        Ok(room.run(Priority::Live, move |room| room.present().is_in_room(&own_name)).await?)
     }
 
     /// Fetches what has happened in a room while we were not in it.

@@ -117,7 +117,8 @@ async fn copies(
     let read = move |room: &mut LiveRoom| {
         let mut copies = Vec::new();
         for position in choose(room)? {
-            let copy = room.event_for(&name, &room.id_at(position))?;
+            let id = room.id_at(position);
+            let copy = room.present().event_for(&name, &id)?;
             copies.extend(copy.map(|event| raw(&room.censored(event))));
         }
         Ok(copies)

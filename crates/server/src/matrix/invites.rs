@@ -127,7 +127,7 @@ pub(super) async fn receive(
     }
     if let Some(room) = server.rooms.get(&room_id) {
         let origin = request.origin.clone();
-        room.run(Priority::Live, move |room| room.check_acl(&origin)).await?;
+        room.run(Priority::Live, move |room| room.present().check_acl(&origin)).await?;
     }
     server.check_signatures(&event).await?;
     let invite = Invite {
@@ -221,7 +221,7 @@ impl Server {
             if let Some(event) = crate::author::already_sent(room, &draft)? {
                 return Ok((event, None));
             }
-            let event = room.draft(draft)?.sign(&key);
+            let event = room.present().draft(draft)?.sign(&key);
             let before = room.state_after(event.prev_events())?;
             let preview = room.preview(before, Some(event.sender()))?;
             Ok((event, Some(preview)))
@@ -267,7 +267,7 @@ impl Server {
 
 fn was_pending(room: &mut LiveRoom, removal: &Pdu) -> Result<bool, JobError> {
     let before = room.state_before(&removal.id())?;
-    let membership = room.membership(before, removal.state_key().unwrap_or_default())?;
+    let membership = super::membership_in(room, before, removal.state_key().unwrap_or_default())?;
     Ok(matches!(membership.as_deref(), Some("invite" | "knock")))
 }
 

@@ -19,51 +19,27 @@ use super::reply::{self, Piece, events_json, large_turn};
 use super::state::{self, PartialState};
 use super::{Change, MEMBER, membership_of, repeated};
 use crate::join::offer::REFERRALS;
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
+use crate::{JobError, Joiner, LiveRoom, Priority, RoomHandle, Server, Source, errors};
 
 impl LiveRoom {
     /// The unsigned join of one of `origin`'s users, or Matrix's error if it would not be let in.
     pub fn join_template(&mut self, origin: &str, user: &str) -> Result<Pdu, JobError> {
         require_user_of(origin, user)?;
-        let parents = self.parents_for_join()?;
-        let present = self.state_after(&parents)?;
-        self.check_acl_in(present, origin)?;
-        let dealt = self.deal_left_over(&parents)?;
-        match dealt.and_then(|dealt| self.draft_on(dealt, Change::Join.draft(user)).ok()) {
-            Some(template) => Ok(template),
-            None => self.draft_from(parents, Change::Join.draft(user)),
-        }
-    }
-
-    /// The same on parents that witnesses are sure to have, if the user may join there.
-    fn ripe_template(&mut self, origin: &str, user: &str, is_wide: bool) -> Option<Pdu> {
-        self.require_caught_up().ok()?;
-        let parents = match self.frozen_parents() {
-            Some(parents) => parents,
-            // A throng leaves heads faster than joins on ripe parents can merge them.
-            None if !is_wide || self.is_thronged() => return None,
-            None => self.ripe_parents().ok()?.filter(|_| !self.is_merge_overdue())?,
-        };
-        let state = self.state_after(&parents).ok()?;
-        let may_join =
-            require_user_of(origin, user).is_ok() && self.check_acl_in(state, origin).is_ok();
-        may_join.then(|| self.draft_on(parents, Change::Join.draft(user)).ok())?
+        self.present().template(Joiner::Trusting, Change::Join.draft(user))
     }
 
     /// Refuses a join that would wait, that would be rejected, or whose user has been banned
     /// since the template was made.
     fn vet_join(&mut self, join: &Pdu) -> Result<(), JobError> {
-        let parents = self.parents_for_join()?;
-        let present = self.state_after(&parents)?;
-        self.check_acl_in(present, join.origin())?;
+        self.require_caught_up()?;
+        self.present().check_acl(join.origin())?;
         let mut cited = join.prev_events().iter().chain(join.auth_events());
         if let Some(unknown) = cited.find(|id| self.position(id).is_none()) {
             return Err(errors::unavailable(format!("{unknown} is not resolved here")).into());
         }
-        for state in [present, self.state_after(join.prev_events())?] {
-            self.check_against(state, join).map_err(MatrixError::forbidden)?;
-        }
-        Ok(())
+        self.present().check(join)?;
+        let before = self.state_after(join.prev_events())?;
+        self.check_against(before, join).map_err(JobError::forbidden)
     }
 }
 
@@ -102,7 +78,7 @@ impl Server {
                 };
                 if room.rationed(&join, vet_and_insert)? == Inserted::Resolved {
                     if change == Change::Join {
-                        room.note_join();
+                        room.present().note_join();
                     }
                     room.note_taken(join.id())?;
                 }
@@ -151,8 +127,12 @@ pub(super) async fn make_join(
     let is_wide = server.circle(&room).is_wide();
     let (asker, joiner) = (origin.clone(), user.clone());
     let make = move |room: &mut LiveRoom| {
-        let ripe = is_roomstate.then(|| room.ripe_template(&origin, &user, is_wide)).flatten();
-        Ok((ripe.map_or_else(|| room.join_template(&origin, &user), Ok)?, room.events_in_use()))
+        require_user_of(&origin, &user)?;
+        let kind = if is_roomstate { Joiner::Verifying { is_wide } } else { Joiner::Trusting };
+        Ok((
+            room.present().template(kind, Change::Join.draft(&user))?,
+            room.present().events_in_use(),
+        ))
     };
     let (template, events) = match room.run(Priority::Join, make).await {
         Ok(made) => made,
@@ -160,8 +140,9 @@ pub(super) async fn make_join(
             require_user_of(&asker, &joiner)?;
             let vouched =
                 server.authorise(&room, Change::Join.draft(&joiner), refused.into()).await?;
-            let make =
-                move |it: &mut LiveRoom| Ok((it.template(&asker, vouched)?, it.events_in_use()));
+            let make = move |it: &mut LiveRoom| {
+                Ok((it.template(&asker, vouched)?, it.present().events_in_use()))
+            };
             room.run(Priority::Join, make).await?
         }
     };

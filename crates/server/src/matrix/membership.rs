@@ -77,7 +77,8 @@ pub(super) async fn send_knock(
 ) -> Result<Json<Knocked>, MatrixError> {
     let room = server.room(&room_id)?;
     take(&server, &room, id, Change::Knock, &request).await?;
-    let preview = |room: &mut LiveRoom| room.present_state().and_then(|it| room.preview(it, None));
+    let preview =
+        |room: &mut LiveRoom| room.present().state().and_then(|it| room.preview(it, None));
     Ok(Json(Knocked { knock_room_state: room.run_admitted(Priority::Live, 1, preview).await? }))
 }
 
@@ -106,8 +107,8 @@ impl LiveRoom {
     /// The unsigned event of one of `origin`'s users, or Matrix's error if it would not be taken.
     pub(super) fn template(&mut self, origin: &str, draft: Draft) -> Result<Pdu, JobError> {
         require_user_of(origin, &draft.sender)?;
-        self.check_acl(origin)?;
-        self.draft(draft)
+        self.present().check_acl(origin)?;
+        self.present().draft(draft)
     }
 
     /// The events that describe the room, and the membership of whoever invites to it.

@@ -1,7 +1,5 @@
 //! Matrix's server-server API, so that servers which know nothing of roomstate can take part.
 
-mod access;
-mod acl;
 mod archive;
 mod followers;
 mod handshake;
@@ -31,7 +29,8 @@ use tokio::sync::Semaphore;
 pub(crate) use self::archive::Archive;
 pub(crate) use self::handshake::{Change, Handshake, Proposal, Receipt, all_failed};
 pub(crate) use self::invites::{Invite, Stripped, invited_server};
-use crate::{AppState, Records, RoomHandle, Server};
+use crate::{AppState, JobError, LiveRoom, Records, RoomHandle, Server};
+use roomstate_room::StateId;
 
 const V1: &str = "/_matrix/federation/v1";
 const V2: &str = "/_matrix/federation/v2";
@@ -69,11 +68,9 @@ impl Matrix {
 /// What one room remembers between requests. All of it can be worked out again.
 #[derive(Default)]
 pub(crate) struct Cache {
-    admitted: access::Admitted,
     roster: Option<followers::Roster>,
     redactions: redactions::Redactions,
     listing: Option<state::Listing>,
-    secrecy: access::Secrecy,
     partial_state: Option<Arc<state::PartialState>>,
 }
 
@@ -115,6 +112,16 @@ fn membership_of(event: &Pdu) -> Option<Cow<'_, str>> {
     json::get(event.content(), "membership")
         .filter(|_| event.event_type() == MEMBER)
         .and_then(json::string)
+}
+
+/// A user's membership in a state, if there is any.
+fn membership_in(
+    room: &mut LiveRoom,
+    state: StateId,
+    user: &str,
+) -> Result<Option<String>, JobError> {
+    let event = room.get(state, MEMBER, user).map(|id| room.held(&id)).transpose()?;
+    Ok(event.as_ref().and_then(membership_of).map(Into::into))
 }
 
 /// An event ID as a part of a path or a query.

@@ -200,7 +200,7 @@ fn next(
     let start =
         room.position(&follower.after).map_or(room.len().saturating_sub(MAX_SCANNED), |at| at + 1);
     if start == room.len() {
-        return if room.is_in_room(name)? {
+        return if room.present().is_in_room(name)? {
             Ok(Next::Wait(follower.share))
         } else {
             end(room, false)
@@ -222,8 +222,8 @@ fn batch(
     share: Share,
     start: usize,
 ) -> Result<(Vec<Box<RawValue>>, EventId), JobError> {
-    let (context, present) = (room.context.clone(), room.present_state()?);
-    let is_allowed = room.check_acl_in(present, name).is_ok();
+    let (context, present) = (room.context.clone(), room.present().state()?);
+    let is_allowed = room.present().check_acl(name).is_ok();
     let is_joined = room.has_joined_member(present, name);
     let (mut pdus, mut last) = (Vec::new(), start);
     for position in (start..room.len()).take(MAX_SCANNED) {
@@ -239,7 +239,7 @@ fn batch(
         let id = room.id_at(position);
         let before = room.state_before(&id)?;
         if is_joined || room.has_joined_member(before, name) {
-            pdus.extend(room.event_for(name, &id)?.as_ref().map(raw));
+            pdus.extend(room.present().event_for(name, &id)?.as_ref().map(raw));
         }
         if pdus.len() == MAX_PDUS {
             break;

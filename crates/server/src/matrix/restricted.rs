@@ -30,16 +30,16 @@ impl Server {
         }
         self.check_conditions(room, &join.sender, refused.clone()).await?;
         let choose = move |room: &mut LiveRoom| {
-            let parents = room.choose_parents()?;
+            let parents = room.present().parents()?;
             let present = room.state_after(&parents)?;
-            if room.membership(present, &join.sender)?.as_deref() == Some("ban") {
+            if super::membership_in(room, present, &join.sender)?.as_deref() == Some("ban") {
                 return Err(refused.into());
             }
             for user in room.likely_authorisers()? {
                 content.insert(AUTHORISER.into(), user.into());
                 let content = Value::Object(content.clone()).to_string();
                 let vouched = Draft { content, ..join.clone() };
-                if room.draft_on(parents.clone(), vouched.clone()).is_ok() {
+                if room.present().draft_on(parents.clone(), vouched.clone()).is_ok() {
                     return Ok(vouched);
                 }
             }
@@ -82,10 +82,10 @@ impl Server {
             let (own_name, user) = (self.name().to_owned(), user.to_owned());
             let look = move |room: &mut LiveRoom| {
                 room.require_caught_up()?;
-                let present = room.present_state()?;
+                let present = room.present().state()?;
                 // A server that has left is not told who else does.
                 let is_informed = room.has_joined_member(present, &own_name);
-                is_informed.then(|| room.membership(present, &user)).transpose()
+                is_informed.then(|| super::membership_in(room, present, &user)).transpose()
             };
             match other.run(Priority::Join, look).await {
                 Ok(Some(Some(membership))) if membership == "join" => return Ok(()),
@@ -112,7 +112,7 @@ impl LiveRoom {
     /// The rooms whose members may join, if this room is restricted.
     fn allowed_rooms(&mut self) -> Result<Option<Vec<String>>, JobError> {
         self.require_caught_up()?;
-        let present = self.present_state()?;
+        let present = self.present().state()?;
         let Some(rules) = self.setting(present, "m.room.join_rules")? else { return Ok(None) };
         let rule = json::get(rules.content(), "join_rule").and_then(json::string);
         let conditions = json::get(rules.content(), "allow").into_iter().flat_map(json::elements);
@@ -125,7 +125,7 @@ impl LiveRoom {
 
     /// Our joined users that have a power level of their own, and some that have the default.
     fn likely_authorisers(&mut self) -> Result<Vec<String>, JobError> {
-        let (present, own_name) = (self.present_state()?, self.context.settings.name.clone());
+        let (present, own_name) = (self.present().state()?, self.context.settings.name.clone());
         let mut named = self.creators()?;
         if let Some(levels) = self.setting(present, "m.room.power_levels")? {
             let users = json::get(levels.content(), "users").into_iter().flat_map(json::members);
@@ -136,7 +136,7 @@ impl LiveRoom {
         let mut users = Vec::new();
         for user in named.into_iter().filter(|user| server_of(user) == Some(&own_name)) {
             if users.len() < MAX_TRIED / 2
-                && self.membership(present, &user)?.as_deref() == Some("join")
+                && super::membership_in(self, present, &user)?.as_deref() == Some("join")
             {
                 users.push(user);
             }

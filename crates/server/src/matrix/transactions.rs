@@ -95,7 +95,8 @@ async fn take_in(
 ) -> Result<Results, MatrixError> {
     // The sender's own join may reach us after its first event, so only the ACL is asked.
     let sender = origin.clone();
-    let allowed = room.run(Priority::Live, move |it: &mut LiveRoom| it.check_acl(&sender)).await;
+    let allowed =
+        room.run(Priority::Live, move |it: &mut LiveRoom| it.present().check_acl(&sender)).await;
     if let Err(error) = final_outcome(allowed.map_err(Into::into))? {
         return Ok(events.iter().map(|event| (event.id(), Err(error.clone()))).collect());
     }

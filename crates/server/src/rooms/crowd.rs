@@ -49,7 +49,7 @@ struct Shared {
 impl LiveRoom {
     /// The parents for another server's join. In a crowd they may lack the joins of the last few
     /// milliseconds, but nothing else.
-    pub(crate) fn parents_for_join(&mut self) -> Result<Vec<EventId>, JobError> {
+    pub(super) fn parents_for_join(&mut self) -> Result<Vec<EventId>, JobError> {
         self.require_caught_up()?;
         if let Some(Shared { parents, until, events }) = &self.crowd.shared
             && *events == self.len()
@@ -65,7 +65,7 @@ impl LiveRoom {
     }
 
     /// In place of `chosen`, for one template: the newest of those, and heads that they left over.
-    pub(crate) fn deal_left_over(
+    pub(super) fn deal_left_over(
         &mut self,
         chosen: &[EventId],
     ) -> Result<Option<Vec<EventId>>, JobError> {
@@ -93,7 +93,7 @@ impl LiveRoom {
     }
 
     /// Says that another server's join has just been resolved.
-    pub(crate) fn note_join(&mut self) {
+    pub(super) fn note_join(&mut self) {
         let Crowd { shared, let_in, .. } = &mut self.crowd;
         shared.iter_mut().for_each(|shared| shared.events += 1);
         let_in.push_front(Instant::now());
@@ -101,7 +101,7 @@ impl LiveRoom {
     }
 
     /// Whether hundreds of joins a second are being let in here.
-    pub(crate) fn is_thronged(&self) -> bool {
+    pub(super) fn is_thronged(&self) -> bool {
         self.crowd.let_in.get(THRONG.0 - 1).is_some_and(|at| at.elapsed() < THRONG.1)
     }
 

@@ -24,13 +24,13 @@ pub struct Draft {
 
 impl LiveRoom {
     /// The unsigned event for a draft, on top of the room's heads, or 403 if it would be rejected.
-    pub fn draft(&mut self, draft: Draft) -> Result<Pdu, JobError> {
+    pub(super) fn draft(&mut self, draft: Draft) -> Result<Pdu, JobError> {
         let parents = self.choose_parents()?;
         self.draft_from(parents, draft)
     }
 
     /// Like [`draft`](Self::draft), given the choice of parents.
-    pub(crate) fn draft_from(
+    pub(super) fn draft_from(
         &mut self,
         parents: Vec<EventId>,
         draft: Draft,
@@ -48,7 +48,7 @@ impl LiveRoom {
     }
 
     /// Like [`draft`](Self::draft), on these parents.
-    pub(crate) fn draft_on(
+    pub(super) fn draft_on(
         &mut self,
         prev_events: Vec<EventId>,
         draft: Draft,
@@ -97,10 +97,5 @@ impl LiveRoom {
 
     fn is_ours(&self, user: &str) -> bool {
         server_of(user) == Some(&self.context.settings.name)
-    }
-
-    /// An event that a resolved event or a state refers to, and that the room must therefore hold.
-    pub fn held(&mut self, id: &EventId) -> Result<Pdu, JobError> {
-        Ok(self.event(id)?.ok_or_else(|| MatrixError::internal(format!("{id} is not held")))?)
     }
 }

@@ -207,6 +207,19 @@ impl RoomHandle {
         self.run_admitted(priority, 1, job).await
     }
 
+    /// Like [`run`](Self::run), on behalf of a remote server, which must be allowed to read the
+    /// whole room.
+    pub async fn run_for<T: Send + 'static>(
+        &self,
+        server: &str,
+        priority: Priority,
+        job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
+    ) -> Result<T, roomstate_federation::MatrixError> {
+        let server = server.to_owned();
+        let job = move |room: &mut LiveRoom| room.present().admit(&server).and_then(|()| job(room));
+        Ok(self.run(priority, job).await?)
+    }
+
     /// The right to begin a join, or 429. Refusing at its first request wastes the least, and
     /// leaves the core to the joins that have begun.
     pub(crate) fn template_turn(&self) -> Result<SemaphorePermit<'_>, JobError> {

@@ -6,15 +6,17 @@ use std::sync::Arc;
 
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::MatrixError;
-use roomstate_room::{Inserted, Room, RoomError};
+use roomstate_room::{Inserted, Room, RoomError, StateId};
 use roomstate_store::Database;
 
 use super::crowd::Crowd;
 use super::parents::Parents;
+use super::present::Present;
 use super::ration::Ration;
 use super::ripe::Ripe;
 use super::slots::Slots;
 use super::{Context, Source, Standing, Summary};
+use crate::JobError;
 use crate::intake::Claim;
 use crate::notes::Origins;
 use crate::{assumed, errors, matrix, sync};
@@ -130,6 +132,25 @@ impl LiveRoom {
             true => Ok(()),
             false => Err(errors::unavailable("the room was repaired meanwhile")),
         }
+    }
+
+    /// The room as it stands now: its parents, its restrictions, and who may read it.
+    pub fn present(&mut self) -> Present<'_> {
+        Present(self)
+    }
+
+    /// An event that a resolved event or a state refers to, and that the room must therefore hold.
+    pub fn held(&mut self, id: &EventId) -> Result<Pdu, JobError> {
+        Ok(self.event(id)?.ok_or_else(|| MatrixError::internal(format!("{id} is not held")))?)
+    }
+
+    /// The event of this type with an empty state key, in a state.
+    pub(crate) fn setting(
+        &mut self,
+        state: StateId,
+        event_type: &str,
+    ) -> Result<Option<Pdu>, JobError> {
+        self.get(state, event_type, "").map(|id| self.held(&id)).transpose()
     }
 
     /// The positions of those of the events that have resolved.

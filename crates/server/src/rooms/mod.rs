@@ -4,6 +4,8 @@
 //! sits behind a [`RoomHandle`], which queues jobs for it and borrows a thread only while there
 //! are some. An idle room costs no thread, and a busy one holds up nobody else.
 
+mod access;
+mod acl;
 mod commits;
 mod crowd;
 mod draft;
@@ -11,6 +13,7 @@ mod handle;
 mod live;
 mod parents;
 mod preload;
+mod present;
 mod queue;
 mod ration;
 mod ripe;
@@ -36,6 +39,7 @@ pub use self::draft::Draft;
 pub use self::handle::{RoomHandle, Standing, Summary};
 pub use self::live::LiveRoom;
 pub use self::preload::preload;
+pub use self::present::{Access, Joiner, Present};
 pub use self::queue::Priority;
 pub use self::source::Source;
 use crate::folder::Folder;

@@ -102,7 +102,7 @@ fn is_within(since: Option<Instant>, span: Duration) -> bool {
 impl LiveRoom {
     /// The parents for a new event: every head of the main strand that is not soft-failed, so that
     /// forks close with the next event and no server has to send one just to merge.
-    pub fn choose_parents(&mut self) -> Result<Vec<EventId>, JobError> {
+    pub(super) fn choose_parents(&mut self) -> Result<Vec<EventId>, JobError> {
         self.require_caught_up()?;
         if let Some((length, chosen)) = &self.parents.chosen
             && *length == self.len()
@@ -136,12 +136,12 @@ impl LiveRoom {
     }
 
     /// The heads that new events leave for later, because merging them costs every server dearly.
-    pub(crate) fn deferred_heads(&self) -> impl Iterator<Item = EventId> {
+    pub(super) fn deferred_heads(&self) -> impl Iterator<Item = EventId> {
         self.parents.deferred.iter().map(|(head, _)| *head)
     }
 
     /// Says that part of a backlog has come, and whether more will. Half a strand is not merged.
-    pub(crate) fn note_backlog(&mut self, more: bool) {
+    pub(super) fn note_backlog(&mut self, more: bool) {
         self.parents.backlog_at = more.then(Instant::now);
         self.parents.stirred_at = Some(Instant::now());
         self.ripe.note_backlog();
@@ -149,12 +149,12 @@ impl LiveRoom {
     }
 
     /// Whether more of a backlog is expected.
-    pub(crate) fn is_amid_backlog(&self) -> bool {
+    pub(super) fn is_amid_backlog(&self) -> bool {
         self.parents.is_amid_backlog()
     }
 
     /// Remembers the strand of the moment, before many events come at once.
-    pub(crate) fn expect_backlog(&mut self) {
+    pub(super) fn expect_backlog(&mut self) {
         if !self.parents.is_amid_backlog() {
             let _ = self.choose_parents();
             self.freeze_ripe_parents();
@@ -163,7 +163,7 @@ impl LiveRoom {
     }
 
     /// Whether a far strand has waited so long for our own users' events that a join must merge it.
-    pub(crate) fn is_merge_overdue(&mut self) -> bool {
+    pub(super) fn is_merge_overdue(&mut self) -> bool {
         let is_due = self.parents.is_merge_due();
         let since = self.parents.due_since.take().filter(|_| is_due);
         self.parents.due_since = is_due.then(|| since.unwrap_or_else(Instant::now));

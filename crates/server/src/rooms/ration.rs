@@ -72,7 +72,7 @@ impl LiveRoom {
         }
         let (began, outcome) = (Instant::now(), work(self));
         self.ration.charge(event.origin().into(), began.elapsed());
-        self.shun(event);
+        self.present().hold_back(event);
         outcome
     }
 
@@ -132,7 +132,7 @@ impl LiveRoom {
         let (event, began) = (self.held(&id)?, Instant::now());
         self.room.resume(&id)?;
         self.ration.charge(event.origin().into(), began.elapsed());
-        self.shun(&event);
+        self.present().hold_back(&event);
         Ok(self.sort_postponed()?)
     }
 }

@@ -59,7 +59,7 @@ impl Ripe {
 
 impl LiveRoom {
     /// The heads of a second ago, or `None` if they are far from the present ones.
-    pub(crate) fn ripe_parents(&mut self) -> Result<Option<Vec<EventId>>, JobError> {
+    pub(super) fn ripe_parents(&mut self) -> Result<Option<Vec<EventId>>, JobError> {
         self.require_caught_up()?;
         let cut_ms = (now_ms() - RIPENING_MS) / SEASON_MS * SEASON_MS;
         if self.ripe.cut_ms != cut_ms {
@@ -69,12 +69,12 @@ impl LiveRoom {
     }
 
     /// While a partition heals, the parents from just before. All of our side has those.
-    pub(crate) fn frozen_parents(&self) -> Option<Vec<EventId>> {
+    pub(super) fn frozen_parents(&self) -> Option<Vec<EventId>> {
         self.frozen().map(|frozen| frozen.parents.clone())
     }
 
     /// How many events templates are built on, roughly.
-    pub(crate) fn events_in_use(&self) -> usize {
+    pub(super) fn events_in_use(&self) -> usize {
         self.frozen().map_or(self.len(), |frozen| frozen.length)
     }
 

@@ -39,7 +39,7 @@ pub(super) fn work(shared: &Shared) {
 fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
     let mut slot = shared.room.lock();
     while shared.pace() == pace {
-        if slot.as_ref().is_some_and(LiveRoom::is_thronged) {
+        if slot.as_mut().is_some_and(|room| room.present().has_high_join_rate()) {
             let_jobs_gather(shared);
         }
         let Some(first) = next_or_retire(shared) else { return ControlFlow::Break(()) };

@@ -252,7 +252,7 @@ impl Rounds {
         let mut neighbours = gossip.neighbours();
         if !neighbours.is_empty() {
             let keep_unwelcome = move |room: &mut LiveRoom| {
-                neighbours.retain(|name| room.admit(name).is_err());
+                neighbours.retain(|name| room.present().admit(name).is_err());
                 Ok(neighbours)
             };
             let unwelcome = self.circle.room.run(Priority::Live, keep_unwelcome).await;

@@ -257,7 +257,7 @@ async fn serve_heads(
                 Heads {
                     heads,
                     caught_up,
-                    amid_backlog: room.is_amid_backlog(),
+                    amid_backlog: room.present().is_amid_backlog(),
                     log,
                     waiting,
                     followers,
@@ -341,7 +341,7 @@ async fn serve_packed(
         let mut packer = Packer::default();
         for id in &ids {
             if packer.size() < FULL_CHUNK_BYTES
-                && let Some(event) = room.event_for(&reader, id)?
+                && let Some(event) = room.present().event_for(&reader, id)?
             {
                 packer.push(&event);
             }

@@ -96,7 +96,7 @@ pub(super) async fn visit(
     // All that the peer had may be only the half of a backlog that it has got so far.
     if pull.lease.is_some() && outcome != Outcome::Ahead && !pull.theirs.amid_backlog {
         let end = |room: &mut LiveRoom| {
-            room.note_backlog(false);
+            room.present().note_backlog(false);
             Ok(())
         };
         let _ = circle.room.run(Priority::Live, end).await;
@@ -193,7 +193,7 @@ impl Pull<'_> {
         }
         self.lease = Some(self.circle.take_lease().ok_or(Halt::Later)?);
         let warn = |room: &mut LiveRoom| {
-            room.expect_backlog();
+            room.present().expect_backlog();
             Ok(())
         };
         self.circle.room.run(Priority::Live, warn).await?;
@@ -310,7 +310,7 @@ impl Pull<'_> {
                 let (is_backlog, leader) = (self.lease.is_some(), self.leader.name.to_owned());
                 let job = move |room: &mut LiveRoom| {
                     if is_backlog {
-                        room.note_backlog(true);
+                        room.present().note_backlog(true);
                     }
                     let first = room.len();
                     let inserted = insert_some(room, &leader, slice, &mut events, &mut skipped);

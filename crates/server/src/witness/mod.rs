@@ -220,8 +220,9 @@ impl LiveRoom {
 
     /// How many of the newest events are neither at `positions` nor ancestors of those. The far
     /// side of a partition that has only just healed does not count.
-    fn newest_not_below(&self, positions: &[usize]) -> usize {
-        let window = self.events_in_use().saturating_sub(FRESHNESS_WINDOW)..self.events_in_use();
+    fn newest_not_below(&mut self, positions: &[usize]) -> usize {
+        let in_use = self.present().events_in_use();
+        let window = in_use.saturating_sub(FRESHNESS_WINDOW)..in_use;
         let first = window.start;
         let mut below = vec![false; self.len() - first];
         let mark = |below: &mut [bool], position: usize| {

@@ -7,8 +7,8 @@ use roomstate_event::{EventId, Pdu, json};
 use roomstate_federation::MatrixError;
 use roomstate_room::StateId;
 
-use super::{MEMBER, acl, membership_of};
-use crate::{JobError, LiveRoom, Priority, RoomHandle};
+use super::acl;
+use crate::{JobError, LiveRoom};
 
 /// How long a server may go on reading after it has left, because each look at the current state
 /// may cost a resolution.
@@ -26,24 +26,11 @@ pub(super) struct Secrecy {
     ever_hidden: bool,
 }
 
-impl RoomHandle {
-    /// Like [`run`](Self::run), on behalf of another server, which must be [admitted](LiveRoom::admit).
-    pub async fn run_for<T: Send + 'static>(
-        &self,
-        server: &str,
-        priority: Priority,
-        job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
-    ) -> Result<T, MatrixError> {
-        let server = server.to_owned();
-        Ok(self.run(priority, move |room| room.admit(&server).and_then(|()| job(room))).await?)
-    }
-}
-
 impl LiveRoom {
     /// Refuses a server unless the operator listed it as a peer, or the room's ACL allows it and
     /// either it has a joined user or the room is world-readable.
-    pub fn admit(&mut self, server: &str) -> Result<(), JobError> {
-        let Admitted(admitted, since) = &mut self.matrix.admitted;
+    pub(super) fn admit_reader(&mut self, server: &str) -> Result<(), JobError> {
+        let Admitted(admitted, since) = self.slot::<Admitted>().0;
         if since.is_none_or(|since| since.elapsed() > ADMISSION) {
             (*admitted, *since) = (HashSet::new(), Some(Instant::now()));
         }
@@ -60,7 +47,7 @@ impl LiveRoom {
             self.require_caught_up().map_err(|error| error.with(crate::sync::UNDECIDED, true))?;
             return Err(MatrixError::forbidden("your server is not in this room").into());
         }
-        self.matrix.admitted.0.insert(server.to_owned());
+        self.slot::<Admitted>().0.0.insert(server.to_owned());
         Ok(())
     }
 
@@ -84,14 +71,8 @@ impl LiveRoom {
         Ok(false)
     }
 
-    /// Refuses a server that the room's ACL bans.
-    pub fn check_acl(&mut self, server: &str) -> Result<(), JobError> {
-        let state = self.present_state()?;
-        self.check_acl_in(state, server)
-    }
-
     /// Whether anyone may join.
-    pub(crate) fn is_public(&mut self) -> Result<bool, JobError> {
+    pub(super) fn is_public(&mut self) -> Result<bool, JobError> {
         let state = self.present_state()?;
         let rules = self.setting(state, "m.room.join_rules")?;
         Ok(rules.is_some_and(|it| json::get(it.content(), "join_rule") == Some(r#""public""#)))
@@ -99,7 +80,11 @@ impl LiveRoom {
 
     /// The copy of an event that an admitted server gets. A message from while it was not in the
     /// room is redacted, if the room's history visibility says so. State is needed to resolve.
-    pub fn event_for(&mut self, server: &str, id: &EventId) -> Result<Option<Pdu>, JobError> {
+    pub(super) fn event_for(
+        &mut self,
+        server: &str,
+        id: &EventId,
+    ) -> Result<Option<Pdu>, JobError> {
         let Some(event) = self.event(id)? else { return Ok(None) };
         if event.state_key().is_some() || self.context.peers.is_configured(server) {
             return Ok(Some(event));
@@ -116,12 +101,13 @@ impl LiveRoom {
     /// Whether any event has tried to hide history. If none has, no old state needs to be recalled,
     /// which costs far more than reading an event.
     fn was_ever_hidden(&mut self) -> Result<bool, JobError> {
-        for position in self.positions_of(VISIBILITY, "", self.matrix.secrecy.searched) {
+        let searched = self.slot::<Secrecy>().0.searched;
+        for position in self.positions_of(VISIBILITY, "", searched) {
             let event = self.event_at(position)?;
-            self.matrix.secrecy.ever_hidden |= hides(&visibility_in(Some(event)));
+            self.slot::<Secrecy>().0.ever_hidden |= hides(&visibility_in(Some(event)));
         }
-        self.matrix.secrecy.searched = self.len();
-        Ok(self.matrix.secrecy.ever_hidden)
+        self.slot::<Secrecy>().0.searched = self.len();
+        Ok(self.slot::<Secrecy>().0.ever_hidden)
     }
 
     /// The state that a new event would be made on or, while we catch up, the newest that we have.
@@ -133,25 +119,6 @@ impl LiveRoom {
             }
         };
         Ok(self.state_after(&parents)?)
-    }
-
-    /// The state event of this type with an empty state key.
-    pub(super) fn setting(
-        &mut self,
-        state: StateId,
-        event_type: &str,
-    ) -> Result<Option<Pdu>, JobError> {
-        self.get(state, event_type, "").map(|id| self.held(&id)).transpose()
-    }
-
-    /// A user's membership in a state, if there is any.
-    pub(super) fn membership(
-        &mut self,
-        state: StateId,
-        user: &str,
-    ) -> Result<Option<String>, JobError> {
-        let event = self.get(state, MEMBER, user).map(|id| self.held(&id)).transpose()?;
-        Ok(event.as_ref().and_then(membership_of).map(Into::into))
     }
 
     pub(super) fn check_acl_in(&mut self, state: StateId, server: &str) -> Result<(), JobError> {
