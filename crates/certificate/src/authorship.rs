@@ -24,7 +24,7 @@ pub fn attested(pdu: &Pdu, keys: &Keys, noted: Option<&str>) -> Pdu {
     let signers = pdu.required_signers().filter(|server| Some(&**server) != noted);
     let chosen: SmallVec<[_; 2]> =
         signers.filter_map(|server| good_signature(pdu, &server, keys)).collect();
-    trimmed(pdu, |server, key_id| chosen.contains(&(server, key_id)))
+    trimmed(pdu, |server, key_id| chosen.contains(&(server, key_id))).without_needless_hints(keys)
 }
 
 /// The names of a good signature by `server`, on an event that was admitted. That took one, but
@@ -33,10 +33,8 @@ pub fn attested(pdu: &Pdu, keys: &Keys, noted: Option<&str>) -> Pdu {
 fn good_signature<'a>(pdu: &'a Pdu, server: &str, keys: &Keys) -> Option<(&'a str, &'a str)> {
     let by_server = || pdu.signatures().filter(|signature| signature.server == server);
     let is_alone = by_server().count() == 1;
-    let good = by_server().find(|signature| {
-        keys.get(server, signature.key_id)
-            .is_some_and(|key| is_alone || key.verify(&pdu.signed_bytes(), signature.bytes))
-    });
+    let good = by_server()
+        .find(|signature| is_alone || keys.signer(*signature, &pdu.signed_bytes()).is_ok());
     let unknown = || by_server().find(|signature| keys.get(server, signature.key_id).is_none());
     good.or_else(unknown).map(|signature| (signature.server, signature.key_id))
 }
@@ -58,20 +56,10 @@ pub fn signatures<'a>(
             complete = false;
             continue;
         };
-        match keys.get(&server, signature.key_id) {
-            None => {
-                return refuse(SignatureError::UnknownKey {
-                    server: server.into(),
-                    key_id: signature.key_id.into(),
-                });
-            }
-            Some(key) if check(key, signature.bytes) => used += 1,
-            Some(_) => {
-                return refuse(SignatureError::Bad {
-                    server: server.into(),
-                    key_id: signature.key_id.into(),
-                });
-            }
+        match keys.candidate(signature, || pdu.signed_bytes()) {
+            Ok(key) if check(key, signature.bytes) => used += 1,
+            Ok(_) => return refuse(signature.bad()),
+            Err(error) => return refuse(error),
         }
     }
     require(used == pdu.signatures().len(), "an event has a signature that is not needed")?;

@@ -210,16 +210,8 @@ impl Signature {
         purpose: Purpose,
         digest: Hash,
     ) -> Result<(), SignatureError> {
-        let names = || (self.server.clone(), self.key_id.clone());
-        let Some(key) = keys.get(&self.server, &self.key_id) else {
-            let (server, key_id) = names();
-            return Err(SignatureError::UnknownKey { server, key_id });
-        };
-        if key.verify(&message(purpose, &self.server, &self.key_id, digest), &self.bytes) {
-            return Ok(());
-        }
-        let (server, key_id) = names();
-        Err(SignatureError::Bad { server, key_id })
+        let signature = roomstate_event::Signature::new(&self.server, &self.key_id, &self.bytes);
+        keys.signer(signature, &message(purpose, &self.server, &self.key_id, digest)).map(drop)
     }
 
     pub(crate) fn write(&self, out: &mut Vec<u8>) {

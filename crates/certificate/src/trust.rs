@@ -16,6 +16,9 @@ pub struct Trust<'a> {
     pub at: &'a At,
     /// The servers' keys.
     pub keys: &'a Keys,
+    /// The keys that count for the room's events and origin notes, if they are not `keys`: those
+    /// that the room's notaries have signed. They never count for a witness or for the sender.
+    pub event_keys: Option<&'a Keys>,
     /// The room's create event, if it is known. The events in `at` pin it anyway.
     pub create: Option<EventId>,
     /// Without one, the `witnesses` basis is refused.
@@ -67,6 +70,7 @@ impl<'a> Trust<'a> {
         Self {
             at,
             keys,
+            event_keys: None,
             create: None,
             policy: None,
             checkpoint: None,

@@ -64,5 +64,10 @@ pub const MAX_THREADS: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 /// Reads a `KEYS` file.
 pub fn read_keys(path: &Path) -> Result<Keys> {
     let failure = || format!("cannot use the keys in {}", path.display());
-    Keys::from_json(&std::fs::read(path).with_context(failure)?).with_context(failure)
+    let json = std::fs::read(path).with_context(failure)?;
+    let (keys, problems) = Keys::read_file(&json).with_context(failure)?;
+    for problem in problems.iter().take(10) {
+        eprintln!("warning: passing over an entry of {}: {problem}", path.display());
+    }
+    Ok(keys)
 }

@@ -100,7 +100,7 @@ pub fn key(args: KeyArgs) -> Result<ExitCode> {
     };
     let key = roomstate_server::load_or_create_key(&args.name, &args.file)?;
     keys.insert(key.server(), key.key_id(), key.verifying_key());
-    let is_there = keys.get(key.server(), key.key_id()) == Some(&key.verifying_key());
+    let is_there = keys.with_id(key.server(), key.key_id()).len() == 1;
     ensure!(is_there, "{} already has another key called {}", key.server(), key.key_id());
     match &args.add_to {
         Some(path) => files::write(path, (keys.to_json() + "\n").as_bytes())?,

@@ -7,32 +7,67 @@ use std::sync::{Arc, LazyLock};
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_dalek::{Signer, Verifier};
+use serde_json::Value;
 use sha2::{Digest, Sha512};
 
-use crate::{KeyError, SignatureError, base64};
+use crate::{KeyError, Signature, SignatureError, base64};
 
 /// What every key ID starts with.
 pub(crate) const KEY_ID_PREFIX: &str = "ed25519:";
 
-/// The keys that we know, by server and key ID. They only accumulate.
+/// Public keys, by server and key ID. One ID may have several keys, because a server can show
+/// different keys under the same ID to different parties.
 ///
 /// A server copies all of them whenever it has learnt one, so copies share each server's keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Keys(BTreeMap<Arc<str>, Arc<ServerKeys>>);
 
-/// In the order of their IDs. There is mostly one, for which a map would take 2.5 KB.
+/// In the order of their IDs, then of their bytes. There is mostly one, for which a map would take 2.5 KB.
 type ServerKeys = Vec<(String, VerifyingKey)>;
 
+/// The first bytes of the key that verified a signature, so that the next server to check it need
+/// not try every key with that ID. It is not trusted: a wrong hint only makes its own copy unusable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct KeyHint(pub(crate) [u8; 4]);
+
+impl KeyHint {
+    /// The hint of a signature that may be by any key with its ID.
+    pub const NONE: Self = Self([0; 4]);
+
+    pub(crate) fn of(key: &VerifyingKey) -> Self {
+        Self(std::array::from_fn(|index| key.as_bytes()[index]))
+    }
+}
+
 impl Keys {
-    /// Learns a key, and says whether its ID is new. A known ID keeps the key that it has.
+    /// Adds a key beside any others with its ID, and says whether it is new.
     pub fn insert(&mut self, server: &str, key_id: &str, key: VerifyingKey) -> bool {
-        let Err(at) = place(self.0.get(server).map_or(&[], |keys| keys), key_id) else {
-            return false;
-        };
+        let wanted = (key_id, key.as_bytes());
+        let found =
+            self.slice(server).binary_search_by(|(id, it)| (&**id, it.as_bytes()).cmp(&wanted));
+        let Err(at) = found else { return false };
         let empty = || Arc::new(Vec::with_capacity(1));
         let keys = self.0.entry(server.into()).or_insert_with(empty);
         Arc::make_mut(keys).insert(at, (key_id.into(), key));
         true
+    }
+
+    /// Adds all keys of `other`.
+    pub fn extend(&mut self, other: &Keys) {
+        for (server, key_id, key) in other.iter() {
+            self.insert(server, key_id, *key);
+        }
+    }
+
+    /// The keys of these servers alone. The copy shares its memory with the original.
+    pub fn only_of(&self, servers: impl IntoIterator<Item = impl AsRef<str>>) -> Keys {
+        let held = servers.into_iter().filter_map(|server| self.0.get_key_value(server.as_ref()));
+        Self(held.map(|(server, keys)| (server.clone(), keys.clone())).collect())
+    }
+
+    /// Whether there are no keys at all.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// Drops all keys of a server.
@@ -40,10 +75,51 @@ impl Keys {
         self.0.remove(server);
     }
 
-    /// A server's key.
+    /// One of a server's keys with this ID. To check a signature, use [`signer`](Self::signer).
     pub fn get(&self, server: &str, key_id: &str) -> Option<&VerifyingKey> {
-        let keys = self.0.get(server)?;
-        Some(&keys[place(keys, key_id).ok()?].1)
+        self.with_id(server, key_id).next()
+    }
+
+    /// All of a server's keys with this ID.
+    pub fn with_id<'a>(
+        &'a self,
+        server: &str,
+        key_id: &str,
+    ) -> impl ExactSizeIterator<Item = &'a VerifyingKey> + Clone + use<'a> {
+        let keys = self.slice(server);
+        let keys = &keys[keys.partition_point(|(id, _)| **id < *key_id)..];
+        keys[..keys.partition_point(|(id, _)| id == key_id)].iter().map(|(_, key)| key)
+    }
+
+    /// Whether this very key is here.
+    pub fn contains(&self, server: &str, key_id: &str, key: &VerifyingKey) -> bool {
+        self.with_id(server, key_id).any(|known| known == key)
+    }
+
+    /// The key under which a signature on `message` holds.
+    pub fn signer(
+        &self,
+        signature: Signature,
+        message: &[u8],
+    ) -> Result<&VerifyingKey, SignatureError> {
+        let mut candidates = self.candidates(signature).peekable();
+        candidates.peek().ok_or_else(|| signature.unknown_key())?;
+        candidates.find(|key| key.verify(message, signature.bytes)).ok_or_else(|| signature.bad())
+    }
+
+    /// The one key under which a signature can hold. Where there is a single candidate, the
+    /// signature is **not** checked and `message` is not called, so that the caller can use a batch.
+    pub fn candidate<M: AsRef<[u8]>>(
+        &self,
+        signature: Signature,
+        message: impl FnOnce() -> M,
+    ) -> Result<&VerifyingKey, SignatureError> {
+        let mut candidates = self.candidates(signature);
+        match (candidates.next(), candidates.next()) {
+            (Some(only), None) => Ok(only),
+            (None, _) => Err(signature.unknown_key()),
+            _ => self.signer(signature, message().as_ref()),
+        }
     }
 
     /// Whether any key of `server` is here.
@@ -67,29 +143,48 @@ impl Keys {
         })
     }
 
-    /// Reads `{"server": {"ed25519:id": "unpadded base64"}}`.
+    /// Reads `{"server": {"ed25519:id": "unpadded base64"}}`, where a list of keys may stand in
+    /// for one key. A malformed entry is an error: [`read_file`](Self::read_file) passes over it.
     pub fn from_json(json: &[u8]) -> Result<Self, KeyError> {
-        let file: BTreeMap<String, BTreeMap<String, String>> = serde_json::from_slice(json)
-            .map_err(|error| {
-                KeyError(format!(r#"expected {{"server": {{"ed25519:id": "key"}}}}: {error}"#))
-            })?;
-        let mut keys = Self::default();
+        let (keys, problems) = Self::read_file(json)?;
+        problems.into_iter().next().map_or(Ok(keys), Err)
+    }
+
+    /// Reads the good entries of a keys file, and says what is wrong with each of the others.
+    pub fn read_file(json: &[u8]) -> Result<(Self, Vec<KeyError>), KeyError> {
+        let file: BTreeMap<String, Value> = serde_json::from_slice(json).map_err(|error| {
+            KeyError(format!(r#"expected {{"server": {{"ed25519:id": "key"}}}}: {error}"#))
+        })?;
+        let (mut keys, mut problems) = (Self::default(), Vec::new());
         for (server, by_id) in &file {
-            for (key_id, text) in by_id {
-                let key = VerifyingKey::from_base64(text)
-                    .filter(|_| key_id.starts_with(KEY_ID_PREFIX))
-                    .ok_or_else(|| KeyError(format!("{key_id} of {server} is no Ed25519 key")))?;
-                keys.insert(server, key_id, key);
+            if !by_id.is_object() {
+                problems.push(KeyError(format!("the entry of {server} is no object of key IDs")));
+            }
+            for (key_id, listed) in by_id.as_object().into_iter().flatten() {
+                for text in listed.as_array().map_or(std::slice::from_ref(listed), Vec::as_slice) {
+                    let key = text.as_str().and_then(VerifyingKey::from_base64);
+                    match key.filter(|_| key_id.starts_with(KEY_ID_PREFIX)) {
+                        Some(key) => drop(keys.insert(server, key_id, key)),
+                        None => problems
+                            .push(KeyError(format!("{key_id} of {server} is no Ed25519 key"))),
+                    }
+                }
             }
         }
-        Ok(keys)
+        Ok((keys, problems))
     }
 
     /// Writes what [`from_json`](Self::from_json) reads.
     pub fn to_json(&self) -> String {
-        let by_id = |server| BTreeMap::from_iter(self.of(server));
-        let file = BTreeMap::from_iter(self.0.keys().map(|server| (&**server, by_id(server))));
-        serde_json::to_string(&file).expect("maps of strings are JSON")
+        let listed = |alike: &[(String, VerifyingKey)]| match alike {
+            [(_, only)] => Value::from(only.to_string()),
+            several => several.iter().map(|(_, key)| key.to_string()).collect(),
+        };
+        let file = self.0.iter().map(|(server, keys)| {
+            let by_id = keys.chunk_by(|a, b| a.0 == b.0).map(|it| (&*it[0].0, listed(it)));
+            (&**server, BTreeMap::from_iter(by_id))
+        });
+        serde_json::to_string(&BTreeMap::from_iter(file)).expect("maps of strings are JSON")
     }
 
     /// The rule for "signed by this server": at least one of its signatures is under a key that we
@@ -97,34 +192,35 @@ impl Keys {
     pub(crate) fn check_signatures<'a>(
         &self,
         server: &str,
-        signatures: impl Iterator<Item = (&'a str, &'a [u8; 64])>,
-        mut check: impl FnMut(&VerifyingKey, &[u8; 64]) -> bool,
+        message: &[u8],
+        signatures: impl Iterator<Item = Signature<'a>>,
+        mut check: impl FnMut(&VerifyingKey, &[u8], &[u8; 64]) -> bool,
     ) -> Result<(), SignatureError> {
         let (mut any_known, mut unknown) = (false, None);
-        for (key_id, signature) in signatures {
-            match self.get(server, key_id) {
-                Some(key) if check(key, signature) => any_known = true,
-                Some(_) => {
-                    return Err(SignatureError::Bad {
-                        server: server.into(),
-                        key_id: key_id.into(),
-                    });
-                }
-                None => unknown = unknown.or(Some(key_id)),
+        for signature in signatures {
+            match self.candidate(signature, || message) {
+                Ok(key) if check(key, message, signature.bytes) => any_known = true,
+                Err(error @ SignatureError::UnknownKey { .. }) => unknown = unknown.or(Some(error)),
+                _ => return Err(signature.bad()),
             }
         }
-        match unknown {
-            _ if any_known => Ok(()),
-            Some(key_id) => {
-                Err(SignatureError::UnknownKey { server: server.into(), key_id: key_id.into() })
+        match any_known {
+            true => Ok(()),
+            false => {
+                Err(unknown.unwrap_or_else(|| SignatureError::Missing { server: server.into() }))
             }
-            None => Err(SignatureError::Missing { server: server.into() }),
         }
     }
-}
 
-fn place(keys: &[(String, VerifyingKey)], key_id: &str) -> Result<usize, usize> {
-    keys.binary_search_by(|(id, _)| id.as_str().cmp(key_id))
+    fn candidates(&self, signature: Signature) -> impl Iterator<Item = &VerifyingKey> + use<'_> {
+        let hint = signature.hint;
+        let with_id = self.with_id(signature.server, signature.key_id);
+        with_id.filter(move |key| hint == KeyHint::NONE || hint == KeyHint::of(key))
+    }
+
+    fn slice(&self, server: &str) -> &[(String, VerifyingKey)] {
+        self.0.get(server).map_or(&[], |keys| keys)
+    }
 }
 
 /// A public key, decompressed once so that it can be used many times.

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::json::{JsonError, canonical_with_any_numbers, members, object};
-use crate::{Keys, SignatureError, SigningKey, base64};
+use crate::{Keys, Signature, SignatureError, SigningKey, base64};
 
 /// What a signature on this object covers: its canonical form without `signatures` and `unsigned`.
 pub fn signable_json(text: &[u8]) -> Result<String, JsonError> {
@@ -35,8 +35,11 @@ pub fn verify_json(value: &Value, server: &str, keys: &Keys) -> Result<(), Signa
         .flatten()
         .filter_map(|(key_id, text)| Some((key_id.as_str(), base64::decode_array(text.as_str()?)?)))
         .collect();
-    let signatures = signatures.iter().map(|(key_id, signature)| (*key_id, signature));
-    keys.check_signatures(server, signatures, |key, signature| {
-        message.as_ref().is_ok_and(|message| key.verify(message.as_bytes(), signature))
-    })
+    let signatures = signatures.iter().map(|(key_id, bytes)| Signature::new(server, key_id, bytes));
+    keys.check_signatures(
+        server,
+        message.as_deref().unwrap_or_default().as_bytes(),
+        signatures,
+        |key, text, signature| message.is_ok() && key.verify(text, signature),
+    )
 }

@@ -20,7 +20,7 @@ mod http;
 mod identity;
 mod intake;
 pub mod join;
-mod keys;
+pub mod keys;
 mod matrix;
 mod metrics;
 mod notes;

@@ -82,14 +82,9 @@ impl Server {
     pub fn open_on(settings: Settings, carrier: Option<Carrier>) -> Result<Arc<Self>> {
         settings.check()?;
         let data = settings.data.clone();
-        let context =
-            open_context(settings).with_context(|| format!("cannot use {}", data.display()))?;
-        let (settings, folder) = (&context.settings, &context.folder);
-        let key_file = settings.signing_key.clone().unwrap_or_else(|| folder.signing_key());
-        let key = identity::load_or_create_key(&settings.name, &key_file)?;
-        let client = Client::new(key, &ClientSettings { carrier, ..client_settings(settings) })?;
-        let keyring = keys::open_keyring(&context, client.clone())?;
-        keyring.borrow_from(keys::lenders(settings, identity::is_new(&key_file))?);
+        let (context, client) = open_context(settings, carrier)
+            .with_context(|| format!("cannot use {}", data.display()))?;
+        let (settings, keyring) = (&context.settings, context.keys.keyring().clone());
         let convictions = witness::Convictions::load(&context.records, &keyring.keys())?;
         Ok(Arc::new(Self {
             keys_snapshot: keys::Snapshot::new(&keyring),
@@ -271,7 +266,12 @@ impl Server {
         self.client.signing_key()
     }
 
-    /// Other servers' keys.
+    /// The keys that count in each room.
+    pub fn keys(&self) -> &keys::KeyStore {
+        &self.context.keys
+    }
+
+    /// Other servers' keys, from this server's own sources. They authenticate requests and witnesses.
     pub fn keyring(&self) -> &Keyring {
         &self.keyring
     }
@@ -305,14 +305,21 @@ impl Server {
     }
 }
 
-fn open_context(settings: Settings) -> Result<Arc<Context>> {
+fn open_context(settings: Settings, carrier: Option<Carrier>) -> Result<(Arc<Context>, Client)> {
     let (folder, metrics, stop) =
         (Folder::create(&settings.data)?, Metrics::new(), Stop::default());
     let records = Records::open(&folder, &metrics, stop.clone())?;
     format::check(&records.transact(format::stamp)?)?;
     let peers = Peers::load(&settings, records.clone())?;
     let allowance = Allowance::new(&settings.limits);
-    Ok(Arc::new(Context { settings, folder, records, peers, allowance, metrics, stop }))
+    let key_file = settings.signing_key.clone().unwrap_or_else(|| folder.signing_key());
+    let key = identity::load_or_create_key(&settings.name, &key_file)?;
+    let client = Client::new(key, &ClientSettings { carrier, ..client_settings(&settings) })?;
+    let keyring = keys::open_keyring(&settings, &folder, &records, client.clone())?;
+    keyring.borrow_from(keys::lenders(&settings, identity::is_new(&key_file))?);
+    let keys = keys::KeyStore::new(keyring);
+    let context = Context { settings, folder, records, keys, peers, allowance, metrics, stop };
+    Ok((Arc::new(context), client))
 }
 
 fn client_settings(Settings { federation, .. }: &Settings) -> ClientSettings {

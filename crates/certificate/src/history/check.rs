@@ -120,7 +120,8 @@ impl<'a> HistoryCheck<'a> {
             let progress = self.progress.insert(Progress::new(frame)?);
             return self.trust.check_subject(&progress.finding);
         };
-        let (input, keys) = (&mut Reader::new(frame), self.trust.keys);
+        let (input, keys) =
+            (&mut Reader::new(frame), self.trust.event_keys.unwrap_or(self.trust.keys));
         if progress.events_left > 0 {
             progress.event(input, keys)?;
         } else if progress.note.is_some() {
@@ -131,7 +132,7 @@ impl<'a> HistoryCheck<'a> {
             require(std::mem::take(&mut progress.awaits_signature), "bytes follow the end")?;
             let signature = Signature::read(input)?;
             signature.check(
-                keys,
+                self.trust.keys,
                 Purpose::Certificate,
                 Hash(self.digest.clone().finalize().into()),
             )?;

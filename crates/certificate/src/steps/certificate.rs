@@ -78,7 +78,9 @@ impl Conditional {
         let sender = Signature::read_last(&mut Reader::new(signature))?;
         sender.check(trust.keys, Purpose::Certificate, Hash::of(&[signed]))?;
 
-        plan.steps.iter().try_for_each(|pdu| authorship::check_singly(pdu, trust.keys))?;
+        plan.steps.iter().try_for_each(|pdu| {
+            authorship::check_singly(pdu, trust.event_keys.unwrap_or(trust.keys))
+        })?;
         let (finding, seals) = plan.run(&claimed.room, &claimed.at, &mut transcript)?;
         transcript.check_all_read()?;
         if finding != claimed {
@@ -167,25 +169,25 @@ impl Conditional {
         policy: &Policy,
         trust: Trust,
     ) -> BTreeSet<String> {
-        let key_of = |signature: &Signature| trust.keys.get(&signature.server, &signature.key_id);
+        let keys_of = |it: &Signature| trust.keys.with_id(&it.server, &it.key_id);
         // A bad signature is passed over, or one lying witness could spoil an honest certificate.
         // But the sender gets only one try for each.
         let mut tried = BTreeSet::new();
-        let stapled = stapled.iter().filter(|it| key_of(it).is_some() && tried.insert(&it.server));
+        let stapled = stapled.iter().filter(|it| keys_of(it).len() > 0 && tried.insert(&it.server));
         let fetched = trust.statements.iter().filter(|signed| signed.statement == *statement);
         // One operator may run several names on one key, the sender's among them.
-        let (mut names, mut keys) = (BTreeSet::new(), vec![key_of(&self.sender)]);
+        let (mut names, mut keys) = (BTreeSet::new(), Vec::from_iter(keys_of(&self.sender)));
         for signature in stapled.chain(fetched.map(|signed| &signed.signature)) {
             let server = &signature.server;
             if names.len() < policy.threshold()
                 && policy.witnesses().contains(server)
                 && *server != self.sender.server
-                && !keys.contains(&key_of(signature))
+                && !keys_of(signature).any(|key| keys.contains(&key))
                 && !trust.convictions.iter().any(|conviction| conviction.server() == server)
                 && statement.check(signature, trust.keys).is_ok()
             {
                 names.insert(server.clone());
-                keys.push(key_of(signature));
+                keys.extend(keys_of(signature));
             }
         }
         names

@@ -1,9 +1,10 @@
-//! The packed form of an event. Every copy has exactly one.
+//! The packed form of an event. Every copy has exactly one, given its [`KeyHint`]s.
 //!
 //! ```text
 //! byte     bits 0-3 the type's index in TYPES, or 15; bits 4-5 the state key's form;
 //!          bit 6 redacted; bit 7 odd (see below)
-//! byte     bits 0-3 and 4-7: how the content starts and ends, as indices in STARTS and ENDS
+//! byte     bits 0-2 and 4-7: how the content starts and ends, as indices in STARTS and ENDS;
+//!          bit 3 hinted (see below)
 //! str      sender
 //! str      type, unless it is in TYPES
 //! str      state key, unless it is absent, empty or the sender
@@ -17,6 +18,7 @@
 //!            bytes    that part of the key ID
 //!            str      the server, unless it is the origin
 //!            64 bytes the signature
+//! 4 bytes  for each signature, if hinted: the start of the key that verified it, or zeros
 //! ```
 
 use smallvec::SmallVec;
@@ -29,7 +31,7 @@ use super::{
 };
 use crate::codec::{DecodeError, Reader, Write};
 use crate::keys::KEY_ID_PREFIX;
-use crate::{EventId, RoomVersion, json, server_of};
+use crate::{EventId, KeyHint, RoomVersion, json, server_of};
 
 const TYPES: [&str; 15] = [
     MEMBER,
@@ -80,6 +82,8 @@ const SENDER_STATE_KEY: u8 = 0x20;
 const OTHER_STATE_KEY: u8 = 0x30;
 const REDACTED: u8 = 0x40;
 const ODD: u8 = 0x80;
+const START_BITS: u8 = 0x07;
+const HINTED: u8 = 0x08;
 
 const NOT_CANONICAL: DecodeError = DecodeError("an event is not packed in its one proper way");
 
@@ -127,6 +131,9 @@ impl Pdu {
             out.extend_from_slice(hash);
         }
         self.pack_signatures(out);
+        if affixes & HINTED != 0 {
+            self.signatures().for_each(|signature| out.extend_from_slice(&signature.hint.0));
+        }
     }
 
     /// Reads what [`pack_body`](Self::pack_body) writes, and computes the ID. The bytes may be
@@ -179,7 +186,8 @@ impl Pdu {
             | state_key
             | if self.whole { 0 } else { REDACTED }
             | if is_odd { ODD } else { 0 };
-        [form, split_content(self.content()).0]
+        let is_hinted = self.signatures.iter().any(|stored| stored.hint != KeyHint::NONE);
+        [form, split_content(self.content()).0 | if is_hinted { HINTED } else { 0 }]
     }
 
     fn odd_hashes(&self) -> &str {
@@ -210,7 +218,7 @@ impl Pdu {
             SENDER_STATE_KEY => Some(sender),
             _ => Some(body.str()?),
         };
-        let start = STARTS.get(usize::from(affixes & 0x0f)).ok_or(NOT_CANONICAL)?;
+        let start = STARTS.get(usize::from(affixes & START_BITS)).ok_or(NOT_CANONICAL)?;
         let end = ENDS.get(usize::from(affixes >> 4)).ok_or(NOT_CANONICAL)?;
         let content = &[start, body.str()?, end];
         let zigzag = body.varint()?;
@@ -242,6 +250,11 @@ impl Pdu {
             event.hashes = Hashes::Usual(body.array()?);
         }
         event.read_signatures(body, server_of(sender).unwrap_or_default())?;
+        if affixes & HINTED != 0 {
+            for stored in &mut event.signatures {
+                stored.hint = KeyHint(body.array()?);
+            }
+        }
         input.take(window.len() - body.rest().len())?;
         Ok((event, [form, affixes]))
     }

@@ -2,8 +2,10 @@
 
 use std::borrow::Cow;
 
+use smallvec::SmallVec;
+
 use super::{MEMBER, Pdu, Span, append};
-use crate::{Keys, SignatureError, SigningKey, VerifyingKey, base64, json, server_of};
+use crate::{KeyHint, Keys, SignatureError, SigningKey, VerifyingKey, base64, json, server_of};
 
 /// A signature that a copy carries, right or wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,6 +16,24 @@ pub struct Signature<'a> {
     pub key_id: &'a str,
     /// The signature itself.
     pub bytes: &'a [u8; 64],
+    /// Which of the keys with that ID verified it. Only the packed form carries this.
+    pub hint: KeyHint,
+}
+
+impl<'a> Signature<'a> {
+    /// A signature that may be by any of the keys with its ID.
+    pub fn new(server: &'a str, key_id: &'a str, bytes: &'a [u8; 64]) -> Self {
+        Self { server, key_id, bytes, hint: KeyHint::NONE }
+    }
+
+    /// The error for a signature that holds under none of the keys with its ID.
+    pub fn bad(self) -> SignatureError {
+        SignatureError::Bad { server: self.server.into(), key_id: self.key_id.into() }
+    }
+
+    pub(crate) fn unknown_key(self) -> SignatureError {
+        SignatureError::UnknownKey { server: self.server.into(), key_id: self.key_id.into() }
+    }
 }
 
 #[derive(Clone)]
@@ -21,6 +41,7 @@ pub(super) struct StoredSignature {
     server: Span,
     key_id: Span,
     bytes: [u8; 64],
+    pub hint: KeyHint,
 }
 
 impl Pdu {
@@ -30,6 +51,7 @@ impl Pdu {
             server: self.str(stored.server),
             key_id: self.str(stored.key_id),
             bytes: &stored.bytes,
+            hint: stored.hint,
         })
     }
 
@@ -78,17 +100,33 @@ impl Pdu {
         self
     }
 
-    /// This copy without the signatures that [`verify`](Self::verify) passes over for want of a key.
-    /// Anybody can add one, and if it is bad, whoever learns that key refuses the whole copy.
+    /// The copy to store of an event that [`verify`](Self::verify) has passed under `keys`. Each
+    /// required signature gets the [`KeyHint`] of its key. Those that were passed over for want of
+    /// a key are dropped: anybody can add one, and whoever learnt that key would refuse the copy.
     #[must_use]
-    pub fn without_unchecked_signatures(self, keys: &Keys) -> Pdu {
-        if self.signatures.len() < 2 {
-            return self;
+    pub fn verified_copy(mut self, keys: &Keys) -> Pdu {
+        let hint_of = |signature: Signature| {
+            if !self.required_signers().any(|signer| signer == signature.server) {
+                return Some(KeyHint::NONE);
+            }
+            keys.candidate(signature, || self.signed_bytes()).ok().map(KeyHint::of)
+        };
+        let mut hints = SmallVec::<[_; 2]>::from_iter(self.signatures().map(hint_of)).into_iter();
+        self.signatures
+            .retain(|stored| hints.next().flatten().map(|hint| stored.hint = hint).is_some());
+        self
+    }
+
+    /// This copy with a [`KeyHint`] only where `keys` has several keys with the signature's ID.
+    #[must_use]
+    pub fn without_needless_hints(mut self, keys: &Keys) -> Pdu {
+        for index in 0..self.signatures.len() {
+            let StoredSignature { server, key_id, hint, .. } = self.signatures[index];
+            if hint != KeyHint::NONE && keys.with_id(self.str(server), self.str(key_id)).len() < 2 {
+                self.signatures[index].hint = KeyHint::NONE;
+            }
         }
-        let signers = Vec::from_iter(self.required_signers().map(Cow::into_owned));
-        self.retain_signatures(|server, key_id| {
-            keys.get(server, key_id).is_some() || !signers.iter().any(|signer| signer == server)
-        })
+        self
     }
 
     /// [`verify`](Self::verify), with `check` judging each key, message and signature.
@@ -117,8 +155,7 @@ impl Pdu {
         check: &mut impl FnMut(&VerifyingKey, &[u8], &[u8; 64]) -> bool,
     ) -> Result<(), SignatureError> {
         let by_server = self.signatures().filter(|signature| signature.server == server);
-        let by_server = by_server.map(|signature| (signature.key_id, signature.bytes));
-        keys.check_signatures(server, by_server, |key, signature| check(key, message, signature))
+        keys.check_signatures(server, message, by_server, check)
     }
 
     fn is_invite_by_third_party(&self) -> bool {
@@ -147,6 +184,7 @@ impl Pdu {
             server: append(&mut self.text, &[server]),
             key_id: append(&mut self.text, key_id),
             bytes,
+            hint: KeyHint::NONE,
         };
         let names = |stored: &StoredSignature| (self.str(stored.server), self.str(stored.key_id));
         match self.signatures.binary_search_by_key(&names(&new), names) {

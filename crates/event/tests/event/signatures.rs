@@ -63,8 +63,11 @@ fn key_files_round_trip_and_keys_only_accumulate() {
     assert!(SigningKey::from_file_text("a", "ed25519 1 AAAA").is_err());
 
     let mut known = keys(&["a", "b"]);
-    assert!(!known.insert("a", "ed25519:1", key("b").verifying_key()));
+    assert!(!known.insert("a", "ed25519:1", key("a").verifying_key()));
     assert_eq!(Keys::from_json(known.to_json().as_bytes()), Ok(keys(&["a", "b"])));
+    assert!(known.insert("a", "ed25519:1", key("b").verifying_key()));
+    assert_eq!(known.with_id("a", "ed25519:1").len(), 2);
+    assert_eq!(Keys::from_json(known.to_json().as_bytes()), Ok(known));
     assert!(Keys::from_json(br#"{"a": {"ed25519:1": "AAAA"}}"#).is_err());
 }
 
@@ -236,4 +239,44 @@ fn edge_cases_of_ed25519() {
     assert_eq!(pass_singly, [3], "libsodium's answer");
     // 0, 1, 10 and 11 have keys of small order, for which anyone can sign.
     assert_eq!(pass_in_a_batch, [2, 3, 4, 5, 9]);
+}
+
+#[test]
+fn a_malformed_entry_of_a_keys_file_spoils_only_itself() {
+    let good = key("a").verifying_key().to_string();
+    let file = json!({"a": {"ed25519:1": [7, good], "ed25519:2": "AAAA", "rsa:1": good}, "b": 7});
+    let (read, problems) = Keys::read_file(file.to_string().as_bytes()).unwrap();
+    assert_eq!((read, problems.len()), (keys(&["a"]), 4));
+}
+
+#[test]
+fn a_stored_copy_names_the_one_of_many_keys_that_verified_it() {
+    let all: Vec<_> = (0..100).map(|seed| SigningKey::from_seed("a", "1", [seed; 32])).collect();
+    let keys_of = |secrets: &[SigningKey]| {
+        let mut keys = Keys::default();
+        secrets.iter().for_each(|it| _ = keys.insert("a", "ed25519:1", it.verifying_key()));
+        keys
+    };
+    let template = roomstate_event::Template {
+        room_id: "!room:a".into(),
+        sender: "@ada:a".into(),
+        event_type: "m.room.message".into(),
+        content: "{}".into(),
+        ..Default::default()
+    };
+    let event = template.build(roomstate_event::RoomVersion::V11).unwrap().sign(&all[99]);
+    let (with, without) = (keys_of(&all), keys_of(&all[..99]));
+    assert_eq!(event.verify(&with), Ok(()));
+    assert!(matches!(event.verify(&without), Err(SignatureError::Bad { .. })));
+
+    let mut packed = Vec::new();
+    event.clone().verified_copy(&with).pack(&mut packed);
+    let input = &mut roomstate_event::codec::Reader::new(&packed);
+    let stored = Pdu::unpack(input, roomstate_event::RoomVersion::V11, "!room:a").unwrap();
+    assert_eq!((stored.to_json(), stored.verify(&with)), (event.to_json(), Ok(())));
+    // None of the other 99 keys is tried, so the error is not that the signature is bad.
+    assert!(matches!(stored.verify(&without), Err(SignatureError::UnknownKey { .. })));
+    let batch = vec![[event, stored]; 100].concat();
+    assert_eq!(roomstate_event::verify_all(&batch, &with, [1; 32]), [true; 200]);
+    assert_eq!(roomstate_event::verify_all(&batch, &without, [1; 32]), [false; 200]);
 }

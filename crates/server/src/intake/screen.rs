@@ -106,7 +106,7 @@ impl Server {
         let keys = self.keyring().keys();
         let awaits = match (event.verify(&keys), room) {
             (Ok(()), Some(room)) => {
-                return Ok(Screened::Ready(room, event.without_unchecked_signatures(&keys)));
+                return Ok(Screened::Ready(room, event.verified_copy(&keys)));
             }
             (Ok(()), None) => Awaits::Room(event.room_id().into()),
             (Err(SignatureError::UnknownKey { server, key_id }), _) => Awaits::Key(server, key_id),

@@ -104,7 +104,7 @@ impl Server {
     pub(super) async fn check_signatures(&self, event: &Pdu) -> Result<Pdu, MatrixError> {
         let check = || {
             let keys = self.keyring().keys();
-            event.verify(&keys).map(|()| event.clone().without_unchecked_signatures(&keys))
+            event.verify(&keys).map(|()| event.clone().verified_copy(&keys))
         };
         let mut verified = check();
         if let Err(SignatureError::UnknownKey { server, key_id }) = &verified {

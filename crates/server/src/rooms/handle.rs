@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use super::commits::{CommitLog, Commits};
 use super::queue::Queue;
 use super::{Context, LiveRoom, Priority, worker};
+use crate::keys::RoomKeys;
 use crate::unhurried::Pace;
 use crate::{JobError, Peers};
 
@@ -71,6 +72,7 @@ impl Summary {
 pub(super) struct Shared {
     pub context: Arc<Context>,
     pub create: Pdu,
+    pub keys: RoomKeys,
     pub inbox: Mutex<Inbox>,
     /// Wakes a worker that lingers.
     pub has_job: Condvar,
@@ -115,6 +117,7 @@ impl RoomHandle {
             closed: context.stop.child_token(),
             is_removed: AtomicBool::new(false),
             commits: watch::Sender::default(),
+            keys: context.keys.room(&create),
             context,
             create,
             inbox,
@@ -129,6 +132,11 @@ impl RoomHandle {
     /// The create event, which is what a room is.
     pub fn create(&self) -> &Pdu {
         &self.0.create
+    }
+
+    /// The keys that count for the room's events.
+    pub fn keys(&self) -> &RoomKeys {
+        &self.0.keys
     }
 
     /// The room ID.

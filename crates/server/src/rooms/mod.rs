@@ -57,6 +57,7 @@ pub(crate) struct Context {
     pub settings: Settings,
     pub folder: Folder,
     pub records: Records,
+    pub keys: crate::keys::KeyStore,
     pub peers: Peers,
     pub allowance: Allowance,
     pub metrics: Metrics,

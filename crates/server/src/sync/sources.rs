@@ -153,7 +153,7 @@ impl Server {
                 is_signed.next() == Some(true) && (it.is_whole() || !it.needs_whole())
             });
             drop(turn);
-            Ok(events.into_iter().map(|it| it.without_unchecked_signatures(&keys)).collect())
+            Ok(events.into_iter().map(|it| it.verified_copy(&keys)).collect())
         };
         errors::blocking(move || pace.run(check)).await.unwrap_or_default()
     }

@@ -1,6 +1,7 @@
 //! Other servers' keys, kept across restarts. Certificates need them long after their events came.
 
 mod eviction;
+mod room;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,8 +15,9 @@ use roomstate_store::Database;
 use tokio::sync::watch;
 
 pub(crate) use self::eviction::keep_evicting;
-use crate::rooms::Context;
-use crate::{Server, Settings};
+pub use self::room::{KeyStore, MissingKey, RoomKeys, Unverified, Verified};
+use crate::folder::Folder;
+use crate::{Records, Server, Settings};
 
 const DOCUMENTS_SHELF: &str = "keys";
 const PINNED_SHELF: &str = "pinned";
@@ -69,30 +71,38 @@ impl Server {
     }
 }
 
-pub(crate) fn open_keyring(context: &Context, client: Client) -> Result<Keyring> {
-    let (settings, records) = (&context.settings, context.records.clone());
+pub(crate) fn open_keyring(
+    settings: &Settings,
+    folder: &Folder,
+    records: &Records,
+    client: Client,
+) -> Result<Keyring> {
     // Our own too: events that were signed with it outlive a change of key.
     let (mut pinned, own) = (Keys::default(), client.signing_key());
     pinned.insert(own.server(), own.key_id(), own.verifying_key());
-    let restored = Some(context.folder.restored_keys()).filter(|file| file.exists());
+    let restored = Some(folder.restored_keys()).filter(|file| file.exists());
     for file in settings.keys.iter().chain(&restored) {
-        let keys = fs::read(file)
+        let (keys, problems) = fs::read(file)
             .map_err(anyhow::Error::from)
-            .and_then(|json| Ok(Keys::from_json(&json)?))
+            .and_then(|json| Ok(Keys::read_file(&json)?))
             .with_context(|| format!("cannot use {}", file.display()))?;
+        for problem in problems {
+            tracing::warn!(file = %file.display(), %problem, "passing over an entry of a keys file");
+        }
         add_missing(&mut pinned, &keys);
     }
     let pinned = records.transact(|records| pin(records, pinned))?;
     let retired = records.transact(|records| retire(records, &pinned, own))?;
 
+    let saving = records.clone();
     let save = move |name: &str, json: &str| {
-        records.put_soon(DOCUMENTS_SHELF, name.as_bytes(), json.as_bytes());
+        saving.put_soon(DOCUMENTS_SHELF, name.as_bytes(), json.as_bytes());
     };
     let keyring =
         Keyring::new(client, pinned, settings.federation.notaries.clone(), Box::new(save));
     retired.iter().for_each(|(key_id, expired_ms)| keyring.date_retirement(key_id, *expired_ms));
     keyring.limit_spare_documents(settings.limits.stranger_keys_mib << 20);
-    context.records.transact(|records| {
+    records.transact(|records| {
         records.each(DOCUMENTS_SHELF, |name, json| {
             keyring.restore(&String::from_utf8_lossy(name), &String::from_utf8_lossy(json));
         })
@@ -143,8 +153,10 @@ fn pinned(records: &mut Database) -> io::Result<Keys> {
     Keys::from_json(&stored).map_err(io::Error::other)
 }
 
+/// Adds those of `more` whose key IDs are not in `keys`.
 fn add_missing(keys: &mut Keys, more: &Keys) {
-    for (server, key_id, key) in more.iter() {
+    let before = keys.clone();
+    for (server, key_id, key) in more.iter().filter(|it| before.get(it.0, it.1).is_none()) {
         keys.insert(server, key_id, *key);
     }
 }
