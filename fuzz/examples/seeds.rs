@@ -13,7 +13,7 @@ use roomstate_lab::hostile;
 use roomstate_room::{Log, MemoryLog, Room};
 use roomstate_server::join::protocol::{Welcome, write_statements};
 use roomstate_server::sync::chunk::Packer;
-use roomstate_server::witness::protocol::Word;
+use roomstate_protocol::witness::WitnessReply;
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
@@ -151,7 +151,7 @@ fn messages(events: &[Pdu], specimens: &[Vec<u8>], document: &KeyDocument) -> Ve
             residents: vec!["a.test".into()],
         };
         messages.extend([welcome.to_bytes(), write_statements([&signed, &signed])]);
-        messages.push(Word { signed, behind: 1 }.to_bytes());
+        messages.push(WitnessReply { signed, behind: 1, unix_ms: 1 }.to_bytes());
     }
     messages
 }

@@ -6,7 +6,7 @@ use roomstate_event::Pdu;
 use roomstate_server::join::protocol::{Welcome, read_statements, write_statements};
 use roomstate_server::sync::chunk::{Packer, unpack};
 use roomstate_server::sync::{Heads, read_message};
-use roomstate_server::witness::protocol::{Question, Word, read_testimonies, write_testimonies};
+use roomstate_protocol::witness::{Question, WitnessReply, read_testimonies, write_testimonies};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&room, bytes)) = input.split_first() else { return };
@@ -22,7 +22,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Ok(welcome) = Welcome::from_bytes(bytes) {
         assert_eq!(welcome.to_bytes(), bytes);
     }
-    if let Ok(word) = Word::from_bytes(bytes) {
+    if let Ok(word) = WitnessReply::from_bytes(bytes) {
         assert_eq!(word.to_bytes(), bytes);
     }
     if let Ok(statements) = read_statements(bytes) {

@@ -318,8 +318,8 @@ class Record(NamedTuple):
 class Anchor(NamedTuple):
     links: list
     state: tuple | None  # only if the claim is a resolution
-    digest: bytes
-    signatures: list
+    statement: bytes  # encoded with a fresh table
+    signatures: list  # each with the encoding of its two times
 
 
 def read_roots(r):
@@ -338,8 +338,9 @@ def read_record(r):
 def read_anchor(r, room):
     start = len(r.read)
     links, state = (r.list(r.link, 16384), read_roots(r)) if r.flag() else ([r.link()], None)
-    digest = H(with_fresh_table([Reader.Hash(room.create), *r.read[start:]]))
-    return Anchor(links, state, digest, r.list(r.signature, 256))
+    statement = with_fresh_table([Reader.Hash(room.create), *r.read[start:]])
+    signatures = r.list(lambda: (put_uint(r.uint()) + put_uint(r.uint()), r.signature()), 256)
+    return Anchor(links, state, statement, signatures)
 
 
 def public_key(keys, signature):
@@ -360,11 +361,11 @@ def is_good(signature, key, purpose, digest):
 def witnesses_of(anchor, sender, keys, policy):
     """Those who vouch for an anchor. No name or key counts twice, and the sender's not at all."""
     tried, used, good = {sender[0]}, {public_key(keys, sender)}, []
-    for signature in anchor.signatures:
+    for times, signature in anchor.signatures:
         name, key = signature[0], public_key(keys, signature)
         if name in policy["witnesses"] and name not in tried and key:
             tried.add(name)
-            if key not in used and is_good(signature, key, STATEMENT, anchor.digest):
+            if key not in used and is_good(signature, key, STATEMENT, H(anchor.statement, times)):
                 used.add(key)
                 good.append(name)
     require(len(good) >= policy["threshold"], f"only {len(good)} witnesses vouch")

@@ -22,7 +22,9 @@ pub use invalid::Invalid;
 pub use note::OriginNote;
 pub use roomstate_resolve::{Link, Record, Roots};
 pub use roomstate_trie::Hash;
-pub use statement::{Claim, Signature, Signed, Statement, Testimony};
+pub use statement::{
+    Claim, Freshness, Signature, Signed, Statement, StatementSignature, Testimony,
+};
 pub use steps::{Conditional, Conviction, check_fraud};
 pub use trust::{Checkpoint, Policy, Trust};
 pub use verify::{Verifier, verify};

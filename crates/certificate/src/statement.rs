@@ -39,7 +39,7 @@ pub struct Signed {
     /// The statement.
     pub statement: Statement,
     /// The signature.
-    pub signature: Signature,
+    pub signature: StatementSignature,
 }
 
 /// A server's answer in a dispute: its signed seal for an event, and what that is the hash of.
@@ -50,10 +50,33 @@ pub struct Testimony {
     /// The record.
     pub record: Record,
     /// The signature on the statement of its seal.
-    pub signature: Signature,
+    pub signature: StatementSignature,
 }
 
-/// A server's signature on a statement, a certificate or an origin note.
+/// How fresh a witness found the events that it was asked about, in milliseconds since 1970 by its
+/// own clock. Each time is the present if those events lack nothing, and zero if it does not know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Freshness {
+    /// When it received the oldest ancestor of its own parents that those events lack.
+    pub complete_until_ms: u64,
+    /// The same for bans, kicks, ACLs, join rules and power levels, whether merged or not.
+    pub restrictions_until_ms: u64,
+}
+
+/// A server's signature on a statement, which also covers that server's own times.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StatementSignature {
+    /// The signer.
+    pub server: String,
+    /// Which of its keys.
+    pub key_id: String,
+    /// Ed25519.
+    pub bytes: [u8; 64],
+    /// How fresh the signer found the statement's events.
+    pub freshness: Freshness,
+}
+
+/// A server's signature on a certificate or an origin note.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Signature {
     /// The signer.
@@ -73,22 +96,26 @@ pub(crate) enum Purpose {
 }
 
 impl Statement {
-    /// Signs it. A server must sign only what it computed itself, from the create event on.
+    /// Signs it, and says nothing of how fresh its events are.
     pub fn sign(self, key: &SigningKey) -> Signed {
-        Signed {
-            signature: Signature::new(key, Purpose::Statement, self.digest()),
-            statement: self,
-        }
+        self.sign_with(Freshness::UNKNOWN, key)
+    }
+
+    /// Signs it. A server must sign only what it computed itself, from the create event on.
+    pub fn sign_with(self, freshness: Freshness, key: &SigningKey) -> Signed {
+        let signature = Signature::new(key, Purpose::Statement, self.digest(freshness));
+        Signed { signature: StatementSignature::new(signature, freshness), statement: self }
     }
 
     /// Checks one signature on it.
-    pub fn check(&self, signature: &Signature, keys: &Keys) -> Result<(), SignatureError> {
-        signature.check(keys, Purpose::Statement, self.digest())
+    pub fn check(&self, signature: &StatementSignature, keys: &Keys) -> Result<(), SignatureError> {
+        signature.bare().check(keys, Purpose::Statement, self.digest(signature.freshness))
     }
 
-    fn digest(&self) -> Hash {
+    fn digest(&self, freshness: Freshness) -> Hash {
         let mut out = Encoder::after(Vec::new());
         self.write(&mut out);
+        freshness.write(&mut out.out);
         Hash::of(&[&out.out])
     }
 
@@ -157,7 +184,7 @@ impl Signed {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Invalid> {
         let input = &mut Decoder::of_kind(bytes, Kind::Statement)?;
         let statement = Statement { create: input.id()?, claim: Claim::read(input)? };
-        Ok(Self { statement, signature: Signature::read_last(&mut input.input)? })
+        Ok(Self { statement, signature: StatementSignature::read_last(&mut input.input)? })
     }
 }
 
@@ -189,8 +216,46 @@ impl Testimony {
         Ok(Self {
             create: input.id()?,
             record: input.record()?,
-            signature: Signature::read_last(&mut input.input)?,
+            signature: StatementSignature::read_last(&mut input.input)?,
         })
+    }
+}
+
+impl Freshness {
+    /// What a signer says who does not know how fresh the events are.
+    pub const UNKNOWN: Self = Self { complete_until_ms: 0, restrictions_until_ms: 0 };
+
+    fn write(self, out: &mut Vec<u8>) {
+        out.put_varint(self.complete_until_ms);
+        out.put_varint(self.restrictions_until_ms);
+    }
+}
+
+impl StatementSignature {
+    fn new(Signature { server, key_id, bytes }: Signature, freshness: Freshness) -> Self {
+        Self { server, key_id, bytes, freshness }
+    }
+
+    fn bare(&self) -> Signature {
+        Signature { server: self.server.clone(), key_id: self.key_id.clone(), bytes: self.bytes }
+    }
+
+    /// Appends its encoding: the two times, and then the signature.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        self.freshness.write(out);
+        self.bare().write(out);
+    }
+
+    /// Decodes one, without checking it.
+    pub fn read(input: &mut Reader) -> Result<Self, DecodeError> {
+        let (complete_until_ms, restrictions_until_ms) = (input.varint()?, input.varint()?);
+        let freshness = Freshness { complete_until_ms, restrictions_until_ms };
+        Ok(Self::new(Signature::read(input)?, freshness))
+    }
+
+    fn read_last(input: &mut Reader) -> Result<Self, DecodeError> {
+        let signature = Self::read(input)?;
+        input.finish().map(|()| signature)
     }
 }
 

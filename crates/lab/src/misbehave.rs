@@ -13,11 +13,12 @@ use axum::extract::{FromRequestParts, RawPathParams, Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
+use roomstate_certificate::Freshness;
 use roomstate_certificate::{At, Kind};
 use roomstate_event::{EventId, Pdu, SigningKey};
 use roomstate_federation::{MatrixError, escape};
+use roomstate_protocol::witness::{Question, WitnessReply, write_testimonies};
 use roomstate_server::join::protocol::{Welcome, first_entries};
-use roomstate_server::witness::protocol::{Question, Word, write_testimonies};
 use roomstate_server::{AppState, LiveRoom, Priority, Server, Settings};
 use serde::{Deserialize, Serialize};
 
@@ -145,8 +146,10 @@ impl Rogue {
     async fn echo(&self, liar: &str, room_id: &str, question: Bytes) -> Result<Vec<u8>> {
         let path = format!("/_roomstate/v1/rooms/{}/statement", escape(room_id));
         let response = self.server.client().post(liar, path).bytes(question).send().await?;
-        let Word { signed, behind } = Word::from_bytes(&response.bytes().await?)?;
-        Ok(Word { signed: signed.statement.sign(self.server.signing_key()), behind }.to_bytes())
+        let mut reply = WitnessReply::from_bytes(&response.bytes().await?)?;
+        let (freshness, key) = (reply.signed.signature.freshness, self.server.signing_key());
+        reply.signed = reply.signed.statement.sign_with(freshness, key);
+        Ok(reply.to_bytes())
     }
 
     fn retell(
@@ -183,7 +186,13 @@ impl Rogue {
             }
             "statement" => {
                 let at = serde_json::from_slice::<Question>(asked)?.into();
-                Ok(Word { signed: liar.statement(room, &at)?.sign(key), behind: 0 }.to_bytes())
+                let mut reply = WitnessReply::from_bytes(truth)?;
+                let unix_ms = reply.unix_ms;
+                let fresh =
+                    Freshness { complete_until_ms: unix_ms, restrictions_until_ms: unix_ms };
+                (reply.signed, reply.behind) =
+                    (liar.statement(room, &at)?.sign_with(fresh, key), 0);
+                Ok(reply.to_bytes())
             }
             _ => {
                 let mut events: Vec<EventId> = serde_json::from_slice(asked)?;

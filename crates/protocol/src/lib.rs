@@ -15,6 +15,8 @@ mod time;
 
 mod timers;
 
+pub mod witness;
+
 pub use backoff::Backoff;
 pub use time::{Now, Time};
 pub use timers::Timers;

@@ -39,6 +39,11 @@ timers! {
     // The verified join.
 
     // Witnessing.
+    /// A witness rounds the times that it signs down to this, so that one signature serves all the
+    /// newcomers that ask about the same parents together.
+    freshness_step: Duration = millis(100),
+    /// A witness remembers its parents this often. That bounds the walk which finds those times.
+    parents_snapshot: Duration = secs(1),
 
     // The feed to members.
 

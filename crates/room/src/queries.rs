@@ -231,6 +231,19 @@ impl<L: Log> Room<L> {
         history.get(state, key).map(|event| history.id(event))
     }
 
+    /// Whether the event at a position is a ban, a kick, an ACL, a join rule or power levels, and
+    /// is an entry of `state`.
+    pub fn is_restriction_in(&mut self, state: StateId, position: usize) -> bool {
+        let (event, history) = (Event::from_index(position), &self.dag.history);
+        let Some(key) = history.key_at(event) else { return false };
+        let restricts = history.gist_at(event).is_power_event()
+            || history.names().name(key) == ("m.room.server_acl", "");
+        restricts && {
+            let state = self.snapshot(state);
+            self.dag.history.get(state, key) == Some(event)
+        }
+    }
+
     /// A whole state, in the order of type and state key.
     pub fn state(&mut self, state: StateId) -> Vec<(String, String, EventId)> {
         let (state, history) = (self.snapshot(state), &mut self.dag.history);

@@ -16,7 +16,7 @@ use super::transcript::{Recorder, Source, Transcript};
 use crate::statement::Purpose;
 use crate::{
     At, Basis, Checkpoint, Claim, Finding, Invalid, Kind, Policy, RoomRef, Signature, Statement,
-    Trust, Verified, authorship,
+    StatementSignature, Trust, Verified, authorship,
 };
 
 /// The way from some anchors to an answer.
@@ -36,7 +36,7 @@ pub struct Anchor {
     /// The claim.
     pub claim: Claim,
     /// Witnesses' signatures on it. The verifier may have others.
-    pub signatures: Vec<Signature>,
+    pub signatures: Vec<StatementSignature>,
 }
 
 /// A certificate whose steps hold. Its answer is right if its anchors are.
@@ -165,18 +165,19 @@ impl Conditional {
     fn vouching(
         &self,
         statement: &Statement,
-        stapled: &[Signature],
+        stapled: &[StatementSignature],
         policy: &Policy,
         trust: Trust,
     ) -> BTreeSet<String> {
-        let keys_of = |it: &Signature| trust.keys.with_id(&it.server, &it.key_id);
+        let keys_of = |it: &StatementSignature| trust.keys.with_id(&it.server, &it.key_id);
         // A bad signature is passed over, or one lying witness could spoil an honest certificate.
         // But the sender gets only one try for each.
         let mut tried = BTreeSet::new();
         let stapled = stapled.iter().filter(|it| keys_of(it).len() > 0 && tried.insert(&it.server));
         let fetched = trust.statements.iter().filter(|signed| signed.statement == *statement);
         // One operator may run several names on one key, the sender's among them.
-        let (mut names, mut keys) = (BTreeSet::new(), Vec::from_iter(keys_of(&self.sender)));
+        let sender_keys = trust.keys.with_id(&self.sender.server, &self.sender.key_id);
+        let (mut names, mut keys) = (BTreeSet::new(), Vec::from_iter(sender_keys));
         for signature in stapled.chain(fetched.map(|signed| &signed.signature)) {
             let server = &signature.server;
             if names.len() < policy.threshold()

@@ -9,7 +9,7 @@ use super::{Anchor, MAX_BYTES, MAX_EVENTS, MAX_NAMED, Plan};
 use crate::invalid::require;
 use crate::statement::Purpose;
 use crate::wire::{Decoder, Encoder};
-use crate::{Claim, Finding, Invalid, Kind, RoomRef, Signature};
+use crate::{Claim, Finding, Invalid, Kind, RoomRef, Signature, StatementSignature};
 
 const MAX_ANCHORS: usize = 16_384;
 const MAX_STAPLED: usize = 256;
@@ -127,7 +127,7 @@ impl Plan {
                 links += claim.links().len();
                 require(links <= MAX_NAMED, "the anchors name too many events")?;
                 let signatures =
-                    input.list(MAX_STAPLED, |input| Signature::read(&mut input.input))?;
+                    input.list(MAX_STAPLED, |input| StatementSignature::read(&mut input.input))?;
                 Ok(Anchor { claim, signatures })
             })?,
         })

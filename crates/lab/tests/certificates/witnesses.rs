@@ -2,8 +2,8 @@
 
 use roomstate_certificate::steps::{Anchor, Draft};
 use roomstate_certificate::{
-    At, Basis, Checkpoint, Claim, Conditional, Hash, Invalid, Kind, Policy, Signature, Signed,
-    Statement, Trust, check_fraud, verify,
+    At, Basis, Checkpoint, Claim, Conditional, Freshness, Hash, Invalid, Kind, Policy, Signed,
+    Statement, StatementSignature, Trust, check_fraud, verify,
 };
 use roomstate_event::{RoomVersion, SigningKey};
 use roomstate_lab::hostile::signing_key;
@@ -149,9 +149,9 @@ fn a_bad_signature_costs_its_witness_and_spoils_nothing() {
     let mut honest = draft(&fixture.on_witnesses(&at, &at));
     let statement = fixture.room.statement(&at).unwrap();
     let good = anchor(&statement, &WITNESSES).signatures;
-    let bad = Signature { bytes: [1; 64], ..good[0].clone() };
-    let unknown = Signature { key_id: "ed25519:new".into(), ..bad.clone() };
-    let mut counted = |first: Signature| {
+    let bad = StatementSignature { bytes: [1; 64], ..good[0].clone() };
+    let unknown = StatementSignature { key_id: "ed25519:new".into(), ..bad.clone() };
+    let mut counted = |first: StatementSignature| {
         honest.plan.anchors[0].signatures = [&[first], &good[..]].concat();
         fixture.check(&honest).unwrap().basis
     };
@@ -267,9 +267,30 @@ fn a_signature_serves_for_one_room_one_rule_set_and_one_purpose() {
     for rule_set in [1, 2] {
         let names = &signed[signed.len() - signature_bytes..signed.len() - 64];
         let message = [&b"roomstate\0\0"[..], &[rule_set], names, &digest].concat();
-        let signature =
-            Signature { server: W1.into(), key_id: key.key_id().into(), bytes: key.sign(&message) };
+        let signature = StatementSignature {
+            server: W1.into(),
+            key_id: key.key_id().into(),
+            bytes: key.sign(&message),
+            freshness: Freshness::UNKNOWN,
+        };
         assert_eq!(truth.check(&signature, &fixture.keys).is_ok(), rule_set == 1);
+    }
+}
+
+#[test]
+fn nobody_but_its_witness_can_change_the_times_of_a_signature() {
+    let Lie { mut fixture, at, .. } = Lie::new();
+    let freshness = Freshness { complete_until_ms: 1000, restrictions_until_ms: 2000 };
+    let signed = fixture.room.statement(&at).unwrap().sign_with(freshness, &signing_key(W1));
+    let signed = Signed::from_bytes(&signed.to_bytes()).unwrap();
+    assert_eq!(
+        (signed.signature.freshness, signed.check(&fixture.keys).is_ok()),
+        (freshness, true)
+    );
+    for (complete_until_ms, restrictions_until_ms) in [(1001, 2000), (1000, 2001), (2000, 1000)] {
+        let mut changed = signed.clone();
+        changed.signature.freshness = Freshness { complete_until_ms, restrictions_until_ms };
+        assert!(changed.check(&fixture.keys).is_err());
     }
 }
 

@@ -9,7 +9,7 @@ use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use roomstate_certificate::chunk::Range;
 use roomstate_certificate::steps::Anchor;
-use roomstate_certificate::{At, Kind};
+use roomstate_certificate::{At, Freshness, Kind};
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{KeyName, MatrixError, Signed, Unchecked};
 use serde::Deserialize;
@@ -70,7 +70,7 @@ impl LiveRoom {
         }
         Ok(Welcome {
             certificate,
-            statement: server.sign_statement(statement),
+            statement: server.witnessing.sign(statement, Freshness::UNKNOWN),
             entries,
             create,
             residents,
@@ -88,7 +88,7 @@ async fn serve_certificate(
     let first = statements.first().ok_or_else(|| MatrixError::invalid_param("no statement"))?;
     let (room, at) = (server.room(&room_id)?, first.statement.claim.at());
     room.run_for(&request.origin, Priority::Live, |_| Ok(())).await?;
-    let (ours, _) = server.statement_when_resolved(&room, at.clone()).await?;
+    let ours = server.witnessing.observe(&room, at.clone()).await?.statement;
     if statements.iter().any(|signed| signed.statement != ours) {
         return Err(MatrixError::invalid_param("those statements are wrong"));
     }

@@ -9,6 +9,7 @@ mod acl;
 mod commits;
 mod crowd;
 mod draft;
+mod freshness;
 mod handle;
 mod live;
 mod parents;
@@ -36,6 +37,7 @@ use tokio::sync::mpsc;
 
 pub use self::commits::{Commit, Commits};
 pub use self::draft::Draft;
+pub(crate) use self::freshness::freshness_of;
 pub use self::handle::{RoomHandle, Standing, Summary};
 pub use self::live::LiveRoom;
 pub use self::preload::preload;

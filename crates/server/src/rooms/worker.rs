@@ -119,6 +119,7 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
     let deliveries = std::mem::take(&mut room.deliveries);
     shared.commits.send_if_modified(|log| log.extend(room.incarnation(), room.len(), deliveries));
     replies.into_iter().for_each(|reply| reply());
+    super::freshness::note_arrivals(room);
     Ok(())
 }
 

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::protocol::{Remote, path};
-use crate::witness::protocol::{Question, Word};
 use crate::{LiveRoom, Priority, RoomHandle, Server};
+use roomstate_protocol::witness::{Question, WitnessReply};
 
 const MAX_ASKED: usize = 16;
 /// Of one server's heads, the newest so many are compared.
@@ -131,7 +131,7 @@ async fn statement(remote: Remote<'_>, event: EventId) -> Result<Statement, Clie
     let request = server.client().post(name, path(room, "statement")).json(&Question::Event(event));
     let bytes = request.timeout(TIMEOUT).max_response_bytes(16 << 10).send().await?.bytes().await?;
     let bad = |why: &str| ClientError::BadResponse(why.into());
-    let signed = Word::from_bytes(&bytes).map_err(|error| bad(&error.to_string()))?.signed;
+    let signed = WitnessReply::from_bytes(&bytes).map_err(|error| bad(&error.to_string()))?.signed;
     if signed.signature.server != name || signed.statement.claim.at() != At::Event(event) {
         return Err(bad("a statement that was not asked for"));
     }

@@ -11,9 +11,9 @@ use roomstate_federation::{ClientError, Lane, MatrixError, Signed};
 use roomstate_room::{Dispute, Move};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::protocol::{read_testimonies, write_testimonies};
 use crate::sync::room_path;
 use crate::{LiveRoom, Priority, Records, RoomHandle, Server, errors};
+use roomstate_protocol::witness::{read_testimonies, write_testimonies};
 
 pub(super) const MAX_AT_ONCE: usize = 4;
 pub(super) const LOCKS: usize = 32;
@@ -155,7 +155,7 @@ impl Server {
         let keys = self.keys_snapshot();
         statement.check(&keys).map_err(MatrixError::forbidden)?;
         // This rations questions that reach far back, and waits for events that are on their way.
-        if self.statement_when_resolved(&room, statement.statement.claim.at()).await?.0
+        if self.witnessing.observe(&room, statement.statement.claim.at()).await?.statement
             == statement.statement
         {
             return Err(MatrixError::not_found("that statement is right"));

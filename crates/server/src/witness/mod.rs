@@ -1,8 +1,8 @@
 //! Being a witness, asking witnesses, and pursuing those who sign what is wrong.
 
+mod client;
 mod disputes;
 mod panel;
-pub mod protocol;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,15 +13,17 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::routing::post;
 use parking_lot::Mutex;
-use roomstate_certificate::{At, Signed, Statement};
-use roomstate_event::MAX_PREV_EVENTS;
-use roomstate_federation::{MatrixError, read_body};
+use roomstate_certificate::{At, Freshness, Signed, Statement};
+use roomstate_event::{MAX_PREV_EVENTS, SigningKey};
+use roomstate_federation::{MatrixError, now_ms, read_body};
+use roomstate_protocol::witness::{MAX_QUESTION_BYTES, MAX_QUESTION_HEADS, Question, WitnessReply};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::client::{Inquiry, WitnessClient};
 pub(crate) use self::disputes::Convictions;
 pub(crate) use self::panel::Panel;
-use self::protocol::{MAX_QUESTION_BYTES, Question, Word};
+use crate::rooms::freshness_of;
 use crate::{AppState, JobError, LiveRoom, Priority, RoomHandle, Server, errors};
 
 /// How long a question waits for events that are still on their way here.
@@ -44,8 +46,10 @@ const SIGNED_KEPT: usize = 16;
 
 /// What a server needs to act as a witness.
 pub(crate) struct Witnessing {
+    key: SigningKey,
     questions: Semaphore,
-    ancient: Arc<Semaphore>,
+    /// When the next question about ancient heads may be taken.
+    next_ancient: Mutex<Instant>,
     disputes: Arc<Semaphore>,
     /// When it answered the last few questions about a large room's newest events, the newest first.
     asked: Mutex<VecDeque<Instant>>,
@@ -62,17 +66,26 @@ struct Hint {
     via: Option<String>,
 }
 
+/// What this server has computed about some events, and how fresh it finds them.
+pub(crate) struct Observation {
+    pub statement: Statement,
+    pub freshness: Freshness,
+    /// How many of the newest events they do not descend from.
+    pub behind: usize,
+}
+
 enum Readiness {
-    Ready(Statement, usize),
+    Ready(Observation),
     Unresolved,
     Ancient,
 }
 
 impl Witnessing {
-    pub fn new(convictions: Convictions) -> Self {
+    pub fn new(key: SigningKey, convictions: Convictions) -> Self {
         Self {
             questions: Semaphore::new(MAX_WAITING_QUESTIONS),
-            ancient: Arc::new(Semaphore::new(1)),
+            next_ancient: Mutex::new(Instant::now()),
+            key,
             disputes: Arc::new(Semaphore::new(disputes::MAX_AT_ONCE)),
             signed: Mutex::default(),
             asked: Mutex::default(),
@@ -121,8 +134,8 @@ async fn serve_statement(
     let body = read_body(body, MAX_QUESTION_BYTES).await?;
     let question: Question = serde_json::from_slice(&body).map_err(MatrixError::bad_json)?;
     let room = server.room(&room_id)?;
-    let mut answering = std::pin::pin!(server.statement_when_resolved(&room, question.into()));
-    let (statement, behind) = match timeout(GOSSIP, &mut answering).await {
+    let mut answering = std::pin::pin!(server.witnessing.observe(&room, question.into()));
+    let Observation { statement, freshness, behind } = match timeout(GOSSIP, &mut answering).await {
         Ok(answer) => answer?,
         Err(_) => {
             // Whoever is in the room can have us compare heads with it anyway.
@@ -138,17 +151,20 @@ async fn serve_statement(
     if behind < FRESHNESS_WINDOW && room.summary().is_large() {
         server.witnessing.note_question();
     }
-    Ok(Word { signed: server.sign_statement(statement), behind }.to_bytes())
+    let signed = server.witnessing.sign(statement, freshness);
+    Ok(WitnessReply { signed, behind, unix_ms: now_ms() as u64 }.to_bytes())
 }
 
-impl Server {
+impl Witnessing {
     /// Signs what we have computed. Newcomers that come together ask about the same parents.
-    pub(crate) fn sign_statement(&self, statement: Statement) -> Signed {
-        let mut recent = self.witnessing.signed.lock();
-        if let Some(signed) = recent.iter().find(|signed| signed.statement == statement) {
+    pub fn sign(&self, statement: Statement, freshness: Freshness) -> Signed {
+        let mut recent = self.signed.lock();
+        let is_same =
+            |it: &&Signed| it.signature.freshness == freshness && it.statement == statement;
+        if let Some(signed) = recent.iter().find(is_same) {
             return signed.clone();
         }
-        let signed = statement.sign(self.signing_key());
+        let signed = statement.sign_with(freshness, &self.key);
         // The current state of a room can have thousands of heads.
         if signed.statement.claim.links().len() <= MAX_PREV_EVENTS {
             recent.push_front(signed.clone());
@@ -158,18 +174,18 @@ impl Server {
     }
 
     /// Our statement about `at` and how far behind that is, once its events have come.
-    pub(crate) async fn statement_when_resolved(
-        &self,
-        room: &RoomHandle,
-        at: At,
-    ) -> Result<(Statement, usize), MatrixError> {
+    pub async fn observe(&self, room: &RoomHandle, at: At) -> Result<Observation, MatrixError> {
+        if at.events().len() > MAX_QUESTION_HEADS {
+            let limit = format!("a witness resolves {MAX_QUESTION_HEADS} heads at most");
+            return Err(MatrixError::invalid_param(limit));
+        }
         let (mut changes, at) = (room.watch(), Arc::new(at));
         let waiting = async {
             let (mut priority, mut pause) = (Priority::Join, FIRST_PAUSE);
             loop {
                 let at = at.clone();
                 match room.run(priority, move |room| room.try_statement(&at, priority)).await? {
-                    Readiness::Ready(statement, behind) => return Ok((statement, behind)),
+                    Readiness::Ready(observation) => return Ok(observation),
                     Readiness::Unresolved => {
                         let (changed, ()) = tokio::join!(changes.changed(), sleep(pause));
                         changed.map_err(MatrixError::internal)?;
@@ -185,17 +201,12 @@ impl Server {
     }
 
     fn take_ancient_turn(&self) -> Result<Priority, MatrixError> {
-        let turn = self.witnessing.ancient.clone().try_acquire_owned();
-        let turn = turn.map_err(|_| {
-            MatrixError::overloaded(
-                "merges that reach so far back are rationed",
-                REST_AFTER_ANCIENT,
-            )
-        })?;
-        self.spawn(async move {
-            sleep(REST_AFTER_ANCIENT).await;
-            drop(turn);
-        });
+        let (mut next, now) = (self.next_ancient.lock(), Instant::now());
+        if now < *next {
+            let why = "merges that reach so far back are rationed";
+            return Err(MatrixError::overloaded(why, *next - now));
+        }
+        *next = now + REST_AFTER_ANCIENT;
         Ok(Priority::Bulk)
     }
 }
@@ -215,7 +226,11 @@ impl LiveRoom {
         if is_ancient && priority != Priority::Bulk {
             return Ok(Readiness::Ancient);
         }
-        Ok(Readiness::Ready(self.statement(at)?, self.newest_not_below(&positions)))
+        Ok(Readiness::Ready(Observation {
+            statement: self.statement(at)?,
+            freshness: freshness_of(self, &positions)?,
+            behind: self.newest_not_below(&positions),
+        }))
     }
 
     /// How many of the newest events are neither at `positions` nor ancestors of those. The far

@@ -5,18 +5,17 @@ use std::time::Duration;
 
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Policy, Statement};
-use roomstate_federation::{ClientError, Lane, escape};
+use roomstate_federation::ClientError;
+use roomstate_protocol::witness::WitnessReply as Word;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::protocol::{Question, Word};
-use crate::sync::room_path;
+use super::{Inquiry, WitnessClient};
 use crate::{Priority, RoomHandle, Server};
 
 /// Between two tries at a witness that could not answer, and gave no hint of its own.
 const PAUSE: Duration = Duration::from_millis(250);
-const MAX_WORD_BYTES: usize = 128 << 10;
 /// How long an answer of the local API waits for witnesses.
 const VOUCHING: Duration = Duration::from_secs(1);
 
@@ -44,13 +43,15 @@ impl Panel {
         deadline: Instant,
     ) -> Self {
         let (mut asking, (said, words)) = (JoinSet::new(), watch::channel(Vec::new()));
-        let path = room_path(room_id, &format!("statement?via={}", escape(source)));
         let counts =
             |name: &&String| *name != server.name() && !server.witnessing.convictions.names(name);
         for witness in policy.witnesses().iter().filter(counts) {
-            let word = keep_asking(server.clone(), witness.clone(), path.clone(), at.clone());
-            let said = said.clone();
+            let (client, said, at) = (server.witness_client.clone(), said.clone(), at.clone());
+            let [witness, room_id, via] = [witness, room_id, source].map(str::to_owned);
             asking.spawn(async move {
+                let timeout = deadline - Instant::now();
+                let inquiry = Inquiry { room_id: &room_id, at: &at, via: &via, timeout };
+                let word = keep_asking(client, &witness, inquiry);
                 if let Ok(Some(word)) = timeout_at(deadline, word).await {
                     said.send_modify(|words| words.push(word));
                 }
@@ -114,34 +115,14 @@ impl Panel {
     }
 }
 
-async fn keep_asking(server: Arc<Server>, witness: String, path: String, at: At) -> Option<Word> {
+async fn keep_asking(client: WitnessClient, witness: &str, inquiry: Inquiry<'_>) -> Option<Word> {
     loop {
-        let request = server
-            .client()
-            .post(&witness, &path)
-            .lane(Lane::Join)
-            .json(&Question::from(at.clone()));
-        let bytes =
-            match async { request.max_response_bytes(MAX_WORD_BYTES).send().await?.bytes().await }
-                .await
-            {
-                Ok(bytes) => bytes,
-                Err(ClientError::Refused(error)) => {
-                    sleep(error.retry_after()?.min(4 * PAUSE)).await;
-                    continue;
-                }
-                Err(_) => {
-                    sleep(PAUSE).await;
-                    continue;
-                }
-            };
-        let word = Word::from_bytes(&bytes).ok()?;
-        let (claim, signature) = (&word.signed.statement.claim, &word.signed.signature);
-        if claim.at() != at || signature.server != witness {
-            return None;
+        match client.ask(witness, inquiry).await {
+            Ok(reply) => return Some(reply),
+            Err(ClientError::Refused(error)) => sleep(error.retry_after()?.min(4 * PAUSE)).await,
+            Err(ClientError::BadResponse(_)) => return None,
+            Err(_) => sleep(PAUSE).await,
         }
-        server.keyring().obtain_one(&witness, &signature.key_id).await?;
-        return word.signed.check(&server.keyring().keys()).is_ok().then_some(word);
     }
 }
 

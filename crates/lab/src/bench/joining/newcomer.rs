@@ -5,9 +5,9 @@ use roomstate_certificate::chunk::check_entry;
 use roomstate_certificate::{At, Conditional, Finding, RoomRef, Statement, Trust};
 use roomstate_event::{EventId, Keys, Pdu, SigningKey, Template};
 use roomstate_federation::{Client, KeyDocument, Lane, escape, now_ms};
+use roomstate_protocol::witness::{Question, WitnessReply};
 use roomstate_room::{Log, Room};
 use roomstate_server::join::protocol::{Welcome, first_entries};
-use roomstate_server::witness::protocol::{Question, Word};
 use serde::Deserialize;
 
 use crate::bench::rooms::fill;
@@ -75,7 +75,7 @@ pub async fn ask(client: &Client, witness: &SigningKey, room: &RoomRef, at: At) 
     let path = format!("/_roomstate/v1/rooms/{}/statement", escape(&room.room_id));
     let request = client.post(witness.server(), path).lane(Lane::Join);
     let answer = request.json(&Question::from(at.clone())).send().await?.bytes().await?;
-    let Word { signed, .. } = Word::from_bytes(&answer)?;
+    let WitnessReply { signed, .. } = WitnessReply::from_bytes(&answer)?;
     signed.check(&public([witness]))?;
     ensure!(signed.statement.claim.at() == at, "a word on other events");
     Ok(Claimed { statement: signed.statement, finding: None, bytes: [0, answer.len()] })

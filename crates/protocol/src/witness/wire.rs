@@ -6,8 +6,13 @@ use roomstate_event::codec::{Reader, Write};
 use roomstate_room::Dispute;
 use serde::{Deserialize, Serialize};
 
-/// Room for the heads of any real room, and for the events of one round of a dispute.
-pub(super) const MAX_QUESTION_BYTES: usize = 64 << 10;
+/// The size of the largest [`Question`].
+pub const MAX_QUESTION_BYTES: usize = 8 << 10;
+/// The most heads that a witness resolves for somebody else. An event has 20 parents at most, and
+/// anybody may ask.
+pub const MAX_QUESTION_HEADS: usize = 64;
+/// The size of the largest [`WitnessReply`].
+pub const MAX_REPLY_BYTES: usize = 16 << 10;
 
 /// The body of `POST …/statement`: `{"event": "$…"}` or `{"heads": ["$…"]}`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,11 +26,14 @@ pub enum Question {
 
 /// A witness's answer.
 #[derive(Clone, Debug)]
-pub struct Word {
+pub struct WitnessReply {
     /// Its statement.
     pub signed: Signed,
     /// How many of its newest 1,024 events are not among the events asked about or their ancestors.
+    /// This is not signed, and is only shown to people. The signature has the times that count.
     pub behind: usize,
+    /// What its clock showed as it replied.
+    pub unix_ms: u64,
 }
 
 impl From<Question> for At {
@@ -46,11 +54,12 @@ impl From<At> for Question {
     }
 }
 
-impl Word {
-    /// `behind` as a varint, and the signed statement.
+impl WitnessReply {
+    /// `behind` and `unix_ms` as varints, and the signed statement.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut out = Vec::new();
         out.put_varint(self.behind as u64);
+        out.put_varint(self.unix_ms);
         out.extend(self.signed.to_bytes());
         out
     }
@@ -58,7 +67,8 @@ impl Word {
     /// Decodes one, without checking its signature.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Invalid> {
         let mut input = Reader::new(bytes);
-        Ok(Self { behind: input.varint()? as usize, signed: Signed::from_bytes(input.rest())? })
+        let (behind, unix_ms) = (input.varint()? as usize, input.varint()?);
+        Ok(Self { behind, unix_ms, signed: Signed::from_bytes(input.rest())? })
     }
 }
 

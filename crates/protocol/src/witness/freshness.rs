@@ -1,0 +1,120 @@
+//! How fresh a state is, by the times that its witnesses have signed.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use roomstate_certificate::{Freshness, StatementSignature};
+use roomstate_event::ServerName;
+
+use crate::Now;
+
+/// How far each witness's clock is ahead of ours. A witness that we have never asked ourselves is
+/// taken to have our time.
+#[derive(Clone, Debug, Default)]
+pub struct Clocks {
+    ahead_ms: BTreeMap<ServerName, i64>,
+}
+
+/// How long ago a state was last known to be up to date. [`Duration::MAX`] means "not known".
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Age {
+    /// How long the state has lacked an event of any kind.
+    pub complete: Duration,
+    /// How long it has lacked a ban, a kick, an ACL, a join rule or power levels.
+    pub restrictions: Duration,
+}
+
+impl Clocks {
+    /// Notes the time that a witness has given in a reply to our own question, which came `now`.
+    pub fn learn(&mut self, witness: &str, its_unix_ms: u64, now: Now) {
+        self.ahead_ms.insert(witness.into(), signed(its_unix_ms).saturating_sub(now.unix_ms));
+    }
+
+    /// The age of a state, which is that of the oldest of its `threshold` freshest signatures.
+    /// One of those is honest, so fewer liars than `threshold` cannot make a state look fresh.
+    ///
+    /// The caller has checked that the signatures are good, and are its own witnesses'. A witness
+    /// that has signed several times counts once, with its freshest times.
+    pub fn age<'a>(
+        &self,
+        signatures: impl IntoIterator<Item = &'a StatementSignature>,
+        threshold: usize,
+        now: Now,
+    ) -> Age {
+        let mut by_witness = BTreeMap::new();
+        for signature in signatures {
+            let age = self.age_of(signature, now);
+            let best = by_witness.entry(&signature.server).or_insert(age);
+            best.complete = best.complete.min(age.complete);
+            best.restrictions = best.restrictions.min(age.restrictions);
+        }
+        let at_threshold = |pick: fn(&Age) -> Duration| {
+            let mut ages = Vec::from_iter(by_witness.values().map(pick));
+            ages.sort_unstable();
+            ages.get(threshold.saturating_sub(1)).copied().unwrap_or(Duration::MAX)
+        };
+        Age {
+            complete: at_threshold(|age| age.complete),
+            restrictions: at_threshold(|age| age.restrictions),
+        }
+    }
+
+    /// The age that one signature gives, read by its witness's clock.
+    pub fn age_of(&self, signature: &StatementSignature, now: Now) -> Age {
+        let ahead_ms = self.ahead_ms.get(signature.server.as_str()).copied().unwrap_or(0);
+        let its_now_ms = now.unix_ms.saturating_add(ahead_ms);
+        let since = |until_ms| match until_ms {
+            0 => Duration::MAX,
+            _ => Duration::from_millis(its_now_ms.saturating_sub(signed(until_ms)).max(0) as u64),
+        };
+        let Freshness { complete_until_ms, restrictions_until_ms } = signature.freshness;
+        Age { complete: since(complete_until_ms), restrictions: since(restrictions_until_ms) }
+    }
+}
+
+fn signed(unix_ms: u64) -> i64 {
+    i64::try_from(unix_ms).unwrap_or(i64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Now = Now { time: crate::Time::ZERO, unix_ms: 100_000 };
+
+    fn age(clocks: &Clocks, threshold: usize, times: &[(&str, u64, u64)]) -> [Option<u64>; 2] {
+        let signatures = Vec::from_iter(times.iter().map(|&(server, complete, restrictions)| {
+            let freshness =
+                Freshness { complete_until_ms: complete, restrictions_until_ms: restrictions };
+            let (server, key_id) = (server.into(), "ed25519:a".into());
+            StatementSignature { server, key_id, bytes: [0; 64], freshness }
+        }));
+        let age = clocks.age(&signatures, threshold, NOW);
+        [age.complete, age.restrictions].map(|age| age.as_millis().try_into().ok())
+    }
+
+    #[test]
+    fn a_state_is_as_fresh_as_the_oldest_of_its_freshest_signatures() {
+        let times = [("a", 99_000, 90_000), ("b", 97_000, 99_500), ("c", 0, 95_000)];
+        let clocks = Clocks::default();
+        assert_eq!(age(&clocks, 1, &times), [Some(1000), Some(500)]);
+        assert_eq!(age(&clocks, 2, &times), [Some(3000), Some(5000)]);
+        assert_eq!(age(&clocks, 3, &times), [None, Some(10_000)]);
+        assert_eq!(age(&clocks, 4, &times), [None, None]);
+    }
+
+    #[test]
+    fn one_liar_cannot_make_a_state_fresh_by_signing_twice_or_in_the_future() {
+        let times = [("liar", u64::MAX, u64::MAX), ("liar", 100_000, 100_000), ("b", 1000, 2000)];
+        assert_eq!(age(&Clocks::default(), 2, &times), [Some(99_000), Some(98_000)]);
+    }
+
+    #[test]
+    fn each_time_is_read_by_its_witness_s_clock() {
+        let mut clocks = Clocks::default();
+        clocks.learn("slow", 40_000, NOW);
+        clocks.learn("fast", 160_000, NOW);
+        assert_eq!(age(&clocks, 1, &[("slow", 39_000, 40_000)]), [Some(1000), Some(0)]);
+        assert_eq!(age(&clocks, 1, &[("fast", 100_000, 159_000)]), [Some(60_000), Some(1000)]);
+    }
+}

@@ -1,0 +1,12 @@
+//! Witnessing: what a witness is asked, the times that it signs, and how those times are read.
+
+mod freshness;
+mod recent_parents;
+mod wire;
+
+pub use self::freshness::{Age, Clocks};
+pub use self::recent_parents::{Dag, RecentParents, present};
+pub use self::wire::{
+    MAX_QUESTION_BYTES, MAX_QUESTION_HEADS, MAX_REPLY_BYTES, Question, WitnessReply,
+    read_testimonies, write_testimonies,
+};

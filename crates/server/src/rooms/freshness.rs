@@ -1,0 +1,75 @@
+//! The times that this server signs as a witness, from a room's recent parents.
+
+use roomstate_certificate::Freshness;
+use roomstate_federation::now;
+use roomstate_protocol::Timers;
+use roomstate_protocol::witness::{Dag, RecentParents, present};
+use roomstate_room::{Room, StateId};
+use roomstate_store::Database;
+
+use super::LiveRoom;
+use crate::JobError;
+
+struct Positions<'a>(&'a Room<Database>);
+
+impl Dag for Positions<'_> {
+    fn prev_events(&self, position: usize) -> impl Iterator<Item = usize> {
+        self.0.prev_events_at(position)
+    }
+}
+
+/// Notes when a room's newest events came, and from time to time its parents.
+pub(super) fn note_arrivals(room: &mut LiveRoom) {
+    let (now, length) = (now(), room.len());
+    recent_parents(room).note_length(length, now, &Timers::DEFAULT);
+    if recent_parents(room).is_snapshot_due(now, &Timers::DEFAULT)
+        && let Ok(own) = OwnView::of(room)
+    {
+        recent_parents(room).take_snapshot(own.parents, &own.restrictions, now);
+    }
+}
+
+/// How fresh the events at these positions are, as the heads of the room.
+pub(crate) fn freshness_of(room: &mut LiveRoom, heads: &[usize]) -> Result<Freshness, JobError> {
+    note_arrivals(room);
+    let own = OwnView::of(room)?;
+    if has_lost_its_place(room, own.state) {
+        return Ok(Freshness::UNKNOWN);
+    }
+    let (own, present_ms) =
+        ((&own.parents[..], &own.restrictions[..]), present(now(), &Timers::DEFAULT));
+    let (recent, room) = room.slot::<RecentParents>();
+    Ok(recent.freshness(&Positions(room), heads, own, present_ms))
+}
+
+fn recent_parents(room: &mut LiveRoom) -> &mut RecentParents {
+    room.slot().0
+}
+
+/// The present, as this server sees it.
+struct OwnView {
+    parents: Vec<usize>,
+    state: StateId,
+    /// The restrictions in force that are not merged, or that came after the last snapshot.
+    restrictions: Vec<usize>,
+}
+
+impl OwnView {
+    fn of(room: &mut LiveRoom) -> Result<Self, JobError> {
+        room.require_caught_up()?;
+        let (parents, unmerged) = (room.present().parents()?, room.present().restrictions()?);
+        let state = room.state_after(&parents)?;
+        let new = recent_parents(room).first_new()..room.len();
+        let mut restrictions = room.positions(&unmerged);
+        restrictions.extend(new.filter(|&it| room.is_restriction_in(state, it)));
+        Ok(Self { parents: room.positions(&parents), state, restrictions })
+    }
+}
+
+/// A server that was removed from a room hears nothing more of it, unless a replica is still in.
+fn has_lost_its_place(room: &mut LiveRoom, state: StateId) -> bool {
+    let context = room.context.clone();
+    let names = || context.settings.peers.iter().chain([&context.settings.name]);
+    names().any(|name| room.has_heard_of(name))
+        && !names().any(|name| room.has_joined_member(state, name))
+}

@@ -1,0 +1,86 @@
+//! Asking witnesses for their statements.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::Stream;
+use futures::stream::FuturesUnordered;
+use parking_lot::RwLock;
+use roomstate_certificate::At;
+use roomstate_event::ServerName;
+use roomstate_federation::{Client, ClientError, Keyring, Lane, escape, now};
+use roomstate_protocol::witness::{Clocks, MAX_REPLY_BYTES, Question, WitnessReply};
+
+/// Asks other servers what they sign about a room. It is cheap to clone.
+#[derive(Clone)]
+pub struct WitnessClient {
+    client: Client,
+    keyring: Keyring,
+    clocks: Arc<RwLock<Clocks>>,
+}
+
+/// A question to put to witnesses.
+#[derive(Clone, Copy)]
+pub struct Inquiry<'a> {
+    /// The room.
+    pub room_id: &'a str,
+    /// The event or the heads that the statement is to be about.
+    pub at: &'a At,
+    /// A resident that holds those events. A witness that lacks them pulls them from there.
+    pub via: &'a str,
+    /// How long each witness may take.
+    pub timeout: Duration,
+}
+
+impl WitnessClient {
+    pub(crate) fn new(client: Client, keyring: Keyring) -> Self {
+        Self { client, keyring, clocks: Arc::default() }
+    }
+
+    /// Asks one witness, once. The reply is about the right events and bears that witness's good
+    /// signature, but it may be a lie.
+    pub async fn ask(
+        &self,
+        witness: &str,
+        Inquiry { room_id, at, via, timeout }: Inquiry<'_>,
+    ) -> Result<WitnessReply, ClientError> {
+        let (room_id, via) = (escape(room_id), escape(via));
+        let path = format!("/_roomstate/v1/rooms/{room_id}/statement?via={via}");
+        let request = self.client.post(witness, path).json(&Question::from(at.clone()));
+        let request = request.lane(Lane::Join).timeout(timeout).max_response_bytes(MAX_REPLY_BYTES);
+        let (bytes, received) = (request.send().await?.bytes().await?, now());
+
+        let reply = WitnessReply::from_bytes(&bytes).map_err(bad_response)?;
+        let signature = &reply.signed.signature;
+        if reply.signed.statement.claim.at() != *at || signature.server != witness {
+            return Err(bad_response("its statement is not the one that was asked for"));
+        }
+        self.keyring.obtain_one(witness, &signature.key_id).await;
+        reply.signed.check(&self.keyring.keys()).map_err(bad_response)?;
+        self.clocks.write().learn(witness, reply.unix_ms, received);
+        Ok(reply)
+    }
+
+    /// Asks several witnesses at once, and yields their replies as they come. Dropping the stream
+    /// withdraws the questions that are still open.
+    pub fn ask_all<'a>(
+        &'a self,
+        witnesses: impl IntoIterator<Item = ServerName>,
+        inquiry: Inquiry<'a>,
+    ) -> impl Stream<Item = (ServerName, Result<WitnessReply, ClientError>)> + Unpin {
+        let ask = move |witness: ServerName| async move {
+            let reply = self.ask(&witness, inquiry).await;
+            (witness, reply)
+        };
+        witnesses.into_iter().map(ask).collect::<FuturesUnordered<_>>()
+    }
+
+    /// The clocks of the witnesses that this server has asked, for reading the times they sign.
+    pub fn clocks(&self) -> Clocks {
+        self.clocks.read().clone()
+    }
+}
+
+fn bad_response(why: impl ToString) -> ClientError {
+    ClientError::BadResponse(why.to_string())
+}
