@@ -11,7 +11,7 @@ use crate::Invalid;
 use crate::invalid::require;
 use crate::wire::{Decoder, Encoder};
 
-/// How many heads one certificate or statement can resolve.
+/// How many heads a statement or a certificate of steps can resolve. `history` takes any number.
 pub const MAX_HEADS: usize = 16_384;
 
 /// A room: its create event, and what is needed to unpack its events.
@@ -190,11 +190,11 @@ impl Finding {
         out.out.put_varint(self.entries);
     }
 
-    pub(crate) fn read(input: &mut Decoder) -> Result<Self, DecodeError> {
+    pub(crate) fn read(input: &mut Decoder, max_heads: usize) -> Result<Self, DecodeError> {
         let (room, status) = (RoomRef::read(input)?, input.input.byte()?);
         let at = match status {
             0 | 1 => At::Event(input.id()?),
-            2 => At::Heads(input.list(MAX_HEADS, Decoder::id)?),
+            2 => At::Heads(input.list(max_heads, Decoder::id)?),
             _ => return Err(DecodeError("unknown status")),
         };
         require(

@@ -17,6 +17,12 @@ pub enum Invalid {
     /// It is about another room.
     #[error("about another room, which {0} began")]
     OtherRoom(EventId),
+    /// Its events would fit a create event that the sender made up as well as the real one.
+    #[error(
+        "the event does not descend from the create event, so the verifier must name the room's \
+         create event itself"
+    )]
+    RoomNotPinned,
     /// It is about another event.
     #[error("about another event than the one asked for")]
     OtherEvent,

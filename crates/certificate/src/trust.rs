@@ -19,7 +19,8 @@ pub struct Trust<'a> {
     /// The keys that count for the room's events and origin notes, if they are not `keys`: those
     /// that the room's notaries have signed. They never count for a witness or for the sender.
     pub event_keys: Option<&'a Keys>,
-    /// The room's create event, if it is known. The events in `at` pin it anyway.
+    /// The room's create event, if it is known. On the `history` basis it is needed when none of
+    /// the events in `at` descends from it, which is possible before room version 12.
     pub create: Option<EventId>,
     /// Without one, the `witnesses` basis is refused.
     pub policy: Option<&'a Policy>,

@@ -40,7 +40,7 @@ impl<'a> Verifier<'a> {
         match (self.refused, self.history) {
             (Some(refused), _) => Err(refused),
             (None, Some(history)) => history.finish(),
-            (None, None) => Conditional::check(&self.held, self.trust)?.accept(self.trust),
+            (None, None) => Conditional::read(&self.held, self.trust)?.into_verified(self.trust),
         }
     }
 

@@ -35,13 +35,15 @@ pub enum Kind {
     Statement,
     /// A signed seal with its record.
     Testimony,
+    /// A fraud proof against a statement that puts an event under another room's create event.
+    WrongRoom,
 }
 
 impl Kind {
     /// How many bytes tell the kind.
     pub const PREFIX: usize = 6;
 
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::History,
         Self::Checkpoint,
         Self::Witnesses,
@@ -49,6 +51,7 @@ impl Kind {
         Self::Chunk,
         Self::Statement,
         Self::Testimony,
+        Self::WrongRoom,
     ];
 
     /// The kind of what starts with `bytes`.
@@ -61,6 +64,11 @@ impl Kind {
             }
             other => Err(Invalid::OtherRuleSet(other)),
         }
+    }
+
+    /// Whether it is for [`check_fraud`](crate::check_fraud).
+    pub fn is_fraud_proof(self) -> bool {
+        matches!(self, Self::Fraud | Self::WrongRoom)
     }
 
     pub(crate) fn prefix(self) -> Vec<u8> {

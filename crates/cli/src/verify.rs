@@ -192,7 +192,7 @@ fn check_base64(text: &[u8], trust: Trust) -> Result<Verified, Invalid> {
 
 fn check_fraud_proof(input: impl Read, keys: &Keys) -> Result<Fraud> {
     let proof = read_bounded(input)?;
-    if proof.starts_with(b"{") || Kind::of(&proof).is_ok_and(|kind| kind != Kind::Fraud) {
+    if proof.starts_with(b"{") || Kind::of(&proof).is_ok_and(|kind| !kind.is_fraud_proof()) {
         bail!("this is no fraud proof: for a certificate, say what you asked with --at or --after");
     }
     let conviction = check_fraud(&proof, keys)?;

@@ -23,6 +23,10 @@ const HEADER: u8 = 0;
 pub const WAITING: u8 = 1;
 const RESOLVED: u8 = 2;
 
+// The flags of a resolved record.
+const AFTER_BASE: u8 = 1;
+const HAS_INVITE_SIGNER: u8 = 2;
+
 /// All that was worked out for one event. Other events appear as their numbers.
 #[derive(Debug)]
 pub struct Entry {
@@ -74,7 +78,10 @@ pub fn write_resolved(out: &mut Vec<u8>, entry: &Entry, pdu: &Pdu) {
         events.iter().for_each(|&event| put(out, Some(event)));
     }
     put(out, saved.base.map(|base| base.event));
-    out.push(saved.base.is_some_and(|base| base.after).into());
+    let flag = |is_set, flag| if is_set { flag } else { 0 };
+    let after = flag(saved.base.is_some_and(|base| base.after), AFTER_BASE);
+    out.push(after | flag(saved.invite_signer.is_some(), HAS_INVITE_SIGNER));
+    out.extend(saved.invite_signer.iter().flatten());
     out.put_varint(saved.changes.len() as u64);
     saved.changes.as_flattened().iter().for_each(|&event| put(out, event));
     put(out, saved.replaced);
@@ -108,11 +115,12 @@ pub fn read_resolved<'a>(
         code => Err(Rule::from_code(code).ok_or(DecodeError("unknown rule"))?),
     };
     let edges = Edges { prev: events(input)?, auth: events(input)? };
-    let (base, after) = (event(input)?, input.byte()? != 0);
+    let (base, flags) = (event(input)?, input.byte()?);
+    let invite_signer = (flags & HAS_INVITE_SIGNER != 0).then(|| input.array()).transpose()?;
     let changes = (0..input.count(usize::MAX)?).map(|_| Ok([event(input)?, event(input)?]));
     let changes = changes.collect::<Result<_, DecodeError>>()?;
-    let base = base.map(|event| Moment { event, after });
-    let saved = Saved { verdict, base, changes, replaced: event(input)? };
+    let base = base.map(|event| Moment { event, after: flags & AFTER_BASE != 0 });
+    let saved = Saved { verdict, base, changes, replaced: event(input)?, invite_signer };
     Ok((Entry { link, roots, edges, saved }, reader))
 }
 

@@ -148,6 +148,25 @@ impl Gist {
         }
     }
 
+    /// For an `m.room.third_party_invite` event, how many keys it offers. The first check of an
+    /// invite that redeems it verifies a signature under each.
+    pub fn invite_keys_offered(&self) -> usize {
+        if let Some(Detail::InviteKeys(keys)) = self.detail() { keys.count() } else { 0 }
+    }
+
+    /// For a third-party invite, the key that a check has found to have signed its token.
+    pub fn invite_signer(&self) -> Option<[u8; 32]> {
+        let Detail::SignedToken(token) = self.detail()? else { return None };
+        token.signer.get().copied()
+    }
+
+    /// Gives a third-party invite that was read again its [signer](Self::invite_signer) back.
+    pub fn restore_invite_signer(&self, signer: [u8; 32]) {
+        if let Some(Detail::SignedToken(token)) = self.detail() {
+            token.signer.get_or_init(|| signer);
+        }
+    }
+
     pub(crate) fn create(&self) -> Option<&Create> {
         match self.detail()? {
             Detail::Create(create) => Some(create),

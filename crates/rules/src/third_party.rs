@@ -2,27 +2,22 @@
 //!
 //! The specification tries every signature with every key: half a million checks for two hostile
 //! events. Synapse tries only the first signature, and gives up at the first key that it cannot
-//! decode. Following it leaves at most about 1,100 checks, and their outcome is remembered.
+//! decode. Following it leaves at most about 1,100 checks, and they are made once: an invite
+//! remembers the key that verified it, and later checks only look that key up. Under libsodium's
+//! rule nobody can find a second key for one signature, so the verdicts are the same.
 
 use std::borrow::Cow;
-use std::sync::{Mutex, PoisonError};
+use std::sync::OnceLock;
 
-use roomstate_event::{EventId, Pdu, VerifyingKey, base64, signable_json};
+use roomstate_event::{Pdu, VerifyingKey, base64, signable_json};
 
 use crate::Rule;
 use crate::json::Json;
 
-/// How many outcomes an invite remembers. It needs two or three, unless its token is reissued.
-const REMEMBERED: usize = 16;
-
-/// An event, and whether the copy is whole. The ID alone does not tell the keys: a room shares its
-/// invites with what is worked out under assumptions, where a redacted copy may stand in.
-type CopyId = (EventId, bool);
-
 /// The public keys of an `m.room.third_party_invite` event.
 #[derive(Debug)]
 pub(crate) struct InviteKeys {
-    copy: CopyId,
+    /// Sorted.
     keys: Box<[[u8; 32]]>,
 }
 
@@ -38,7 +33,11 @@ impl InviteKeys {
         }
         keys.sort_unstable();
         keys.dedup();
-        InviteKeys { copy: (pdu.id(), pdu.is_whole()), keys: keys.into() }
+        InviteKeys { keys: keys.into() }
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.keys.len()
     }
 }
 
@@ -47,8 +46,9 @@ impl InviteKeys {
 pub(crate) struct SignedToken {
     message: Box<str>,
     signature: Option<[u8; 64]>,
-    /// Whether the keys of this or that copy made the signature. Resolution asks many times.
-    outcomes: Mutex<Vec<(CopyId, bool)>>,
+    /// The key that made the signature, once it has been found. An invite for which its own
+    /// `auth_events` offer no such key is rejected, and is never checked again.
+    pub(crate) signer: OnceLock<[u8; 32]>,
 }
 
 impl SignedToken {
@@ -62,20 +62,20 @@ impl SignedToken {
 
         let message = signable_json(signed.0.as_bytes()).or(Err(Rule::ThirdPartyMalformed))?.into();
         let signature = signatures.and_then(first_signature).and_then(decode);
-        Ok((token, SignedToken { message, signature, outcomes: Mutex::default() }))
+        Ok((token, SignedToken { message, signature, signer: OnceLock::new() }))
     }
 
     pub(crate) fn is_by_one_of(&self, offer: &InviteKeys) -> bool {
         let Some(signature) = &self.signature else { return false };
-        let mut outcomes = self.outcomes.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(&(_, valid)) = outcomes.iter().find(|(copy, _)| *copy == offer.copy) {
-            return valid;
+        if let Some(signer) = self.signer.get() {
+            return offer.keys.binary_search(signer).is_ok();
         }
-        let mut keys = offer.keys.iter().flat_map(VerifyingKey::from_bytes);
-        let valid = keys.any(|key| key.verify(self.message.as_bytes(), signature));
-        outcomes.insert(0, (offer.copy, valid));
-        outcomes.truncate(REMEMBERED);
-        valid
+        let verifies = |key: &&[u8; 32]| {
+            VerifyingKey::from_bytes(key)
+                .into_iter()
+                .any(|key| key.verify(self.message.as_bytes(), signature))
+        };
+        offer.keys.iter().find(verifies).map(|key| self.signer.get_or_init(|| *key)).is_some()
     }
 }
 

@@ -23,6 +23,9 @@ use crate::{
 /// Signatures are checked together once the messages under them take this many bytes.
 const BATCH_BYTES: usize = 8 << 20;
 
+/// An event ID that is spelt out, with the marker before it.
+const BYTES_PER_HEAD: usize = 33;
+
 /// For how many events at a time what they will read is fetched.
 const LOOK_AHEAD: u64 = 64;
 /// What was read or made so few events ago is still in the cache.
@@ -74,7 +77,7 @@ impl<'a> HistoryCheck<'a> {
             let mut buffer = std::mem::take(&mut self.partial);
             buffer.extend_from_slice(piece);
             let mut rest = &buffer[..];
-            while let Some([frame, after]) = next_frame(rest)? {
+            while let Some([frame, after]) = next_frame(rest, self.largest_frame())? {
                 if let Some(progress) = &self.progress
                     && progress.events_left % LOOK_AHEAD == 1
                 {
@@ -106,13 +109,19 @@ impl<'a> HistoryCheck<'a> {
             ));
         }
         drop(progress.owed);
-        check_finding(history, &progress.finding, progress.cited)?;
+        check_finding(history, &progress.finding, progress.cited, self.trust)?;
         Ok(Verified {
             finding: progress.finding,
             basis: Basis::History,
             sender: progress.sender,
             seals: Vec::new(),
         })
+    }
+
+    /// The first frame names the heads, of which there are as many as the verifier asked about.
+    fn largest_frame(&self) -> usize {
+        let heads = if self.progress.is_none() { self.trust.at.events().len() } else { 0 };
+        MAX_FRAME_BYTES + heads * BYTES_PER_HEAD
     }
 
     fn frame(&mut self, frame: &[u8]) -> Result<(), Invalid> {
@@ -146,7 +155,7 @@ impl Progress {
     fn new(frame: &[u8]) -> Result<Self, DecodeError> {
         let input = &mut Decoder::new(frame);
         let progress = Self {
-            finding: Finding::read(input)?,
+            finding: Finding::read(input, frame.len() / BYTES_PER_HEAD)?,
             events_left: input.input.varint()?,
             notes_left: input.input.varint()?,
             awaits_signature: input.flag()?,
@@ -200,8 +209,7 @@ impl Progress {
         };
         require(history.find(&pdu.id()).is_none(), "an event is repeated")?;
         history.add(&pdu, &edges).map_err(|error| Invalid::Event(pdu.id(), error))?;
-        // An event that cites nothing can still be rejected, and needs the room to say so.
-        self.cited.push(self.cited.is_empty());
+        self.cited.push(false);
         self.note_authorship(&pdu, keys)
     }
 
@@ -211,7 +219,7 @@ impl Progress {
         let Some(history) = &self.history else { return };
         let mut parents = Vec::with_capacity(256);
         for position in (history.len() + 1..).take(LOOK_AHEAD as usize) {
-            let Ok(Some([frame, after])) = next_frame(rest) else { break };
+            let Ok(Some([frame, after])) = next_frame(rest, MAX_FRAME_BYTES) else { break };
             let input = &mut Reader::new(frame);
             for _ in 0..2 {
                 for _ in 0..input.count(MAX_PREV_EVENTS).unwrap_or(0) {
@@ -324,14 +332,14 @@ impl Progress {
 }
 
 /// The next frame and what follows it, if all of it has come.
-fn next_frame(bytes: &[u8]) -> Result<Option<[&[u8]; 2]>, DecodeError> {
-    // Three bytes of a varint hold any length that is allowed.
-    if bytes.len() < 3 && bytes.iter().all(|byte| byte & 0x80 != 0) {
+fn next_frame(bytes: &[u8], largest: usize) -> Result<Option<[&[u8]; 2]>, DecodeError> {
+    // Five bytes of a varint hold any length that is allowed.
+    if bytes.len() < 5 && bytes.iter().all(|byte| byte & 0x80 != 0) {
         return Ok(None);
     }
     let mut input = Reader::new(bytes);
     let length = input.varint()?;
-    require(length <= MAX_FRAME_BYTES as u64, "a frame is too large")?;
+    require(length <= largest as u64, "a frame is too large")?;
     Ok(input.rest().split_at_checked(length as usize).map(Into::into))
 }
 
@@ -339,14 +347,19 @@ fn check_finding(
     history: &mut History,
     claimed: &Finding,
     mut cited: Vec<bool>,
+    trust: Trust,
 ) -> Result<(), Invalid> {
     let found = |id: &EventId| {
         history.find(id).ok_or_else(|| Invalid::Incomplete(format!("the event {id}")))
     };
     let events = claimed.at.events().iter().map(found).collect::<Result<Vec<_>, _>>()?;
     events.iter().for_each(|event| cited[event.index()] = true);
-    if cited.contains(&false) {
+    if cited[1..].contains(&false) {
         return Err(Invalid::Surplus);
+    }
+    // An event ID pins the create event only if it is an ancestor, or is named by the room ID.
+    if !cited[0] && trust.create.is_none() && !claimed.room.version.room_id_is_create_id() {
+        return Err(Invalid::RoomNotPinned);
     }
     let (accepted, state) = match claimed.at {
         At::Event(_) => {

@@ -14,7 +14,7 @@ pub(crate) use check::HistoryCheck;
 use roomstate_event::EventId;
 pub use write::HistoryWriter;
 
-/// Room for the largest event, and for the most heads.
+/// Room for the largest event. The first frame may be longer by its heads.
 const MAX_FRAME_BYTES: usize = 1 << 20;
 const NOTED_PER_FRAME: usize = 1024;
 

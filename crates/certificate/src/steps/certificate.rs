@@ -15,7 +15,7 @@ use super::partial::Partial;
 use super::transcript::{Recorder, Source, Transcript};
 use crate::statement::Purpose;
 use crate::{
-    At, Basis, Checkpoint, Claim, Finding, Invalid, Kind, Policy, RoomRef, Signature, Statement,
+    At, Basis, Checkpoint, Claim, Finding, Invalid, Kind, MAX_HEADS, Policy, RoomRef, Signature, Statement,
     StatementSignature, Trust, Verified, authorship,
 };
 
@@ -39,14 +39,12 @@ pub struct Anchor {
     pub signatures: Vec<StatementSignature>,
 }
 
-/// A certificate whose steps hold. Its answer is right if its anchors are.
+/// A certificate of steps that its sender has signed. Its answer is right on two conditions: that
+/// somebody trusted stands behind its anchors, and that its steps hold.
 #[derive(Clone, Debug)]
 pub struct Conditional {
-    kind: Kind,
-    finding: Finding,
-    seals: Vec<Link>,
+    draft: Draft,
     sender: Signature,
-    anchors: Vec<Anchor>,
 }
 
 /// Makes a certificate of `kind`, which is [`Kind::Checkpoint`] or [`Kind::Witnesses`].
@@ -59,6 +57,9 @@ pub fn prove(
     keys: &Keys,
     sender: &SigningKey,
 ) -> Result<Vec<u8>, Invalid> {
+    if at.events().len() > MAX_HEADS {
+        return Err(Invalid::TooCostly);
+    }
     plan.steps = plan.steps.iter().map(|pdu| authorship::attested(pdu, keys, None)).collect();
     plan.steps.sort_unstable_by_key(Pdu::id);
     let mut recorder = Recorder { source, transcript: Transcript::default() };
@@ -69,29 +70,20 @@ pub fn prove(
 }
 
 impl Conditional {
-    /// Checks all of a certificate but who stands behind its anchors.
-    pub fn check(certificate: &[u8], trust: Trust) -> Result<Self, Invalid> {
+    /// Decodes a certificate, and checks its subject and its sender's signature. No step is taken,
+    /// so the work is no more than reading the bytes.
+    pub fn read(certificate: &[u8], trust: Trust) -> Result<Self, Invalid> {
         let (draft, signature) = Draft::from_bytes(certificate)?;
-        let Draft { kind, finding: claimed, mut transcript, plan } = draft;
-        trust.check_subject(&claimed)?;
+        trust.check_subject(&draft.finding)?;
         let signed = &certificate[..certificate.len() - signature.len()];
         let sender = Signature::read_last(&mut Reader::new(signature))?;
         sender.check(trust.keys, Purpose::Certificate, Hash::of(&[signed]))?;
-
-        plan.steps.iter().try_for_each(|pdu| {
-            authorship::check_singly(pdu, trust.event_keys.unwrap_or(trust.keys))
-        })?;
-        let (finding, seals) = plan.run(&claimed.room, &claimed.at, &mut transcript)?;
-        transcript.check_all_read()?;
-        if finding != claimed {
-            return Err(Invalid::WrongAnswer);
-        }
-        Ok(Self { kind, finding, seals, sender, anchors: plan.anchors })
+        Ok(Self { draft, sender })
     }
 
     /// The answer that the sender claims. Nothing stands behind it yet.
     pub fn unverified(&self) -> &Finding {
-        &self.finding
+        &self.draft.finding
     }
 
     /// Who signed the certificate.
@@ -101,45 +93,69 @@ impl Conditional {
 
     /// What must be true for the answer to be right.
     pub fn statements(&self) -> impl Iterator<Item = Statement> {
-        self.anchors.iter().map(|anchor| Statement {
-            create: self.finding.room.create,
+        self.draft.plan.anchors.iter().map(|anchor| Statement {
+            create: self.draft.finding.room.create,
             claim: anchor.claim.clone(),
         })
     }
 
-    /// The answer, if `trust` stands behind every anchor.
+    /// Like [`Self::into_verified`], for a caller that may try again with more statements.
     pub fn accept(&self, trust: Trust) -> Result<Verified, Invalid> {
-        trust.check_subject(&self.finding)?;
+        let basis = self.check_anchors(trust)?;
+        self.clone().verified_on(basis, trust)
+    }
+
+    /// The answer, if `trust` stands behind every anchor and the steps hold. The anchors come
+    /// first, so that a sender for whom nobody vouches cannot make the verifier work.
+    pub fn into_verified(self, trust: Trust) -> Result<Verified, Invalid> {
+        let basis = self.check_anchors(trust)?;
+        self.verified_on(basis, trust)
+    }
+
+    /// Takes the steps from anchors that nobody has vouched for. That proves no answer, and may
+    /// use up the whole budget of the steps.
+    pub fn check_steps_alone(mut self, keys: &Keys) -> Result<(), Invalid> {
+        self.take_steps(keys).map(drop)
+    }
+
+    fn verified_on(mut self, basis: Basis, trust: Trust) -> Result<Verified, Invalid> {
+        let seals = self.take_steps(trust.event_keys.unwrap_or(trust.keys))?;
+        Ok(Verified { finding: self.draft.finding, basis, sender: Some(self.sender.server), seals })
+    }
+
+    /// Returns the seals of the finding's events. It uses up the transcript.
+    fn take_steps(&mut self, keys: &Keys) -> Result<Vec<Link>, Invalid> {
+        let Draft { finding: claimed, transcript, plan, .. } = &mut self.draft;
+        plan.steps.iter().try_for_each(|pdu| authorship::check_singly(pdu, keys))?;
+        let (finding, seals) = plan.run(&claimed.room, &claimed.at, transcript)?;
+        transcript.check_all_read()?;
+        if finding == *claimed { Ok(seals) } else { Err(Invalid::WrongAnswer) }
+    }
+
+    fn check_anchors(&self, trust: Trust) -> Result<Basis, Invalid> {
+        trust.check_subject(&self.draft.finding)?;
         let statements: Vec<_> = self.statements().collect();
         if trust.convictions.iter().any(|conviction| {
             conviction.statements().iter().all(|refuted| statements.contains(refuted))
         }) {
             return Err(Invalid::Refuted);
         }
-        let basis = match self.kind {
+        match self.draft.kind {
             Kind::Checkpoint => {
-                self.on_checkpoint(trust.checkpoint.ok_or(Invalid::NoSuchTrust("checkpoint"))?)?
+                self.on_checkpoint(trust.checkpoint.ok_or(Invalid::NoSuchTrust("checkpoint"))?)
             }
-            _ => {
-                self.on_witnesses(trust.policy.ok_or(Invalid::NoSuchTrust("witnesses"))?, trust)?
-            }
-        };
-        Ok(Verified {
-            finding: self.finding.clone(),
-            basis,
-            sender: Some(self.sender.server.clone()),
-            seals: self.seals.clone(),
-        })
+            _ => self.on_witnesses(trust.policy.ok_or(Invalid::NoSuchTrust("witnesses"))?, trust),
+        }
     }
 
     fn on_checkpoint(&self, checkpoint: &Checkpoint) -> Result<Basis, Invalid> {
-        if checkpoint.create != self.finding.room.create {
-            return Err(Invalid::OtherRoom(self.finding.room.create));
+        if checkpoint.create != self.draft.finding.room.create {
+            return Err(Invalid::OtherRoom(self.draft.finding.room.create));
         }
         let held: BTreeSet<_> = checkpoint.seals.iter().collect();
         let is_held =
             |anchor: &Anchor| matches!(&anchor.claim, Claim::Seal(link) if held.contains(link));
-        if self.anchors.iter().all(is_held) {
+        if self.draft.plan.anchors.iter().all(is_held) {
             Ok(Basis::Checkpoint)
         } else {
             Err(Invalid::NotInCheckpoint)
@@ -148,7 +164,7 @@ impl Conditional {
 
     fn on_witnesses(&self, policy: &Policy, trust: Trust) -> Result<Basis, Invalid> {
         let (needed, mut all) = (policy.threshold(), BTreeSet::new());
-        for (anchor, statement) in self.anchors.iter().zip(self.statements()) {
+        for (anchor, statement) in self.draft.plan.anchors.iter().zip(self.statements()) {
             let mut names = self.vouching(&statement, &anchor.signatures, policy, trust);
             if names.len() < needed {
                 return Err(Invalid::TooFewWitnesses { found: names.len(), needed });

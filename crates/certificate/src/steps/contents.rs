@@ -9,7 +9,7 @@ use super::{Anchor, MAX_BYTES, MAX_EVENTS, MAX_NAMED, Plan};
 use crate::invalid::require;
 use crate::statement::Purpose;
 use crate::wire::{Decoder, Encoder};
-use crate::{Claim, Finding, Invalid, Kind, RoomRef, Signature, StatementSignature};
+use crate::{Claim, Finding, Invalid, Kind, MAX_HEADS, RoomRef, Signature, StatementSignature};
 
 const MAX_ANCHORS: usize = 16_384;
 const MAX_STAPLED: usize = 256;
@@ -54,7 +54,7 @@ impl Draft {
         let kind = Kind::of(certificate)?;
         require(matches!(kind, Kind::Checkpoint | Kind::Witnesses), "not a certificate of steps")?;
         let input = &mut decoder(certificate, kind)?;
-        let finding = Finding::read(input)?;
+        let finding = Finding::read(input, MAX_HEADS)?;
         let transcript = Transcript::read(input, &finding.room)?;
         let plan = Plan::read(input, &finding.room)?;
         Ok((Self { kind, finding, transcript, plan }, input.input.rest()))
@@ -102,7 +102,7 @@ pub(super) fn within_limits(
     if sizes.iter().all(|(size, max)| size <= max) { Ok(bytes) } else { Err(Invalid::TooCostly) }
 }
 
-fn decoder(bytes: &[u8], kind: Kind) -> Result<Decoder<'_>, Invalid> {
+pub(super) fn decoder(bytes: &[u8], kind: Kind) -> Result<Decoder<'_>, Invalid> {
     require(bytes.len() <= MAX_BYTES, "it is too large")?;
     Decoder::of_kind(bytes, kind)
 }

@@ -9,9 +9,9 @@ use roomstate_event::{EventId, Keys, Pdu};
 use super::contents::{Case, within_limits};
 use super::partial::Partial;
 use super::transcript::{Recorder, Source, Transcript};
-use super::{Anchor, Plan};
+use super::{Anchor, Plan, wrong_room};
 use crate::invalid::require;
-use crate::{Claim, Invalid, RoomRef, Signed, Statement, authorship};
+use crate::{Claim, Invalid, Kind, RoomRef, Signed, Statement, authorship};
 
 /// The case against one server.
 #[derive(Clone, Debug)]
@@ -55,6 +55,11 @@ pub fn prove_fraud(
 
 /// Checks a fraud proof. It needs the accused's key, and nothing else.
 pub fn check_fraud(proof: &[u8], keys: &Keys) -> Result<Conviction, Invalid> {
+    if Kind::of(proof)? == Kind::WrongRoom {
+        let (signed, event) = wrong_room::check(proof, keys)?;
+        let (server, statements) = (signed.signature.server, vec![signed.statement]);
+        return Ok(Conviction { server, event, statements });
+    }
     let Case { room, mut transcript, plan } = Case::from_bytes(proof)?;
     require(
         plan.anchors.len() <= 2 && plan.steps.len() <= 1,

@@ -11,12 +11,14 @@ mod fraud;
 mod partial;
 mod reading;
 mod transcript;
+mod wrong_room;
 
 pub use certificate::{Anchor, Conditional, Plan, prove};
 pub use citers::Cited;
 pub use contents::{Case, Draft};
 pub use fraud::{Accusation, Conviction, check_fraud, prove_fraud};
 pub use transcript::{Source, Transcript, TrieLeaf, TrieNode};
+pub use wrong_room::prove_wrong_room;
 
 /// The size of the largest certificate of steps. A merge of 50,000 conflicts takes half of it.
 pub const MAX_BYTES: usize = 256 << 20;
@@ -33,5 +35,8 @@ pub const MAX_NAMED: usize = 1 << 20;
 pub const MAX_NODES: usize = 3_500_000;
 /// How often nodes and records may be read, in all.
 pub const MAX_READS: usize = 1 << 25;
+/// Against how many keys the signatures of third-party invites may be checked, in all. Each reading
+/// of an `m.room.third_party_invite` event counts all its keys. That is about a second's work.
+pub const MAX_INVITE_KEYS: usize = 1 << 14;
 /// About as many trie nodes as one step reads in a large room.
 const USUAL_NODES: usize = 200;

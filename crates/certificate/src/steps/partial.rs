@@ -30,6 +30,8 @@ pub(super) struct Partial<'a> {
     pub cleared: HashMap<Cited, bool>,
     /// The events in the lists of citers behind those answers. No others descend from what is clear.
     pub listed: HashSet<Event>,
+    /// How much of [`MAX_INVITE_KEYS`](super::MAX_INVITE_KEYS) is used up.
+    pub invite_keys: usize,
 }
 
 /// What is known of one event.
@@ -68,6 +70,7 @@ impl<'a> Partial<'a> {
             owners: HashMap::new(),
             cleared: HashMap::new(),
             listed: HashSet::new(),
+            invite_keys: 0,
         };
         world.take_body(&create)?;
         Ok(world)

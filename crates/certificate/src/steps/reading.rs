@@ -10,7 +10,7 @@ use roomstate_trie::{Hash, Node, Nodes, Path, diff, get, update};
 
 use super::partial::Partial;
 use super::transcript::{Source, TrieLeaf, TrieNode, hash_of};
-use super::{MAX_NODES, MAX_READS};
+use super::{MAX_INVITE_KEYS, MAX_NODES, MAX_READS};
 use crate::Invalid;
 use crate::invalid::require;
 
@@ -122,7 +122,9 @@ impl World for Partial<'_> {
     }
 
     fn gist(&mut self, event: Event) -> Result<Gist, Invalid> {
-        Ok(self.body(event)?.0)
+        let gist = self.body(event)?.0;
+        self.invite_keys += gist.invite_keys_offered();
+        if self.invite_keys <= MAX_INVITE_KEYS { Ok(gist) } else { Err(Invalid::TooCostly) }
     }
 
     fn timestamp(&mut self, event: Event) -> Result<i64, Invalid> {

@@ -69,7 +69,8 @@ impl World {
         let (at, source) = (At::Event(step.id()), &mut forgery.store);
         let made = prove(Kind::Witnesses, &self.room, &at, plan, source, &self.keys, &self.sender);
         made.is_ok_and(|certificate| {
-            let checked = Conditional::check(&certificate, Trust::new(&at, &self.keys));
+            let checked = Conditional::read(&certificate, Trust::new(&at, &self.keys))
+.and_then(|it| it.check_steps_alone(&self.keys));
             checked.map(|_| true).expect("the prover and the verifier disagree")
         })
     }

@@ -1,5 +1,5 @@
 //! Small certificates that would take a verifier's memory or time without end. Their anchors lie,
-//! but a verifier takes its steps before it knows that.
+//! as those of a fraud proof do, and those of a certificate if too many witnesses lie.
 
 use roomstate_certificate::chunk::{self, Contents, Range};
 use roomstate_certificate::steps::{
@@ -71,7 +71,9 @@ impl Trap {
 
     fn spring(mut self, steps: Vec<Pdu>) -> String {
         let draft = self.draft(steps);
-        self.script.fixture.check(&draft).unwrap_err().to_string()
+        let fixture = &self.script.fixture;
+        refused!(fixture.check(&draft), Invalid::TooFewWitnesses { .. });
+        fixture.check_steps(&draft).unwrap_err().to_string()
     }
 }
 
@@ -131,7 +133,7 @@ fn there_is_a_limit_to_nodes_reads_and_names() {
     let (mut draft, records) = (trap.draft(merges), &trap.forgery.store.records);
     let known = records.values().map(|record| Claim::Seal(record.link()));
     draft.plan.anchors = known.map(|claim| Anchor { claim, signatures: Vec::new() }).collect();
-    refused!(trap.script.fixture.check(&draft), Invalid::TooCostly);
+    refused!(trap.script.fixture.check_steps(&draft), Invalid::TooCostly);
 
     // Each record names twenty events, and the last of them has the next record.
     let mut trap = Trap::new();
@@ -145,7 +147,7 @@ fn there_is_a_limit_to_nodes_reads_and_names() {
     }
     draft.plan.trail.reverse();
     draft.plan.anchors[0].claim = Claim::Seal(record.link());
-    refused!(trap.script.fixture.check(&draft), Invalid::TooCostly);
+    refused!(trap.script.fixture.check_steps(&draft), Invalid::TooCostly);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use roomstate_certificate::history::{HistoryWriter, Noted};
 use roomstate_certificate::steps::{Anchor, Draft};
 use roomstate_certificate::{
-    At, Checkpoint, Finding, Invalid, Kind, OriginNote, Policy, Statement, Trust, Verified, verify,
+    At, Checkpoint, Conditional, Finding, Invalid, Kind, OriginNote, Policy, Statement, Trust, Verified, verify,
 };
 use roomstate_event::{EventId, Keys, Pdu, SigningKey};
 use roomstate_lab::hostile;
@@ -57,6 +57,12 @@ impl Fixture {
     /// Has the sender sign a draft, and checks that under the policy.
     pub fn check(&self, draft: &Draft) -> Result<Verified, Invalid> {
         verify(&draft.sign(&self.sender), self.trust(&draft.finding.at))
+    }
+
+    /// The same, as if the witnesses stood behind its anchors.
+    pub fn check_steps(&self, draft: &Draft) -> Result<(), Invalid> {
+        Conditional::read(&draft.sign(&self.sender), self.trust(&draft.finding.at))?
+            .check_steps_alone(&self.keys)
     }
 
     /// The create event, `at` and their ancestors, in order.

@@ -9,6 +9,8 @@ mod events;
 mod fixture;
 mod framing;
 mod honest;
+mod invites;
+mod rooms;
 mod script;
 mod states;
 mod subgraph;

@@ -243,8 +243,8 @@ fn an_honest_answer_is_no_answer_for_another_event_room_or_rule_set() {
         Invalid::OtherRoom(_)
     );
     let other = Trust { at: &At::Event(create), ..trust };
-    refused!(Conditional::check(&answers[1], other), Invalid::OtherEvent);
-    refused!(Conditional::check(&answers[1], trust).unwrap().accept(other), Invalid::OtherEvent);
+    refused!(Conditional::read(&answers[1], other), Invalid::OtherEvent);
+    refused!(Conditional::read(&answers[1], trust).unwrap().accept(other), Invalid::OtherEvent);
 }
 
 #[test]

@@ -161,6 +161,10 @@ impl History {
     /// Looks at what the rules need of an event that may never be added. Its names are forgotten
     /// afterwards, or anybody could fill memory by asking for join templates.
     pub fn with_gist<T>(&mut self, pdu: &Pdu, look: impl FnOnce(&Self, &Gist) -> T) -> T {
+        // The gist that is kept of a third-party invite spares all its signature checks.
+        if let Some(event) = self.find(&pdu.id()) {
+            return look(self, &self.gist_at(event));
+        }
         let mark = self.names.mark();
         let gist = self.gist_of(pdu);
         let seen = look(self, &gist);

@@ -20,6 +20,8 @@ pub struct Saved {
     pub changes: Vec<Change>,
     /// The entry that the event replaces.
     pub replaced: Option<Event>,
+    /// For a third-party invite, the key that signed its token.
+    pub invite_signer: Option<[u8; 32]>,
 }
 
 impl History {
@@ -43,6 +45,7 @@ impl History {
             base: earlier_owner(at).map(|event| Moment { event, after: self.before(event) != at }),
             changes,
             replaced: self.replaced(event),
+            invite_signer: self.gist_at(event).invite_signer(),
         }
     }
 
@@ -67,6 +70,7 @@ impl History {
             Some(sender) => Gist::with_sender(pdu, sender, self.create, &mut self.names),
             None => self.gist_of(pdu),
         };
+        saved.invite_signer.inspect(|&signer| gist.restore_invite_signer(signer));
         let mut before = match saved.base {
             Some(Moment { event, after: true }) => self.after(event),
             Some(Moment { event, after: false }) => self.before(event),

@@ -4,10 +4,14 @@
 //! cuts the suspects into parts, asks about each, and keeps the oldest that is wrong. It ends with
 //! a wrong record whose parents are right, or with a wrong seal that a right one vouches for.
 
-use roomstate_certificate::steps::{Accusation, prove_fraud};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use hashbrown::HashMap;
+use roomstate_certificate::steps::{Accusation, prove_fraud, prove_wrong_room};
 use roomstate_certificate::{At, Claim, Invalid, Signed, Testimony};
 use roomstate_event::{EventId, Keys};
-use roomstate_resolve::{Event, Link, Record, World};
+use roomstate_resolve::{Event, History, Link, Record, World};
 
 use super::oracle::Oracle;
 use super::suspects::Vouched;
@@ -63,10 +67,14 @@ impl Dispute {
     /// How many events one round asks about at most.
     pub const MAX_QUESTIONS: usize = 1024;
 
-    /// Opens a dispute over a statement. The events that it names must be resolved in the room.
+    /// Opens a dispute over a statement. The events that it names must be resolved in the room. If
+    /// it names another create event, one of them is enough.
     pub fn open<L: Log>(room: &Room<L>, statement: Signed, keys: &Keys) -> Result<Self, Invalid> {
         statement.check(keys)?;
-        if statement.statement.create != room.create_id() {
+        let is_ours = |link: &Link| room.position(&link.id).is_some();
+        if statement.statement.create != room.create_id()
+            && !statement.statement.claim.links().iter().any(is_ours)
+        {
             return Err(Invalid::OtherRoom(statement.statement.create));
         }
         let wrong = vec![Evidence { signed: statement, record: None }];
@@ -104,6 +112,9 @@ impl Dispute {
 
     /// The next move.
     pub fn next<L: Log>(&mut self, room: &mut Room<L>) -> Result<Move, RoomError> {
+        if self.wrong[0].signed.statement.create != room.create_id() {
+            return refute_create_event(room, &self.wrong[0].signed);
+        }
         let mut lies = Vec::new();
         for evidence in &self.wrong {
             let below = evidence.lies_below(room);
@@ -190,6 +201,37 @@ impl Evidence {
         let accusation = Accusation { statements: Vec::new(), trail: Vec::new(), step };
         accuse(room, &self.signed, self.record.clone(), accusation)
     }
+}
+
+/// Refutes a statement that puts events of this room under another create event. Events that do not
+/// descend from any create event could be in both rooms, and convict nobody.
+fn refute_create_event<L: Log>(room: &mut Room<L>, signed: &Signed) -> Result<Move, RoomError> {
+    let history = &room.dag.history;
+    let named = signed.statement.claim.links().iter().filter_map(|link| history.find(&link.id));
+    let Some(descent) = descent_to_create(history, named) else { return Ok(Move::GiveUp) };
+    let descent: Vec<_> =
+        descent.into_iter().map(|event| room.read_pdu(event)).collect::<Result<_, _>>()?;
+    Ok(Move::Convict(prove_wrong_room(&room.room_ref(), signed, &descent)))
+}
+
+/// A way from one of `starts` down to the create event, along the parents that events spell out.
+/// Trying the oldest event first keeps it short.
+fn descent_to_create(history: &History, starts: impl Iterator<Item = Event>) -> Option<Vec<Event>> {
+    let mut children: HashMap<Event, Option<Event>> = starts.map(|start| (start, None)).collect();
+    let mut frontier: BinaryHeap<_> = children.keys().copied().map(Reverse).collect();
+    let create = Event::from_index(0);
+    while !children.contains_key(&create) {
+        let Reverse(event) = frontier.pop()?;
+        let edges = history.edges(event);
+        for &parent in edges.prev.iter().chain(edges.written_auth(history.version())) {
+            if children.try_insert(parent, Some(event)).is_ok() {
+                frontier.push(Reverse(parent));
+            }
+        }
+    }
+    let mut descent: Vec<_> = std::iter::successors(Some(create), |it| children[it]).collect();
+    descent.reverse();
+    Some(descent)
 }
 
 /// Puts a wrong statement and its record at the start of an accusation, and proves that.

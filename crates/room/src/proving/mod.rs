@@ -63,6 +63,9 @@ impl<L: Log> Room<L> {
 
     /// What a witness signs for `at`: the seal of an event, or the resolution of heads.
     pub fn statement(&mut self, at: &At) -> Result<Statement, RoomError> {
+        if at.events().len() > MAX_HEADS {
+            return Err(Invalid::from(DecodeError("a statement names at most 16,384 heads")).into());
+        }
         let parents: Vec<_> =
             self.events_at(at)?.into_iter().map(|event| self.dag.link(event)).collect();
         let claim = match at {
@@ -169,10 +172,8 @@ impl<L: Log> Room<L> {
 
     fn events_at(&self, at: &At) -> Result<Vec<Event>, RoomError> {
         let ids = at.events();
-        if !(1..=MAX_HEADS).contains(&ids.len()) || !ids.is_sorted_by(|a, b| a < b) {
-            return Err(
-                Invalid::from(DecodeError("there must be 1 to 16,384 heads, in order")).into()
-            );
+        if ids.is_empty() || !ids.is_sorted_by(|a, b| a < b) {
+            return Err(Invalid::from(DecodeError("there must be heads, in order")).into());
         }
         ids.iter().map(|id| self.resolved(id)).collect()
     }

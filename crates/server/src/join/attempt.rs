@@ -176,7 +176,7 @@ impl Joiner<'_> {
             return Err(Failure::Wrong("the certificate takes more than the one step to the join"));
         }
         let conditional =
-            Conditional::check(&welcome.certificate, Trust::new(&at, &keyring.keys()))?;
+            Conditional::read(&welcome.certificate, Trust::new(&at, &keyring.keys()))?;
         if signature.server != contact
             || conditional.sender() != contact
             || !conditional.statements().eq([statement.clone()])

@@ -155,8 +155,9 @@ impl Server {
         let keys = self.keys_snapshot();
         statement.check(&keys).map_err(MatrixError::forbidden)?;
         // This rations questions that reach far back, and waits for events that are on their way.
-        if self.witnessing.observe(&room, statement.statement.claim.at()).await?.statement
-            == statement.statement
+        if statement.statement.create == room.create().id()
+            && self.witnessing.observe(&room, statement.statement.claim.at()).await?.statement
+                == statement.statement
         {
             return Err(MatrixError::not_found("that statement is right"));
         }

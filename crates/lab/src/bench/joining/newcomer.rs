@@ -56,7 +56,7 @@ pub async fn join(client: &Client, resident: &SigningKey, room: &RoomRef) -> Res
     let (welcome, at) = (Welcome::from_bytes(&answer)?, At::Event(join.id()));
     let keys = public([resident, client.signing_key()]);
     welcome.statement.check(&keys)?;
-    let conditional = Conditional::check(&welcome.certificate, Trust::new(&at, &keys))?;
+    let conditional = Conditional::read(&welcome.certificate, Trust::new(&at, &keys))?;
     let (statement, finding) = (welcome.statement.statement, conditional.unverified().clone());
     ensure!(finding.accepted && conditional.statements().eq([statement.clone()]), "a bad welcome");
     for (proof, (event_type, state_key)) in welcome.entries.iter().zip(first_entries(&user)) {
