@@ -44,6 +44,19 @@ pub struct ProvenEntry {
     redacted: bool,
 }
 
+impl ProvenEntry {
+    /// `event` is what a proof has shown to be under that key.
+    pub fn new(event_type: String, state_key: String, event: Option<Pdu>) -> Result<Self> {
+        Ok(Self {
+            event_type,
+            state_key,
+            event_id: event.as_ref().map(Pdu::id),
+            redacted: event.as_ref().is_some_and(|event| !event.is_whole()),
+            content: event.map(|event| serde_json::from_str(event.content())).transpose()?,
+        })
+    }
+}
+
 impl EntryFiles {
     /// Writes the files for the state at `at`.
     pub fn write(&self, room: &mut Room<FileLog>, at: &At) -> Result<()> {
@@ -75,13 +88,7 @@ impl EntryFiles {
             let (proof, room) = (files::read(file.as_ref())?, &finding.room);
             let event = chunk::check_entry(&proof, room, finding.state_hash, event_type, state_key)
                 .with_context(|| format!("the proof in {file}"))?;
-            Ok(ProvenEntry {
-                event_type: event_type.clone(),
-                state_key: state_key.clone(),
-                event_id: event.as_ref().map(Pdu::id),
-                redacted: event.as_ref().is_some_and(|event| !event.is_whole()),
-                content: event.map(|event| serde_json::from_str(event.content())).transpose()?,
-            })
+            ProvenEntry::new(event_type.clone(), state_key.clone(), event)
         };
         self.entry.as_chunks().0.iter().map(check).collect()
     }

@@ -230,6 +230,18 @@ impl Display for Missing {
     }
 }
 
+/// The warning on an answer about the present that leaves out so many events.
+pub struct Waiting(pub usize);
+
+impl Display for Waiting {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let events = Count(self.0, "event");
+        let warning =
+            format!("INCOMPLETE: this leaves out {events} waiting for ancestors or keys.");
+        console::style(warning).yellow().bold().fmt(f)
+    }
+}
+
 /// A number with its noun, such as "2 entries".
 pub struct Count(pub usize, pub &'static str);
 

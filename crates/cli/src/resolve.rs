@@ -14,13 +14,14 @@ use serde::Serialize;
 use crate::NOT_YET_RESOLVABLE;
 use crate::assumed::{Assume, Assumed, print_gaps};
 use crate::input::RoomFiles;
-use crate::output::{EventAnswer, Missing, Printable, Printer, State, Status};
+use crate::output::{EventAnswer, Missing, Printable, Printer, State, Status, Waiting};
 
 /// The current state names at most this many of the events that others wait for.
 const MOST_NAMED: usize = 64;
 
 const EXAMPLES: &str =
     "With neither --at nor --all: the current state and the heads that it resolves.
+If events of the file wait for ancestors or keys, that state is `incomplete` and the exit code is 3.
 
 Examples:
   roomstate resolve events.jsonl --keys keys.json
@@ -62,7 +63,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let mut all_resolved = true;
     if args.at.is_empty() && !args.all {
         let current = current(&mut imported, &mut assumptions, args.with_state)?;
-        all_resolved = matches!(current, Current::Resolved { .. });
+        all_resolved = matches!(current, Present::Current(_));
         printer.print(&current)?;
     }
     for event_id in if args.all { all_events(&imported, args.at) } else { args.at } {
@@ -119,31 +120,47 @@ fn ancestors_first(room: &Room<FileLog>) -> Vec<EventId> {
     heights.into_iter().map(|(_, position)| id(position)).collect()
 }
 
-/// The resolution of the states after the heads.
+/// What can be said of the room's present.
 #[derive(Serialize)]
 #[serde(tag = "status", rename_all = "snake_case")]
-enum Current {
-    #[serde(rename = "current")]
-    Resolved {
-        room_id: String,
-        room_version: RoomVersion,
-        heads: Vec<EventId>,
-        #[serde(flatten)]
-        state: State,
-        /// How many events of the file are not yet resolvable, and so have no part in this state.
-        unresolved: usize,
+enum Present {
+    /// Every event in the file is resolved.
+    Current(AfterHeads),
+    /// Some events wait, so this may be only an old part of the room.
+    Incomplete(AfterHeads),
+    NotYetResolvable {
+        waiting: usize,
         #[serde(flatten)]
         missing: Missing,
     },
-    NotYetResolvable(Missing),
-    Assumed(Assumed),
+    Assumed {
+        waiting: usize,
+        #[serde(flatten)]
+        assumed: Assumed,
+    },
+}
+
+/// The resolution of the states after the resolved events' forward extremities.
+#[derive(Serialize)]
+struct AfterHeads {
+    room_id: String,
+    room_version: RoomVersion,
+    heads: Vec<EventId>,
+    #[serde(flatten)]
+    state: State,
+    /// How many events of the file are not yet resolvable, and so have no part in this state.
+    waiting: usize,
+    /// The earlier name of `waiting`.
+    unresolved: usize,
+    #[serde(flatten)]
+    missing: Missing,
 }
 
 fn current(
     imported: &mut Imported<FileLog>,
     assumptions: &mut Assumptions,
     with_state: bool,
-) -> Result<Current> {
+) -> Result<Present> {
     let unresolved = imported.unresolved();
     let mut missing = imported.missing_create.clone();
     if let Some(room) = &imported.room {
@@ -155,9 +172,12 @@ fn current(
     missing.truncate(MOST_NAMED);
     let missing = Missing::new(missing, |id| imported.lack(id));
 
-    let Some(room) = &mut imported.room else { return Ok(Current::NotYetResolvable(missing)) };
+    let waiting = unresolved.len();
+    let Some(room) = &mut imported.room else {
+        return Ok(Present::NotYetResolvable { waiting, missing });
+    };
     if let Some(assumed) = assumptions.current(room, with_state)? {
-        return Ok(Current::Assumed(Assumed::new(assumed, missing)));
+        return Ok(Present::Assumed { waiting, assumed: Assumed::new(assumed, missing) });
     }
     let heads = room.heads();
     let after = room.state_after(&heads)?;
@@ -167,32 +187,30 @@ fn current(
         state: with_state.then(|| room.state(after)),
     };
     let (room_id, room_version) = (room.room_id().into(), room.version());
-    Ok(Current::Resolved {
-        room_id,
-        room_version,
-        heads,
-        state,
-        unresolved: unresolved.len(),
-        missing,
-    })
+    let after =
+        AfterHeads { room_id, room_version, heads, state, waiting, unresolved: waiting, missing };
+    Ok(if waiting == 0 { Present::Current(after) } else { Present::Incomplete(after) })
 }
 
-impl Display for Current {
+impl Display for Present {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Resolved { room_id, room_version, heads, state, unresolved, missing } => {
-                write!(f, "{} (room version {room_version})", Printable(room_id))?;
-                heads.iter().try_for_each(|head| write!(f, "\n  head {head}"))?;
-                write!(f, "\n  current state: {state}")?;
-                if *unresolved > 0 {
-                    write!(f, "\nevents left out as not yet resolvable: {unresolved}{missing}")?;
-                }
-                Ok(())
+            Self::Current(after) => write!(f, "{after}\n  current state: {}", after.state),
+            Self::Incomplete(after) => {
+                write!(f, "{after}\n  state of what can be resolved: {}", after.state)?;
+                write!(f, "\n{}{}", Waiting(after.waiting), after.missing)
             }
-            Self::NotYetResolvable(missing) => {
+            Self::NotYetResolvable { missing, .. } => {
                 write!(f, "not yet resolvable without the room's create event{missing}")
             }
-            Self::Assumed(assumed) => assumed.fmt(f),
+            Self::Assumed { assumed, .. } => assumed.fmt(f),
         }
+    }
+}
+
+impl Display for AfterHeads {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} (room version {})", Printable(&self.room_id), self.room_version)?;
+        self.heads.iter().try_for_each(|head| write!(f, "\n  head {head}"))
     }
 }

@@ -97,9 +97,10 @@ impl Source {
         }
         Ok(Ok(match self {
             Self::File(imported) => {
+                let waiting = at.is_none().then(|| imported.unresolved().len());
                 let room = room_of(imported)?;
                 let at = at.unwrap_or_else(|| At::heads(room.heads()));
-                explain(room, Question { at, key, limit })?
+                Explanation { waiting, ..explain(room, Question { at, key, limit })? }
             }
             Self::Server(api, room) => {
                 let mut query = format!("explain?limit={limit}&{}", place(at.as_ref()));

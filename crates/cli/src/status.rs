@@ -12,9 +12,9 @@ use roomstate_server::overview::{JoinOverview, Overview, ParkedOverview, RoomOve
 use roomstate_server::sync::{Agreement, PeerAgreement, room_path};
 use serde::Serialize;
 
-use crate::REFUSED;
 use crate::api::LocalApi;
 use crate::output::{Count, Printable, Printer};
+use crate::{NOT_YET_RESOLVABLE, REFUSED};
 
 /// In how many rooms other servers are asked whether they agree.
 const ROOMS_COMPARED: usize = 8;
@@ -23,7 +23,7 @@ const FEW: usize = 5;
 
 const EXAMPLES: &str = "\
 The exit code is 1 if another server signs a different seal than this one, or if a join has
-failed after stage 1.
+failed after stage 1. Otherwise it is 3 if saved events are not yet resolvable.
 
 Examples:
   roomstate status
@@ -49,6 +49,8 @@ pub struct Args {
 struct Report {
     #[serde(flatten)]
     server: Overview,
+    /// How many saved events cannot be resolved yet, in the rooms listed and among the parked.
+    waiting: usize,
     /// By room, what other servers have just said.
     agreement: BTreeMap<String, Vec<PeerAgreement>>,
 }
@@ -70,10 +72,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
     let is_broken = agreement.values().flatten().any(|it| it.agreement == Agreement::Disagrees)
         || server.joins.iter().filter_map(|it| it.status.as_ref()).any(|it| it.error.is_some());
+    let waiting = server.rooms.iter().map(|room| room.waiting);
+    let waiting = waiting.chain(server.parked.iter().map(|parked| parked.events)).sum();
     let mut printer = Printer::new(args.json);
-    printer.print(&Report { server, agreement })?;
+    printer.print(&Report { server, waiting, agreement })?;
     printer.finish()?;
-    Ok(if is_broken { REFUSED.into() } else { ExitCode::SUCCESS })
+    Ok(match (is_broken, waiting) {
+        (true, _) => REFUSED.into(),
+        (false, 1..) => NOT_YET_RESOLVABLE.into(),
+        (false, 0) => ExitCode::SUCCESS,
+    })
 }
 
 impl Display for Report {

@@ -66,7 +66,8 @@ fn the_current_state_comes_with_its_heads() {
     let story = Story::new(V12, ROOM_ID, 0);
     let at_merge = resolve_all(&story.lines()).answer(story.merge.id());
     let run = resolve(&story.lines_without(&story.merge), &["--json", "--with-state"]);
-    let ([current], 0) = (&run.answers()[..], run.code) else { panic!("{run:?}") };
+    let ([current], 3) = (&run.answers()[..], run.code) else { panic!("{run:?}") };
+    assert_eq!((&current["status"], &current["waiting"]), (&json!("incomplete"), &json!(1)));
     let mut heads = [story.topic.id(), story.ban.id()];
     heads.sort();
     assert_eq!(current["heads"], json!(heads));
@@ -312,5 +313,26 @@ fn an_assumed_copy_counts_only_if_it_is_signed() {
         }
         assert_eq!(with(forged(&story.power.redacted())).code, 2);
         assert_eq!(with(story.power.to_json()).code, 0);
+    }
+}
+
+#[test]
+fn no_answer_about_the_present_hides_that_events_wait() {
+    let story = Story::new(RoomVersion::V11, "!room:a.example", 0);
+    let (whole, stump) = (story.lines(), story.lines_without(&story.rules));
+    let explain = ["explain", "events", "--type", "m.room.member", "--state-key", support::BOB];
+    for command in [&["resolve", "events"][..], &explain, &["diff", "events", "events"]] {
+        let run = |lines, flags: &[&str]| {
+            roomstate(&[command, &["--keys", "keys"], flags].concat(), lines, &SERVERS)
+        };
+        let (complete, incomplete) = (run(&whole, &["--json"]), run(&stump, &["--json"]));
+        assert_eq!((complete.code, &complete.answers()[0]["waiting"]), (0, &json!(0)));
+        let waiting = if command[0] == "diff" { 10 } else { 5 };
+        assert_eq!((incomplete.code, &incomplete.answers()[0]["waiting"]), (3, &json!(waiting)));
+        let text = run(&stump, &[]).stdout;
+        assert!(text.contains(&format!("leaves out {waiting} events")), "{text}");
+        for misleading in ["not in the state", "current state", "The same events"] {
+            assert!(!text.contains(misleading), "{text}");
+        }
     }
 }

@@ -47,6 +47,8 @@ impl<'a, L: Log> Scribe<'a, L> {
         Ok(Explanation {
             event_id: event.map(|event| self.name(event)),
             heads: event.is_none().then(|| question.at.events().into()),
+            waiting: None,
+            unmerged: None,
             status: finding
                 .as_ref()
                 .map(|it| if it.accepted { "accepted" } else { "rejected" }.into()),

@@ -27,6 +27,14 @@ pub struct Explanation {
     /// How many entries that state has.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub entries: Option<u64>,
+    /// If the question was about the present: how many saved events this leaves out, because they
+    /// cannot be resolved yet. Unless that is 0, the room's real state may be quite different.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub waiting: Option<usize>,
+    /// If the question was about the present, and resolving all forward extremities was too much
+    /// work: how many of them `heads` leave out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unmerged: Option<usize>,
     /// The checks that gave the verdict. The first that fails is the last.
     pub checks: Vec<Check>,
     /// The state resolution, unless the parents have only one state among them.

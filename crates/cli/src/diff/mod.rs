@@ -22,7 +22,8 @@ A side is an export, the URL of a roomstate server's local API, or matrix://NAME
 server, such as a Synapse. That one is asked over federation, in the name of a server that is in
 the room.
 
-Exit codes: 0 the same; 1 one has computed another result; 3 one only lacks events.
+Exit codes: 0 the same; 1 one has computed another result; 3 one only lacks events, or events
+are waiting and could not be compared.
 
 Examples:
   roomstate diff http://127.0.0.1:8008 http://10.0.0.2:8008 --room '!room'

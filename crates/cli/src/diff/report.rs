@@ -6,7 +6,7 @@ use console::style;
 use roomstate_event::EventId;
 use serde::Serialize;
 
-use crate::output::{Count, KeyName, Missing, Printable};
+use crate::output::{Count, KeyName, Missing, Printable, Waiting};
 use crate::source::{Answer, Holding};
 
 const LETTERS: [char; 2] = ['A', 'B'];
@@ -15,6 +15,8 @@ const LETTERS: [char; 2] = ['A', 'B'];
 pub struct Report {
     pub status: Finding,
     room_id: String,
+    /// How many events the two sides hold and cannot resolve yet. Those are not compared.
+    waiting: usize,
     sides: [Side; 2],
     split: Option<Split>,
     /// Which states `entries` is about.
@@ -30,6 +32,7 @@ pub struct Report {
 #[serde(rename_all = "snake_case")]
 pub enum Finding {
     Same,
+    /// One side lacks events that the other has, or events wait for some that neither has.
     LacksEvents,
     /// Whether or not one also lacks events.
     ComputedDifferently,
@@ -39,6 +42,8 @@ pub enum Finding {
 pub struct Side {
     name: String,
     resolved: Option<usize>,
+    waiting: Option<usize>,
+    /// The earlier name of `waiting`.
     unresolved: Option<usize>,
     pub lacks: Option<Gap>,
 }
@@ -82,20 +87,22 @@ pub struct DifferingEntry {
 impl Side {
     pub fn of(name: &str, holding: &Holding) -> Self {
         let (resolved, unresolved) = (Some(holding.resolved), Some(holding.unresolved));
-        Self { resolved, unresolved, ..Self::unknown(name) }
+        Self { resolved, waiting: unresolved, unresolved, ..Self::unknown(name) }
     }
 
     pub fn unknown(name: &str) -> Self {
-        Self { name: name.into(), resolved: None, unresolved: None, lacks: None }
+        Self { name: name.into(), resolved: None, waiting: None, unresolved: None, lacks: None }
     }
 }
 
 impl Report {
     pub fn new(room_id: &str, sides: [Side; 2]) -> Self {
-        let is_lacking = sides.iter().any(|side| side.lacks.is_some());
+        let waiting = sides.iter().filter_map(|side| side.waiting).sum();
+        let is_lacking = waiting > 0 || sides.iter().any(|side| side.lacks.is_some());
         Self {
             status: if is_lacking { Finding::LacksEvents } else { Finding::Same },
             room_id: room_id.into(),
+            waiting,
             sides,
             split: None,
             compared: None,
@@ -143,6 +150,7 @@ impl Display for Report {
             (Finding::Same, None) => {
                 "The same events, with the same verdict and state at each.".into()
             }
+            (_, None) if self.waiting > 0 => "They agree on all that both can resolve.".into(),
             (_, None) => "They agree on every event that both have.".into(),
             (_, Some(count)) => {
                 format!("The same state wherever both were asked: at {}.", Count(count, "event"))
@@ -153,7 +161,8 @@ impl Display for Report {
             (None, Some(Compared::Before(_))) => {}
             (None, _) => write!(f, "\n\n{}", style::<String>(agreement).green())?,
         }
-        self.compared.iter().try_for_each(|&compared| self.write_entries(f, compared))
+        self.compared.iter().try_for_each(|&compared| self.write_entries(f, compared))?;
+        if self.waiting > 0 { write!(f, "\n\n{}", Waiting(self.waiting)) } else { Ok(()) }
     }
 }
 
@@ -162,6 +171,7 @@ impl Report {
         let states = match compared {
             Compared::Before(id) => format!("The states before {id}"),
             Compared::After(id) => format!("The states after {id}"),
+            Compared::Current if self.waiting > 0 => "The states of what each can resolve".into(),
             Compared::Current => "The current states".into(),
         };
         match self.differing_entries {

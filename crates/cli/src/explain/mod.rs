@@ -16,7 +16,8 @@ use crate::{NOT_YET_RESOLVABLE, REFUSED};
 
 const EXAMPLES: &str = "\
 With neither --at nor --after: how the room's heads resolve to its current state. With --type,
-an earlier merge that dropped a change of that entry is found and explained too.
+an earlier merge that dropped a change of that entry is found and explained too. The exit code is
+3 if the current state leaves out events that are not yet resolvable.
 
 Examples:
   roomstate explain events.jsonl --keys keys.json --at '$…'
@@ -57,6 +58,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
             code = NOT_YET_RESOLVABLE.into();
         }
         Ok(explanation) => {
+            if explanation.waiting > Some(0) {
+                code = NOT_YET_RESOLVABLE.into();
+            }
             let loss = explanation.entry.as_ref().and_then(|entry| entry.lost);
             let earlier = loss.map(|it| source.explain(Some(At::Event(it.at)), key, args.limit));
             for explanation in

@@ -10,7 +10,7 @@ use roomstate_explain::{
 };
 use serde::Serialize;
 
-use crate::output::{Count, KeyName, Printable};
+use crate::output::{Count, KeyName, Printable, Waiting};
 
 /// The power of a version 12 room's creators.
 const CREATOR_POWER: i64 = 1 << 53;
@@ -22,6 +22,12 @@ pub struct Report(pub Explanation);
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         self.heading(f)?;
+        if let Some(waiting @ 1..) = self.0.waiting {
+            write!(f, "\n{} `roomstate resolve` and `status` name those.", Waiting(waiting))?;
+        }
+        if let Some(unmerged @ 1..) = self.0.unmerged {
+            write!(f, "\nThese are a new event's parents. They leave out {unmerged} more heads.")?;
+        }
         if self.0.contradicts_store {
             let warning = "What is stored is NOT what the resolver works out now. Compare this \
                            server with another: `roomstate diff`.";
@@ -204,6 +210,9 @@ impl Report {
         write!(f, "\n\nHere {} is ", style(KeyName(&entry.event_type, &entry.state_key)).bold())?;
         match entry.event_id {
             Some(id) => write!(f, "{id}\n  {}", self.said(&id))?,
+            None if self.0.waiting > Some(0) || self.0.unmerged > Some(0) => {
+                write!(f, "UNKNOWN: one of the events that are left out may set it")?;
+            }
             None => write!(f, "not in the state")?,
         }
         let Some(loss) = entry.lost else { return Ok(()) };

@@ -99,7 +99,7 @@ fn what_events_wait_for_is_named() {
     let (code, status) = ask(&["status", "--api", &url(&node)]);
     assert_eq!(
         (code, &status["rooms"][0]["detail"]["missing_whole"]),
-        (0, &json!([stripped.id()]))
+        (3, &json!([stripped.id()]))
     );
     assert_eq!(status["parked"][0]["missing_keys"], json!([["b.test", "ed25519:1"]]));
     let (_, text) = run(&["status", "--api", &url(&node)]);

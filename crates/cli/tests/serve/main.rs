@@ -24,4 +24,5 @@ mod strangers;
 #[allow(dead_code, reason = "other tests use the rest")]
 #[path = "../support/mod.rs"]
 mod support;
+mod verifying;
 mod waiting;

@@ -90,7 +90,9 @@ impl Target {
     fn check(&self, bytes: &[u8]) -> Result<(), Invalid> {
         match Kind::of(bytes)? {
             Kind::History | Kind::Checkpoint | Kind::Witnesses => self.check_certificate(bytes)?,
-            Kind::Fraud | Kind::WrongRoom => assert_eq!(check_fraud(bytes, &self.keys)?.server(), LIAR),
+            Kind::Fraud | Kind::WrongRoom => {
+                assert_eq!(check_fraud(bytes, &self.keys)?.server(), LIAR)
+            }
             Kind::Chunk => self.check_chunk(bytes)?,
             Kind::Statement => self.check_signed(&Signed::from_bytes(bytes)?)?,
             Kind::Testimony => self.check_signed(&Testimony::from_bytes(bytes)?.signed())?,

@@ -70,7 +70,7 @@ impl World {
         let made = prove(Kind::Witnesses, &self.room, &at, plan, source, &self.keys, &self.sender);
         made.is_ok_and(|certificate| {
             let checked = Conditional::read(&certificate, Trust::new(&at, &self.keys))
-.and_then(|it| it.check_steps_alone(&self.keys));
+                .and_then(|it| it.check_steps_alone(&self.keys));
             checked.map(|_| true).expect("the prover and the verifier disagree")
         })
     }

@@ -230,7 +230,8 @@ fn a_room_that_does_not_begin_with_a_create_event_of_its_version() {
         let mut lie = honest.clone();
         (lie.finding.room, lie.finding.at) = (RoomRef::of(&first), At::Event(first.id()));
         lie.transcript.events.insert(first.id(), first.unsigned_copy());
-        refused!(script.fixture.check(&lie), Invalid::Malformed(_));
+        refused!(script.fixture.check(&lie), Invalid::TooFewWitnesses { .. });
+        refused!(script.fixture.check_steps(&lie), Invalid::Malformed(_));
         let certificate = history(&lie.finding, &[first], &[], &script.fixture.keys);
         refused!(
             verify(&certificate, script.fixture.trust(&lie.finding.at)),

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use roomstate_certificate::history::{HistoryWriter, Noted};
 use roomstate_certificate::steps::{Anchor, Draft};
 use roomstate_certificate::{
-    At, Checkpoint, Conditional, Finding, Invalid, Kind, OriginNote, Policy, Statement, Trust, Verified, verify,
+    At, Checkpoint, Conditional, Finding, Invalid, Kind, OriginNote, Policy, Statement, Trust,
+    Verified, verify,
 };
 use roomstate_event::{EventId, Keys, Pdu, SigningKey};
 use roomstate_lab::hostile;

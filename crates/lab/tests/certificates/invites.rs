@@ -1,7 +1,7 @@
 //! Third-party invites against offers of very many keys cost nobody more than once.
 
 use roomstate_certificate::steps::{Anchor, MAX_INVITE_KEYS};
-use roomstate_certificate::{At, Invalid, Kind};
+use roomstate_certificate::{At, Kind};
 use roomstate_event::{EventId, RoomVersion, SigningKey, base64};
 use roomstate_lab::hostile::signing_key;
 use roomstate_room::{Room, RoomError};
@@ -70,5 +70,5 @@ fn the_keys_of_offers_count_in_the_budget_of_the_steps() {
     };
     prove(invites[0]).unwrap();
     let outcome = prove(*invites.last().unwrap());
-    assert!(matches!(outcome, Err(RoomError::Unprovable(Invalid::TooCostly))));
+    assert!(matches!(outcome, Err(RoomError::TooFar)));
 }

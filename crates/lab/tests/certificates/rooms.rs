@@ -71,9 +71,8 @@ fn an_honest_server_is_not_framed_with_another_create_event() {
     assert_eq!(join.sender(), ALICE);
     let other_create = script::signed(&script::create(version, 1), version);
     let mut other = Fixture::of(vec![other_create.clone(), orphan.clone()], fixture.keys.clone());
-    let mut honest = |id| {
-        fixture.room.statement(&At::Event(id)).unwrap().sign(&signing_key(WITNESSES[0]))
-    };
+    let mut honest =
+        |id| fixture.room.statement(&At::Event(id)).unwrap().sign(&signing_key(WITNESSES[0]));
     let (on_join, on_orphan) = (honest(join.id()), honest(orphan.id()));
     let (ours, theirs) = (fixture.room.room_ref(), other.room.room_ref());
     for (room, descent) in [

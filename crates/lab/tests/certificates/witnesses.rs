@@ -67,7 +67,8 @@ fn the_senders_signature_alone_never_passes() {
     assert_eq!(lie.found(&[signing_key(SENDER)]), 0);
     let mut unanchored = lie.signed_by(&[]);
     unanchored.plan.anchors.clear();
-    refused!(lie.fixture.check(&unanchored), Invalid::Unanchored(_));
+    refused!(lie.fixture.check(&unanchored), Invalid::TooFewWitnesses { found: 0, .. });
+    refused!(lie.fixture.check_steps(&unanchored), Invalid::Unanchored(_));
 }
 
 #[test]

@@ -30,6 +30,8 @@ pub(super) struct EntryName {
 pub(super) struct Entry {
     #[serde(flatten)]
     answer: Resolved,
+    r#type: String,
+    state_key: String,
     /// The ID of the entry's event, or null if the state has no such entry.
     #[schema(value_type = Option<String>)]
     entry: Option<EventId>,
@@ -85,6 +87,7 @@ pub(super) async fn one(
     Query(wishes): Query<Wishes>,
 ) -> Result<Json<Entry>, MatrixError> {
     let (room, state_key) = (server.room(&room_id)?, state_key.unwrap_or_default());
+    let name = (r#type.clone(), state_key.clone());
     let job = move |room: &mut LiveRoom| {
         let at = place.find(room)?;
         let state = room.state_at(&at)?;
@@ -94,6 +97,8 @@ pub(super) async fn one(
     let (answer, event, proof) = room.run(Priority::Live, job).await?;
     Ok(Json(Entry {
         answer: answer.certified(&server, &room, wishes).await?,
+        r#type: name.0,
+        state_key: name.1,
         entry: event.as_ref().map(Pdu::id),
         event: event.as_ref().map(raw_json).transpose()?,
         proof: padded_base64(&proof),

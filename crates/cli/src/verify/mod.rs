@@ -1,5 +1,7 @@
 //! `roomstate verify`: check a certificate, a server's answer that holds one, or a fraud proof.
 
+mod saved;
+
 use std::fmt::{self, Display};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
@@ -8,16 +10,14 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
-use base64::prelude::{BASE64_STANDARD, Engine};
 use roomstate_certificate::steps::MAX_BYTES;
 use roomstate_certificate::{
     At, Basis, Checkpoint, Invalid, Kind, Trust, Verified, Verifier, check_fraud, verify,
 };
-use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, Keys};
 use serde::Serialize;
-use serde_json::{Map, Value};
 
+use self::saved::SavedAnswer;
 use crate::entries::{EntryFiles, ProvenEntry};
 use crate::input::{MAX_THREADS, read_keys};
 use crate::output::{Found, Printable, Printer, tell};
@@ -31,11 +31,8 @@ Examples:
   roomstate verify cert --keys keys.json --at '$…'
   roomstate verify cert --keys keys.json --at '$…' --policy policy.json --save-checkpoint mine.json
   roomstate verify cert --keys keys.json --at '$…' --checkpoint mine.json
+  roomstate verify history-cert --keys keys.json --at '$…' --answer entry.json
   roomstate verify fraud-proof --keys keys.json";
-
-/// The fields of a server's answer that its certificate proves.
-const PROVEN_FIELDS: [&str; 7] =
-    ["event_id", "heads", "status", "state_hash", "entries", "seal", "basis"];
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -48,7 +45,8 @@ pub struct Args {
     keys: PathBuf,
     #[command(flatten)]
     place: Place,
-    /// Refuse an answer about any room but the one that this event began.
+    /// Refuse an answer about any room but the one that this event began. The `history` basis
+    /// needs it for an event that does not descend from the create event.
     #[arg(long, value_name = "EVENT_ID")]
     create: Option<EventId>,
     /// Your witnesses, as {"witnesses": ["server", …], "threshold": 3}.
@@ -66,6 +64,10 @@ pub struct Args {
     /// Keep the verified seals as your next checkpoint. The `history` basis gives none.
     #[arg(long, value_name = "FILE", requires = "place")]
     save_checkpoint: Option<PathBuf>,
+    /// A server's JSON answer to check against the certificate, such as a page of `entries`, or an
+    /// answer whose certificate was fetched from its `history` link.
+    #[arg(long, value_name = "FILE", requires = "place")]
+    answer: Option<PathBuf>,
     #[command(flatten)]
     entries: EntryFiles,
     /// How many threads check signatures [default: one for each core].
@@ -91,6 +93,9 @@ struct Answer {
     sender: Option<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     proven: Vec<ProvenEntry>,
+    /// The fields of a server's answer that nothing proves. They are that server's word.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unchecked: Vec<String>,
 }
 
 /// What a fraud proof shows.
@@ -107,6 +112,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return Err(error);
     }
     tell(format_args!("refused: {error:#}"));
+    if error.downcast_ref() == Some(&Invalid::RoomNotPinned) {
+        tell("give the room's create event with --create");
+    }
     Ok(REFUSED.into())
 }
 
@@ -141,10 +149,18 @@ fn check_answer(args: &Args, input: impl BufRead + Send, at: &At, keys: &Keys) -
     };
     let threads = args.threads.map_or(0, |asked| asked.min(MAX_THREADS).get());
     let threads = rayon::ThreadPoolBuilder::new().num_threads(threads).build()?;
-    let verified = threads.install(|| check_certificate(input, trust))?;
+    let (verified, around) = threads.install(|| check_certificate(input, trust))?;
 
     let mut answer = Answer::new(&verified);
-    answer.proven = args.entries.check_entries(&verified.finding)?;
+    let beside = args.answer.as_deref().map(files::read).transpose()?;
+    let beside = beside.as_deref().map(SavedAnswer::parse).transpose()?;
+    let proven = serde_json::to_value(&answer)?;
+    for saved in around.into_iter().chain(beside) {
+        let checked = saved.check(&verified.finding, &proven)?;
+        answer.proven.extend(checked.entry);
+        answer.unchecked.extend(checked.unchecked);
+    }
+    answer.proven.extend(args.entries.check_entries(&verified.finding)?);
     answer.found.state.state = args.entries.check_state(&verified.finding)?;
     if let Some(path) = &args.save_checkpoint {
         let Verified { finding, seals, .. } = verified;
@@ -154,11 +170,21 @@ fn check_answer(args: &Args, input: impl BufRead + Send, at: &At, keys: &Keys) -
     Ok(answer)
 }
 
-fn check_certificate(mut input: impl BufRead, trust: Trust) -> Result<Verified> {
+/// Returns the server's answer too, if the certificate came inside one.
+fn check_certificate(
+    mut input: impl BufRead,
+    trust: Trust,
+) -> Result<(Verified, Option<SavedAnswer>)> {
     match input.fill_buf()?.trim_ascii_start() {
-        [b'{', ..] => return Ok(check_json(&read_bounded(input)?, trust)?),
+        [b'{', ..] => {
+            let mut saved = SavedAnswer::parse(&read_bounded(input)?)?;
+            return Ok((verify(&saved.take_certificate()?, trust)?, Some(saved)));
+        }
         // Every certificate starts with `RSC`, which is `UlND` in base64.
-        [b'U', ..] => return Ok(check_base64(read_bounded(input)?.trim_ascii(), trust)?),
+        [b'U', ..] => {
+            let certificate = saved::from_base64(read_bounded(input)?.trim_ascii())?;
+            return Ok((verify(&certificate, trust)?, None));
+        }
         _ => {}
     }
     let mut verifier = Verifier::new(trust);
@@ -167,27 +193,7 @@ fn check_certificate(mut input: impl BufRead, trust: Trust) -> Result<Verified> 
         let length = piece.len();
         input.consume(length);
     }
-    Ok(verifier.finish()?)
-}
-
-/// Checks the certificate in a server's answer, and that the answer says what that proves.
-fn check_json(json: &[u8], trust: Trust) -> Result<Verified, Invalid> {
-    let claimed: Map<String, Value> =
-        serde_json::from_slice(json).map_err(|_| DecodeError("the answer is not JSON"))?;
-    let text = claimed.get("certificate").and_then(Value::as_str);
-    let text = text.ok_or(DecodeError("the answer has no certificate"))?;
-    let verified = check_base64(text.as_bytes(), trust)?;
-    let proven = serde_json::json!(Answer::new(&verified));
-    let agrees = |field| match (claimed.get(field), proven.get(field)) {
-        (None | Some(Value::Null), _) => true,
-        (claimed, proven) => claimed == proven,
-    };
-    if PROVEN_FIELDS.into_iter().all(agrees) { Ok(verified) } else { Err(Invalid::WrongAnswer) }
-}
-
-fn check_base64(text: &[u8], trust: Trust) -> Result<Verified, Invalid> {
-    let certificate = BASE64_STANDARD.decode(text);
-    verify(&certificate.map_err(|_| DecodeError("the certificate is not base64"))?, trust)
+    Ok((verifier.finish()?, None))
 }
 
 fn check_fraud_proof(input: impl Read, keys: &Keys) -> Result<Fraud> {
@@ -230,6 +236,7 @@ impl Answer {
             },
             sender: sender.clone(),
             proven: Vec::new(),
+            unchecked: Vec::new(),
         }
     }
 }
@@ -243,6 +250,10 @@ impl Display for Answer {
             write!(f, ": {}", Printable(&self.witnesses.join(", ")))?;
         }
         write!(f, "\n  it assumes that {}", self.assumes)?;
+        if !self.unchecked.is_empty() {
+            let fields = self.unchecked.join(", ");
+            write!(f, "\n  NOT checked, and only the server's word: {}", Printable(&fields))?;
+        }
         self.sender.iter().try_for_each(|sender| write!(f, "\n  sent by {}", Printable(sender)))
     }
 }
