@@ -15,8 +15,8 @@ use super::partial::Partial;
 use super::transcript::{Recorder, Source, Transcript};
 use crate::statement::Purpose;
 use crate::{
-    At, Basis, Checkpoint, Claim, Finding, Invalid, Kind, MAX_HEADS, Policy, RoomRef, Signature, Statement,
-    StatementSignature, Trust, Verified, authorship,
+    At, Basis, Checkpoint, Claim, Finding, Invalid, Kind, MAX_HEADS, Policy, RoomRef, Signature,
+    Statement, StatementSignature, Trust, Verified, authorship,
 };
 
 /// The way from some anchors to an answer.
