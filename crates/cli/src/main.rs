@@ -1,6 +1,7 @@
 //! The `roomstate` command: one module for each subcommand, and [`input`], [`files`], [`place`],
 //! [`source`], [`api`], [`entries`], [`progress`] and [`output`] for what they share.
 
+mod accept_loss;
 mod allocator;
 mod api;
 mod assume;
@@ -62,6 +63,8 @@ enum Command {
     Import(import::Args),
     /// Have a running server assume a state after a gap, or a redacted copy.
     Assume(assume::Args),
+    /// Let a running server go on without what its disk has lost.
+    AcceptLoss(accept_loss::Args),
     /// Print the completions for a shell.
     Completions(completions::Args),
 }
@@ -96,6 +99,7 @@ fn main() -> ExitCode {
         Command::Join(args) => join::run(args),
         Command::Assume(args) => assume::run(args),
         Command::Import(args) => import::run(args),
+        Command::AcceptLoss(args) => accept_loss::run(args),
         Command::Completions(args) => completions::run(args),
     };
     outcome.unwrap_or_else(|error| {

@@ -98,6 +98,10 @@ impl Display for Report {
         let awaited = &self.server.awaited_peers;
         list(f, "its disk has lost events, so it waits to hear from", awaited, awaited.len())?;
 
+        if !self.server.losses.is_empty() {
+            let title = "Known losses, listed until `roomstate accept-loss`";
+            section(f, title, &self.server.losses, crate::accept_loss::describe)?;
+        }
         section(f, "Rooms", rooms, |f, room| self.room(f, room))?;
         if self.server.more_rooms > 0 {
             write!(f, "\n  ... and {}: see --room", Count(self.server.more_rooms, "more room"))?;

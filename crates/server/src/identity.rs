@@ -1,14 +1,19 @@
 //! The server's signing key.
 
-use std::fs::{self, OpenOptions};
+use std::fs;
 use std::io::{ErrorKind, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use roomstate_event::SigningKey;
-use roomstate_store::sync_folder_of;
+use roomstate_store::{Cause, Folder, Losses, private_file, remove_if_there, sync_folder_of};
+
+use crate::Records;
+
+/// The public half of the key that the server last ran with, in one row.
+const TABLE: &str = "signing key";
 
 /// Reads a server's signing key, or makes one if the file is not there.
 pub fn load_or_create_key(server: &str, path: &Path) -> Result<SigningKey> {
@@ -18,6 +23,69 @@ pub fn load_or_create_key(server: &str, path: &Path) -> Result<SigningKey> {
         Err(error) => Err(error.into()),
     }
     .with_context(|| format!("cannot use the signing key {}", path.display()))
+}
+
+/// The key that a server starts with.
+///
+/// A key file has no checksum, so it is compared with the key of the last run. The data folder's
+/// own key is replaced if it is missing or damaged, which is a known loss. A file that the operator
+/// keeps elsewhere is never touched: if it is damaged, the server does not start.
+pub(crate) fn open_server_key(
+    server: &str,
+    path: &Path,
+    folder: &Folder,
+    records: &Records,
+    losses: &Losses,
+) -> Result<SigningKey> {
+    let last = records.transact(|records| records.get(TABLE, b""))?;
+    let last = last.and_then(|json| serde_json::from_slice::<PublicHalf>(&json).ok());
+    if path == folder.signing_key()
+        && let Some(fault) = last.as_ref().and_then(|last| last.fault_of(server, path))
+    {
+        let detail = format!("signing.key was {fault}, so the server has made a new key");
+        losses.record(None, Cause::SigningKey, detail)?;
+        if path.exists() {
+            folder.keep_damaged(path)?;
+            remove_if_there(path)?;
+        }
+    }
+    let key = load_or_create_key(server, path)?;
+    let public = PublicHalf::of(&key);
+    if last.as_ref() != Some(&public) {
+        ensure!(
+            last.is_none_or(|last| last.key_id != public.key_id),
+            "the signing key {} is damaged, or is a new key under the ID of the last one, {}",
+            path.display(),
+            public.key_id,
+        );
+        records.transact(|records| records.put(TABLE, b"", &serde_json::to_vec(&public)?))?;
+    }
+    Ok(key)
+}
+
+#[derive(PartialEq, serde::Serialize, serde::Deserialize)]
+struct PublicHalf {
+    key_id: String,
+    key: String,
+}
+
+impl PublicHalf {
+    fn of(key: &SigningKey) -> Self {
+        Self { key_id: key.key_id().into(), key: key.verifying_key().to_string() }
+    }
+
+    /// What is wrong with the file that last held this key. It may hold a new key by now, which
+    /// differs both in its ID and in its value. Damage changes only one of them.
+    fn fault_of(&self, server: &str, path: &Path) -> Option<&'static str> {
+        let text = match fs::read_to_string(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Some("missing"),
+            Err(error) => return (error.kind() == ErrorKind::InvalidData).then_some("damaged"),
+            Ok(text) => text,
+        };
+        let now = SigningKey::from_file_text(server, &text).map(|key| Self::of(&key));
+        let is_sound = now.is_ok_and(|it| (it.key_id == self.key_id) == (it.key == self.key));
+        (!is_sound).then_some("damaged")
+    }
 }
 
 /// Whether the key in this file was made within the last day.
@@ -37,10 +105,7 @@ fn create(server: &str, path: &Path) -> Result<SigningKey> {
     let key = SigningKey::from_seed(server, &key_id, rand::random());
 
     let unfinished = path.with_extension("unfinished");
-    let mut options = OpenOptions::new();
-    #[cfg(unix)]
-    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-    let mut file = options.write(true).create(true).truncate(true).open(&unfinished)?;
+    let mut file = private_file().write(true).create(true).truncate(true).open(&unfinished)?;
     file.write_all(key.to_file_text().as_bytes())?;
     file.sync_all()?;
     fs::rename(&unfinished, path)?;

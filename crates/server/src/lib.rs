@@ -14,8 +14,6 @@ mod author;
 mod blocking;
 mod copies;
 mod errors;
-mod folder;
-mod format;
 mod http;
 mod identity;
 mod intake;

@@ -20,6 +20,7 @@ pub(crate) struct Metrics {
     pub copy_failures: Counter,
     pub postponed_events: Counter,
     pub damaged_files: Counter,
+    pub known_losses: Gauge,
     pub rooms: Gauge,
     pub resolved_events: Gauge,
     pub waiting_events: Gauge,
@@ -59,6 +60,12 @@ impl Metrics {
                 Counter::default(),
             ),
             damaged_files: add(it, "damaged_files", "Damaged files set aside", Counter::default()),
+            known_losses: add(
+                it,
+                "known_losses",
+                "Losses that the operator has not accepted",
+                Gauge::default(),
+            ),
             rooms: add(it, "rooms", "Rooms held", Gauge::default()),
             resolved_events: add(it, "resolved_events", "Events with a state", Gauge::default()),
             waiting_events: add(

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use roomstate_event::{EventId, RoomVersion};
 use roomstate_federation::KeyName;
+use roomstate_store::{Cause, Loss};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use utoipa::ToSchema;
@@ -33,6 +34,9 @@ pub struct Overview {
     pub key_id: String,
     /// Whether every room is loaded and caught up.
     pub ready: bool,
+    /// What its disk is known to have lost, until the operator accepts it.
+    #[serde(default)]
+    pub losses: Vec<KnownLoss>,
     /// If its disk has lost events: the peers that it has yet to hear from.
     pub awaited_peers: Vec<String>,
     /// Up to 100 rooms: first those that are behind or have waiting events, then the largest.
@@ -47,6 +51,28 @@ pub struct Overview {
     pub joins: Vec<JoinOverview>,
     /// The servers that are proven to have lied, the latest first.
     pub fraud: Vec<Convicted>,
+}
+
+/// Something that the data folder has lost, or may have.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct KnownLoss {
+    /// The room whose file it concerns. Null if anything on the server may be affected.
+    pub room_id: Option<String>,
+    /// `damaged`, `commits_missing`, `old_disk`, `restored` or `signing_key`.
+    #[schema(value_type = String)]
+    pub cause: Cause,
+    /// What was found, as a sentence.
+    pub detail: String,
+    /// When it was found, in milliseconds since 1970.
+    pub noticed_ms: u64,
+    /// Whether the server has since caught up with the servers that may hold what was lost.
+    pub recovered: bool,
+}
+
+impl From<Loss> for KnownLoss {
+    fn from(Loss { room_id, cause, detail, noticed_ms, recovered, .. }: Loss) -> Self {
+        Self { room_id: room_id.map(|it| it.to_string()), cause, detail, noticed_ms, recovered }
+    }
 }
 
 /// One room.
@@ -165,6 +191,7 @@ impl Server {
             rule_set: roomstate_room::RULE_SET,
             key_id: self.signing_key().key_id().into(),
             ready: self.is_ready(),
+            losses: self.losses().all().into_iter().map(KnownLoss::from).collect(),
             awaited_peers: self.awaited_peers(),
             rooms: join_all(listed).await,
             more_rooms: rooms.len().saturating_sub(MOST_LISTED),

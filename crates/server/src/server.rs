@@ -10,16 +10,16 @@ use roomstate_event::{Pdu, SigningKey};
 use roomstate_federation::{
     Carrier, Client, ClientSettings, Identity, Keyring, Listener, MatrixError,
 };
+use roomstate_store::{Folder, Losses, Store};
 use tokio::sync::{Semaphore, SetOnce};
 
 use crate::audience::Audiences;
-use crate::folder::Folder;
 use crate::intake::{Allowance, Intake, Parked};
 use crate::metrics::Metrics;
 use crate::rooms::{Context, Rooms};
 use crate::{Peers, Priority, Records, RoomHandle, Settings, Standing, Stop};
 use crate::{
-    api, copies, errors, format, http, identity, join, keys, matrix, notes, proving, sync, witness,
+    api, copies, errors, http, identity, join, keys, matrix, notes, proving, sync, witness,
 };
 
 /// A running server. Every task and handler shares it.
@@ -64,6 +64,12 @@ pub struct Routers {
 impl FromRef<AppState> for Arc<Server> {
     fn from_ref(state: &AppState) -> Self {
         state.0.clone()
+    }
+}
+
+impl FromRef<AppState> for Losses {
+    fn from_ref(state: &AppState) -> Self {
+        state.0.losses().clone()
     }
 }
 
@@ -250,7 +256,8 @@ impl Server {
             summary if summary.standing == Standing::Current => summary.loaded,
             summary => summary.standing == Standing::Joining,
         };
-        self.has_surveyed() && !self.stop().is_requested() && self.rooms().iter().all(is_ready)
+        // The rooms come first, because loading one can bring a loss to light.
+        self.rooms().iter().all(is_ready) && self.has_surveyed() && !self.stop().is_requested()
     }
 
     /// The server's name.
@@ -298,6 +305,11 @@ impl Server {
         &self.context.stop
     }
 
+    /// What the data folder is known to have lost.
+    pub fn losses(&self) -> &Losses {
+        &self.context.losses
+    }
+
     pub(crate) fn folder(&self) -> &Folder {
         &self.context.folder
     }
@@ -308,19 +320,32 @@ impl Server {
 }
 
 fn open_context(settings: Settings, carrier: Option<Carrier>) -> Result<(Arc<Context>, Client)> {
-    let (folder, metrics, stop) =
-        (Folder::create(&settings.data)?, Metrics::new(), Stop::default());
-    let records = Records::open(&folder, &metrics, stop.clone())?;
-    format::check(&records.transact(format::stamp)?)?;
+    let (metrics, stop) = (Metrics::new(), Stop::default());
+    let stopper = stop.clone();
+    let on_failure = move |error: &_| stopper.fail(format!("server.db: {error}"));
+    let Store { folder, records, losses, room_files } =
+        Store::open(&settings.data, Some(&settings.name), on_failure)?;
+    let records = Records(records);
     let peers = Peers::load(&settings, records.clone())?;
     let allowance = Allowance::new(&settings.limits);
     let key_file = settings.signing_key.clone().unwrap_or_else(|| folder.signing_key());
-    let key = identity::load_or_create_key(&settings.name, &key_file)?;
+    let key = identity::open_server_key(&settings.name, &key_file, &folder, &records, &losses)?;
     let client = Client::new(key, &ClientSettings { carrier, ..client_settings(&settings) })?;
     let keyring = keys::open_keyring(&settings, &folder, &records, client.clone())?;
     keyring.borrow_from(keys::lenders(&settings, identity::is_new(&key_file))?);
     let keys = keys::KeyStore::new(keyring);
-    let context = Context { settings, folder, records, keys, peers, allowance, metrics, stop };
+    let context = Context {
+        settings,
+        folder,
+        records,
+        losses,
+        room_files,
+        keys,
+        peers,
+        allowance,
+        metrics,
+        stop,
+    };
     Ok((Arc::new(context), client))
 }
 

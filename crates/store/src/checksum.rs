@@ -30,8 +30,8 @@ pub(crate) fn place_of_record(at: u64) -> u32 {
     (at ^ (at >> 32)) as u32
 }
 
-pub(crate) fn place_of_blob(shelf: &str, name: &[u8]) -> u32 {
-    crc32fast::hash(&[shelf.as_bytes(), b"\0", name].concat())
+pub(crate) fn place_of_row(table: &str, key: &[u8]) -> u32 {
+    crc32fast::hash(&[table.as_bytes(), b"\0", key].concat())
 }
 
 fn checksum(place: u32, value: &[u8]) -> [u8; 4] {

@@ -1,6 +1,5 @@
-//! One SQLite file: a log of numbered records, and blobs by shelf and name.
+//! One SQLite file: a log of numbered records, and tables of keys and values.
 
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
@@ -9,8 +8,11 @@ use std::sync::Arc;
 use roomstate_room::Log;
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row};
 
-use crate::checksum::{self, damage, place_of_blob, place_of_record};
+use crate::checksum::{self, damage, place_of_record, place_of_row};
+use crate::commit_count::CommitCount;
+use crate::files::{close_to_others, private_file, sync_folder_of};
 use crate::frozen::{Freezer, Frozen};
+use crate::tally::Tally;
 
 /// The exclusive lock keeps a second process out, and spares the shared-memory file. The heap limit
 /// is on all open files together, whose caches would otherwise add up to 2 MiB a room.
@@ -25,6 +27,7 @@ const SETUP: &str = "
     PRAGMA soft_heap_limit = 16777216;
     PRAGMA cell_size_check = ON;";
 
+/// All tables share `blobs`, whose columns are the table, the key and the value.
 const SCHEMA: &str = "
     BEGIN;
     CREATE TABLE log (at INTEGER PRIMARY KEY, record BLOB NOT NULL);
@@ -33,12 +36,13 @@ const SCHEMA: &str = "
     PRAGMA user_version = 1;
     COMMIT;";
 
+const PUT: &str = "INSERT OR REPLACE INTO blobs VALUES (?, ?, ?)";
 const CHECKPOINT: &str = "PRAGMA wal_checkpoint(TRUNCATE)";
 const RESUME_CHECKPOINTS: &str = "PRAGMA wal_autocheckpoint = 1000";
 
-const TALLY_SHELF: &str = "tally";
+const TALLY_TABLE: &str = "tally";
 
-/// A durable [`Log`], with named blobs beside it.
+/// A durable [`Log`], with tables of keys and values beside it.
 ///
 /// Writes are visible at once, and become durable together at the next [`commit`](Self::commit).
 /// Bytes that changed on disk give an error for which [`is_damage`](crate::is_damage) holds.
@@ -48,28 +52,31 @@ pub struct Database {
     /// After the connection, so that it is closed later.
     freezer: Freezer,
     tally: Tally,
-    committed_tally: Tally,
+    /// Where each commit is also counted, for a database of the data folder.
+    count: Option<CommitCount>,
     dirty: bool,
     /// The first error. SQLite may have rolled back by then, so nothing is committed after it.
     failure: Option<io::Error>,
 }
 
-/// Checksums cannot notice a record that is gone, but a count can.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-struct Tally {
-    appended: u64,
-    remaining: u64,
-}
-
 impl Database {
     /// Opens the file, or makes it. Fails while another `Database` has it open.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE
-            | OpenFlags::SQLITE_OPEN_CREATE
-            | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+        // SQLite would make a file that everybody can read. Its log gets the file's rights.
+        match private_file().write(true).create_new(true).open(path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => close_to_others(path),
+            other => drop(other?),
+        }
+        let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let connection = Connection::open_with_flags(path, flags).map_err(to_io)?;
         connection.busy_timeout(std::time::Duration::ZERO).map_err(to_io)?;
-        connection.execute_batch(SETUP).map_err(to_io)?;
+        let is_read_only = || connection.is_readonly(rusqlite::MAIN_DB).map_err(to_io);
+        let is_writable_file = !is_read_only()?;
+        let setup = connection.execute_batch(SETUP).map_err(to_io);
+        if is_writable_file && is_read_only()? {
+            return Err(damage("the file's header forbids writing"));
+        }
+        setup?;
         let version = connection.pragma_query_value(None, "user_version", |row| row.get(0));
         match version.map_err(to_io)? {
             0 => {
@@ -81,21 +88,40 @@ impl Database {
         }
         // A killed process can leave a commit written but never synced. It is about to be served.
         connection.execute_batch(CHECKPOINT).map_err(to_io)?;
-        let tally = Tally::default();
-        let freezer = Freezer::new(path);
-        let mut database = Self {
-            connection,
-            freezer,
-            tally,
-            committed_tally: tally,
-            dirty: false,
-            failure: None,
-        };
-        if let Some(bytes) = database.get(TALLY_SHELF, b"")? {
+        let (freezer, tally) = (Freezer::new(path), Tally::default());
+        let mut database =
+            Self { connection, freezer, tally, count: None, dirty: false, failure: None };
+        if let Some(bytes) = database.get(TALLY_TABLE, b"")? {
             database.tally = Tally::from_bytes(&bytes)?;
-            database.committed_tally = database.tally;
+        }
+        // Store format 1 kept no sum.
+        if database.tally.commits == 0 {
+            database.tally.row_sum = database.sum_rows().unwrap_or_default();
         }
         Ok(database)
+    }
+
+    /// Opens the file and reads every row, to find damage now and not when a row is needed.
+    pub fn open_checked(path: &Path) -> io::Result<Self> {
+        let mut database = Self::open(path)?;
+        if database.sum_rows()? != database.tally.row_sum {
+            return Err(damage("rows are missing"));
+        }
+        Ok(database)
+    }
+
+    /// Commits, and from now on also records the number of commits in `count`, starting at once:
+    /// a crash may have left a commit uncounted, and it is about to be served.
+    pub(crate) fn count_commits_in(&mut self, mut count: CommitCount) -> io::Result<()> {
+        self.commit()?;
+        count.write(self.tally.commits)?;
+        self.count = Some(count);
+        Ok(())
+    }
+
+    /// How many commits have changed something.
+    pub(crate) fn commits(&self) -> u64 {
+        self.tally.commits
     }
 
     /// Opens a file that is worthless unless it is [closed](Self::close) and then synced. With no
@@ -107,23 +133,24 @@ impl Database {
         Ok(database)
     }
 
-    /// Makes every write so far durable, with one fsync. Free if there were none.
+    /// Makes every write so far durable. Free if there were none.
     pub fn commit(&mut self) -> io::Result<()> {
         if let Some(failure) = &self.failure {
             return Err(copy_of(failure));
         }
-        if self.tally != self.committed_tally {
-            self.put(TALLY_SHELF, b"", &self.tally.to_bytes())?;
-            self.committed_tally = self.tally;
+        if !self.dirty {
+            return Ok(());
         }
-        if self.dirty {
-            if self.freezer.thaw() {
-                self.connection.execute_batch(RESUME_CHECKPOINTS).map_err(to_io)?;
-            }
-            self.execute("COMMIT", [])?;
-            self.dirty = false;
+        self.tally.commits += 1;
+        let tally = checksum::wrap(place_of_row(TALLY_TABLE, b""), &self.tally.to_bytes());
+        self.write(PUT, (TALLY_TABLE, b"", tally))?;
+        if self.freezer.thaw() {
+            self.connection.execute_batch(RESUME_CHECKPOINTS).map_err(to_io)?;
         }
-        Ok(())
+        self.execute("COMMIT", [])?;
+        self.dirty = false;
+        let counted = self.count.as_mut().map_or(Ok(()), |count| count.write(self.tally.commits));
+        counted.map_err(|error| self.fail(error))
     }
 
     /// Commits, and leaves everything in the one file, which can then be copied or renamed.
@@ -154,11 +181,6 @@ impl Database {
         self.freezer.read(frozen, bytes)
     }
 
-    /// Reads every blob, to find damage now and not when one is needed.
-    pub fn check_blobs(&mut self) -> io::Result<()> {
-        self.each_stored_blob(|_, _, value| value.map(drop))
-    }
-
     /// Whether [`commit`](Self::commit) has something to do: writes to sync, or a failure to report.
     pub fn needs_commit(&self) -> bool {
         self.dirty || self.failure.is_some()
@@ -174,62 +196,87 @@ impl Database {
         self.tally.remaining
     }
 
-    /// Stores a blob, in place of any that had its name.
-    pub fn put(&mut self, shelf: &str, name: &[u8], value: &[u8]) -> io::Result<()> {
-        let stored = checksum::wrap(place_of_blob(shelf, name), value);
-        self.write("INSERT OR REPLACE INTO blobs VALUES (?, ?, ?)", (shelf, name, stored)).map(drop)
+    /// Stores a row, in place of any that had its key.
+    pub fn put(&mut self, table: &str, key: &[u8], value: &[u8]) -> io::Result<()> {
+        let old = self.stored(table, key)?.unwrap_or_default();
+        let new = checksum::wrap(place_of_row(table, key), value);
+        self.tally.replace_row(&old, &new);
+        self.write(PUT, (table, key, new)).map(drop)
     }
 
-    /// Reads a blob.
-    pub fn get(&mut self, shelf: &str, name: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        let mut found = None;
-        self.query("SELECT value FROM blobs WHERE shelf = ? AND name = ?", (shelf, name), |row| {
-            found = Some(checksum::unwrap(place_of_blob(shelf, name), blob(row, 0)?)?.to_vec());
-            Ok(())
-        })?;
-        Ok(found)
+    /// Reads a row's value.
+    pub fn get(&mut self, table: &str, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        let Some(stored) = self.stored(table, key)? else { return Ok(None) };
+        let value = checksum::unwrap(place_of_row(table, key), &stored);
+        Ok(Some(value.map_err(|error| self.fail(error))?.to_vec()))
     }
 
-    /// Removes a blob, if it is there.
-    pub fn delete(&mut self, shelf: &str, name: &[u8]) -> io::Result<()> {
-        self.write("DELETE FROM blobs WHERE shelf = ? AND name = ?", (shelf, name)).map(drop)
+    /// Removes a row, if it is there.
+    pub fn delete(&mut self, table: &str, key: &[u8]) -> io::Result<()> {
+        let Some(old) = self.stored(table, key)? else { return Ok(()) };
+        self.tally.replace_row(&old, &[]);
+        self.write("DELETE FROM blobs WHERE shelf = ? AND name = ?", (table, key)).map(drop)
     }
 
-    /// Visits the name and value of every blob on a shelf, in the order of their names.
-    pub fn each(&mut self, shelf: &str, mut visit: impl FnMut(&[u8], &[u8])) -> io::Result<()> {
-        self.query("SELECT name, value FROM blobs WHERE shelf = ? ORDER BY name", [shelf], |row| {
-            let name = blob(row, 0)?;
-            visit(name, checksum::unwrap(place_of_blob(shelf, name), blob(row, 1)?)?);
+    /// Visits the key and value of every row of a table, in the order of their keys.
+    pub fn each(&mut self, table: &str, mut visit: impl FnMut(&[u8], &[u8])) -> io::Result<()> {
+        self.query("SELECT name, value FROM blobs WHERE shelf = ? ORDER BY name", [table], |row| {
+            let key = blob(row, 0)?;
+            visit(key, checksum::unwrap(place_of_row(table, key), blob(row, 1)?)?);
             Ok(())
         })
     }
 
     /// Copies what can still be trusted into an empty database, and commits it: the log as far as
-    /// its first damaged record, and the intact blobs.
+    /// its first damaged record, and the intact rows.
     pub fn salvage(&mut self, into: &mut Database) -> io::Result<()> {
         // The scans are expected to end in damage. A failure to write surfaces in the commit.
         let _ = self.scan(&mut |at, record| into.insert(at, record));
-        let _ = self.each_stored_blob(|shelf, name, value| match value {
-            Ok(value) if shelf != TALLY_SHELF => into.put(shelf, name, value),
-            _ => Ok(()),
+        let _ = self.each_stored_row(|table, key, stored| {
+            let value = checksum::unwrap(place_of_row(table, key), stored);
+            value.map_or(Ok(()), |value| into.put(table, key, value))
         });
         into.commit()
     }
 
-    fn each_stored_blob(
+    /// A row's value with its checksum, unchecked.
+    fn stored(&mut self, table: &str, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        let mut found = None;
+        self.query("SELECT value FROM blobs WHERE shelf = ? AND name = ?", (table, key), |row| {
+            found = Some(blob(row, 0)?.to_vec());
+            Ok(())
+        })?;
+        Ok(found)
+    }
+
+    /// Checks every row, and adds up the checksums.
+    fn sum_rows(&mut self) -> io::Result<u64> {
+        let mut tally = Tally::default();
+        self.each_stored_row(|table, key, stored| {
+            tally.replace_row(&[], stored);
+            checksum::unwrap(place_of_row(table, key), stored).map(drop)
+        })?;
+        Ok(tally.row_sum)
+    }
+
+    /// Visits every row but the tally, unchecked.
+    fn each_stored_row(
         &mut self,
-        mut visit: impl FnMut(&str, &[u8], io::Result<&[u8]>) -> io::Result<()>,
+        mut visit: impl FnMut(&str, &[u8], &[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
         self.query("SELECT shelf, name, value FROM blobs", [], |row| {
-            let (shelf, name) = (String::from_utf8_lossy(blob(row, 0)?), blob(row, 1)?);
-            visit(&shelf, name, checksum::unwrap(place_of_blob(&shelf, name), blob(row, 2)?))
+            // A flipped bit can change a column's type alone, which hides the row from look-ups.
+            let table = row.get_ref(0).map_err(damage)?.as_str().map_err(damage)?;
+            let (key, stored) = (blob(row, 1)?, blob(row, 2)?);
+            if table == TALLY_TABLE && key.is_empty() { Ok(()) } else { visit(table, key, stored) }
         })
     }
 
     fn insert(&mut self, at: u64, record: &[u8]) -> io::Result<()> {
         let stored = checksum::wrap(place_of_record(at), record);
         self.write("INSERT INTO log VALUES (?, ?)", (at as i64, stored))?;
-        self.tally = Tally { appended: at + 1, remaining: self.tally.remaining + 1 };
+        self.tally.appended = at + 1;
+        self.tally.remaining += 1;
         Ok(())
     }
 
@@ -313,22 +360,8 @@ impl Log for Database {
     }
 }
 
-impl Tally {
-    fn to_bytes(self) -> Vec<u8> {
-        [self.appended.to_le_bytes(), self.remaining.to_le_bytes()].concat()
-    }
-
-    fn from_bytes(bytes: &[u8]) -> io::Result<Self> {
-        let ([appended, remaining], []) = bytes.as_chunks() else {
-            return Err(damage("the tally has the wrong length"));
-        };
-        let (appended, remaining) = (u64::from_le_bytes(*appended), u64::from_le_bytes(*remaining));
-        Ok(Self { appended, remaining })
-    }
-}
-
 fn blob<'row>(row: &'row Row, column: usize) -> io::Result<&'row [u8]> {
-    row.get_ref(column).map_err(damage)?.as_bytes().map_err(damage)
+    row.get_ref(column).map_err(damage)?.as_blob().map_err(damage)
 }
 
 /// Our statements are fixed and valid, so an error that is not the machine's is the file's.
@@ -351,10 +384,4 @@ fn to_io(error: rusqlite::Error) -> io::Error {
 
 fn copy_of(error: &io::Error) -> io::Error {
     io::Error::new(error.kind(), error.to_string())
-}
-
-/// Makes the creation or renaming of a file durable.
-pub fn sync_folder_of(path: &Path) -> io::Result<()> {
-    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
-    File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
 }

@@ -1,16 +1,36 @@
-//! Durability.
+//! Durability, and the data folder. This crate knows no network.
 //!
-//! A [`Database`] is one file that holds a room's [`Log`](roomstate_room::Log) and named blobs,
-//! every one checksummed. A [`FileLog`] is a log that lasts only as long as the process, for the
-//! command line. [`import`] reads a file of events into a room.
+//! A [`Store`] is a server's open data folder. Each of its [`Database`]s is one file that holds a
+//! room's [`Log`](roomstate_room::Log) and tables of rows, all checksummed. Damage to any of its
+//! files is either harmless or ends up among the [`Losses`].
+//!
+//! A [`FileLog`] is a log that lasts only as long as the process, for the command line. [`import`]
+//! reads a file of events into a room.
 
 mod checksum;
+mod commit_count;
 mod database;
+mod error;
 mod file_log;
+mod files;
+mod folder;
+mod format;
 mod frozen;
 pub mod import;
+mod losses;
+mod records;
+mod room_files;
+mod store;
+mod tally;
 
 pub use checksum::is_damage;
-pub use database::{Database, sync_folder_of};
+pub use database::Database;
+pub use error::StoreError;
 pub use file_log::FileLog;
+pub use files::{private_file, remove_if_there, sync_folder_of};
+pub use folder::Folder;
 pub use frozen::Frozen;
+pub use losses::{Cause, Loss, Losses};
+pub use records::Records;
+pub use room_files::RoomFiles;
+pub use store::Store;

@@ -95,7 +95,9 @@ fn a_peer_that_never_returns_is_given_up_but_not_forgotten() {
     nodes[0].wait_until_ready();
     eventually(|| metric(&nodes[0], "awaited_peers") == 1);
     nodes[1].start();
-    eventually(|| !nodes[0].path("data/rebuilding").exists());
+    let losses = || nodes[0].get("/_roomstate/v1/status").json["losses"].clone();
+    eventually(|| losses().as_array().unwrap().iter().all(|loss| loss["recovered"] == true));
+    assert_ne!(losses(), json!([]));
     assert_eq!(metric(&nodes[0], "awaited_peers"), 0);
 }
 

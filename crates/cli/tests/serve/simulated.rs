@@ -92,6 +92,7 @@ fn a_join_goes_on_by_itself_once_its_disk_takes_writes_again() {
     let cast = Cast::new(room_of(20), 0, &[None]);
     let node = cast.newcomer(&[], 0);
     cast.join(&node, &[&cast.rogues[0].name], "verified");
+    fs::remove_dir(node.path("data/joins")).unwrap();
     fs::write(node.path("data/joins"), "in the way").unwrap();
     let_it_go_on(&cast, &node);
     eventually(|| fs::read_to_string(node.path("log")).unwrap().contains("File exists"));

@@ -63,7 +63,7 @@ pub(super) async fn backup(
         let json = server.keys_snapshot().to_json().into_bytes();
         let length = json.len() as u64;
         // Whoever restores this has lost what came later, even if no peer in reach can say so.
-        let loss = head(server.folder().within(&server.folder().loss_file()), 0)?;
+        let loss = head(server.folder().within(&server.folder().restored_marker()), 0)?;
         let head = head(server.folder().within(&server.folder().restored_keys()), length)?;
         let end = vec![0; 2 * BLOCK_BYTES as usize];
         Ok([loss, head, json, padding(length), end].concat())

@@ -12,6 +12,7 @@ mod guard;
 mod inspector;
 mod joins;
 mod lines;
+mod losses;
 mod members;
 mod overview;
 mod place;
@@ -87,6 +88,7 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(browse::graph))
         .routes(routes!(browse::search))
         .routes(routes!(backup::backup))
+        .routes(routes!(losses::accept_losses))
         .routes(routes!(explain::explain))
         .routes(routes!(compare::seal_page, compare::seals))
         .routes(routes!(compare::state_ids))

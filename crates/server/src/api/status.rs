@@ -6,9 +6,11 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use roomstate_federation::MatrixError;
+use roomstate_store::Cause;
 use serde_json::json;
 
 use super::Error;
+use crate::overview::KnownLoss;
 use crate::{RoomHandle, Server, errors};
 
 /// Whether the process is alive
@@ -21,18 +23,29 @@ pub(super) async fn health() -> &'static str {
 ///
 /// If not, `awaited_peers` are those that may hold what this server's disk has lost, and
 /// `missing_keys` are the signing keys that hold up a room, as pairs of server and key ID.
+/// `losses` are the known losses. Until they are accepted, a 200 names them too, each on a line.
 #[utoipa::path(get, path = "/ready", responses((status = 200, body = String), (status = 503, body = Error)))]
-pub(super) async fn ready(State(server): State<Arc<Server>>) -> Result<&'static str, MatrixError> {
-    if server.is_ready() {
-        return Ok("OK");
+pub(super) async fn ready(State(server): State<Arc<Server>>) -> Result<String, MatrixError> {
+    let (is_ready, losses) = (server.is_ready(), server.losses().all());
+    if is_ready {
+        return Ok(losses
+            .iter()
+            .fold("OK".into(), |text, it| text + "\nknown loss: " + &it.detail));
     }
     let (peers, keys) = (server.awaited_peers(), server.missing_keys(None));
     let reason = match (peers.is_empty(), keys.is_empty()) {
         (_, false) => "signing keys cannot be found: pin them with `keys`, or name a notary",
         (false, _) => "this disk has lost something, and some peers have yet to hand it back",
+        _ if losses.iter().any(|loss| !loss.recovered) => {
+            "this disk has lost something: see `roomstate status`, and `roomstate accept-loss`"
+        }
         _ => "loading, or catching up with peers",
     };
-    Err(errors::unavailable(reason).with("awaited_peers", peers).with("missing_keys", json!(keys)))
+    let losses = json!(Vec::from_iter(losses.into_iter().map(KnownLoss::from)));
+    Err(errors::unavailable(reason)
+        .with("losses", losses)
+        .with("awaited_peers", peers)
+        .with("missing_keys", json!(keys)))
 }
 
 /// Prometheus metrics
@@ -48,6 +61,10 @@ pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoRespo
     metrics.convicted_servers.set(server.witnessing.convictions.all().len() as i64);
     metrics.awaited_peers.set(server.awaited_peers().len() as i64);
     metrics.missing_keys.set(server.missing_keys(None).len() as i64);
+    let losses = server.losses().all();
+    metrics.known_losses.set(losses.len() as i64);
+    let damaged = losses.iter().filter(|loss| loss.cause == Cause::Damaged).count() as u64;
+    metrics.damaged_files.inner().fetch_max(damaged, std::sync::atomic::Ordering::Relaxed);
     metrics.ready.set(server.is_ready().into());
     let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     ([(header::CONTENT_TYPE, kind)], metrics.encode())

@@ -40,7 +40,7 @@ pub(crate) use self::state_file::StateFile;
 pub use self::status::{JoinRequest, JoinStatus, Stage};
 pub(crate) use self::trail::Trail;
 use crate::overview::JoinOverview;
-use crate::{Records, Server, errors, folder};
+use crate::{Records, Server, errors};
 
 /// Joins that have passed stage 1, by room ID.
 const SHELF: &str = "joins";
@@ -359,8 +359,10 @@ impl Join {
         let is_right = tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
         // Nothing comes back for the file once the last stage is saved. Readers still have it open.
         let path = server.folder().state_file(&self.room_id);
-        errors::blocking(move || folder::remove_if_there(&path).map_err(errors::unavailable))
-            .await?;
+        errors::blocking(move || {
+            roomstate_store::remove_if_there(&path).map_err(errors::unavailable)
+        })
+        .await?;
         if is_right {
             self.reach(server, Stage::Resident).await?;
         }

@@ -16,8 +16,8 @@ use tokio::sync::watch;
 
 pub(crate) use self::eviction::keep_evicting;
 pub use self::room::{KeyStore, MissingKey, RoomKeys, Unverified, Verified};
-use crate::folder::Folder;
 use crate::{Records, Server, Settings};
+use roomstate_store::Folder;
 
 const DOCUMENTS_SHELF: &str = "keys";
 const PINNED_SHELF: &str = "pinned";

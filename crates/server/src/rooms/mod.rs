@@ -23,16 +23,14 @@ mod source;
 mod strands;
 mod worker;
 
-use std::collections::{BTreeMap, HashSet};
-use std::path::Path;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::Context as _;
 use parking_lot::{Mutex, RwLock};
-use roomstate_event::{Pdu, RoomId, RoomVersion};
+use roomstate_event::{Pdu, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_room::{Answer, MemoryLog, Room};
-use roomstate_store::Database;
+use roomstate_store::{Folder, Losses, RoomFiles};
 use tokio::sync::mpsc;
 
 pub use self::commits::{Commit, Commits};
@@ -44,15 +42,9 @@ pub use self::preload::preload;
 pub use self::present::{Access, Joiner, Present};
 pub use self::queue::Priority;
 pub use self::source::Source;
-use crate::folder::Folder;
 use crate::intake::Allowance;
 use crate::metrics::Metrics;
 use crate::{Peers, Records, Settings, Stop, errors, join};
-
-/// Create events, by room ID. They are kept both in the server's records and in each room's file:
-/// a room whose file is lost is then still known and fetched again, and a room's file that was
-/// copied into the folder is picked up.
-const CREATE_SHELF: &str = "create";
 
 /// What every room needs from the server.
 pub(crate) struct Context {
@@ -60,6 +52,8 @@ pub(crate) struct Context {
     pub folder: Folder,
     pub records: Records,
     pub keys: crate::keys::KeyStore,
+    pub losses: Losses,
+    pub room_files: RoomFiles,
     pub peers: Peers,
     pub allowance: Allowance,
     pub metrics: Metrics,
@@ -87,21 +81,12 @@ impl Rooms {
     pub fn find(context: Arc<Context>) -> anyhow::Result<Self> {
         let standing = Standing::after_restart(&context.peers);
         let rooms = Self { context, registry: Arc::default(), adding: Arc::default() };
-        let Context { folder, records, .. } = &*rooms.context;
-        let mut listed = HashSet::new();
+        let Context { room_files, records, .. } = &*rooms.context;
         let unfinished = join::unfinished_rooms(records)?;
-        for create in records.transact(stored_creates)? {
+        for create in room_files.find()? {
             let is_joining = unfinished.contains(create.room_id());
             let standing = if is_joining { Standing::Joining } else { standing };
-            listed.insert(folder.room_file(create.room_id()));
             rooms.insert(create, standing);
-        }
-        for file in folder.room_files()?.iter().filter(|file| !listed.contains(*file)) {
-            let create =
-                create_in(file).with_context(|| format!("cannot use {}", file.display()))?;
-            if let Some(create) = create {
-                rooms.add(create, standing)?;
-            }
         }
         Ok(rooms)
     }
@@ -168,7 +153,10 @@ impl Rooms {
         if self.registry.read().handles.len() >= self.context.settings.limits.rooms {
             return Err(errors::overloaded("this server holds as many rooms as it is allowed to"));
         }
-        self.context.records.transact(|records| store_create(records, &create))?;
+        self.context.room_files.add(&create).map_err(|error| {
+            self.context.stop.fail(format!("room {}: {error}", create.room_id()));
+            errors::unavailable("the server is stopping")
+        })?;
         tracing::info!(room = create.room_id(), "holding a new room");
         Ok(self.insert(create, standing))
     }
@@ -187,26 +175,4 @@ pub(crate) fn can_start_room(event: &Pdu) -> bool {
     let answer =
         Room::create(event.clone(), MemoryLog::default()).and_then(|mut it| it.answer(&event.id()));
     matches!(answer, Ok(Answer::Resolved(resolved)) if resolved.verdict.is_ok())
-}
-
-fn store_create(database: &mut Database, create: &Pdu) -> std::io::Result<()> {
-    database.put(CREATE_SHELF, create.room_id().as_bytes(), create.to_json().as_bytes())
-}
-
-fn stored_creates(database: &mut Database) -> std::io::Result<Vec<Pdu>> {
-    let mut creates = Vec::new();
-    database.each(CREATE_SHELF, |_, json| {
-        creates.push(RoomVersion::of_create_event(json).and_then(|it| Pdu::parse(json, it)));
-    })?;
-    creates.into_iter().collect::<Result<_, _>>().map_err(std::io::Error::other)
-}
-
-fn create_in(file: &Path) -> std::io::Result<Option<Pdu>> {
-    match Database::open(file).and_then(|mut database| stored_creates(&mut database)) {
-        Err(error) if roomstate_store::is_damage(&error) => {
-            tracing::error!(file = %file.display(), %error, "passing over an unlisted, damaged file");
-            Ok(None)
-        }
-        other => Ok(other?.pop()),
-    }
 }

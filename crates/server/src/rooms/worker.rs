@@ -3,16 +3,13 @@
 use std::io;
 use std::ops::ControlFlow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use roomstate_event::Pdu;
-use roomstate_room::{Log, Room, RoomError};
-use roomstate_store::{Database, is_damage};
+use roomstate_store::is_damage;
 
 use super::handle::{Job, Reply, Shared};
-use super::{LiveRoom, Priority, Standing, Summary, store_create};
+use super::{LiveRoom, Priority, Standing, Summary};
 use crate::unhurried::Pace;
 
 /// How long a finished job may be kept waiting so that later ones can share its fsync.
@@ -125,15 +122,10 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
 
 fn load(shared: &Shared) -> io::Result<LiveRoom> {
     let (start, room_id) = (Instant::now(), shared.create.room_id());
-    let file = shared.context.folder.room_file(room_id);
-    let mut room = match open_room(&file, &shared.create) {
-        Err(error) if is_damage(&error) => {
-            set_aside(shared, &error)?;
-            // Twice in a row is not chance, and trying again would never end.
-            open_room(&file, &shared.create).map_err(io::Error::other)?
-        }
-        other => other?,
-    };
+    let mut room = shared.context.room_files.load(&shared.create)?;
+    if shared.context.losses.outstanding().iter().any(|it| it.room_id.as_deref() == Some(room_id)) {
+        fall_behind(shared);
+    }
     // The newest state's tries are what nearly every request starts from. Build them before the
     // room counts as loaded, and not in the first client's time.
     if let Some(head) = room.heads().into_iter().max_by_key(|head| room.position(head)) {
@@ -148,38 +140,14 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
     Ok(room)
 }
 
-/// Restores the room in a file, or starts it there.
-fn open_room(file: &Path, create: &Pdu) -> io::Result<Room<Database>> {
-    let mut database = Database::open(file)?;
-    database.check_blobs()?;
-    // Salvage can leave a room's header without the create event that should follow it.
-    if database.records() == 1 {
-        let mut header = 0;
-        database.scan(&mut |at, _| {
-            header = at;
-            Ok(())
-        })?;
-        database.remove(header)?;
-    }
-    let room = if database.records() == 0 {
-        store_create(&mut database, create)?;
-        Room::create(create.clone(), database)
-    } else {
-        Room::restore(database)
-    };
-    match room {
-        Ok(room) if room.create_id() == create.id() => Ok(room),
-        Ok(_) => Err(io::Error::other("the file holds a room with another create event")),
-        Err(RoomError::Log(error)) => Err(error),
-        Err(error) => Err(io::Error::other(error)),
-    }
-}
-
 /// After a storage error, or with `None` after a panic.
 fn recover(shared: &Shared, error: Option<io::Error>) {
     let room = shared.create.room_id();
     let result = match error {
-        Some(error) if is_damage(&error) => set_aside(shared, &error),
+        Some(error) if is_damage(&error) => {
+            fall_behind(shared);
+            shared.context.room_files.set_aside(room, &error)
+        }
         Some(error) => Err(error),
         None => {
             tracing::error!(room, "a job panicked; the room will be read from disk again");
@@ -191,22 +159,13 @@ fn recover(shared: &Shared, error: Option<io::Error>) {
     }
 }
 
-fn set_aside(shared: &Shared, damage: &io::Error) -> io::Result<()> {
-    let (context, room) = (&shared.context, shared.create.room_id());
-    let file = context.folder.room_file(room);
-    tracing::error!(
-        room,
-        file = %file.display(),
-        %damage,
-        "setting a damaged file aside; events after the damage have to come from peers again"
-    );
-    context.metrics.damaged_files.inc();
+/// After a loss, the room has to catch up again.
+fn fall_behind(shared: &Shared) {
     shared.summary.send_modify(|summary| {
         let standing = match summary.standing {
             Standing::Joining => Standing::Joining,
-            _ => Standing::after_restart(&context.peers),
+            _ => Standing::after_restart(&shared.context.peers),
         };
         *summary = Summary { standing, resolved: 0, waiting: 0, ..*summary };
     });
-    context.folder.repair(&file)
 }

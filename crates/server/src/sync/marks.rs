@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use roomstate_federation::MatrixError;
+use roomstate_store::Cause;
 use serde::{Deserialize, Serialize};
 
 use crate::{Server, errors};
@@ -66,9 +67,10 @@ impl Server {
             let stored = self.records().run(move |it| it.get(RUNS_SHELF, &run.to_be_bytes()));
             let reached = stored.await?.and_then(|it| it.try_into().ok()).map(u64::from_be_bytes);
             if reached < Some(tick) {
-                tracing::warn!(peer, "this disk is empty or old: a peer has seen a later one");
-                let folder = self.folder().clone();
-                errors::blocking(move || folder.note_loss().map_err(errors::unavailable)).await?;
+                let detail = format!("this disk is empty or old: {peer} has seen a later one");
+                let losses = self.losses().clone();
+                let record = move || losses.record(None, Cause::OldDisk, detail);
+                errors::blocking(move || record().map_err(errors::unavailable)).await?;
             }
         }
         self.sync.marks.examined.lock().insert(peer.into());

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use roomstate_store::Cause;
 use tokio::time::{sleep, timeout};
 
 use super::contacts::{Outcome, Visit};
@@ -29,7 +30,7 @@ impl Server {
 
     /// Whether the disk is known to have lost something, and peers are still waited for.
     pub(crate) fn is_rebuilding(&self) -> bool {
-        self.folder().has_loss() && !self.sync.gave_up.load(Ordering::Relaxed)
+        !self.losses().outstanding().is_empty() && !self.sync.gave_up.load(Ordering::Relaxed)
     }
 
     /// How long silent peers are waited for, if they may have what the disk has lost.
@@ -41,10 +42,12 @@ impl Server {
 pub(super) async fn keep_rebuilding(server: Arc<Server>) {
     loop {
         sleep(PAUSE).await;
-        if !server.folder().has_loss() {
+        let mut losses = server.losses().outstanding();
+        // With nobody to ask, only the operator can end the wait. Restoring a backup says as much.
+        losses.retain(|loss| !server.settings().peers.is_empty() || loss.cause == Cause::Restored);
+        if losses.is_empty() {
             continue;
         }
-        let repairs = server.metrics().damaged_files.get();
         let mut hearing = std::pin::pin!(hear_every_peer(&server));
         if timeout(server.patience_with_peers(), &mut hearing).await.is_err() {
             let peers = server.awaited_peers().join(", ");
@@ -52,13 +55,10 @@ pub(super) async fn keep_rebuilding(server: Arc<Server>) {
             server.sync.gave_up.store(true, Ordering::Relaxed);
             hearing.await;
         }
-        // Damage that came to light meanwhile may have cost what a peer had already given.
-        if repairs == server.metrics().damaged_files.get() {
-            let folder = server.folder().clone();
-            let forget = move || folder.forget_loss().map_err(errors::unavailable);
-            if errors::blocking(forget).await.is_ok() {
-                tracing::info!("rebuilt: every peer has handed over all that it has");
-            }
+        let known = server.losses().clone();
+        let recover = move || losses.iter().try_for_each(|it| known.mark_recovered(it.serial));
+        if errors::blocking(move || recover().map_err(errors::unavailable)).await.is_ok() {
+            tracing::info!("rebuilt: every peer has handed over all that it has");
         }
         server.sync.gave_up.store(false, Ordering::Relaxed);
     }

@@ -1,0 +1,111 @@
+//! How many commits a database must have, kept outside it.
+//!
+//! SQLite takes a damaged write-ahead log for one that a crash has torn, and drops its end without
+//! a word. An emptied file is a new database to it. Neither can be seen from inside the database.
+//!
+//! ```text
+//! file = copy copy
+//! copy = commits[8] checksum[4]          little-endian
+//! ```
+//!
+//! The count is written after the database's own fsync, so a crash never leaves it too high. It is
+//! synced before anybody hears of the commit, so it is never too low for what was acknowledged. A
+//! torn write or a flipped bit spoils only one of the two copies.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use crate::checksum;
+use crate::files::{private_file, sync_folder_of};
+
+pub(crate) const EXTENSION: &str = "count";
+const COPY_BYTES: usize = 12;
+/// Not zero, so that a file of zeros has a wrong checksum.
+const CHECKSUM_SEED: u32 = u32::from_le_bytes(*b"cnt1");
+
+#[derive(Debug)]
+pub(crate) struct CommitCount {
+    file: File,
+    /// `None` if the file was missing, or has no intact copy.
+    recorded: Option<u64>,
+}
+
+impl CommitCount {
+    /// The count file of a database.
+    pub fn path(database: &Path) -> PathBuf {
+        database.with_extension(EXTENSION)
+    }
+
+    pub fn open(database: &Path) -> io::Result<Self> {
+        let path = Self::path(database);
+        let file = private_file().read(true).write(true).create(true).open(&path)?;
+        let mut bytes = Vec::new();
+        (&file).take(2 * COPY_BYTES as u64).read_to_end(&mut bytes)?;
+        if bytes.is_empty() {
+            sync_folder_of(&path)?;
+        }
+        let intact = |copy| checksum::unwrap(CHECKSUM_SEED, copy).ok()?.try_into().ok();
+        let recorded = bytes.chunks(COPY_BYTES).filter_map(intact).map(u64::from_le_bytes).max();
+        Ok(Self { file, recorded })
+    }
+
+    /// Starts the count of a database that had none.
+    pub fn begin(database: &Path) -> io::Result<()> {
+        let mut count = Self::open(database)?;
+        if count.recorded.is_none() { count.write(0) } else { Ok(()) }
+    }
+
+    /// What is wrong, if a database with this many commits may have lost some.
+    pub fn shortfall(&self, commits: u64) -> Option<String> {
+        match self.recorded {
+            Some(recorded) if recorded <= commits => None,
+            Some(recorded) => Some(format!("has {commits} of its {recorded} commits")),
+            None => Some("may have lost commits: the file that counts them is unreadable".into()),
+        }
+    }
+
+    /// Records the count durably.
+    pub fn write(&mut self, commits: u64) -> io::Result<()> {
+        let bytes = checksum::wrap(CHECKSUM_SEED, &commits.to_le_bytes()).repeat(2);
+        #[cfg(unix)]
+        std::os::unix::fs::FileExt::write_all_at(&self.file, &bytes, 0)?;
+        #[cfg(not(unix))]
+        io::Seek::rewind(&mut self.file)
+            .and_then(|()| io::Write::write_all(&mut self.file, &bytes))?;
+        self.file.sync_data()?;
+        self.recorded = Some(commits);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn neither_a_torn_write_nor_a_flipped_bit_loses_the_count() {
+        let folder = tempfile::tempdir().unwrap();
+        let database = folder.path().join("room.db");
+        let [old, new] = [255, 256].map(|commits| {
+            CommitCount::open(&database).unwrap().write(commits).unwrap();
+            fs::read(CommitCount::path(&database)).unwrap()
+        });
+        let read = |bytes: &[u8]| {
+            fs::write(CommitCount::path(&database), bytes).unwrap();
+            CommitCount::open(&database).unwrap().recorded
+        };
+        for written in 0..new.len() {
+            let torn = [&new[..written], &old[written..]].concat();
+            assert!(matches!(read(&torn), Some(255 | 256)), "torn after {written} bytes");
+        }
+        for bit in 0..8 * new.len() {
+            let mut flipped = new.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(read(&flipped), Some(256));
+        }
+        assert_eq!([read(&[]), read(&[0; 24])], [None, None]);
+    }
+}

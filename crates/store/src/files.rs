@@ -1,0 +1,69 @@
+//! What the store needs of the file system.
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Makes the creation, renaming or removal of a file durable.
+pub fn sync_folder_of(path: &Path) -> io::Result<()> {
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
+    File::open(folder.unwrap_or(Path::new(".")))?.sync_all()
+}
+
+/// Removes a file. It is no error if there is none.
+pub fn remove_if_there(file: &Path) -> io::Result<()> {
+    match fs::remove_file(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+/// Options under which a new file can be read by its owner alone.
+pub fn private_file() -> OpenOptions {
+    let mut options = OpenOptions::new();
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+    options
+}
+
+/// Makes a folder for its owner alone, durably. An existing one is [closed](close_to_others).
+pub(crate) fn create_private_folder(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        close_to_others(path);
+        return Ok(());
+    }
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    let mut builder = fs::DirBuilder::new();
+    #[cfg(unix)]
+    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+    builder.recursive(true).create(path)?;
+    sync_folder_of(path)
+}
+
+/// Takes all rights from users who neither own a file nor are in its group. The group keeps its
+/// rights, since an operator may have given them on purpose. A shared folder such as `/tmp`, which
+/// has the sticky bit, is left alone.
+pub(crate) fn close_to_others(path: &Path) {
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::PermissionsExt;
+        let mode = fs::metadata(path).map_or(0, |it| it.permissions().mode());
+        if mode & 0o007 != 0
+            && mode & 0o1000 == 0
+            && let Err(error) = fs::set_permissions(path, fs::Permissions::from_mode(mode & !0o007))
+        {
+            tracing::warn!(path = %path.display(), %error, "other users can read this");
+        }
+    }
+}
+
+/// SQLite's write-ahead log of a database.
+pub(crate) fn journal_of(database: &Path) -> PathBuf {
+    let mut name = database.as_os_str().to_owned();
+    name.push("-wal");
+    name.into()
+}
+
+pub(crate) fn remove_database(file: &Path) -> io::Result<()> {
+    remove_if_there(&journal_of(file)).and_then(|()| remove_if_there(file))
+}

@@ -1,0 +1,100 @@
+//! Where things are in the data folder.
+//!
+//! ```text
+//! signing.key       unless the settings put it elsewhere
+//! server.db         the list of rooms, keys, parked events, known losses
+//! rooms/HASH.db     one room's events, and whatever was signed about them
+//! *.db-wal          SQLite's write-ahead log, which holds a database's newest commits
+//! *.count           how many commits the database of the same name must have
+//! joins/HASH        the state at a join, until the room has been recomputed
+//! damaged/          files that failed a checksum, kept for the operator to look at or delete
+//! rebuilding        from a backup, until the next start: it says that the folder is old
+//! backup-keys       from a backup, until the next start: the keys that were known when it ended
+//! ```
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use sha2::{Digest, Sha256};
+
+use crate::files::{self, remove_if_there};
+
+/// The paths of a data folder.
+#[derive(Clone, Debug)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    /// Makes the folder if it is not there, and closes it to other users.
+    pub(crate) fn create(path: &Path) -> io::Result<Self> {
+        files::create_private_folder(path)?;
+        files::create_private_folder(&path.join("rooms"))?;
+        Ok(Self(path.into()))
+    }
+
+    /// The signing key, unless the settings name another file.
+    pub fn signing_key(&self) -> PathBuf {
+        self.0.join("signing.key")
+    }
+
+    /// The database of the server's own records.
+    pub fn server_file(&self) -> PathBuf {
+        self.0.join("server.db")
+    }
+
+    /// The keys that come with a backup.
+    pub fn restored_keys(&self) -> PathBuf {
+        self.0.join("backup-keys.json")
+    }
+
+    /// The empty file that tells the next start that this folder was restored from a backup.
+    pub fn restored_marker(&self) -> PathBuf {
+        self.0.join("rebuilding")
+    }
+
+    /// The path of one of these files, relative to the folder.
+    pub fn within<'a>(&self, file: &'a Path) -> &'a Path {
+        file.strip_prefix(&self.0).unwrap_or(file)
+    }
+
+    /// A room's database. A room ID can hold any character, so the file is named by its hash.
+    pub fn room_file(&self, room_id: &str) -> PathBuf {
+        let name: String =
+            Sha256::digest(room_id)[..16].iter().map(|it| format!("{it:02x}")).collect();
+        self.0.join("rooms").join(name + ".db")
+    }
+
+    /// The state at this server's join of a room.
+    pub fn state_file(&self, room_id: &str) -> PathBuf {
+        self.joins().join(self.room_file(room_id).file_stem().unwrap_or_default())
+    }
+
+    pub(crate) fn joins(&self) -> PathBuf {
+        self.0.join("joins")
+    }
+
+    /// The files in `rooms/` that have this extension.
+    pub(crate) fn room_files(&self, extension: &str) -> io::Result<Vec<PathBuf>> {
+        let entries = fs::read_dir(self.0.join("rooms"))?;
+        let mut files = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+        files.retain(|file| file.extension().is_some_and(|it| it == extension));
+        files.sort();
+        Ok(files)
+    }
+
+    /// Where a copy of `file` is kept once it is found damaged.
+    pub(crate) fn damaged_copy_of(&self, file: &Path) -> PathBuf {
+        self.0.join("damaged").join(file.file_name().unwrap_or_default())
+    }
+
+    /// Keeps a damaged file for the operator, before it is replaced. Only its latest version is
+    /// kept, so that a failing disk does not also fill up.
+    pub fn keep_damaged(&self, file: &Path) -> io::Result<()> {
+        let kept = self.damaged_copy_of(file);
+        files::create_private_folder(&self.0.join("damaged"))?;
+        remove_if_there(&kept)?;
+        if let Err(error) = fs::hard_link(file, &kept) {
+            tracing::warn!(%error, "cannot keep the damaged file");
+        }
+        Ok(())
+    }
+}

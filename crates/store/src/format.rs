@@ -1,0 +1,65 @@
+//! Which program and which server a data folder belongs to.
+//!
+//! To a program of another version, a room's file would look damaged, and be set aside. So a folder
+//! says what wrote it, and is left alone by any program that would not read it right.
+
+use std::io;
+
+use roomstate_room::RULE_SET;
+
+use crate::{Database, StoreError};
+
+/// Raise it with any change to the files that an earlier version cannot read. The stamp itself must
+/// stay where it is.
+const STORE_FORMAT: u8 = 2;
+/// This format has no count files. It is upgraded in place.
+const UNCOUNTED_FORMAT: u8 = 1;
+const TABLE: &str = "format";
+const STAMP: &[u8] = b"";
+const SERVER_NAME: &[u8] = b"server name";
+
+/// What `server.db` says of its format.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Format {
+    /// The file is new, or has lost its stamp.
+    Unstamped,
+    Uncounted,
+    Current,
+}
+
+/// Refuses a folder that another version wrote, or that a server of another name has run on.
+pub(crate) fn check(records: &mut Database, name: Option<&str>) -> Result<Format, StoreError> {
+    let mut text = |key| {
+        io::Result::Ok(records.get(TABLE, key)?.map(|it| String::from_utf8_lossy(&it).into_owned()))
+    };
+    let format = match text(STAMP)? {
+        None => Format::Unstamped,
+        Some(found) if found == stamp_of(STORE_FORMAT) => Format::Current,
+        Some(found) if found == stamp_of(UNCOUNTED_FORMAT) => Format::Uncounted,
+        Some(found) => {
+            return Err(StoreError::OtherVersion { found, ours: stamp_of(STORE_FORMAT) });
+        }
+    };
+    match text(SERVER_NAME)?.zip(name) {
+        Some((found, ours)) if found != ours => {
+            Err(StoreError::OtherServer { found, ours: ours.into() })
+        }
+        _ => Ok(format),
+    }
+}
+
+/// Writes this program's stamp and the server's name, unless they are there.
+pub(crate) fn stamp(records: &mut Database, name: Option<&str>) -> io::Result<()> {
+    for (key, value) in [(STAMP, Some(&*stamp_of(STORE_FORMAT))), (SERVER_NAME, name)] {
+        if let Some(value) = value.map(str::as_bytes)
+            && records.get(TABLE, key)?.as_deref() != Some(value)
+        {
+            records.put(TABLE, key, value)?;
+        }
+    }
+    Ok(())
+}
+
+fn stamp_of(store_format: u8) -> String {
+    format!("store format {store_format} and rule set {RULE_SET}")
+}

@@ -1,0 +1,161 @@
+//! Known losses: what the data folder is known or feared to have lost.
+//!
+//! A loss is *outstanding* until the server has caught up with those who may hold what was lost. It
+//! stays listed until the operator accepts it. The list is in `server.db`, so losing the list is a
+//! known loss too.
+
+use std::io;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use parking_lot::Mutex;
+use roomstate_event::RoomId;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::{Database, Records};
+
+const TABLE: &str = "losses";
+const LIST: &[u8] = b"list";
+const LAST_SERIAL: &[u8] = b"last serial";
+
+/// One known loss.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// Tells this loss from an earlier one in the same place.
+    pub serial: u64,
+    /// The room whose file it concerns, or `None` if anything on the server may be affected.
+    pub room_id: Option<RoomId>,
+    /// How it came to light.
+    pub cause: Cause,
+    /// A sentence for the operator.
+    pub detail: String,
+    /// When it came to light, in milliseconds since 1970.
+    pub noticed_ms: u64,
+    /// Whether the server has since caught up with those who may hold what was lost.
+    pub recovered: bool,
+}
+
+/// How a loss came to light.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// A file failed a checksum, and was set aside.
+    Damaged,
+    /// A file has fewer commits than it once had, or their count is gone.
+    CommitsMissing,
+    /// A replica has seen a later disk than this one.
+    OldDisk,
+    /// The operator has restored a backup.
+    Restored,
+    /// The signing key was missing or damaged, and has been replaced. No event was lost with it.
+    SigningKey,
+}
+
+/// The losses that the operator has not accepted yet. Cheap to clone.
+///
+/// The methods that change them block until the change is durable.
+#[derive(Clone)]
+pub struct Losses {
+    records: Records,
+    list: watch::Sender<Vec<Loss>>,
+    /// Held during a change, so that changes are published in the order in which they were stored.
+    changing: Arc<Mutex<()>>,
+}
+
+impl Losses {
+    pub(crate) fn load(records: Records) -> io::Result<Self> {
+        let list = watch::Sender::new(records.transact(|it| read(it, LIST))?);
+        Ok(Self { records, list, changing: Arc::default() })
+    }
+
+    /// Every loss that has not been accepted, the oldest first.
+    pub fn all(&self) -> Vec<Loss> {
+        self.list.borrow().clone()
+    }
+
+    /// The losses that are neither recovered nor accepted.
+    pub fn outstanding(&self) -> Vec<Loss> {
+        self.list.borrow().iter().filter(|loss| !loss.recovered).cloned().collect()
+    }
+
+    /// The outstanding losses of a room's own file, and those of the whole server.
+    pub fn outstanding_in(&self, room_id: &str) -> Vec<Loss> {
+        let concerns = |loss: &&Loss| loss.room_id.as_ref().is_none_or(|it| it == room_id);
+        self.list.borrow().iter().filter(|loss| !loss.recovered).filter(concerns).cloned().collect()
+    }
+
+    /// Wakes whenever a loss is recorded, recovered or accepted.
+    pub fn watch(&self) -> watch::Receiver<Vec<Loss>> {
+        self.list.subscribe()
+    }
+
+    /// Logs and records a loss. It takes the place of an earlier one of that room and cause.
+    pub fn record(&self, room_id: Option<&str>, cause: Cause, detail: String) -> io::Result<()> {
+        self.change(|records| record_in(records, room_id, cause, detail))
+    }
+
+    /// Notes that the server has caught up after a loss. It stays listed.
+    pub fn mark_recovered(&self, serial: u64) -> io::Result<()> {
+        self.edit(|list| {
+            list.iter_mut().filter(|it| it.serial == serial).for_each(|it| it.recovered = true);
+        })
+    }
+
+    /// Strikes losses off the list, so that the server goes on without what it has not got back.
+    /// Returns those that were chosen.
+    pub fn accept(&self, chosen: impl Fn(&Loss) -> bool) -> io::Result<Vec<Loss>> {
+        let accepted = self.edit(|list| Vec::from_iter(list.extract_if(.., |it| chosen(it))))?;
+        for Loss { room_id, detail, recovered, .. } in &accepted {
+            tracing::warn!(room = room_id.as_deref(), recovered, "accepted a known loss: {detail}");
+        }
+        Ok(accepted)
+    }
+
+    fn edit<T>(&self, edit: impl FnOnce(&mut Vec<Loss>) -> T) -> io::Result<T> {
+        self.change(|records| {
+            let mut list = read(records, LIST)?;
+            let result = edit(&mut list);
+            write(records, LIST, &list).map(|()| result)
+        })
+    }
+
+    fn change<T>(&self, work: impl FnOnce(&mut Database) -> io::Result<T>) -> io::Result<T> {
+        let _changing = self.changing.lock();
+        let (result, list) = self.records.transact(|it| Ok((work(it)?, read(it, LIST)?)))?;
+        self.list.send_replace(list);
+        Ok(result)
+    }
+}
+
+/// [`Losses::record`] for a `server.db` that is still being opened. The caller commits.
+pub(crate) fn record_in(
+    records: &mut Database,
+    room_id: Option<&str>,
+    cause: Cause,
+    detail: String,
+) -> io::Result<()> {
+    tracing::error!(room = room_id, "known loss: {detail}");
+    let serial = read::<u64>(records, LAST_SERIAL)? + 1;
+    let mut list: Vec<Loss> = read(records, LIST)?;
+    list.retain(|loss| (loss.room_id.as_deref(), loss.cause) != (room_id, cause));
+    list.push(Loss {
+        serial,
+        room_id: room_id.map(RoomId::from),
+        cause,
+        detail,
+        noticed_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        recovered: cause == Cause::SigningKey,
+    });
+    write(records, LAST_SERIAL, &serial)?;
+    write(records, LIST, &list)
+}
+
+fn read<T: Default + for<'a> Deserialize<'a>>(records: &mut Database, key: &[u8]) -> io::Result<T> {
+    let json = records.get(TABLE, key)?;
+    Ok(json.map(|json| serde_json::from_slice(&json)).transpose()?.unwrap_or_default())
+}
+
+fn write(records: &mut Database, key: &[u8], value: &impl Serialize) -> io::Result<()> {
+    records.put(TABLE, key, &serde_json::to_vec(value)?)
+}

@@ -1,0 +1,50 @@
+//! The server's own records, which belong to no one room: keys, parked events, evidence, progress.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::Database;
+
+/// A table, a key and a value.
+type Row = (&'static str, Vec<u8>, Vec<u8>);
+
+/// `server.db`, shared by all parts of a server. Cheap to clone.
+#[derive(Clone)]
+pub struct Records(Arc<Shared>);
+
+struct Shared {
+    database: Mutex<Database>,
+    /// What the next transaction writes first. The network's threads must not wait for an fsync.
+    pending: Mutex<Vec<Row>>,
+    on_failure: Box<dyn Fn(&io::Error) + Send + Sync>,
+}
+
+impl Records {
+    pub(crate) fn new(
+        database: Database,
+        on_failure: impl Fn(&io::Error) + Send + Sync + 'static,
+    ) -> Self {
+        let (database, on_failure) = (Mutex::new(database), Box::new(on_failure));
+        Self(Arc::new(Shared { database, pending: Mutex::default(), on_failure }))
+    }
+
+    /// Reads and writes in one transaction, which is durable once this returns. It blocks.
+    ///
+    /// After an error the server has to stop. If it was damage, the next start repairs it.
+    pub fn transact<T>(&self, work: impl FnOnce(&mut Database) -> io::Result<T>) -> io::Result<T> {
+        let mut database = self.0.database.lock();
+        let pending = std::mem::take(&mut *self.0.pending.lock());
+        let put =
+            pending.iter().try_for_each(|(table, key, value)| database.put(table, key, value));
+        put.and_then(|()| work(&mut database))
+            .and_then(|value| database.commit().map(|()| value))
+            .inspect_err(|error| (self.0.on_failure)(error))
+    }
+
+    /// Writes a row that becomes durable with the next transaction, which also reports any error.
+    pub fn put_soon(&self, table: &'static str, key: &[u8], value: &[u8]) {
+        self.0.pending.lock().push((table, key.into(), value.into()));
+    }
+}

@@ -1,0 +1,166 @@
+//! The rooms in a data folder: listing, adding, loading and repairing them.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+use roomstate_event::{Pdu, RoomVersion};
+use roomstate_room::{Log, Room, RoomError};
+
+use crate::commit_count::CommitCount;
+use crate::files::{remove_database, remove_if_there, sync_folder_of};
+use crate::store::repair;
+use crate::{Cause, Database, Folder, Losses, Records, is_damage};
+
+/// Create events, by room ID. They are kept both in the server's records and in each room's file:
+/// a room whose file is lost is then still known and fetched again, and a room's file that was
+/// copied into the folder is picked up.
+const CREATE_TABLE: &str = "create";
+
+/// The rooms' databases. Cheap to clone. Every method blocks.
+#[derive(Clone)]
+pub struct RoomFiles {
+    folder: Folder,
+    records: Records,
+    losses: Losses,
+}
+
+impl RoomFiles {
+    pub(crate) fn new(folder: Folder, records: Records, losses: Losses) -> Self {
+        Self { folder, records, losses }
+    }
+
+    /// The create event of every room in the folder. A file that is not listed yet is added.
+    pub fn find(&self) -> io::Result<Vec<Pdu>> {
+        let mut creates = self.records.transact(stored_creates)?;
+        let file_of = |create: &Pdu| self.folder.room_file(create.room_id());
+        let listed: HashSet<_> = creates.iter().map(file_of).collect();
+        for file in self.folder.room_files("db")?.iter().filter(|file| !listed.contains(*file)) {
+            let in_file = |error| io::Error::other(format!("{}: {error}", file.display()));
+            if let Some(create) = self.create_in(file).map_err(in_file)?
+                && file_of(&create) == *file
+            {
+                self.add(&create)?;
+                creates.push(create);
+            }
+        }
+        Ok(creates)
+    }
+
+    /// Lists a room durably. Its database is made when it is first [loaded](Self::load).
+    pub fn add(&self, create: &Pdu) -> io::Result<()> {
+        // The count comes first, so that a listed room without one has lost it.
+        CommitCount::begin(&self.folder.room_file(create.room_id()))?;
+        self.records.transact(|records| store_create(records, create))
+    }
+
+    /// Adds the room that `build` makes in the database that it is given: all of it, or nothing.
+    pub fn add_built<E: From<io::Error>>(
+        &self,
+        build: impl FnOnce(Database) -> Result<(Pdu, Database), E>,
+    ) -> Result<(), E> {
+        let unfinished = self.folder.server_file().with_file_name("preload.unfinished");
+        remove_if_there(&unfinished)?;
+        let result =
+            build(Database::open_unsynced(&unfinished)?).and_then(|(create, mut built)| {
+                let file = self.folder.room_file(create.room_id());
+                if file.exists() {
+                    let room = create.room_id();
+                    let hint =
+                        format!("{room} is there already: post further events to a running server");
+                    return Err(io::Error::new(io::ErrorKind::AlreadyExists, hint).into());
+                }
+                store_create(&mut built, &create)?;
+                let commits = built.commit().map(|()| built.commits())?;
+                built.close()?;
+                File::open(&unfinished)?.sync_all()?;
+                fs::rename(&unfinished, &file)?;
+                sync_folder_of(&file)?;
+                CommitCount::open(&file)?.write(commits)?;
+                Ok(self.add(&create)?)
+            });
+        remove_if_there(&unfinished)?;
+        result
+    }
+
+    /// Reads a listed room from its file, or starts it there. Whatever turns out to be missing or
+    /// damaged is recorded as a known loss, and the room comes back with the rest.
+    pub fn load(&self, create: &Pdu) -> io::Result<Room<Database>> {
+        match self.restore(create) {
+            Err(damage) if is_damage(&damage) => {
+                self.set_aside(create.room_id(), &damage)?;
+                // Twice in a row is not chance, and trying again would never end.
+                self.restore(create).map_err(io::Error::other)
+            }
+            other => other,
+        }
+    }
+
+    /// Records damage as a known loss, and repairs the room's file. The room must not be open.
+    pub fn set_aside(&self, room_id: &str, damage: &io::Error) -> io::Result<()> {
+        let file = self.folder.room_file(room_id);
+        self.losses.record(Some(room_id), Cause::Damaged, self.describe(&file, damage))?;
+        repair(&self.folder, &file, |_| Ok(()))
+    }
+
+    fn restore(&self, create: &Pdu) -> io::Result<Room<Database>> {
+        let file = self.folder.room_file(create.room_id());
+        let (mut database, count) = (Database::open_checked(&file)?, CommitCount::open(&file)?);
+        if let Some(shortfall) = count.shortfall(database.commits()) {
+            let detail = format!("{} {shortfall}", self.folder.within(&file).display());
+            self.losses.record(Some(create.room_id()), Cause::CommitsMissing, detail)?;
+        }
+        database.count_commits_in(count)?;
+        // Salvage can leave a room's header without the create event that should follow it.
+        if database.records() == 1 {
+            let mut header = 0;
+            database.scan(&mut |at, _| {
+                header = at;
+                Ok(())
+            })?;
+            database.remove(header)?;
+        }
+        let room = if database.records() == 0 {
+            store_create(&mut database, create)?;
+            Room::create(create.clone(), database)
+        } else {
+            Room::restore(database)
+        };
+        match room {
+            Ok(room) if room.create_id() == create.id() => Ok(room),
+            Ok(_) => Err(io::Error::other("the file holds a room with another create event")),
+            Err(RoomError::Log(error)) => Err(error),
+            Err(error) => Err(io::Error::other(error)),
+        }
+    }
+
+    /// The create event in a file that is not listed. If the file is too damaged to tell which room
+    /// it holds, the loss is the whole server's.
+    fn create_in(&self, file: &Path) -> io::Result<Option<Pdu>> {
+        match Database::open(file).and_then(|mut database| stored_creates(&mut database)) {
+            Err(damage) if is_damage(&damage) => {
+                self.losses.record(None, Cause::Damaged, self.describe(file, &damage))?;
+                self.folder.keep_damaged(file)?;
+                remove_database(file).map(|()| None)
+            }
+            other => Ok(other?.pop()),
+        }
+    }
+
+    fn describe(&self, file: &Path, damage: &io::Error) -> String {
+        format!("{} was set aside, because {damage}", self.folder.within(file).display())
+    }
+}
+
+fn store_create(database: &mut Database, create: &Pdu) -> io::Result<()> {
+    database.put(CREATE_TABLE, create.room_id().as_bytes(), create.to_json().as_bytes())
+}
+
+fn stored_creates(database: &mut Database) -> io::Result<Vec<Pdu>> {
+    let mut creates = Vec::new();
+    database.each(CREATE_TABLE, |_, json| {
+        creates.push(RoomVersion::of_create_event(json).and_then(|it| Pdu::parse(json, it)));
+    })?;
+    creates.into_iter().collect::<Result<_, _>>().map_err(io::Error::other)
+}

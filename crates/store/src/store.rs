@@ -1,0 +1,117 @@
+//! Opening a data folder, and finding out what it has lost.
+
+use std::path::Path;
+use std::{fs, io};
+
+use crate::commit_count::{self, CommitCount};
+use crate::files::{self, journal_of, remove_database, remove_if_there, sync_folder_of};
+use crate::format::{self, Format};
+use crate::losses::record_in;
+use crate::{Cause, Database, Folder, Losses, Records, RoomFiles, StoreError, is_damage};
+
+/// An open data folder. No other process can open it while any of its parts is in use.
+#[derive(Clone)]
+pub struct Store {
+    /// Where its files are.
+    pub folder: Folder,
+    /// The server's own records.
+    pub records: Records,
+    /// What it is known to have lost.
+    pub losses: Losses,
+    /// The rooms' databases.
+    pub room_files: RoomFiles,
+}
+
+impl Store {
+    /// Opens a data folder, makes whatever is missing from it, and repairs `server.db` if need be.
+    ///
+    /// The first `server_name` that a folder is opened under is the only one that it accepts from
+    /// then on. `on_failure` hears of every failed transaction of the [`Records`].
+    pub fn open(
+        path: &Path,
+        server_name: Option<&str>,
+        on_failure: impl Fn(&io::Error) + Send + Sync + 'static,
+    ) -> Result<Self, StoreError> {
+        let folder = Folder::create(path)?;
+        let mut database = open_or_repair(&folder)?;
+        let format = format::check(&mut database, server_name)?;
+        let is_restored = folder.restored_marker().exists();
+        if is_restored {
+            let detail = "the data folder was restored from a backup, and lacks what came later";
+            record_in(&mut database, None, Cause::Restored, detail.into())?;
+        }
+        if is_restored || format == Format::Uncounted || is_unused(&folder, format)? {
+            CommitCount::begin(&folder.server_file())?;
+            folder.room_files("db")?.iter().try_for_each(|file| CommitCount::begin(file))?;
+        }
+        let count = CommitCount::open(&folder.server_file())?;
+        if let Some(shortfall) = count.shortfall(database.commits()) {
+            record_in(
+                &mut database,
+                None,
+                Cause::CommitsMissing,
+                format!("server.db {shortfall}"),
+            )?;
+        }
+        format::stamp(&mut database, server_name)?;
+        database.count_commits_in(count)?;
+        files::create_private_folder(&folder.joins())?;
+        if is_restored {
+            fs::remove_file(folder.restored_marker())?;
+            sync_folder_of(&folder.restored_marker())?;
+        }
+
+        let records = Records::new(database, on_failure);
+        let losses = Losses::load(records.clone())?;
+        let room_files = RoomFiles::new(folder.clone(), records.clone(), losses.clone());
+        Ok(Self { folder, records, losses, room_files })
+    }
+}
+
+/// Whether nothing shows that the folder has been opened before. Rooms' databases do not show it,
+/// because they may be copied into a new folder.
+fn is_unused(folder: &Folder, format: Format) -> io::Result<bool> {
+    Ok(format == Format::Unstamped
+        && !folder.joins().exists()
+        && folder.room_files(commit_count::EXTENSION)?.is_empty())
+}
+
+fn open_or_repair(folder: &Folder) -> io::Result<Database> {
+    let file = folder.server_file();
+    match Database::open_checked(&file) {
+        Err(damage) if is_damage(&damage) => {
+            let detail = format!("server.db was set aside, because {damage}");
+            repair(folder, &file, |rescued| record_in(rescued, None, Cause::Damaged, detail))?;
+            Database::open_checked(&file)
+        }
+        other => other,
+    }
+}
+
+/// Moves a damaged database out of the way, and leaves in its place what can still be trusted.
+///
+/// `record_loss` gets the new database before that is committed. Until the last rename the damaged
+/// file stays where it is, so a crash only repeats the repair.
+pub(crate) fn repair(
+    folder: &Folder,
+    file: &Path,
+    record_loss: impl FnOnce(&mut Database) -> io::Result<()>,
+) -> io::Result<()> {
+    let rescued_file = file.with_extension("rescued");
+    remove_database(&rescued_file)?;
+    let mut rescued = Database::open(&rescued_file)?;
+    match Database::open(file) {
+        Ok(mut damaged) => damaged.salvage(&mut rescued)?,
+        Err(error) if is_damage(&error) => {}
+        Err(error) => return Err(error),
+    }
+    record_loss(&mut rescued)?;
+    rescued.close()?;
+
+    folder.keep_damaged(file)?;
+    remove_if_there(&journal_of(file))?;
+    fs::rename(&rescued_file, file)?;
+    sync_folder_of(file)?;
+    // The new file counts from the beginning, which is no further loss.
+    CommitCount::open(file)?.write(0)
+}
