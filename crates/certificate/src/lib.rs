@@ -8,6 +8,7 @@
 mod authorship;
 pub mod chunk;
 mod finding;
+pub mod frame;
 pub mod history;
 mod invalid;
 mod note;

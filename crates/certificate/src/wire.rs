@@ -37,13 +37,15 @@ pub enum Kind {
     Testimony,
     /// A fraud proof against a statement that puts an event under another room's create event.
     WrongRoom,
+    /// New events with their records, for a member.
+    Frame,
 }
 
 impl Kind {
     /// How many bytes tell the kind.
     pub const PREFIX: usize = 6;
 
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::History,
         Self::Checkpoint,
         Self::Witnesses,
@@ -52,6 +54,7 @@ impl Kind {
         Self::Statement,
         Self::Testimony,
         Self::WrongRoom,
+        Self::Frame,
     ];
 
     /// The kind of what starts with `bytes`.

@@ -11,6 +11,8 @@
 
 mod backoff;
 
+pub mod feed;
+
 mod time;
 
 mod timers;

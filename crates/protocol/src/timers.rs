@@ -46,6 +46,42 @@ timers! {
     parents_snapshot: Duration = secs(1),
 
     // The feed to members.
+    /// A resident asks its members' witnesses about new heads no more often than this.
+    feed_round: Duration = secs(1),
+    /// It asks this often when nothing happens, so that its members never become stale.
+    feed_idle_round: Duration = millis(2500),
+    /// It asks other witnesses in place of those that have not signed this long into a round.
+    feed_hedge: Duration = millis(450),
+    /// It sends steps to the members that still lack signatures this long into a round.
+    feed_steps: Duration = millis(950),
+    /// It leaves a witness that has failed to sign alone for these pauses.
+    feed_witness_retry: RangeInclusive<Duration> = secs(1)..=secs(4),
+    /// It sends something this often, so that its members can tell silence from a quiet room.
+    feed_heartbeat: Duration = millis(300),
+    /// A member looks for another feeder when it has heard nothing for this long.
+    feed_silence: Duration = secs(1),
+    /// A new feed gets this long for its first word, which takes a new connection.
+    feed_opening: Duration = millis(1500),
+    /// A new feed gets this long for its first proof, which waits for the next round.
+    feed_trial: Duration = secs(3),
+    /// A member that finds no good feed tries each resident, and asks its witnesses, after these
+    /// pauses.
+    feed_search: RangeInclusive<Duration> = millis(500)..=secs(10),
+    /// A member is stale when its witnesses last called its heads complete this long ago. It then
+    /// also holds back state events, since a stale kick can undo a ban.
+    member_stale: Duration = secs(5),
+    /// A member sends nothing when no heads have been proven to it for this long, since a late
+    /// event is an expensive merge for everybody.
+    member_read_only: Duration = secs(30),
+    /// A member's request goes to the next resident as well when one has not answered in this time.
+    member_hedge: Duration = millis(600),
+    /// A member gives up on a user's request after this long.
+    member_patience: Duration = secs(10),
+    /// A member offers its event to another resident after these pauses, until the feed brings it.
+    member_offer: RangeInclusive<Duration> = secs(5)..=secs(60),
+    /// A member begins to fill gaps in its timeline no more often than this, because anybody can
+    /// make one appear by citing an old event.
+    member_gap: Duration = secs(2),
 
     // Servers that speak only Matrix.
 }

@@ -17,6 +17,8 @@ pub use certificate::{Anchor, Conditional, Plan, prove};
 pub use citers::Cited;
 pub use contents::{Case, Draft};
 pub use fraud::{Accusation, Conviction, check_fraud, prove_fraud};
+pub(crate) use reading::Tries;
+pub(crate) use transcript::Recorder;
 pub use transcript::{Source, Transcript, TrieLeaf, TrieNode};
 pub use wrong_room::prove_wrong_room;
 

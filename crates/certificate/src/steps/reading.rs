@@ -15,7 +15,7 @@ use crate::Invalid;
 use crate::invalid::require;
 
 /// The trie nodes that have been opened or made, by their hashes.
-pub(super) struct Tries<'a> {
+pub(crate) struct Tries<'a> {
     pub source: &'a mut dyn Source,
     nodes: HashMap<Hash, TrieNode>,
     /// How many branches the current operation has opened.

@@ -53,7 +53,7 @@ pub struct Transcript {
 }
 
 /// Notes what is read from a source that has everything.
-pub(super) struct Recorder<'a> {
+pub(crate) struct Recorder<'a> {
     pub source: &'a mut dyn Source,
     pub transcript: Transcript,
 }
@@ -68,14 +68,14 @@ pub(super) fn hash_of(node: &TrieNode) -> Hash {
 }
 
 impl Transcript {
-    pub(super) fn check_all_read(&self) -> Result<(), Invalid> {
+    pub(crate) fn check_all_read(&self) -> Result<(), Invalid> {
         let all_read = self.events.is_empty() && self.nodes.is_empty() && self.records.is_empty();
         if all_read && self.citers.is_empty() { Ok(()) } else { Err(Invalid::Surplus) }
     }
 
     /// Events and records go by ID. Nodes go by height and then by hash, so that children come
     /// before their parents, which then need not spell out their hashes.
-    pub(super) fn write(&self, out: &mut Encoder) {
+    pub(crate) fn write(&self, out: &mut Encoder) {
         out.list(by_id(&self.events), Encoder::event);
         let mut heights = HashMap::with_capacity(self.nodes.len());
         let mut nodes: Vec<_> = self
@@ -96,7 +96,7 @@ impl Transcript {
         });
     }
 
-    pub(super) fn read(input: &mut Decoder, room: &RoomRef) -> Result<Self, DecodeError> {
+    pub(crate) fn read(input: &mut Decoder, room: &RoomRef) -> Result<Self, DecodeError> {
         let events = read_events(input, room)?;
         events.iter().try_for_each(authorship::check_bare)?;
         let nodes: Vec<_> = input.list(MAX_NODES, |input| {

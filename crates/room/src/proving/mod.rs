@@ -2,6 +2,7 @@
 
 mod citers;
 mod dispute;
+mod frames;
 mod history;
 mod oracle;
 mod packed;

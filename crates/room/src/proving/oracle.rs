@@ -17,6 +17,7 @@ pub struct Oracle<'a, L> {
     pub disputed: Option<Record>,
     /// The nodes that may be asked for next. A room does not index its nodes by hash.
     places: HashMap<Hash, Place>,
+    follows_records: bool,
     search: Search,
     failure: Option<RoomError>,
 }
@@ -35,6 +36,7 @@ impl<'a, L: Log> Oracle<'a, L> {
             room,
             disputed: None,
             places: HashMap::new(),
+            follows_records: true,
             search: Search::default(),
             failure: None,
         }
@@ -51,6 +53,13 @@ impl<'a, L: Log> Oracle<'a, L> {
             self.note_roots(state, roots);
         }
         Ok(())
+    }
+
+    /// Gets ready to be asked for the nodes of this state alone. The records that are read then
+    /// lead to no other, although an older state may have the same root.
+    pub fn read_only_from(&mut self, state: StateId, roots: &Roots) {
+        self.note_roots(state, roots);
+        self.follows_records = false;
     }
 
     /// What the prover made, unless the room failed it.
@@ -85,7 +94,9 @@ impl<L: Log> Source for Oracle<'_, L> {
         }
         let read = self.room.record(id);
         let record = self.noting_failure(read)?;
-        self.note_roots(self.room.state_before(id).ok()?, &record.before);
+        if self.follows_records {
+            self.note_roots(self.room.state_before(id).ok()?, &record.before);
+        }
         Some(record)
     }
 

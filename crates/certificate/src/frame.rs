@@ -1,0 +1,275 @@
+//! Frames: new events with proven verdicts, for a server that holds no history.
+//!
+//! A frame has each event with the [`Record`] that its seal is the hash of. A record names the
+//! seals of the event's `prev_events`, so one trusted seal proves the verdicts of all the events
+//! below it. No step is taken, and no signature on an event is checked: the witnesses did both.
+//!
+//! A frame also proves a few entries of the current state, which decide what a user is shown.
+//! It is complete in itself, so a resident packs it once for all its members.
+//!
+//! ```text
+//! frame = prefix  list(event record)  transcript        ancestors first
+//! ```
+
+use hashbrown::{HashMap, HashSet};
+use roomstate_event::codec::DecodeError;
+use roomstate_event::{EventId, Pdu};
+use roomstate_resolve::state_path;
+use roomstate_rules::{Gist, Key, Membership, Names, check};
+use roomstate_trie::{Hash, get};
+
+use crate::invalid::require;
+use crate::steps::{Recorder, Source, Transcript, TrieLeaf, Tries};
+use crate::wire::{Decoder, Encoder};
+use crate::{Invalid, Kind, Link, Record, RoomRef};
+
+/// The size of the largest frame. The largest event fits, with all that has to be proven for it.
+pub const MAX_BYTES: usize = 256 << 10;
+/// The most events that one frame holds.
+pub const MAX_EVENTS: usize = 1024;
+
+/// Roughly what an event takes besides its content, and what the proof of one entry takes.
+const BYTES_PER_EVENT: usize = 280;
+const BYTES_PER_ENTRY: usize = 800;
+
+/// The room and the state that a frame is judged against.
+#[derive(Clone, Copy, Debug)]
+pub struct Context<'a> {
+    /// The room's create event.
+    pub create: &'a Pdu,
+    /// The hash of the current state, which the reader has verified.
+    pub state_hash: Hash,
+    /// Which events the current state hides.
+    pub age: Age,
+}
+
+/// Whether a frame's events have just happened. This decides which of them are hidden.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Age {
+    /// A message must pass against the current state, and a state event's sender must not be
+    /// banned. An ancestor of the entry that forbids it is shown anyway, as a goodbye is.
+    New,
+    /// Only the messages of users who are banned now are hidden.
+    Old,
+}
+
+/// An event with what its seal is the hash of.
+#[derive(Clone, Debug)]
+pub struct SealedEvent {
+    /// The event, without signatures.
+    pub pdu: Pdu,
+    /// Its verdict, the state before it, and its parents' seals.
+    pub record: Record,
+    /// Whether a user should see it: it is accepted, and the current state does not hide it.
+    pub is_shown: bool,
+}
+
+/// What a frame has proven.
+#[derive(Clone, Debug)]
+pub struct Frame {
+    /// The events, ancestors first.
+    pub events: Vec<SealedEvent>,
+    /// The power levels of the current state, which a member's next message must cite.
+    pub power_levels: Option<EventId>,
+}
+
+impl Age {
+    /// Roughly how many bytes this event adds to a frame.
+    pub fn cost(self, pdu: &Pdu) -> usize {
+        let needs_entry = self == Self::New || pdu.state_key().is_none();
+        pdu.content().len() + BYTES_PER_EVENT + if needs_entry { BYTES_PER_ENTRY } else { 0 }
+    }
+}
+
+impl SealedEvent {
+    /// The form in which a member stores it.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = Encoder::after(vec![self.is_shown.into()]);
+        out.event(&self.pdu);
+        out.record(&self.record);
+        out.out
+    }
+
+    /// Decodes what [`to_bytes`](Self::to_bytes) has made. It proves nothing.
+    pub fn from_bytes(bytes: &[u8], room: &RoomRef) -> Result<Self, Invalid> {
+        let mut input = Decoder::new(bytes);
+        let (is_shown, pdu, record) = (input.flag()?, input.event(room)?, input.record()?);
+        input.input.finish()?;
+        Ok(Self { pdu, record, is_shown })
+    }
+}
+
+/// Packs `events`, which are in order with ancestors first. The `source` has their records and the
+/// current state. The result may be larger than [`MAX_BYTES`], and must then not be sent.
+pub fn pack(context: Context, events: &[Pdu], source: &mut dyn Source) -> Result<Vec<u8>, Invalid> {
+    let mut sealed = Vec::new();
+    for pdu in events {
+        let record = source.record(&pdu.id());
+        let record = record.ok_or_else(|| Invalid::Incomplete(format!("{}'s record", pdu.id())))?;
+        let pdu = pdu.clone().retain_signatures(|_, _| false);
+        sealed.push(SealedEvent { pdu, record, is_shown: false });
+    }
+    let mut recorder = Recorder { source, transcript: Transcript::default() };
+    let frame = judge(context, sealed, &mut recorder)?;
+    let mut out = Encoder::after(Kind::Frame.prefix());
+    out.list(&frame.events, |out, event| {
+        out.event(&event.pdu);
+        out.record(&event.record);
+    });
+    recorder.transcript.write(&mut out);
+    Ok(out.out)
+}
+
+/// Checks a frame, each of whose events must be in `trusted` or an ancestor of one that is.
+pub fn verify(bytes: &[u8], context: Context, trusted: &[Link]) -> Result<Frame, Invalid> {
+    require(bytes.len() <= MAX_BYTES, "the frame is too large")?;
+    let (input, room) = (&mut Decoder::of_kind(bytes, Kind::Frame)?, RoomRef::of(context.create));
+    let events: Vec<SealedEvent> = input.list(MAX_EVENTS, |input| {
+        let (pdu, record) = (input.event(&room)?, input.record()?);
+        require(record.id == pdu.id(), "a record belongs to another event")?;
+        require(pdu.signatures().len() == 0, "an event in a frame has a signature")?;
+        Ok(SealedEvent { pdu, record, is_shown: false })
+    })?;
+    let mut transcript = Transcript::read(input, &room)?;
+    input.input.finish()?;
+
+    let (mut vouched, mut seen) = (HashSet::<Link>::from_iter(trusted.to_vec()), HashSet::new());
+    for SealedEvent { pdu, record, .. } in events.iter().rev() {
+        room.check_copy(pdu)?;
+        if !vouched.contains(&record.link()) {
+            return Err(Invalid::Unanchored(record.id));
+        }
+        let is_in_order = !record.prev.iter().any(|parent| seen.contains(&parent.id));
+        require(seen.insert(record.id) && is_in_order, "the events are not in order")?;
+        vouched.extend(record.prev.iter().copied());
+    }
+    let frame = judge(context, events, &mut transcript)?;
+    transcript.check_all_read().map(|()| frame)
+}
+
+/// Decides which events are shown. The prover runs this too, to find out what it must prove.
+fn judge(
+    context: Context,
+    mut events: Vec<SealedEvent>,
+    source: &mut dyn Source,
+) -> Result<Frame, Invalid> {
+    let mut state = CurrentState::new(context, &events, source);
+    let power_levels = state.entry(Key::POWER_LEVELS)?;
+    let shown: Result<Vec<_>, _> = events.iter().map(|event| state.shows(event)).collect();
+    drop(state);
+    events.iter_mut().zip(shown?).for_each(|(event, is_shown)| event.is_shown = is_shown);
+    Ok(Frame { events, power_levels })
+}
+
+/// As much of the current state as a frame opens.
+struct CurrentState<'a> {
+    context: Context<'a>,
+    names: Names,
+    tries: Tries<'a>,
+    in_frame: HashMap<EventId, &'a Pdu>,
+    gists: HashMap<EventId, Gist>,
+    /// For each entry that has forbidden an event, its ancestors within the frame.
+    ancestors: HashMap<EventId, HashSet<EventId>>,
+}
+
+impl<'a> CurrentState<'a> {
+    fn new(context: Context<'a>, events: &'a [SealedEvent], source: &'a mut dyn Source) -> Self {
+        let known = events.iter().map(|event| &event.pdu).chain([context.create]);
+        Self {
+            context,
+            names: Names::default(),
+            tries: Tries::new(source),
+            in_frame: known.map(|pdu| (pdu.id(), pdu)).collect(),
+            gists: HashMap::new(),
+            ancestors: HashMap::new(),
+        }
+    }
+
+    fn shows(&mut self, SealedEvent { pdu, record, .. }: &SealedEvent) -> Result<bool, Invalid> {
+        if !record.accepted {
+            return Ok(false);
+        }
+        let forbidding = match (self.context.age, pdu.state_key()) {
+            (Age::Old, Some(_)) => None,
+            (Age::Old, None) | (Age::New, Some(_)) => self.ban_of_sender(pdu)?,
+            (Age::New, None) => match self.check_message(pdu)? {
+                Ok(()) => None,
+                Err(None) => return Ok(false),
+                Err(entry) => entry,
+            },
+        };
+        Ok(forbidding.is_none_or(|entry| self.ancestors_of(entry).contains(&pdu.id())))
+    }
+
+    /// The event that bans the sender now, if there is one.
+    fn ban_of_sender(&mut self, pdu: &Pdu) -> Result<Option<EventId>, Invalid> {
+        let sender = self.names.key("m.room.member", pdu.sender());
+        // An accepted event is no ban of its own sender, and cites none, so those stay unopened.
+        let is_other = |id: &EventId| *id != pdu.id() && !pdu.auth_events().contains(id);
+        let Some(entry) = self.entry(sender)?.filter(is_other) else { return Ok(None) };
+        Ok((self.gist(entry)?.membership() == Some(Membership::Ban)).then_some(entry))
+    }
+
+    /// Checks an accepted message against the current state. The error is the entry that forbids
+    /// it, or `None` if the sender has no membership at all.
+    fn check_message(&mut self, pdu: &Pdu) -> Result<Result<(), Option<EventId>>, Invalid> {
+        let create = self.context.create.id();
+        let message = Gist::of(pdu, create, &mut self.names);
+        let Some(member) = self.entry(message.sender())? else { return Ok(Err(None)) };
+        let power_levels = self.entry(Key::POWER_LEVELS)?;
+
+        // It has passed against its `auth_events`, so if those are the entries, no event is needed.
+        let entries = || [member].into_iter().chain(power_levels);
+        let cited = || pdu.auth_events().iter().filter(|id| **id != create);
+        if entries().all(|id| pdu.auth_events().contains(&id))
+            && cited().count() == entries().count()
+        {
+            return Ok(Ok(()));
+        }
+        let membership = self.gist(member)?;
+        if membership.membership() != Some(Membership::Join) {
+            return Ok(Err(Some(member)));
+        }
+        let (create, levels) = (self.gist(create)?, power_levels.map(|id| self.gist(id)));
+        let levels = levels.transpose()?;
+        let verdict = check(pdu.version(), &message, &mut |key| match key {
+            Key::CREATE => Some(create.clone()),
+            Key::POWER_LEVELS => levels.clone(),
+            _ => (key == message.sender()).then(|| membership.clone()),
+        });
+        Ok(verdict.map_err(|_| power_levels))
+    }
+
+    fn entry(&mut self, key: Key) -> Result<Option<EventId>, Invalid> {
+        let (event_type, state_key) = self.names.name(key);
+        let path = state_path(event_type, state_key);
+        match get(self.tries.begin(), self.context.state_hash, &path)? {
+            Some(TrieLeaf::State(_, id)) => Ok(Some(id)),
+            Some(TrieLeaf::Closure(..)) => Err(DecodeError("the state has a wrong leaf").into()),
+            None => Ok(None),
+        }
+    }
+
+    fn gist(&mut self, id: EventId) -> Result<Gist, Invalid> {
+        if let Some(gist) = self.gists.get(&id) {
+            return Ok(gist.clone());
+        }
+        let pdu = self.in_frame.get(&id).copied().cloned().or_else(|| self.tries.source.event(&id));
+        let pdu = pdu.ok_or_else(|| Invalid::Incomplete(format!("the event {id}")))?;
+        RoomRef::of(self.context.create).check_copy(&pdu)?;
+        let gist = Gist::of(&pdu, self.context.create.id(), &mut self.names);
+        Ok(self.gists.entry(id).or_insert(gist).clone())
+    }
+
+    fn ancestors_of(&mut self, entry: EventId) -> &HashSet<EventId> {
+        let in_frame = &self.in_frame;
+        self.ancestors.entry(entry).or_insert_with(|| {
+            let (mut found, mut unvisited) = (HashSet::new(), vec![entry]);
+            while let Some(id) = unvisited.pop() {
+                let parents = in_frame.get(&id).map_or(&[][..], |pdu| pdu.prev_events());
+                unvisited.extend(parents.iter().filter(|parent| found.insert(**parent)));
+            }
+            found
+        })
+    }
+}

@@ -1,0 +1,422 @@
+//! The member's side of the feed: which resident to follow, and when to look for another.
+//!
+//! A feeder can prove nothing false, but it can fall silent or keep a member on an old branch. So
+//! the member watches the time up to which its witnesses call the feed complete. When that stops
+//! advancing, it tries another feed beside the first, and keeps the fresher one.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use rand::Rng;
+use roomstate_event::ServerName;
+
+use crate::{Backoff, Random, Time, Timers};
+
+/// How many residents a member remembers, and how many it takes from one referral.
+const MAX_RESIDENTS: usize = 64;
+const MAX_REFERRALS: usize = 16;
+
+/// What has happened.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// A feeder has sent something.
+    Heard(ServerName),
+    /// A feeder has proven heads that the member's witnesses call complete until this time.
+    Proven(ServerName, Time),
+    /// A feed was refused, has broken, or has sent something false. The feeder may name others.
+    Ended(ServerName, Vec<ServerName>),
+    /// A witness has answered [`Action::AskWitnesses`] with these residents.
+    Referred(ServerName, Vec<ServerName>),
+    /// A witness has answered that this server is no longer in the room.
+    CalledRemoved(ServerName),
+    /// The time that `poll_timeout` named has come.
+    Timeout,
+}
+
+/// What the driver must do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Ask this resident for its feed.
+    Open(ServerName),
+    /// Hang up on this resident.
+    Close(ServerName),
+    /// Ask every witness for residents, and whether this server is still in the room.
+    AskWitnesses,
+    /// Enough witnesses have said that this server has lost its place. Nothing follows this.
+    Removed,
+}
+
+/// A member's choice of its feeder.
+pub struct Follower {
+    timers: Timers,
+    random: Random,
+    witnesses: BTreeSet<ServerName>,
+    threshold: usize,
+    residents: BTreeMap<ServerName, Resident>,
+    /// The feed that is kept, and perhaps one that is on trial.
+    feeds: Vec<Feed>,
+    /// While a feed is audible but stale, the witnesses may be down, and searching will not help.
+    trials: Pace,
+    questions: Pace,
+    called_removed: BTreeSet<ServerName>,
+    has_ended: bool,
+    timeout: Option<Time>,
+    actions: VecDeque<Action>,
+}
+
+struct Resident {
+    pace: Pace,
+    /// A hostile contact can name any servers, so those that a witness has named are tried first.
+    is_named_by_witness: bool,
+    /// A random rank, which spreads members over the residents.
+    rank: u32,
+}
+
+struct Feed {
+    resident: ServerName,
+    opened: Time,
+    heard: Option<Time>,
+    complete_until: Option<Time>,
+}
+
+/// Something that is done less and less often while it does not help.
+struct Pace {
+    backoff: Backoff,
+    not_before: Time,
+}
+
+impl Follower {
+    /// Begins to follow a room, of which these `residents` are known.
+    pub fn new(
+        now: Time,
+        timers: Timers,
+        random: Random,
+        (witnesses, threshold): (BTreeSet<ServerName>, usize),
+        residents: Vec<ServerName>,
+    ) -> Self {
+        let mut follower = Self {
+            trials: Pace::new(&timers),
+            questions: Pace::new(&timers),
+            timers,
+            random,
+            witnesses: witnesses.clone(),
+            threshold,
+            residents: BTreeMap::new(),
+            feeds: Vec::new(),
+            called_removed: BTreeSet::new(),
+            has_ended: false,
+            timeout: None,
+            actions: VecDeque::new(),
+        };
+        witnesses.into_iter().chain(residents).for_each(|name| follower.learn(name, false));
+        follower.open_next(now);
+        follower.handle(now, Input::Timeout);
+        follower
+    }
+
+    /// Tells the follower what has happened.
+    pub fn handle(&mut self, now: Time, input: Input) {
+        if self.has_ended {
+            return;
+        }
+        match input {
+            Input::Heard(name) => self.feed(&name).into_iter().for_each(|it| it.heard = Some(now)),
+            Input::Proven(name, until) => self.note_proof(now, &name, until),
+            Input::Ended(name, referrals) => {
+                self.drop_feed(now, &name);
+                referrals.into_iter().take(MAX_REFERRALS).for_each(|it| self.learn(it, false));
+            }
+            Input::Referred(witness, residents) => {
+                self.called_removed.remove(&witness);
+                residents.into_iter().take(MAX_REFERRALS).for_each(|it| self.learn(it, true));
+            }
+            Input::CalledRemoved(witness) => {
+                self.called_removed.extend(self.witnesses.get(&witness).cloned());
+            }
+            Input::Timeout => {}
+        }
+        if self.called_removed.len() >= self.threshold {
+            (self.has_ended, self.timeout) = (true, None);
+            return self.actions.push_back(Action::Removed);
+        }
+        self.search_if_need_be(now);
+    }
+
+    /// The next thing to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// When to call [`handle`](Self::handle) with [`Input::Timeout`].
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.timeout
+    }
+
+    /// The resident whose feed is audible and the freshest.
+    pub fn feeder(&self, now: Time) -> Option<&ServerName> {
+        let audible = self.feeds.iter().filter(|it| it.heard.is_some() && now < self.silent_at(it));
+        audible.max_by_key(|feed| feed.complete_until).map(|feed| &feed.resident)
+    }
+
+    /// The residents that are known, the most promising first.
+    pub fn residents(&self) -> Vec<ServerName> {
+        let mut residents: Vec<_> = self.residents.iter().collect();
+        residents.sort_by_key(|(name, resident)| {
+            // A feeder cannot count as a witness, so following one leaves fewer to spare.
+            let (failures, is_witness) = (resident.pace.backoff.failures(), self.witnesses.contains(*name));
+            (failures, !resident.is_named_by_witness, is_witness, resident.rank)
+        });
+        residents.into_iter().map(|(name, _)| name.clone()).collect()
+    }
+
+    fn feed(&mut self, name: &ServerName) -> Option<&mut Feed> {
+        self.feeds.iter_mut().find(|feed| feed.resident == *name)
+    }
+
+    fn learn(&mut self, name: ServerName, is_named_by_witness: bool) {
+        let is_named_by_witness = is_named_by_witness && !self.witnesses.contains(&name);
+        let (pace, rank) = (Pace::new(&self.timers), self.random.random());
+        let unknown = Resident { pace, is_named_by_witness, rank };
+        self.residents.entry(name).or_insert(unknown).is_named_by_witness |= is_named_by_witness;
+        if self.residents.len() > MAX_RESIDENTS {
+            let is_spare = |name: &ServerName| {
+                !self.witnesses.contains(name) && self.feeds.iter().all(|it| it.resident != *name)
+            };
+            let worst = self.residents().into_iter().rev().find(is_spare);
+            worst.and_then(|worst| self.residents.remove(&worst));
+        }
+    }
+
+    fn note_proof(&mut self, now: Time, name: &ServerName, until: Time) {
+        let Some(feed) = self.feed(name) else { return };
+        (feed.heard, feed.complete_until) = (Some(now), feed.complete_until.max(Some(until)));
+        if now.since(until) >= self.timers.member_stale {
+            return;
+        }
+        let others = self.feeds.iter().filter(|feed| feed.resident != *name);
+        let staler = others.filter(|it| it.complete_until < Some(until) && self.fails_at(it) <= now);
+        let staler = Vec::from_iter(staler.map(|feed| feed.resident.clone()));
+        staler.into_iter().for_each(|other| self.close(now, other));
+        // The feed that was kept has recovered, so the one on trial is not needed.
+        if let [kept, on_trial] = &self.feeds[..]
+            && kept.resident == *name
+        {
+            self.close(now, on_trial.resident.clone());
+        }
+        self.residents.entry(name.clone()).and_modify(|resident| resident.pace.backoff.reset());
+        self.trials.backoff.reset();
+        self.questions.backoff.reset();
+        self.called_removed.clear();
+    }
+
+    fn silent_at(&self, feed: &Feed) -> Time {
+        let first_word_by = feed.opened + self.timers.feed_opening;
+        feed.heard.map_or(first_word_by, |heard| heard + self.timers.feed_silence)
+    }
+
+    /// When a feed stops being good enough, unless more comes.
+    fn fails_at(&self, feed: &Feed) -> Time {
+        let stale_at = feed.complete_until.map(|until| until + self.timers.member_stale);
+        self.silent_at(feed).min(stale_at.unwrap_or_default().max(feed.opened + self.timers.feed_trial))
+    }
+
+    fn search_if_need_be(&mut self, now: Time) {
+        self.timeout = self.feeds.iter().map(|feed| self.fails_at(feed)).max();
+        if self.timeout.is_some_and(|fails_at| now < fails_at) {
+            return;
+        }
+        if self.questions.not_before <= now {
+            self.questions.rest(now, &mut self.random);
+            self.actions.push_back(Action::AskWitnesses);
+        }
+        let feeder = self.feeder(now).cloned();
+        let freshest = self.feeds.iter().max_by_key(|feed| feed.complete_until);
+        let kept = feeder.clone().or_else(|| freshest.map(|feed| feed.resident.clone()));
+        // A connection can die without a word, so a feed that stays silent is opened anew.
+        let is_worthless = |feed: &&Feed| {
+            Some(&feed.resident) != kept.as_ref()
+                || self.silent_at(feed) + self.timers.member_stale <= now
+        };
+        let worthless = self.feeds.iter().filter(is_worthless).map(|feed| feed.resident.clone());
+        Vec::from_iter(worthless).into_iter().for_each(|name| self.close(now, name));
+
+        let may_try_at = if feeder.is_some() { self.trials.not_before } else { now };
+        if may_try_at <= now && self.open_next(now) {
+            self.trials.rest(now, &mut self.random);
+            self.timeout = self.feeds.last().map(|feed| self.fails_at(feed));
+            return;
+        }
+        let rested_at = self.unopened().map(|resident| resident.pace.not_before).min();
+        let silent_at = self.feeds.iter().map(|feed| self.silent_at(feed));
+        let changes = silent_at.flat_map(|at| [at, at + self.timers.member_stale]);
+        let times = changes.chain(rested_at.map(|at| at.max(may_try_at)));
+        self.timeout = times.chain([self.questions.not_before]).filter(|at| *at > now).min();
+    }
+
+    fn unopened(&self) -> impl Iterator<Item = &Resident> {
+        let is_open = |name: &ServerName| self.feeds.iter().any(|feed| feed.resident == *name);
+        self.residents.iter().filter(move |(name, _)| !is_open(name)).map(|(_, resident)| resident)
+    }
+
+    fn open_next(&mut self, now: Time) -> bool {
+        let is_free = |name: &ServerName| {
+            self.residents[name].pace.not_before <= now
+                && self.feeds.iter().all(|feed| feed.resident != *name)
+        };
+        let Some(resident) = self.residents().into_iter().find(is_free) else { return false };
+        self.actions.push_back(Action::Open(resident.clone()));
+        self.feeds.push(Feed { resident, opened: now, heard: None, complete_until: None });
+        true
+    }
+
+    fn close(&mut self, now: Time, name: ServerName) {
+        self.drop_feed(now, &name);
+        self.actions.push_back(Action::Close(name));
+    }
+
+    fn drop_feed(&mut self, now: Time, name: &ServerName) {
+        self.feeds.retain(|feed| feed.resident != *name);
+        if let Some(resident) = self.residents.get_mut(name) {
+            resident.pace.rest(now, &mut self.random);
+        }
+    }
+}
+
+impl Pace {
+    fn new(timers: &Timers) -> Self {
+        Self { backoff: Backoff::new(&timers.feed_search), not_before: Time::ZERO }
+    }
+
+    fn rest(&mut self, now: Time, random: &mut Random) {
+        self.not_before = now + self.backoff.fail(random);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rand::SeedableRng;
+
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(250);
+
+    /// How a resident feeds. Its name's first letter says which.
+    fn reaction(name: &ServerName, now: Time, witnesses_are_up: bool) -> Option<Input> {
+        match name.as_bytes()[0] {
+            b'h' | b'w' if witnesses_are_up => Some(Input::Proven(name.clone(), now)),
+            b'h' | b'w' | b'b' => Some(Input::Heard(name.clone())),
+            b'o' => Some(Input::Proven(name.clone(), Time::ZERO)),
+            b'r' => Some(Input::Ended(name.clone(), Vec::new())),
+            _ => None,
+        }
+    }
+
+    /// A member among residents that are **h**onest, **w**itnesses, send only **b**eats, stay on an
+    /// **o**ld branch, **r**efuse, or are **d**ead.
+    struct Bench {
+        follower: Follower,
+        now: Time,
+        open: BTreeSet<ServerName>,
+        witnesses_name: Vec<ServerName>,
+        witnesses_are_up: bool,
+        actions: Vec<Action>,
+    }
+
+    impl Bench {
+        fn new(seed: u64, known: &[&str], witnesses_name: &[&str]) -> Self {
+            let names = |names: &[&str]| Vec::from_iter(names.iter().map(|it| ServerName::from(*it)));
+            let (now, random) = (Time::ZERO + Duration::from_secs(100), Random::seed_from_u64(seed));
+            let policy = (names(&["w1", "w2", "w3"]).into_iter().collect(), 2);
+            let follower = Follower::new(now, Timers::DEFAULT, random, policy, names(known));
+            let (open, actions, witnesses_name) = (BTreeSet::new(), Vec::new(), names(witnesses_name));
+            Self { follower, now, open, witnesses_name, witnesses_are_up: true, actions }
+        }
+
+        fn run(&mut self, seconds: u32) -> Option<&str> {
+            for _ in 0..seconds * 4 {
+                while let Some(action) = self.follower.poll_action() {
+                    self.act(&action);
+                    self.actions.push(action);
+                }
+                assert!(self.open.len() <= 2, "{:?}", self.open);
+                assert!(self.follower.poll_timeout().is_some_and(|at| at > self.now));
+                self.now = self.now + TICK;
+                for name in self.open.clone() {
+                    let Some(input) = reaction(&name, self.now, self.witnesses_are_up) else { continue };
+                    self.open.retain(|it| *it != name || !matches!(input, Input::Ended(..)));
+                    self.follower.handle(self.now, input);
+                }
+                if self.follower.poll_timeout().is_some_and(|at| at <= self.now) {
+                    self.follower.handle(self.now, Input::Timeout);
+                }
+            }
+            self.follower.feeder(self.now).map(ServerName::as_str)
+        }
+
+        fn act(&mut self, action: &Action) {
+            match action {
+                Action::Open(name) => assert!(self.open.insert(name.clone())),
+                Action::Close(name) => drop(self.open.remove(name)),
+                Action::AskWitnesses if self.witnesses_are_up => {
+                    let referral = Input::Referred("w1".into(), self.witnesses_name.clone());
+                    self.follower.handle(self.now, referral);
+                }
+                Action::AskWitnesses | Action::Removed => {}
+            }
+        }
+    }
+
+    #[test]
+    fn a_member_stays_with_an_honest_feeder_that_is_not_its_witness_and_asks_nobody() {
+        for seed in 0..20 {
+            let mut bench = Bench::new(seed, &["honest"], &[]);
+            assert_eq!(bench.run(60), Some("honest"));
+            assert_eq!(bench.actions, [Action::Open("honest".into())]);
+        }
+    }
+
+    #[test]
+    fn sixteen_useless_residents_from_a_hostile_contact_cost_a_member_seconds() {
+        for kind in ["beats", "old", "refuses", "dead"] {
+            let known = Vec::from_iter((0..16).map(|number| format!("{kind}{number}")));
+            let mut bench = Bench::new(1, &Vec::from_iter(known.iter().map(String::as_str)), &["honest"]);
+            assert_eq!(bench.run(7), Some("honest"), "{kind}");
+            assert_eq!(bench.run(1), Some("honest"), "{kind}");
+            assert_eq!(Vec::from_iter(&bench.open), [&ServerName::from("honest")]);
+        }
+    }
+
+    #[test]
+    fn a_witness_feeds_when_no_other_resident_does() {
+        assert!(Bench::new(1, &["dead"], &[]).run(5).is_some_and(|name| name.starts_with('w')));
+    }
+
+    #[test]
+    fn while_the_witnesses_are_down_the_feeder_is_kept_and_the_search_slows_down() {
+        let mut bench = Bench::new(1, &["h1", "h2", "h3"], &[]);
+        let first = bench.run(5).map(String::from);
+        bench.witnesses_are_up = false;
+        assert_eq!(bench.run(300).map(String::from), first);
+        assert!(bench.actions.len() < 130, "{} actions", bench.actions.len());
+
+        bench.witnesses_are_up = true;
+        assert_eq!(bench.run(2).map(String::from), first);
+        assert_eq!(bench.open.len(), 1);
+    }
+
+    #[test]
+    fn only_the_threshold_of_witnesses_can_say_that_a_member_was_removed() {
+        let Bench { mut follower, now, .. } = Bench::new(1, &["honest"], &[]);
+        let mut is_removed_after = |input| {
+            follower.handle(now, input);
+            std::iter::from_fn(|| follower.poll_action()).any(|action| action == Action::Removed)
+        };
+        for name in ["honest", "stranger", "w1", "w1"] {
+            assert!(!is_removed_after(Input::CalledRemoved(name.into())));
+        }
+        assert!(!is_removed_after(Input::Referred("w1".into(), Vec::new())));
+        assert!(!is_removed_after(Input::CalledRemoved("w2".into())));
+        assert!(is_removed_after(Input::CalledRemoved("w3".into())));
+    }
+}

@@ -1,0 +1,496 @@
+//! The resident's side of the feed: when to ask which witnesses, and whom to send a frame.
+//!
+//! The resident works in rounds. Each round has one choice of heads, and asks as few witnesses
+//! about them as will satisfy every member. So a witness gets one question a round from this
+//! resident, however many members name it.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use roomstate_event::{EventId, ServerName};
+
+use crate::{Backoff, Random, Time, Timers};
+
+/// How many rounds stay open for late signatures.
+const OPEN_ROUNDS: usize = 4;
+
+/// The forward extremities that a round is about.
+pub type Heads = Arc<[EventId]>;
+
+/// Names one open feed. The driver chooses it, and never uses it twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FeedId(pub u64);
+
+/// Names one round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RoundId(u64);
+
+/// What the publisher needs to know of a member.
+#[derive(Clone, Debug)]
+pub struct Subscriber {
+    /// Where it connects from. Server names are free, so places are shared out by address.
+    pub address: IpAddr,
+    /// Those of its witnesses that are in the room, without this resident: a sender never counts.
+    pub witnesses: Vec<ServerName>,
+    /// How many of them must sign.
+    pub threshold: usize,
+}
+
+/// What has happened. `S` is a witness's signature.
+#[derive(Clone, Debug)]
+pub enum Input<S> {
+    /// A member has asked for the feed. It is [dismissed](Action::Dismiss) if there is no place.
+    Subscribed(FeedId, Subscriber),
+    /// A member's feed has ended.
+    Unsubscribed(FeedId),
+    /// The room has new events.
+    NewEvents,
+    /// The answer to [`Action::ChooseHeads`], or `None` if the room cannot give one now.
+    Heads(Option<Heads>),
+    /// The answer to [`Action::Ask`], or `None` if the witness has not signed what we would.
+    Answer(RoundId, ServerName, Option<S>),
+    /// The time that `poll_timeout` named has come.
+    Timeout,
+}
+
+/// What the driver must do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action<S> {
+    /// Choose the parents that a new event would get.
+    ChooseHeads,
+    /// Ask a witness what these heads resolve to.
+    Ask(RoundId, ServerName, Heads),
+    /// Send each of these members a frame up to the heads, with these signatures.
+    SendSealed(Heads, Vec<(FeedId, Vec<S>)>),
+    /// Send each of these members the steps up to the heads, if that is affordable.
+    SendSteps(Heads, Vec<FeedId>),
+    /// Tell every member that this resident is still there.
+    Heartbeat,
+    /// End this member's feed, and refer it to other residents.
+    Dismiss(FeedId),
+}
+
+/// The feed of one room at one resident.
+pub struct Publisher<S> {
+    timers: Timers,
+    random: Random,
+    places: usize,
+    members: BTreeMap<FeedId, Member>,
+    witnesses: BTreeMap<ServerName, Witness>,
+    /// The newest is last.
+    rounds: VecDeque<Round<S>>,
+    next_round: RoundId,
+    round_began: Option<Time>,
+    has_news: bool,
+    is_choosing: bool,
+    heartbeat_at: Time,
+    actions: VecDeque<Action<S>>,
+}
+
+struct Member {
+    subscriber: Subscriber,
+    /// The first round that may still be sealed for it, and the first that it may get as steps.
+    sealed_from: RoundId,
+    steps_from: RoundId,
+}
+
+struct Witness {
+    named_by: usize,
+    /// Whether it missed the hedge when it was last asked.
+    is_slow: bool,
+    backoff: Backoff,
+    rests_until: Time,
+}
+
+struct Round<S> {
+    id: RoundId,
+    heads: Heads,
+    began: Time,
+    phase: Phase,
+    questions: BTreeMap<ServerName, Question<S>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// The fewest witnesses that will do have been asked.
+    Asking,
+    /// Others have been asked in place of the slow ones.
+    Hedged,
+    /// The members that still lacked signatures have been sent steps.
+    Stepped,
+}
+
+enum Question<S> {
+    Open,
+    Late,
+    Failed,
+    Signed(S),
+}
+
+impl<S: Clone> Publisher<S> {
+    /// A publisher that feeds up to `places` members.
+    pub fn new(timers: Timers, random: Random, places: usize) -> Self {
+        Self {
+            timers,
+            random,
+            places,
+            members: BTreeMap::new(),
+            witnesses: BTreeMap::new(),
+            rounds: VecDeque::new(),
+            next_round: RoundId(0),
+            round_began: None,
+            has_news: false,
+            is_choosing: false,
+            heartbeat_at: Time::ZERO,
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Tells the publisher what has happened.
+    pub fn handle(&mut self, now: Time, input: Input<S>) {
+        match input {
+            Input::Subscribed(id, subscriber) => self.subscribe(id, subscriber),
+            Input::Unsubscribed(id) => self.unsubscribe(id),
+            Input::NewEvents => self.has_news = true,
+            Input::Heads(heads) => {
+                self.is_choosing = false;
+                self.round_began = Some(now);
+                heads.into_iter().for_each(|heads| self.begin_round(now, heads));
+            }
+            Input::Answer(round, witness, signature) => self.hear(now, round, witness, signature),
+            Input::Timeout => {}
+        }
+        if !self.members.is_empty() {
+            self.act_on_timers(now);
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll_action(&mut self) -> Option<Action<S>> {
+        self.actions.pop_front()
+    }
+
+    /// When to call [`handle`](Self::handle) with [`Input::Timeout`]. Never, without members.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let phases = self.rounds.iter().filter_map(|round| self.end_of_phase(round));
+        let times = phases.chain(self.next_round_at()).chain([self.heartbeat_at]);
+        times.min().filter(|_| !self.members.is_empty())
+    }
+
+    fn subscribe(&mut self, id: FeedId, subscriber: Subscriber) {
+        if self.members.len() >= self.places {
+            let Some(displaced) = self.place_to_take(subscriber.address) else {
+                return self.actions.push_back(Action::Dismiss(id));
+            };
+            self.unsubscribe(displaced);
+            self.actions.push_back(Action::Dismiss(displaced));
+        }
+        for name in &subscriber.witnesses {
+            let unknown = || Witness {
+                named_by: 0,
+                is_slow: false,
+                backoff: Backoff::new(&self.timers.feed_witness_retry),
+                rests_until: Time::ZERO,
+            };
+            self.witnesses.entry(name.clone()).or_insert_with(unknown).named_by += 1;
+        }
+        // The heads of an earlier round may be older than those that the member has already.
+        let (sealed_from, steps_from) = (self.next_round, self.next_round);
+        self.members.insert(id, Member { subscriber, sealed_from, steps_from });
+        self.has_news = true;
+    }
+
+    /// The newest member from the address that has the most, if that leaves the shares more even.
+    fn place_to_take(&self, address: IpAddr) -> Option<FeedId> {
+        let mut shares = BTreeMap::<IpAddr, (usize, FeedId)>::new();
+        for (id, member) in &self.members {
+            let share = shares.entry(member.subscriber.address).or_insert((0, *id));
+            *share = (share.0 + 1, *id);
+        }
+        let own = shares.get(&address).map_or(0, |(count, _)| *count);
+        shares.into_values().max().filter(|(most, _)| *most > own + 1).map(|(_, id)| id)
+    }
+
+    fn unsubscribe(&mut self, id: FeedId) {
+        for name in self.members.remove(&id).into_iter().flat_map(|it| it.subscriber.witnesses) {
+            self.witnesses.entry(name).and_modify(|witness| witness.named_by -= 1);
+        }
+        self.witnesses.retain(|_, witness| witness.named_by > 0);
+    }
+
+    fn next_round_at(&self) -> Option<Time> {
+        let pause = if self.has_news { self.timers.feed_round } else { self.timers.feed_idle_round };
+        (!self.is_choosing).then(|| self.round_began.map_or(Time::ZERO, |began| began + pause))
+    }
+
+    fn end_of_phase(&self, round: &Round<S>) -> Option<Time> {
+        match round.phase {
+            Phase::Asking => Some(round.began + self.timers.feed_hedge),
+            Phase::Hedged => Some(round.began + self.timers.feed_steps),
+            Phase::Stepped => None,
+        }
+    }
+
+    fn act_on_timers(&mut self, now: Time) {
+        for index in 0..self.rounds.len() {
+            while self.end_of_phase(&self.rounds[index]).is_some_and(|end| end <= now) {
+                self.end_phase(now, index);
+            }
+        }
+        if self.next_round_at().is_some_and(|at| at <= now) {
+            (self.is_choosing, self.has_news) = (true, false);
+            self.actions.push_back(Action::ChooseHeads);
+        }
+        if self.heartbeat_at <= now {
+            self.heartbeat_at = now + self.timers.feed_heartbeat;
+            self.actions.push_back(Action::Heartbeat);
+        }
+    }
+
+    fn begin_round(&mut self, now: Time, heads: Heads) {
+        let (id, questions) = (self.next_round, BTreeMap::new());
+        self.next_round.0 += 1;
+        if self.rounds.len() == OPEN_ROUNDS {
+            self.rounds.pop_front();
+        }
+        self.rounds.push_back(Round { id, heads, began: now, phase: Phase::Asking, questions });
+        let short_of_witnesses = self.ask_enough(now, self.rounds.len() - 1);
+        self.send_steps(self.rounds.len() - 1, short_of_witnesses);
+    }
+
+    fn end_phase(&mut self, now: Time, index: usize) {
+        let round = &mut self.rounds[index];
+        if round.phase == Phase::Hedged {
+            round.phase = Phase::Stepped;
+            return self.send_steps(index, self.members.keys().copied().collect());
+        }
+        round.phase = Phase::Hedged;
+        for (name, question) in &mut round.questions {
+            if let (Question::Open, Some(witness)) = (&question, self.witnesses.get_mut(name)) {
+                (*question, witness.is_slow) = (Question::Late, true);
+            }
+        }
+        self.ask_enough(now, index);
+    }
+
+    /// Asks more witnesses, until each member that waits for this round can expect enough
+    /// signatures. Returns the members for which there are too few witnesses left.
+    fn ask_enough(&mut self, now: Time, index: usize) -> Vec<FeedId> {
+        let (round, mut short) = (&mut self.rounds[index], Vec::new());
+        for (id, member) in self.members.iter().filter(|(_, it)| it.sealed_from <= round.id) {
+            let Subscriber { witnesses, threshold, .. } = &member.subscriber;
+            let is_expected = |name: &&ServerName| {
+                matches!(round.questions.get(*name), Some(Question::Open | Question::Signed(_)))
+            };
+            let lacking = threshold.saturating_sub(witnesses.iter().filter(is_expected).count());
+            if lacking == 0 {
+                continue;
+            }
+            let unasked = witnesses.iter().filter(|name| !round.questions.contains_key(*name));
+            let mut unasked: Vec<_> = unasked.map(|name| (name, &self.witnesses[name])).collect();
+            unasked.retain(|(_, witness)| witness.rests_until <= now);
+            unasked.sort_by_key(|(_, it)| (it.backoff.failures(), it.is_slow, Reverse(it.named_by)));
+            short.extend((unasked.len() < lacking).then_some(*id));
+            for (name, _) in unasked.into_iter().take(lacking) {
+                round.questions.insert(name.clone(), Question::Open);
+                self.actions.push_back(Action::Ask(round.id, name.clone(), round.heads.clone()));
+            }
+        }
+        short
+    }
+
+    fn hear(&mut self, now: Time, round: RoundId, name: ServerName, signature: Option<S>) {
+        let index = self.rounds.iter().position(|it| it.id == round);
+        let Some(witness) = self.witnesses.get_mut(&name) else { return };
+        match signature {
+            Some(_) => witness.backoff.reset(),
+            None => witness.rests_until = now + witness.backoff.fail(&mut self.random),
+        }
+        let Some(index) = index else { return };
+        let is_signed = signature.is_some();
+        let answer = signature.map_or(Question::Failed, Question::Signed);
+        let question = self.rounds[index].questions.insert(name, answer);
+        witness.is_slow = !matches!(question, Some(Question::Open));
+        if is_signed {
+            self.send_sealed(index);
+        } else if index + 1 == self.rounds.len() {
+            self.ask_enough(now, index);
+        }
+    }
+
+    fn send_sealed(&mut self, index: usize) {
+        let (round, mut served) = (&self.rounds[index], Vec::new());
+        let signature = |name: &ServerName| match round.questions.get(name) {
+            Some(Question::Signed(signature)) => Some(signature),
+            _ => None,
+        };
+        for (id, member) in self.members.iter_mut().filter(|(_, it)| it.sealed_from <= round.id) {
+            let signatures = member.subscriber.witnesses.iter().filter_map(signature);
+            if signatures.clone().count() >= member.subscriber.threshold {
+                served.push((*id, signatures.take(member.subscriber.threshold).cloned().collect()));
+                let next = RoundId(round.id.0 + 1);
+                (member.sealed_from, member.steps_from) = (next, next);
+            }
+        }
+        if !served.is_empty() {
+            self.actions.push_back(Action::SendSealed(round.heads.clone(), served));
+        }
+    }
+
+    fn send_steps(&mut self, index: usize, mut ids: Vec<FeedId>) {
+        let round = &self.rounds[index];
+        ids.retain(|id| {
+            let member = self.members.get_mut(id).filter(|member| member.steps_from <= round.id);
+            // This round can still be sealed for it, but an earlier one would move its heads back.
+            member
+                .map(|it| (it.sealed_from, it.steps_from) = (round.id, RoundId(round.id.0 + 1)))
+                .is_some()
+        });
+        if !ids.is_empty() {
+            self.actions.push_back(Action::SendSteps(round.heads.clone(), ids));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rand::SeedableRng;
+
+    use super::*;
+
+    /// A publisher in a room that always has news, whose witnesses answer after 50 ms unless down.
+    struct Bench {
+        publisher: Publisher<ServerName>,
+        now: Time,
+        down: Vec<&'static str>,
+        answers: BTreeMap<(Time, u64), Input<ServerName>>,
+        actions: Vec<Action<ServerName>>,
+    }
+
+    impl Bench {
+        fn new(places: usize) -> Self {
+            let publisher = Publisher::new(Timers::DEFAULT, Random::seed_from_u64(1), places);
+            let (down, answers, actions) = Default::default();
+            Self { publisher, now: Time::ZERO, down, answers, actions }
+        }
+
+        fn subscribe(&mut self, id: u64, address: u8, witnesses: &[&str], threshold: usize) {
+            let witnesses = witnesses.iter().map(|name| ServerName::from(*name)).collect();
+            let subscriber = Subscriber { address: [10, 0, 0, address].into(), witnesses, threshold };
+            self.publisher.handle(self.now, Input::Subscribed(FeedId(id), subscriber));
+        }
+
+        fn run(&mut self, seconds: u64) {
+            self.actions.clear();
+            let end = self.now + Duration::from_secs(seconds);
+            while self.now < end {
+                while let Some(action) = self.publisher.poll_action() {
+                    self.answer(&action);
+                    self.actions.push(action);
+                }
+                let timeout = self.publisher.poll_timeout().unwrap_or(end).min(end);
+                let answer = self.answers.first_entry().filter(|it| it.key().0 <= timeout);
+                let (at, input) = answer.map_or((timeout, Input::Timeout), |it| (it.key().0, it.remove()));
+                self.now = self.now.max(at);
+                self.publisher.handle(self.now, input);
+                self.publisher.handle(self.now, Input::NewEvents);
+            }
+        }
+
+        fn answer(&mut self, action: &Action<ServerName>) {
+            let (delay_ms, input) = match action.clone() {
+                Action::ChooseHeads => (0, Input::Heads(Some([].into()))),
+                Action::Ask(round, name, _) if self.down.contains(&&*name) => {
+                    (3000, Input::Answer(round, name, None))
+                }
+                Action::Ask(round, name, _) => (50, Input::Answer(round, name.clone(), Some(name))),
+                _ => return,
+            };
+            let at = self.now + Duration::from_millis(delay_ms);
+            self.answers.insert((at, self.actions.len() as u64), input);
+        }
+
+        fn questions_to(&self, witness: &str) -> usize {
+            let is_asked = |it: &&Action<_>| matches!(it, Action::Ask(_, name, _) if name == witness);
+            self.actions.iter().filter(is_asked).count()
+        }
+
+        fn sealed_for(&self, id: u64) -> Vec<Vec<&str>> {
+            let served = self.actions.iter().flat_map(|action| match action {
+                Action::SendSealed(_, served) => &served[..],
+                _ => &[],
+            });
+            let own = served.filter(|(served, _)| *served == FeedId(id));
+            own.map(|(_, names)| names.iter().map(ServerName::as_str).collect()).collect()
+        }
+
+        fn steps_for(&self, id: u64) -> usize {
+            let is_own = |it: &&Action<_>| matches!(it, Action::SendSteps(_, ids) if ids.contains(&FeedId(id)));
+            self.actions.iter().filter(is_own).count()
+        }
+    }
+
+    #[test]
+    fn a_thousand_members_cost_each_needed_witness_one_question_a_second() {
+        let mut bench = Bench::new(1000);
+        for id in 0..1000 {
+            bench.subscribe(id, 1, &[["c", "d", "e"][id as usize % 3], "a", "b"], 2);
+        }
+        bench.run(10);
+        assert_eq!(["a", "b", "c", "d", "e"].map(|it| bench.questions_to(it)), [10, 10, 0, 0, 0]);
+        assert_eq!(bench.sealed_for(999), vec![["a", "b"]; 10]);
+        assert_eq!(bench.steps_for(999), 0);
+    }
+
+    #[test]
+    fn a_silent_witness_is_replaced_within_its_round_and_is_then_left_alone() {
+        let mut bench = Bench::new(10);
+        bench.down = vec!["a"];
+        bench.subscribe(1, 1, &["a", "b", "c"], 2);
+        bench.run(10);
+        assert_eq!(bench.sealed_for(1), vec![["b", "c"]; 10]);
+        assert_eq!((bench.questions_to("a"), bench.steps_for(1)), (1, 0));
+    }
+
+    #[test]
+    fn a_member_that_is_short_of_witnesses_gets_steps_until_they_are_back() {
+        let mut bench = Bench::new(10);
+        bench.down = vec!["a"];
+        bench.subscribe(1, 1, &["a", "b"], 2);
+        bench.subscribe(2, 2, &["b"], 1);
+        bench.run(20);
+        assert_eq!((bench.sealed_for(1).len(), bench.steps_for(1)), (0, 20));
+        assert_eq!((bench.sealed_for(2).len(), bench.steps_for(2)), (20, 0));
+        assert!(bench.questions_to("a") < 15, "a witness that is down is asked less often");
+
+        bench.down.clear();
+        bench.run(15);
+        bench.run(5);
+        assert_eq!((bench.sealed_for(1).len(), bench.steps_for(1)), (5, 0));
+    }
+
+    #[test]
+    fn one_address_cannot_keep_all_the_places() {
+        let mut bench = Bench::new(4);
+        (1..=5).for_each(|id| bench.subscribe(id, 66, &["a"], 1));
+        (6..=8).for_each(|id| bench.subscribe(id, 7, &["a"], 1));
+        bench.run(1);
+        bench.actions.retain(|action| matches!(action, Action::Dismiss(_)));
+        assert_eq!(bench.actions, [5, 4, 3, 8].map(|id| Action::Dismiss(FeedId(id))));
+    }
+
+    #[test]
+    fn a_publisher_without_members_does_nothing() {
+        let mut bench = Bench::new(4);
+        bench.subscribe(1, 1, &["a"], 1);
+        bench.run(2);
+        bench.publisher.handle(bench.now, Input::Unsubscribed(FeedId(1)));
+        bench.run(1);
+        bench.run(10);
+        assert_eq!((bench.publisher.poll_timeout(), bench.actions), (None, Vec::new()));
+    }
+}

@@ -1,0 +1,95 @@
+//! Frames for members: which events one lacks, and the proof of them.
+
+use roomstate_certificate::frame::{self, Age, Context};
+use roomstate_event::{EventId, Pdu};
+
+use super::oracle::Oracle;
+use crate::{Log, Room, RoomError};
+
+/// How an event was reached by [`Room::events_between`]. Being held wins over being wanted.
+const WANTED: u8 = 1;
+const HELD: u8 = 2;
+
+impl<L: Log> Room<L> {
+    /// The positions of the events `from` and of their ancestors by `prev_events`, the newest
+    /// first, without the events `held` and their ancestors. Unknown IDs are passed over.
+    ///
+    /// The list ends after `limit` events, or once the walk has gone `window` positions back from
+    /// the newest of all those events, so one that cites an ancient parent costs no more than that.
+    pub fn events_between(
+        &self,
+        from: &[EventId],
+        held: &[EventId],
+        limit: usize,
+        window: usize,
+    ) -> Vec<usize> {
+        let positions = |ids: &[EventId]| Vec::from_iter(ids.iter().filter_map(|id| self.position(id)));
+        let (from, held) = (positions(from), positions(held));
+        let newest = from.iter().chain(&held).copied().max().unwrap_or(0);
+        let mut walk = Walk { newest, window, marks: Vec::new(), wanted: 0 };
+        held.into_iter().for_each(|position| walk.mark(position, HELD));
+        from.into_iter().for_each(|position| walk.mark(position, WANTED));
+
+        let (mut found, mut distance) = (Vec::new(), 0);
+        while walk.wanted > 0 && found.len() < limit {
+            let (position, mark) = (newest - distance, walk.marks[distance]);
+            if mark == WANTED {
+                found.push(position);
+                walk.wanted -= 1;
+            }
+            if mark != 0 {
+                self.prev_events_at(position).for_each(|parent| walk.mark(parent, mark));
+            }
+            distance += 1;
+        }
+        found
+    }
+
+    /// Packs a frame of resolved events, judged against the state after `heads`. The events are
+    /// given with the newest first, and the oldest are left out if the frame would be too large.
+    pub fn pack_frame(
+        &mut self,
+        heads: &[EventId],
+        mut events: Vec<Pdu>,
+        age: Age,
+    ) -> Result<Vec<u8>, RoomError> {
+        let (create, roots) = (self.event_at(0)?, self.roots_after(heads)?);
+        let state = self.state_after(heads)?;
+        let context = Context { create: &create, state_hash: roots.state, age };
+        events.truncate(frame::MAX_EVENTS);
+        events.reverse();
+        let mut events = &events[..];
+        loop {
+            let mut oracle = Oracle::new(self);
+            oracle.read_only_from(state, &roots);
+            let packed = frame::pack(context, events, &mut oracle);
+            let packed = oracle.finish(packed)?;
+            if packed.len() <= frame::MAX_BYTES || events.is_empty() {
+                return Ok(packed);
+            }
+            events = &events[events.len().div_ceil(4)..];
+        }
+    }
+}
+
+/// Marks on the events near the newest, by their distance from it.
+struct Walk {
+    newest: usize,
+    window: usize,
+    marks: Vec<u8>,
+    /// How many events are marked as wanted, and have yet to be visited.
+    wanted: usize,
+}
+
+impl Walk {
+    fn mark(&mut self, position: usize, mark: u8) {
+        let distance = self.newest - position;
+        if distance >= self.window {
+            return;
+        }
+        self.marks.resize(self.marks.len().max(distance + 1), 0);
+        let (old, new) = (self.marks[distance], self.marks[distance].max(mark));
+        self.wanted = self.wanted + usize::from(new == WANTED) - usize::from(old == WANTED);
+        self.marks[distance] = new;
+    }
+}
