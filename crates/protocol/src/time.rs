@@ -1,6 +1,6 @@
 //! Time as an argument.
 
-use std::ops::{Add, AddAssign};
+use std::ops::{Add, AddAssign, Sub};
 use std::time::Duration;
 
 /// A reading of a monotonic clock, which starts at [`Time::ZERO`] whenever its driver likes.
@@ -38,6 +38,15 @@ impl Add<Duration> for Time {
 
     fn add(self, span: Duration) -> Self {
         Self(self.0.saturating_add(span))
+    }
+}
+
+impl Sub<Duration> for Time {
+    type Output = Self;
+
+    /// Goes back by `span`, but not beyond [`Time::ZERO`].
+    fn sub(self, span: Duration) -> Self {
+        Self(self.0.saturating_sub(span))
     }
 }
 

@@ -95,6 +95,7 @@ impl Target {
             }
             Kind::Chunk => self.check_chunk(bytes)?,
             Kind::Statement => self.check_signed(&Signed::from_bytes(bytes)?)?,
+            Kind::Frame => return Err(Invalid::NoSuchTrust("frame")),
             Kind::Testimony => self.check_signed(&Testimony::from_bytes(bytes)?.signed())?,
         }
         Ok(())

@@ -7,6 +7,7 @@ mod disputes;
 mod encodings;
 mod events;
 mod fixture;
+mod frames;
 mod framing;
 mod honest;
 mod invites;

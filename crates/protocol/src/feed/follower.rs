@@ -5,6 +5,7 @@
 //! advancing, it tries another feed beside the first, and keeps the fresher one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use rand::Rng;
 use roomstate_event::ServerName;
@@ -20,8 +21,8 @@ const MAX_REFERRALS: usize = 16;
 pub enum Input {
     /// A feeder has sent something.
     Heard(ServerName),
-    /// A feeder has proven heads that the member's witnesses call complete until this time.
-    Proven(ServerName, Time),
+    /// A feeder has proven heads that the member's witnesses called complete this long ago.
+    Proven(ServerName, Duration),
     /// A feed was refused, has broken, or has sent something false. The feeder may name others.
     Ended(ServerName, Vec<ServerName>),
     /// A witness has answered [`Action::AskWitnesses`] with these residents.
@@ -75,7 +76,7 @@ struct Feed {
     resident: ServerName,
     opened: Time,
     heard: Option<Time>,
-    complete_until: Option<Time>,
+    fresh_until: Option<Time>,
 }
 
 /// Something that is done less and less often while it does not help.
@@ -120,7 +121,7 @@ impl Follower {
         }
         match input {
             Input::Heard(name) => self.feed(&name).into_iter().for_each(|it| it.heard = Some(now)),
-            Input::Proven(name, until) => self.note_proof(now, &name, until),
+            Input::Proven(name, age) => self.note_proof(now, &name, age),
             Input::Ended(name, referrals) => {
                 self.drop_feed(now, &name);
                 referrals.into_iter().take(MAX_REFERRALS).for_each(|it| self.learn(it, false));
@@ -154,7 +155,7 @@ impl Follower {
     /// The resident whose feed is audible and the freshest.
     pub fn feeder(&self, now: Time) -> Option<&ServerName> {
         let audible = self.feeds.iter().filter(|it| it.heard.is_some() && now < self.silent_at(it));
-        audible.max_by_key(|feed| feed.complete_until).map(|feed| &feed.resident)
+        audible.max_by_key(|feed| feed.fresh_until).map(|feed| &feed.resident)
     }
 
     /// The residents that are known, the most promising first.
@@ -162,7 +163,8 @@ impl Follower {
         let mut residents: Vec<_> = self.residents.iter().collect();
         residents.sort_by_key(|(name, resident)| {
             // A feeder cannot count as a witness, so following one leaves fewer to spare.
-            let (failures, is_witness) = (resident.pace.backoff.failures(), self.witnesses.contains(*name));
+            let (failures, is_witness) =
+                (resident.pace.backoff.failures(), self.witnesses.contains(*name));
             (failures, !resident.is_named_by_witness, is_witness, resident.rank)
         });
         residents.into_iter().map(|(name, _)| name.clone()).collect()
@@ -186,14 +188,16 @@ impl Follower {
         }
     }
 
-    fn note_proof(&mut self, now: Time, name: &ServerName, until: Time) {
+    fn note_proof(&mut self, now: Time, name: &ServerName, age: Duration) {
+        let until = now + self.timers.member_stale - age;
         let Some(feed) = self.feed(name) else { return };
-        (feed.heard, feed.complete_until) = (Some(now), feed.complete_until.max(Some(until)));
-        if now.since(until) >= self.timers.member_stale {
+        (feed.heard, feed.fresh_until) = (Some(now), feed.fresh_until.max(Some(until)));
+        if until <= now {
             return;
         }
         let others = self.feeds.iter().filter(|feed| feed.resident != *name);
-        let staler = others.filter(|it| it.complete_until < Some(until) && self.fails_at(it) <= now);
+        let staler =
+            others.filter(|it| it.fresh_until < Some(until) && self.fails_at(it) <= now);
         let staler = Vec::from_iter(staler.map(|feed| feed.resident.clone()));
         staler.into_iter().for_each(|other| self.close(now, other));
         // The feed that was kept has recovered, so the one on trial is not needed.
@@ -215,8 +219,8 @@ impl Follower {
 
     /// When a feed stops being good enough, unless more comes.
     fn fails_at(&self, feed: &Feed) -> Time {
-        let stale_at = feed.complete_until.map(|until| until + self.timers.member_stale);
-        self.silent_at(feed).min(stale_at.unwrap_or_default().max(feed.opened + self.timers.feed_trial))
+        self.silent_at(feed)
+            .min(feed.fresh_until.unwrap_or_default().max(feed.opened + self.timers.feed_trial))
     }
 
     fn search_if_need_be(&mut self, now: Time) {
@@ -229,7 +233,7 @@ impl Follower {
             self.actions.push_back(Action::AskWitnesses);
         }
         let feeder = self.feeder(now).cloned();
-        let freshest = self.feeds.iter().max_by_key(|feed| feed.complete_until);
+        let freshest = self.feeds.iter().max_by_key(|feed| feed.fresh_until);
         let kept = feeder.clone().or_else(|| freshest.map(|feed| feed.resident.clone()));
         // A connection can die without a word, so a feed that stays silent is opened anew.
         let is_worthless = |feed: &&Feed| {
@@ -264,7 +268,7 @@ impl Follower {
         };
         let Some(resident) = self.residents().into_iter().find(is_free) else { return false };
         self.actions.push_back(Action::Open(resident.clone()));
-        self.feeds.push(Feed { resident, opened: now, heard: None, complete_until: None });
+        self.feeds.push(Feed { resident, opened: now, heard: None, fresh_until: None });
         true
     }
 
@@ -293,8 +297,6 @@ impl Pace {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use rand::SeedableRng;
 
     use super::*;
@@ -304,9 +306,9 @@ mod tests {
     /// How a resident feeds. Its name's first letter says which.
     fn reaction(name: &ServerName, now: Time, witnesses_are_up: bool) -> Option<Input> {
         match name.as_bytes()[0] {
-            b'h' | b'w' if witnesses_are_up => Some(Input::Proven(name.clone(), now)),
+            b'h' | b'w' if witnesses_are_up => Some(Input::Proven(name.clone(), Duration::ZERO)),
             b'h' | b'w' | b'b' => Some(Input::Heard(name.clone())),
-            b'o' => Some(Input::Proven(name.clone(), Time::ZERO)),
+            b'o' => Some(Input::Proven(name.clone(), now.since(Time::ZERO))),
             b'r' => Some(Input::Ended(name.clone(), Vec::new())),
             _ => None,
         }
@@ -325,11 +327,14 @@ mod tests {
 
     impl Bench {
         fn new(seed: u64, known: &[&str], witnesses_name: &[&str]) -> Self {
-            let names = |names: &[&str]| Vec::from_iter(names.iter().map(|it| ServerName::from(*it)));
-            let (now, random) = (Time::ZERO + Duration::from_secs(100), Random::seed_from_u64(seed));
+            let names =
+                |names: &[&str]| Vec::from_iter(names.iter().map(|it| ServerName::from(*it)));
+            let (now, random) =
+                (Time::ZERO + Duration::from_secs(100), Random::seed_from_u64(seed));
             let policy = (names(&["w1", "w2", "w3"]).into_iter().collect(), 2);
             let follower = Follower::new(now, Timers::DEFAULT, random, policy, names(known));
-            let (open, actions, witnesses_name) = (BTreeSet::new(), Vec::new(), names(witnesses_name));
+            let (open, actions, witnesses_name) =
+                (BTreeSet::new(), Vec::new(), names(witnesses_name));
             Self { follower, now, open, witnesses_name, witnesses_are_up: true, actions }
         }
 
@@ -343,7 +348,9 @@ mod tests {
                 assert!(self.follower.poll_timeout().is_some_and(|at| at > self.now));
                 self.now = self.now + TICK;
                 for name in self.open.clone() {
-                    let Some(input) = reaction(&name, self.now, self.witnesses_are_up) else { continue };
+                    let Some(input) = reaction(&name, self.now, self.witnesses_are_up) else {
+                        continue;
+                    };
                     self.open.retain(|it| *it != name || !matches!(input, Input::Ended(..)));
                     self.follower.handle(self.now, input);
                 }
@@ -380,7 +387,8 @@ mod tests {
     fn sixteen_useless_residents_from_a_hostile_contact_cost_a_member_seconds() {
         for kind in ["beats", "old", "refuses", "dead"] {
             let known = Vec::from_iter((0..16).map(|number| format!("{kind}{number}")));
-            let mut bench = Bench::new(1, &Vec::from_iter(known.iter().map(String::as_str)), &["honest"]);
+            let mut bench =
+                Bench::new(1, &Vec::from_iter(known.iter().map(String::as_str)), &["honest"]);
             assert_eq!(bench.run(7), Some("honest"), "{kind}");
             assert_eq!(bench.run(1), Some("honest"), "{kind}");
             assert_eq!(Vec::from_iter(&bench.open), [&ServerName::from("honest")]);

@@ -221,7 +221,8 @@ impl<S: Clone> Publisher<S> {
     }
 
     fn next_round_at(&self) -> Option<Time> {
-        let pause = if self.has_news { self.timers.feed_round } else { self.timers.feed_idle_round };
+        let pause =
+            if self.has_news { self.timers.feed_round } else { self.timers.feed_idle_round };
         (!self.is_choosing).then(|| self.round_began.map_or(Time::ZERO, |began| began + pause))
     }
 
@@ -291,7 +292,8 @@ impl<S: Clone> Publisher<S> {
             let unasked = witnesses.iter().filter(|name| !round.questions.contains_key(*name));
             let mut unasked: Vec<_> = unasked.map(|name| (name, &self.witnesses[name])).collect();
             unasked.retain(|(_, witness)| witness.rests_until <= now);
-            unasked.sort_by_key(|(_, it)| (it.backoff.failures(), it.is_slow, Reverse(it.named_by)));
+            unasked
+                .sort_by_key(|(_, it)| (it.backoff.failures(), it.is_slow, Reverse(it.named_by)));
             short.extend((unasked.len() < lacking).then_some(*id));
             for (name, _) in unasked.into_iter().take(lacking) {
                 round.questions.insert(name.clone(), Question::Open);
@@ -380,7 +382,8 @@ mod tests {
 
         fn subscribe(&mut self, id: u64, address: u8, witnesses: &[&str], threshold: usize) {
             let witnesses = witnesses.iter().map(|name| ServerName::from(*name)).collect();
-            let subscriber = Subscriber { address: [10, 0, 0, address].into(), witnesses, threshold };
+            let subscriber =
+                Subscriber { address: [10, 0, 0, address].into(), witnesses, threshold };
             self.publisher.handle(self.now, Input::Subscribed(FeedId(id), subscriber));
         }
 
@@ -394,7 +397,8 @@ mod tests {
                 }
                 let timeout = self.publisher.poll_timeout().unwrap_or(end).min(end);
                 let answer = self.answers.first_entry().filter(|it| it.key().0 <= timeout);
-                let (at, input) = answer.map_or((timeout, Input::Timeout), |it| (it.key().0, it.remove()));
+                let (at, input) =
+                    answer.map_or((timeout, Input::Timeout), |it| (it.key().0, it.remove()));
                 self.now = self.now.max(at);
                 self.publisher.handle(self.now, input);
                 self.publisher.handle(self.now, Input::NewEvents);
@@ -415,7 +419,8 @@ mod tests {
         }
 
         fn questions_to(&self, witness: &str) -> usize {
-            let is_asked = |it: &&Action<_>| matches!(it, Action::Ask(_, name, _) if name == witness);
+            let is_asked =
+                |it: &&Action<_>| matches!(it, Action::Ask(_, name, _) if name == witness);
             self.actions.iter().filter(is_asked).count()
         }
 

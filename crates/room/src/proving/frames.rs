@@ -23,7 +23,8 @@ impl<L: Log> Room<L> {
         limit: usize,
         window: usize,
     ) -> Vec<usize> {
-        let positions = |ids: &[EventId]| Vec::from_iter(ids.iter().filter_map(|id| self.position(id)));
+        let positions =
+            |ids: &[EventId]| Vec::from_iter(ids.iter().filter_map(|id| self.position(id)));
         let (from, held) = (positions(from), positions(held));
         let newest = from.iter().chain(&held).copied().max().unwrap_or(0);
         let mut walk = Walk { newest, window, marks: Vec::new(), wanted: 0 };
