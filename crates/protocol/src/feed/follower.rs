@@ -196,8 +196,7 @@ impl Follower {
             return;
         }
         let others = self.feeds.iter().filter(|feed| feed.resident != *name);
-        let staler =
-            others.filter(|it| it.fresh_until < Some(until) && self.fails_at(it) <= now);
+        let staler = others.filter(|it| it.fresh_until < Some(until) && self.fails_at(it) <= now);
         let staler = Vec::from_iter(staler.map(|feed| feed.resident.clone()));
         staler.into_iter().for_each(|other| self.close(now, other));
         // The feed that was kept has recovered, so the one on trial is not needed.

@@ -5,3 +5,7 @@
 
 pub mod follower;
 pub mod publisher;
+mod recency;
+pub mod wire;
+
+pub use recency::{Hold, Recency};

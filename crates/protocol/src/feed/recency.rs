@@ -1,0 +1,155 @@
+//! How up to date a member's heads are, and what it may therefore do.
+
+use std::time::Duration;
+
+use roomstate_event::{Pdu, json};
+
+use crate::witness::Age;
+use crate::{Time, Timers};
+
+const UNKNOWN: Age = Age { complete: Duration::MAX, restrictions: Duration::MAX };
+
+/// When a member's heads were last proven, and how fresh its witnesses found them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Recency {
+    /// The age of the heads at some moment.
+    dated: Option<(Time, Age)>,
+    /// Whether they were proven at that moment, and not only read from disk.
+    is_proven: bool,
+}
+
+/// Why a member holds an event back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Hold {
+    /// No resident has proven any heads lately.
+    #[error("this server is read-only in that room, because no resident is feeding it")]
+    ReadOnly,
+    /// The heads may lack a ban or the like, which a state event on them could undo.
+    #[error("this server's witnesses have not confirmed its view of that room lately")]
+    Stale,
+}
+
+impl Recency {
+    /// Heads that have just been proven. Without witnesses' signatures their age is not known.
+    pub fn proven(now: Time, age: Option<Age>) -> Self {
+        Self { dated: Some((now, age.unwrap_or(UNKNOWN))), is_proven: true }
+    }
+
+    /// Heads that were read from disk. Nothing is sent on them until a feed has confirmed them.
+    pub fn restored(now: Time, age: Age) -> Self {
+        Self { dated: Some((now, age)), is_proven: false }
+    }
+
+    /// The age of the heads.
+    pub fn age(&self, now: Time) -> Age {
+        let Some((proven_at, age)) = self.dated else { return UNKNOWN };
+        let older = |span: Duration| span.saturating_add(now.since(proven_at));
+        Age { complete: older(age.complete), restrictions: older(age.restrictions) }
+    }
+
+    /// Whether the member must say that it may lack events.
+    pub fn is_stale(&self, now: Time, timers: &Timers) -> bool {
+        self.age(now).complete >= timers.member_stale
+    }
+
+    /// Whether the member can send nothing at all.
+    pub fn is_read_only(&self, now: Time, timers: &Timers) -> bool {
+        let is_recent = |(at, _)| now.since(at) < timers.member_read_only;
+        !(self.is_proven && self.dated.is_some_and(is_recent))
+    }
+
+    /// The recency after a move to newly proven heads, or `None` if the member must not move.
+    ///
+    /// Heads that descend from the present ones keep every ban. Others may be an old branch, which
+    /// witnesses sign as readily, so they must be known to lack no restriction that ours have.
+    pub fn after_move(&self, now: Time, age: Option<Age>, descends: bool) -> Option<Self> {
+        let (ours, theirs) = (self.age(now), age.unwrap_or(UNKNOWN));
+        if descends {
+            let complete = ours.complete.min(theirs.complete);
+            let restrictions = ours.restrictions.min(theirs.restrictions);
+            return Some(Self::proven(now, Some(Age { complete, restrictions })));
+        }
+        let is_as_fresh = theirs.restrictions <= ours.restrictions;
+        (is_as_fresh && theirs.restrictions < Duration::MAX).then(|| Self::proven(now, age))
+    }
+
+    /// Whether an event like this one may be made on the heads now.
+    pub fn allows(&self, event: &Pdu, now: Time, timers: &Timers) -> Result<(), Hold> {
+        if self.is_read_only(now, timers) {
+            return Err(Hold::ReadOnly);
+        }
+        let membership = json::get(event.content(), "membership");
+        let cannot_undo_a_ban = match (event.event_type(), event.state_key()) {
+            (_, None) => true,
+            ("m.room.member", Some(user)) if user == event.sender() => {
+                membership == Some(r#""leave""#)
+            }
+            ("m.room.member", Some(_)) => membership == Some(r#""ban""#),
+            _ => false,
+        };
+        let is_confirmed = self.age(now).restrictions < timers.member_stale;
+        if cannot_undo_a_ban || is_confirmed { Ok(()) } else { Err(Hold::Stale) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roomstate_event::{RoomVersion, Template};
+
+    use super::*;
+
+    fn at(seconds: u64) -> Time {
+        Time::ZERO + Duration::from_secs(seconds)
+    }
+
+    fn aged(seconds: u64) -> Option<Age> {
+        let span = Duration::from_secs(seconds);
+        Some(Age { complete: span, restrictions: span })
+    }
+
+    fn event(state_key: Option<&str>, membership: &str) -> Pdu {
+        let template = Template {
+            room_id: "!room:a".into(),
+            sender: "@me:a".into(),
+            event_type: if membership.is_empty() { "m.other" } else { "m.room.member" }.into(),
+            state_key: state_key.map(Into::into),
+            content: format!(r#"{{"membership":"{membership}"}}"#),
+            ..Template::default()
+        };
+        template.build(RoomVersion::V11).unwrap()
+    }
+
+    #[test]
+    fn a_stale_member_sends_only_what_cannot_undo_a_ban_and_a_cut_off_one_nothing() {
+        let cases = [
+            (event(None, ""), Ok(())),
+            (event(Some("@me:a"), "leave"), Ok(())),
+            (event(Some("@you:b"), "ban"), Ok(())),
+            (event(Some("@you:b"), "leave"), Err(Hold::Stale)),
+            (event(Some("@you:b"), "invite"), Err(Hold::Stale)),
+            (event(Some("@me:a"), "join"), Err(Hold::Stale)),
+            (event(Some(""), ""), Err(Hold::Stale)),
+        ];
+        let (recency, timers) = (Recency::proven(at(100), aged(1)), &Timers::DEFAULT);
+        for (event, when_stale) in cases {
+            assert_eq!(recency.allows(&event, at(103), timers), Ok(()));
+            assert_eq!(recency.allows(&event, at(104), timers), when_stale);
+            assert_eq!(recency.allows(&event, at(130), timers), Err(Hold::ReadOnly));
+            let restored = Recency::restored(at(0), aged(0).unwrap());
+            assert_eq!(restored.allows(&event, at(0), timers), Err(Hold::ReadOnly));
+        }
+    }
+
+    #[test]
+    fn a_member_moves_to_another_branch_only_if_that_is_as_fresh() {
+        let ours = Recency::proven(at(100), aged(1));
+        let after = |age, descends| Some(ours.after_move(at(102), age, descends)?.age(at(102)));
+        assert_eq!(after(aged(0), false), aged(0));
+        assert_eq!(after(aged(3), false), aged(3));
+        assert_eq!(after(aged(4), false), None);
+        assert_eq!(after(None, false), None);
+        assert_eq!(after(aged(9), true), aged(3));
+        assert_eq!(after(None, true), aged(3));
+        assert!(Recency::default().after_move(at(0), None, false).is_none());
+    }
+}

@@ -1,0 +1,208 @@
+//! What members and residents say to each other. `docs/members.md` lists the endpoints.
+
+use roomstate_certificate::StatementSignature;
+use roomstate_certificate::frame;
+use roomstate_event::codec::{DecodeError, Reader, Write};
+use roomstate_event::{EventId, MAX_PREV_EVENTS, ServerName};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+/// The most heads that a feed has. A member's event cites them and its own last event.
+pub const MAX_HEADS: usize = MAX_PREV_EVENTS - 1;
+/// The most witnesses that a member may name to its feeder.
+pub const MAX_WITNESSES: usize = 16;
+/// The size of the largest certificate of steps in a feed.
+pub const MAX_STEPS_BYTES: usize = 256 << 10;
+/// The most events that a page may start from.
+pub const MAX_PAGE_STARTS: usize = 1024;
+/// The most events that a member delivers in one request.
+pub const MAX_DELIVERED: usize = 64;
+
+/// The size of the largest [`Message`].
+const MAX_MESSAGE_BYTES: usize = frame::MAX_BYTES + MAX_STEPS_BYTES + (16 << 10);
+const LENGTH_BYTES: usize = 4;
+
+/// The body of `POST …/feed`. The response is a stream of [`Message`]s.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Subscription {
+    /// The member's latest join. A resident that lacks it cannot tell whether the member may read.
+    pub join: EventId,
+    /// The heads that the member has. The first frame brings what they do not lead to.
+    pub held: Vec<EventId>,
+    /// The member's witnesses.
+    pub witnesses: Vec<ServerName>,
+    /// How many of them must sign.
+    pub threshold: usize,
+}
+
+/// One piece of a feed.
+///
+/// ```text
+/// message = length[4]  (list(signature) update)?        little-endian; a heartbeat is empty
+/// update  = bytes(certificate)  bytes(frame)
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message {
+    /// The resident is still there.
+    Heartbeat,
+    /// New heads, with the signatures of this member's witnesses if the update needs them.
+    Update(Vec<StatementSignature>, Update),
+}
+
+/// The part of a message that is the same for all members that had the same heads.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Update {
+    /// A certificate for the new heads. On the `witnesses` basis its one anchor is those heads. On
+    /// the `checkpoint` basis it takes steps from the heads of the update before.
+    pub certificate: Vec<u8>,
+    /// The events that the new heads lead to and the old ones did not, or the newest of them.
+    pub frame: Vec<u8>,
+}
+
+/// Cuts a feed's bytes into messages.
+#[derive(Default)]
+pub struct Messages {
+    buffer: Vec<u8>,
+}
+
+/// The body of `POST …/page`. The response is a frame of old events.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PageRequest {
+    /// The newest events that are wanted. Their ancestors follow.
+    pub from: Vec<EventId>,
+    /// Events that are not wanted, nor are their ancestors.
+    pub held: Vec<EventId>,
+    /// The member's heads, under whose state the page proves who is banned.
+    pub heads: Vec<EventId>,
+    /// The most events that are wanted.
+    pub limit: usize,
+}
+
+/// The body of `POST …/chunks`. The response is a list of chunks, each with its length before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChunksRequest {
+    /// The state.
+    pub at: crate::witness::Question,
+    /// The ranges of its trie, each as its bits.
+    pub ranges: Vec<String>,
+}
+
+/// The body of `POST …/place`, by which a member asks a witness how it stands in the room.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlaceRequest {
+    /// The member's latest join. A witness that lacks it does not answer.
+    pub join: EventId,
+}
+
+/// The response to a [`PlaceRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Place {
+    /// The member is in the room, and these residents could feed it.
+    Residents(Vec<ServerName>),
+    /// It is not, and may read only these events and their ancestors.
+    Removed(Vec<EventId>),
+}
+
+/// The body of `POST …/deliver`: a member's own events. The response is a [`Receipt`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    /// The PDUs, ancestors first.
+    pub events: Vec<Box<RawValue>>,
+}
+
+/// What a resident has done with a [`Delivery`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    /// How many of the events, from the first on, it has resolved and saved.
+    pub saved: usize,
+    /// Why the rules forbid the next one, if there is one.
+    pub refusal: Option<String>,
+}
+
+impl Message {
+    /// The bytes of a heartbeat.
+    pub const HEARTBEAT: [u8; LENGTH_BYTES] = [0; LENGTH_BYTES];
+
+    /// What precedes an encoded update of this length in one member's feed.
+    pub fn header<'a>(
+        signatures: impl ExactSizeIterator<Item = &'a StatementSignature>,
+        update_bytes: usize,
+    ) -> Vec<u8> {
+        let mut out = Self::HEARTBEAT.to_vec();
+        out.put_varint(signatures.len() as u64);
+        signatures.for_each(|signature| signature.write(&mut out));
+        let length = (out.len() - LENGTH_BYTES + update_bytes) as u32;
+        out[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+        out
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        if bytes.is_empty() {
+            return Ok(Self::Heartbeat);
+        }
+        let input = &mut Reader::new(bytes);
+        let signatures = (0..input.count(MAX_WITNESSES)?).map(|_| StatementSignature::read(input));
+        let signatures = signatures.collect::<Result<_, _>>()?;
+        let certificate: Vec<u8> = input.bytes()?.into();
+        let update = Update { certificate, frame: input.bytes()?.into() };
+        input.finish().map(|()| Self::Update(signatures, update))
+    }
+}
+
+impl Update {
+    /// Its encoding, which follows a [header](Message::header).
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        out.put_bytes(&self.certificate);
+        out.put_bytes(&self.frame);
+        out
+    }
+}
+
+impl Messages {
+    /// Takes the next bytes of the feed.
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.buffer.extend_from_slice(bytes);
+    }
+
+    /// The next message, or `None` if not all of it has come.
+    pub fn pop(&mut self) -> Result<Option<Message>, DecodeError> {
+        let Some((length, rest)) = self.buffer.split_first_chunk() else { return Ok(None) };
+        let length = u32::from_le_bytes(*length) as usize;
+        if length > MAX_MESSAGE_BYTES {
+            return Err(DecodeError("a message of the feed is too large"));
+        }
+        let Some(bytes) = rest.get(..length) else { return Ok(None) };
+        let message = Message::from_bytes(bytes)?;
+        self.buffer.drain(..LENGTH_BYTES + length);
+        Ok(Some(message))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_come_out_whole_however_the_stream_is_cut() {
+        let update = Update { certificate: vec![1; 300], frame: vec![2; 9] };
+        let body = update.to_bytes();
+        let stream = [Message::header([].iter(), body.len()), body, Message::HEARTBEAT.into()];
+        for size in [1, 3, 100, 1000] {
+            let (mut messages, mut read) = (Messages::default(), Vec::new());
+            for piece in stream.concat().chunks(size) {
+                messages.push(piece);
+                read.extend(std::iter::from_fn(|| messages.pop().unwrap()));
+            }
+            assert_eq!(read, [Message::Update(Vec::new(), update.clone()), Message::Heartbeat]);
+        }
+    }
+
+    #[test]
+    fn a_message_that_is_too_large_is_refused_before_it_has_come() {
+        let mut messages = Messages::default();
+        messages.push(&Message::header([].iter(), MAX_MESSAGE_BYTES));
+        assert!(messages.pop().is_err());
+    }
+}
