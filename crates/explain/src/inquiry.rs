@@ -80,6 +80,9 @@ impl Question {
 }
 
 impl Inquiry {
+    /// The most heads whose merge can be explained.
+    pub const MAX_HEADS: usize = MAX_HEADS;
+
     /// Begins.
     pub fn new(room: &mut Room<impl Log>, mut question: Question) -> Result<Self, ExplainError> {
         question.limit = question.limit.clamp(1, Question::MAX_LIMIT);

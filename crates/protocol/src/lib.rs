@@ -12,6 +12,7 @@
 mod backoff;
 
 pub mod feed;
+pub mod history_streams;
 
 mod time;
 

@@ -19,7 +19,7 @@ mod servers;
 mod waiting;
 
 pub use log::{Log, MemoryLog};
-pub use proving::{Dispute, HistoryProver, Move};
+pub use proving::{Budget, Dispute, HistoryProver, Move};
 pub use queries::{Answer, Resolved};
 pub use room::{Inserted, Room, RoomError};
 pub use roomstate_resolve::{HistoryError, RULE_SET, StateId, Verdict, begins_room};

@@ -1,7 +1,7 @@
 //! What a room can be asked.
 
 use roomstate_event::{EventId, Pdu, RoomVersion};
-use roomstate_resolve::{Event, History, Snapshot, StateId, Verdict, World};
+use roomstate_resolve::{Detached, Event, History, Resolution, Snapshot, StateId, Verdict, World};
 use roomstate_rules::{Key, Membership, check};
 use roomstate_trie::Hash;
 
@@ -87,6 +87,18 @@ impl<L: Log> Room<L> {
     pub fn heads(&self) -> Vec<EventId> {
         let history = &self.dag.history;
         let mut heads: Vec<_> = history.heads().map(|head| history.id(head)).collect();
+        heads.sort_unstable();
+        heads
+    }
+
+    /// What [`Self::heads`] were when the room had resolved only its first `count` events.
+    pub fn heads_among_first(&self, count: usize) -> Vec<EventId> {
+        if count >= self.len() {
+            return self.heads();
+        }
+        let history = &self.dag.history;
+        let heads = history.heads_among_first(count).into_iter().map(|head| history.id(head));
+        let mut heads = Vec::from_iter(heads);
         heads.sort_unstable();
         heads
     }
@@ -186,6 +198,10 @@ impl<L: Log> Room<L> {
         cited.map(|event| history.gist_at(event).invite_keys_offered()).sum()
     }
 
+    pub(crate) fn all_resolved(&self, ids: &[EventId]) -> Result<Vec<Event>, RoomError> {
+        ids.iter().map(|id| self.resolved(id)).collect()
+    }
+
     pub(crate) fn resolved(&self, id: &EventId) -> Result<Event, RoomError> {
         self.dag.history.find(id).ok_or(RoomError::Unresolved(*id))
     }
@@ -200,7 +216,7 @@ impl<L: Log> Room<L> {
 
     /// The resolution of the states after some resolved events. For the heads, the current state.
     pub fn state_after(&mut self, ids: &[EventId]) -> Result<StateId, RoomError> {
-        let events = ids.iter().map(|id| self.resolved(id)).collect::<Result<Vec<_>, _>>()?;
+        let events = self.all_resolved(ids)?;
         self.dag.history.tidy();
         let Ok(state) = self.dag.history.state_after(&events);
         Ok(state.id())
@@ -218,6 +234,23 @@ impl<L: Log> Room<L> {
             size += differing.len();
         }
         Ok(size)
+    }
+
+    /// Whether [`Self::state_after`] would take more work than comparing `limit` entries.
+    pub fn is_merge_above(&mut self, ids: &[EventId], limit: usize) -> Result<bool, RoomError> {
+        let (events, history) = (self.all_resolved(ids)?, &mut self.dag.history);
+        Ok(!history.has_resolved(&events) && history.merge_work(&events, limit) > limit)
+    }
+
+    /// Copies the room's history, so that another thread can resolve the states after these events.
+    pub fn detach_merge(&self, ids: &[EventId]) -> Result<Detached, RoomError> {
+        Ok(self.dag.history.detach(self.all_resolved(ids)?))
+    }
+
+    /// Takes in the result, so that [`Self::state_after`] finds it. The room must not have been
+    /// restored since the merge was detached.
+    pub fn adopt_merge(&mut self, resolution: Resolution) {
+        self.dag.history.adopt(resolution);
     }
 
     /// A state's hash.

@@ -51,10 +51,13 @@ export class RoomView {
   onStatus(status) {
     const room = status.rooms.find((it) => it.room_id === this.room);
     if (!room) return;
+    const parked = status.parked.find((it) => it.room_id === this.room)?.events ?? 0;
+    const leftOut = room.waiting + parked;
     fill(
       this.#totals,
       `version ${room.room_version} · ${plural(room.resolved, "event")}`,
       room.detail && ` · ${plural(room.detail.head_count, "head")}`,
+      leftOut > 0 && ` · incomplete: ${plural(leftOut, "event")} not yet resolvable`,
     );
     fill(this.#waiting, `${count(room.waiting)} waiting`).hidden = room.waiting === 0;
   }

@@ -21,7 +21,6 @@ pub mod join;
 pub mod keys;
 mod matrix;
 mod metrics;
-mod notes;
 pub mod overview;
 mod peers;
 mod process;
@@ -40,9 +39,9 @@ pub use blocking::simulate_threads;
 pub use errors::JobError;
 pub use identity::load_or_create_key;
 pub use intake::{Incoming, Outcomes, Saved};
-pub use notes::keep_note;
 pub use peers::{Peer, Peers};
 pub use process::{run, run_with, termination};
+pub use proving::keep_note;
 pub use records::Records;
 pub use rooms::{
     Access, Commit, Commits, Draft, Joiner, LiveRoom, Present, Priority, RoomHandle, Source,

@@ -18,9 +18,7 @@ use crate::intake::{Allowance, Intake, Parked};
 use crate::metrics::Metrics;
 use crate::rooms::{Context, Rooms};
 use crate::{Peers, Priority, Records, RoomHandle, Settings, Standing, Stop};
-use crate::{
-    api, copies, errors, http, identity, join, keys, matrix, notes, proving, sync, witness,
-};
+use crate::{api, copies, errors, http, identity, join, keys, matrix, proving, sync, witness};
 
 /// A running server. Every task and handler shares it.
 pub struct Server {
@@ -29,7 +27,7 @@ pub struct Server {
     keyring: Keyring,
     pub(crate) keys_snapshot: keys::Snapshot,
     pub(crate) missing_keys: keys::Missing,
-    pub(crate) history_streams: Arc<Semaphore>,
+    pub(crate) proving: proving::Proving,
     /// One at a time: a second would get a frozen file from before it was asked for.
     pub(crate) backups: Arc<Semaphore>,
     pub(crate) explanations: Arc<Semaphore>,
@@ -93,17 +91,18 @@ impl Server {
             .with_context(|| format!("cannot use {}", data.display()))?;
         let (settings, keyring) = (&context.settings, context.keys.keyring().clone());
         let convictions = witness::Convictions::load(&context.records, &keyring.keys())?;
+        let rooms = Rooms::find(context.clone())?;
         Ok(Arc::new(Self {
             keys_snapshot: keys::Snapshot::new(&keyring),
             missing_keys: keys::Missing::default(),
-            history_streams: Arc::new(Semaphore::new(proving::MAX_HISTORY_STREAMS)),
+            proving: proving::Proving::new(rooms.clone(), client.clone(), keyring.clone()),
             backups: Arc::new(Semaphore::new(1)),
             explanations: Arc::new(Semaphore::new(api::explain::MAX_AT_ONCE)),
             witnessing: witness::Witnessing::new(client.signing_key().clone(), convictions),
             witness_client: witness::WitnessClient::new(client.clone(), keyring.clone()),
             keyring,
             client,
-            rooms: Rooms::find(context.clone())?,
+            rooms,
             parked: Parked::load(context.clone())?,
             intake: Intake::new(settings),
             audiences: Audiences::default(),
@@ -122,7 +121,7 @@ impl Server {
         self.keyring
             .routes()
             .merge(copies::routes())
-            .merge(notes::routes())
+            .merge(self.proving.routes())
             .merge(matrix::routes())
             .merge(sync::routes())
             .merge(witness::routes())

@@ -7,6 +7,7 @@ mod authoring;
 mod browsing;
 mod deceiving;
 mod explaining;
+mod extremities;
 mod federating;
 mod harness;
 mod inviting;

@@ -4,6 +4,7 @@
 //! verifier of a whole history needs no tries at all.
 
 mod arrays;
+mod detached;
 mod events;
 mod fork;
 mod hashing;
@@ -20,6 +21,7 @@ use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_rules::{Gist, Key, Names};
 
 use self::arrays::Arrays;
+pub use self::detached::{Detached, Resolution};
 use self::events::{Arrival, EventTable};
 pub use self::fork::{Fork, Past};
 use self::reuse::Reuse;
@@ -325,6 +327,21 @@ impl History {
     /// The accepted events that have no accepted descendant, oldest first.
     pub fn heads(&self) -> impl DoubleEndedIterator<Item = Event> + ExactSizeIterator {
         self.events.heads().iter().copied()
+    }
+
+    /// What [`Self::heads`] were when the history had only its first `count` events.
+    pub fn heads_among_first(&self, count: usize) -> Vec<Event> {
+        let (mut is_covered, mut heads) = (vec![false; count.min(self.len())], Vec::new());
+        for event in (0..is_covered.len()).rev().map(Event::from_index) {
+            let is_accepted = self.verdict(event).is_ok();
+            if is_accepted && !is_covered[event.index()] {
+                heads.push(event);
+            }
+            if is_accepted || is_covered[event.index()] {
+                self.prev_of(event).iter().for_each(|parent| is_covered[parent.index()] = true);
+            }
+        }
+        heads
     }
 
     /// A state's entry for `key`.

@@ -7,7 +7,7 @@ use roomstate_event::{EventId, RoomVersion};
 use roomstate_rules::{Gist, Key};
 use smallvec::SmallVec;
 
-use super::{Change, History, Snapshot};
+use super::{Change, History, Snapshot, StateId};
 use crate::{Event, Events, Facts, World};
 
 impl History {
@@ -31,6 +31,27 @@ impl History {
             if found > limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         });
         flow.is_continue()
+    }
+
+    /// In how many entries and closure counts two states differ. Counting stops above `limit`.
+    pub(super) fn distance(&self, states: [Snapshot; 2], limit: usize) -> usize {
+        let mut found = 0;
+        for arrays in [states.map(|state| state.entries), states.map(|state| state.counts)] {
+            let _ = self.arrays.diff(arrays, &mut |_, _| {
+                found += 1;
+                if found > limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            });
+        }
+        found
+    }
+
+    /// The distinct states after `events`, in order.
+    #[inline]
+    pub(super) fn states_after(&self, events: &[Event]) -> SmallVec<[StateId; 4]> {
+        let mut states: SmallVec<[_; 4]> = events.iter().map(|&event| self.after(event)).collect();
+        states.sort_unstable();
+        states.dedup();
+        states
     }
 
     /// Visits, in order, every event whose count differs between two closures, with both counts.
@@ -89,9 +110,7 @@ impl World for History {
     }
 
     fn state_after(&mut self, events: &[Event]) -> Result<Snapshot, Infallible> {
-        let mut states: SmallVec<[_; 4]> = events.iter().map(|&event| self.after(event)).collect();
-        states.sort_unstable();
-        states.dedup();
+        let states = self.states_after(events);
         Ok(match states[..] {
             [] => Snapshot::default(),
             [only] => self.snapshot(only),

@@ -19,6 +19,7 @@ const MOST_KEPT: usize = 8;
 /// In all the kept merges together. Each event costs about 150 bytes.
 const MOST_EVENTS_KEPT: usize = 400_000;
 const MOST_RESULTS: usize = 1024;
+const MOST_ADOPTED: usize = 4;
 /// Pairing up old and new parents is quadratic.
 const MOST_PARENTS: usize = 20;
 
@@ -26,6 +27,8 @@ const MOST_PARENTS: usize = 20;
 pub struct Reuse {
     /// What recent sets of parents resolved to.
     results: HashMap<SmallVec<[StateId; 4]>, StateId>,
+    /// The latest results that were worked out on a copy. Small merges must not flush those.
+    adopted: Vec<(SmallVec<[StateId; 4]>, StateId)>,
     /// The most recently used last.
     kept: Vec<Kept>,
 }
@@ -50,6 +53,17 @@ impl Reuse {
     /// The states that the kept merges will want to read.
     pub fn states(&self) -> impl Iterator<Item = StateId> {
         self.kept.iter().flat_map(|kept| kept.parents.iter().copied().chain([kept.resolved]))
+    }
+
+    /// What these distinct states, which are in order, resolved to lately.
+    pub fn result(&self, parents: &[StateId]) -> Option<StateId> {
+        let adopted = || self.adopted.iter().find(|(known, _)| known[..] == *parents);
+        self.results.get(parents).copied().or_else(|| adopted().map(|(_, resolved)| *resolved))
+    }
+
+    pub fn adopt(&mut self, parents: SmallVec<[StateId; 4]>, resolved: StateId) {
+        self.adopted.insert(0, (parents, resolved));
+        self.adopted.truncate(MOST_ADOPTED);
     }
 
     fn keep(&mut self, kept: Kept) {
@@ -79,7 +93,7 @@ impl History {
 
     /// The resolution of two or more distinct states, which are in order.
     pub(super) fn merge(&mut self, states: &[StateId]) -> Snapshot {
-        if let Some(&known) = self.reuse.as_ref().and_then(|reuse| reuse.results.get(states)) {
+        if let Some(known) = self.reuse.as_ref().and_then(|reuse| reuse.result(states)) {
             return self.snapshot(known);
         }
         let parents: Vec<_> = states.iter().rev().map(|&state| self.snapshot(state)).collect();

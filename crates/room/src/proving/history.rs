@@ -2,7 +2,7 @@
 
 use roomstate_certificate::history::{HistoryWriter, Noted};
 use roomstate_certificate::{At, OriginNote, Signature};
-use roomstate_event::{Keys, SigningKey, server_of};
+use roomstate_event::{EventId, Keys, SigningKey, server_of};
 use roomstate_resolve::{Event, History};
 
 use crate::{Log, Room, RoomError};
@@ -21,8 +21,18 @@ pub struct HistoryProver {
     noted: Vec<bool>,
     next: usize,
     /// The last first.
-    notes: Vec<(Signature, Vec<Noted>)>,
+    notes: Vec<PlacedNote>,
     sender: Option<SigningKey>,
+}
+
+/// An origin note, in four bytes for each event, since a slow reader keeps it in memory for long.
+#[derive(Debug)]
+struct PlacedNote {
+    signature: Signature,
+    /// By event of the note, where it is in the certificate, or [`NO_ANCESTOR`].
+    positions: Vec<u32>,
+    /// The IDs of those that are no ancestors.
+    others: Vec<EventId>,
 }
 
 impl<L: Log> Room<L> {
@@ -68,8 +78,13 @@ impl HistoryProver {
                     self.writer.event(&pdu, distances, keys, self.noted[self.next]);
                 }
                 self.next += 1;
-            } else if let Some((signature, events)) = self.notes.pop() {
-                self.writer.note(&signature, &events);
+            } else if let Some(PlacedNote { signature, positions, others }) = self.notes.pop() {
+                let mut others = others.into_iter();
+                let events = positions.into_iter().filter_map(|position| match position {
+                    NO_ANCESTOR => others.next().map(Noted::Other),
+                    _ => Some(Noted::At(position as usize)),
+                });
+                self.writer.note(&signature, &Vec::from_iter(events));
             } else {
                 self.sender.take().inspect(|key| self.writer.sign(key));
                 break;
@@ -102,9 +117,9 @@ fn place_note(
     note: OriginNote,
     positions: &[u32],
     noted: &mut [bool],
-) -> Option<(Signature, Vec<Noted>)> {
+) -> Option<PlacedNote> {
     let (mut events, mut covered, mut others) =
-        (Vec::with_capacity(note.events.len()), Vec::new(), 0);
+        (Vec::with_capacity(note.events.len()), Vec::new(), Vec::new());
     for id in note.events {
         let position = |event: &Event| {
             positions.get(event.index()).filter(|&&position| position != NO_ANCESTOR)
@@ -112,20 +127,20 @@ fn place_note(
         let Some((event, &position)) =
             history.find(&id).and_then(|event| Some((event, position(&event)?)))
         else {
-            events.push(Noted::Other(id));
-            others += 1;
+            events.push(NO_ANCESTOR);
+            others.push(id);
             continue;
         };
-        events.push(Noted::At(position as usize));
+        events.push(position);
         let (_, sender) = history.names().name(history.sender_at(event));
         if !noted[event.index()] && server_of(sender) == Some(&note.signature.server) {
             covered.push(event);
         }
     }
     // An ID that is spelt out takes half the room of the signature that a covered event saves.
-    if 2 * covered.len() <= others {
+    if 2 * covered.len() <= others.len() {
         return None;
     }
     covered.into_iter().for_each(|event| noted[event.index()] = true);
-    Some((note.signature, events))
+    Some(PlacedNote { signature: note.signature, positions: events, others })
 }

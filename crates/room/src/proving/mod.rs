@@ -12,6 +12,7 @@ mod suspects;
 pub use dispute::{Dispute, Move};
 use hashbrown::HashMap;
 pub use history::HistoryProver;
+pub use plan::Budget;
 use roomstate_certificate::chunk::{self, Contents, Range};
 use roomstate_certificate::steps::{self, Anchor};
 use roomstate_certificate::{At, Claim, Finding, Invalid, Kind, MAX_HEADS, RoomRef, Statement};
@@ -176,7 +177,7 @@ impl<L: Log> Room<L> {
         if ids.is_empty() || !ids.is_sorted_by(|a, b| a < b) {
             return Err(Invalid::from(DecodeError("there must be heads, in order")).into());
         }
-        ids.iter().map(|id| self.resolved(id)).collect()
+        self.all_resolved(ids)
     }
 
     fn roots_after(&mut self, heads: &[EventId]) -> Result<Roots, RoomError> {

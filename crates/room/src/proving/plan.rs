@@ -5,12 +5,51 @@ use std::collections::{BTreeMap, BTreeSet};
 use hashbrown::{HashMap, HashSet};
 use roomstate_certificate::steps::{Anchor, Plan};
 use roomstate_certificate::{At, Invalid};
+use roomstate_event::EventId;
 use roomstate_resolve::{Event, History, World};
 
 use crate::{Log, Room, RoomError};
 
 /// Beyond this many events, a certificate would be too large, and `history` is cheaper anyway.
 const MAX_EVENTS: usize = 50_000;
+
+/// How much work making a certificate of steps may take. It is estimated from the graph and the
+/// sizes of the conflicts, before anything is read from the log or hashed.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget(usize);
+
+impl Budget {
+    /// Only the limits of the format.
+    const UNLIMITED: Self = Self(usize::MAX);
+
+    const STEP: usize = 100;
+    const RECORD: usize = 20;
+    /// For each entry or closure count in which the parents of a merge differ.
+    const DIFFERENCE: usize = 6;
+    const VISIT: usize = 1;
+
+    /// As much work as this many steps without merges.
+    pub const fn of_steps(steps: usize) -> Self {
+        Self(steps.saturating_mul(Self::STEP))
+    }
+
+    fn spend(&mut self, work: usize) -> Result<(), RoomError> {
+        self.0 = self.0.checked_sub(work).ok_or(RoomError::TooFar)?;
+        Ok(())
+    }
+
+    fn spend_on_merge(
+        &mut self,
+        history: &mut History,
+        parents: &[Event],
+    ) -> Result<(), RoomError> {
+        // No conflict could use up so much, and so none needs to be measured.
+        if self.0 > Self::UNLIMITED.0 / 2 {
+            return Ok(());
+        }
+        self.spend(history.merge_work(parents, self.0 / Self::DIFFERENCE) * Self::DIFFERENCE)
+    }
+}
 
 /// A walk down the history from the anchors and the targets at once, the newest event first.
 #[derive(Default)]
@@ -33,6 +72,7 @@ impl Route {
         history: &mut History,
         anchors: impl IntoIterator<Item = Event>,
         targets: &[Event],
+        mut budget: Budget,
     ) -> Result<Self, RoomError> {
         let mut route = Self::default();
         anchors.into_iter().for_each(|anchor| route.cover(anchor, None));
@@ -41,16 +81,20 @@ impl Route {
             && let Some((event, needed)) = route.frontier.pop_last()
         {
             route.needed -= usize::from(needed);
+            budget.spend(Budget::VISIT)?;
             if route.covered.contains_key(&event) {
                 history.parents(event).for_each(|parent| route.cover(parent, Some(event)));
             } else {
+                budget.spend(Budget::STEP)?;
+                let parents = history.edges(event).prev;
+                budget.spend_on_merge(history, &parents)?;
                 route.step(history, event);
             }
             if route.steps.len() + route.trail.len() > MAX_EVENTS {
                 return Err(RoomError::TooFar);
             }
         }
-        Ok(route)
+        budget.spend(route.trail.len() * Budget::RECORD).map(|()| route)
     }
 
     fn step(&mut self, history: &mut History, event: Event) {
@@ -91,6 +135,21 @@ impl Route {
 }
 
 impl<L: Log> Room<L> {
+    /// Refuses with [`RoomError::TooFar`] if a certificate for `at` from the seals of the events
+    /// `since` would take more than `budget`. Finding that out takes a small part of the budget.
+    pub fn check_budget(
+        &mut self,
+        at: &At,
+        since: &[EventId],
+        mut budget: Budget,
+    ) -> Result<(), RoomError> {
+        let anchors = self.all_resolved(since)?;
+        let (targets, history) = (self.events_at(at)?, &mut self.dag.history);
+        budget.spend(anchors.len().max(targets.len()) * Budget::RECORD)?;
+        budget.spend_on_merge(history, &targets)?;
+        Route::find(history, anchors, &targets, budget).map(drop)
+    }
+
     pub(super) fn plan(&mut self, at: &At, mut anchors: Vec<Anchor>) -> Result<Plan, RoomError> {
         let mut anchored = Vec::new();
         for link in anchors.iter().flat_map(|anchor| anchor.claim.links()) {
@@ -101,7 +160,7 @@ impl<L: Log> Room<L> {
             anchored.push(event);
         }
         let targets = self.events_at(at)?;
-        let route = Route::find(&mut self.dag.history, anchored, &targets)?;
+        let route = Route::find(&mut self.dag.history, anchored, &targets, Budget::UNLIMITED)?;
         let history = &self.dag.history;
         anchors.retain(|anchor| {
             anchor

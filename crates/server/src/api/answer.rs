@@ -11,15 +11,16 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use utoipa::{IntoParams, ToSchema};
 
-use super::place::{link, parse_event_ids};
+use super::place::{Located, MAX_HEADS_IN_LINK, Present, link, parse_event_ids};
 use crate::join::Followed;
+use crate::proving::{InlineError, Start};
 use crate::{JobError, LiveRoom, RoomHandle, Server};
 
 /// A state. Given its event or its heads, it never changes.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Resolved {
     #[serde(skip)]
-    pub at: At,
+    at: At,
     /// The event before which this is the state.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -40,8 +41,8 @@ pub(super) struct Resolved {
     /// The hash of the whole computation up to the event.
     #[serde(skip_serializing_if = "Option::is_none")]
     seal: Option<String>,
-    /// In base64, for `roomstate verify`. It is null if it was not wanted, is too far from `since`,
-    /// or would have to replay a large conflict between heads. `history` is always there.
+    /// In base64, for `roomstate verify`. It is null if it was not wanted, or would have to
+    /// replay a large conflict between heads. `history` is always there.
     certificate: Option<String>,
     /// What `certificate` rests on: "witnesses" or "checkpoint".
     basis: Option<&'static str>,
@@ -52,6 +53,9 @@ pub(super) struct Resolved {
     checkpoint: Option<Checkpoint>,
     /// The path that streams a certificate on the `history` basis, which trusts no server.
     history: String,
+    /// Only in an answer about the present.
+    #[serde(flatten)]
+    present: Option<Present>,
     /// Only from a newcomer, which has not computed this but verified a resident's answer: how many
     /// of its witnesses' newest 1,024 events `heads` do not lead to.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -77,7 +81,8 @@ pub(super) struct NotYetResolvable {
 #[into_params(parameter_in = Query)]
 pub(super) struct Wishes {
     /// Events whose seals the client holds, separated by commas. The inline certificate is then on
-    /// the `checkpoint` basis, from those.
+    /// the `checkpoint` basis, from those. If they are more than about 2,500 events or one large
+    /// merge away, the request is refused with 422, and the error has the `history` link.
     since: Option<String>,
     /// `false` leaves out the inline certificate, which is most of the work.
     inline: Option<bool>,
@@ -85,7 +90,8 @@ pub(super) struct Wishes {
 
 impl Resolved {
     /// The answer, with only the link for a certificate.
-    pub fn new(room: &mut LiveRoom, at: At) -> Result<Self, JobError> {
+    pub fn new(room: &mut LiveRoom, place: &Located) -> Result<Self, JobError> {
+        let at = place.at.clone();
         let finding = room.finding(&at)?;
         let (event_id, heads) = match &at {
             At::Event(id) => (Some(*id), None),
@@ -94,7 +100,6 @@ impl Resolved {
         let verdict = event_id.and_then(|id| room.position(&id)).map(|it| room.verdict_at(it));
         let seal =
             event_id.map(|id| room.record(&id)).transpose()?.map(|it| it.link().seal.to_string());
-        let history = link(room.room_id(), "history", &at);
         Ok(Self {
             event_id,
             heads,
@@ -106,7 +111,8 @@ impl Resolved {
             certificate: None,
             basis: None,
             checkpoint: None,
-            history,
+            history: place.link("history"),
+            present: place.present.clone(),
             behind: None,
             at,
         })
@@ -126,6 +132,7 @@ impl Resolved {
             basis: Some("witnesses"),
             checkpoint: None,
             history: link(&finding.room.room_id, "history", &finding.at),
+            present: Some(Present::default()),
             behind: Some(behind),
             at: finding.at,
         }
@@ -138,13 +145,32 @@ impl Resolved {
         room: &RoomHandle,
         wishes: Wishes,
     ) -> Result<Self, MatrixError> {
-        let since = wishes.since.as_deref().map_or(Ok(Vec::new()), parse_event_ids)?;
-        if wishes.inline != Some(false)
-            && let Some(inline) = server.certify(room, self.at.clone(), since).await?
-        {
-            self.basis = Some(if inline.checkpoint.is_some() { "checkpoint" } else { "witnesses" });
-            self.certificate = Some(padded_base64(&inline.bytes));
-            self.checkpoint = inline.checkpoint;
+        let since = wishes.since.as_deref().map(parse_event_ids).transpose()?;
+        if wishes.inline == Some(false) {
+            return Ok(self);
+        }
+        let start = match since {
+            Some(since) => Start::Checkpoint(since),
+            // Witnesses take no question about so many heads.
+            None if self.at.events().len() > MAX_HEADS_IN_LINK => Start::Parents,
+            None => server.vouch(room, &self.at).await.map_or(Start::Parents, Start::Witnesses),
+        };
+        match server.proving.certify(room, self.at.clone(), start).await {
+            Ok(inline) => {
+                let basis = if inline.checkpoint.is_some() { "checkpoint" } else { "witnesses" };
+                (self.basis, self.checkpoint) = (Some(basis), inline.checkpoint);
+                self.certificate = Some(padded_base64(&inline.bytes));
+            }
+            Err(InlineError::TooCostly) if wishes.since.is_none() => {}
+            Err(error @ InlineError::TooCostly) => {
+                let message =
+                    format!("{error}: fetch the one at `history`, or name a later `since`");
+                let status = StatusCode::UNPROCESSABLE_ENTITY;
+                return Err(
+                    MatrixError::new(status, "M_TOO_LARGE", message).with("history", self.history)
+                );
+            }
+            Err(InlineError::Room(error)) => return Err(error.into()),
         }
         Ok(self)
     }

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Error;
-use super::place::parse_event_id;
+use super::place::{parked_in, parse_event_id};
 use crate::assumed::{Claim, Listed};
 use crate::{JobError, LiveRoom, Priority, Server};
 
@@ -217,6 +217,7 @@ pub(super) async fn state(
     let at = at.as_deref().map(parse_event_id).transpose()?;
     let room = server.room(&room_id)?;
     let standing = room.summary().standing;
+    let waiting = at.is_none().then(|| parked_in(&server, &room_id) + room.summary().waiting);
     let job = move |room: &mut LiveRoom| -> Result<_, JobError> {
         if let Some(id) = at {
             return Ok(room.assuming(|all, room| all.answer(room, &id, with_state))?);
@@ -229,7 +230,11 @@ pub(super) async fn state(
     };
     Err(match room.run(Priority::Bulk, job).await? {
         Some(assumed) => {
-            labelled(MatrixError::new(StatusCode::CONFLICT, "M_NOT_YET_RESOLVABLE", ""), assumed)
+            let answer = MatrixError::new(StatusCode::CONFLICT, "M_NOT_YET_RESOLVABLE", "");
+            labelled(
+                waiting.into_iter().fold(answer, |it, count| it.with("waiting", count)),
+                assumed,
+            )
         }
         None => MatrixError::not_found("no assumption gives a state there"),
     })

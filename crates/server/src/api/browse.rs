@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Error;
 use super::answer::NotYetResolvable;
-use super::place::{Place, parse_event_id};
+use super::place::{Located, Place, Present, parse_event_id};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Server};
 
 const EVENTS_PER_SLICE: usize = 16_384;
@@ -124,6 +124,9 @@ pub(super) struct Matches {
     entries: Vec<Outline>,
     /// The `skip` of the next page, or null after the last.
     next: Option<usize>,
+    /// Only in an answer about the present.
+    #[serde(flatten)]
+    present: Option<Present>,
 }
 
 /// The DAG around an event
@@ -168,8 +171,9 @@ pub(super) async fn search(
     Query(place): Query<Place>,
     Query(terms): Query<Terms>,
 ) -> Result<Json<Matches>, MatrixError> {
-    let visit = Visit::begin(server.room(&room_id)?).await?;
-    let state = visit.run(move |room| place.find(room).and_then(|at| Ok(room.state_at(&at)?)));
+    let Located { room, at, present, .. } = place.resolve(&server, &room_id).await?;
+    let visit = Visit::begin(room).await?;
+    let state = visit.run(move |room| Ok(room.state_at(&at)?));
     let filter = terms.only.map(Filter::from).unwrap_or_default();
     let (skip, limit) = (terms.skip.unwrap_or(0), bounded(terms.limit));
     let search = Search::new(state.await?, terms.text.unwrap_or_default(), filter, skip, limit + 1);
@@ -177,7 +181,7 @@ pub(super) async fn search(
     let describe = move |room: &mut LiveRoom| {
         let entries = found.iter().take(limit).map(|id| room.held(id).map(|it| Outline::of(&it)));
         let next = (found.len() > limit).then(|| skip + limit);
-        Ok(Json(Matches { entries: entries.collect::<Result<_, _>>()?, next }))
+        Ok(Json(Matches { entries: entries.collect::<Result<_, _>>()?, next, present }))
     };
     visit.run(describe).await
 }

@@ -75,14 +75,16 @@ pub(super) async fn state_ids(
     Path(room_id): Path<String>,
     Query(place): Query<Place>,
 ) -> Result<impl IntoResponse, MatrixError> {
+    let place = place.locate(&server, &room_id).await?;
+    place.work_out(&server).await?;
+    let at = place.at.clone();
     let list = move |room: &mut LiveRoom| {
-        let at = place.find(room)?;
         let state = room.state_at(&at)?;
         Ok(room.state_ids(state))
     };
-    let ids = server.room(&room_id)?.run(Priority::Bulk, list).await?;
+    let ids = place.room.run(Priority::Bulk, list).await?;
     let json = errors::blocking(move || serde_json::to_vec(&ids).map_err(MatrixError::internal));
-    Ok(([(CONTENT_TYPE, "application/json")], json.await?))
+    Ok((place.waiting_header(), [(CONTENT_TYPE, "application/json")], json.await?))
 }
 
 /// The type and state key of up to 16,384 events, with null for any but resolved state events

@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
 use super::answer::{NotYetResolvable, Resolved, Wishes, padded_base64};
-use super::place::{Place, link};
+use super::place::Place;
 use super::{Error, raw_json};
 use crate::{JobError, LiveRoom, Priority, Server, errors};
 
@@ -86,13 +86,13 @@ pub(super) async fn one(
     Query(place): Query<Place>,
     Query(wishes): Query<Wishes>,
 ) -> Result<Json<Entry>, MatrixError> {
-    let (room, state_key) = (server.room(&room_id)?, state_key.unwrap_or_default());
+    let place = place.resolve(&server, &room_id).await?;
+    let (room, state_key) = (place.room.clone(), state_key.unwrap_or_default());
     let name = (r#type.clone(), state_key.clone());
     let job = move |room: &mut LiveRoom| {
-        let at = place.find(room)?;
-        let state = room.state_at(&at)?;
+        let state = room.state_at(&place.at)?;
         let event = room.get(state, &r#type, &state_key).map(|id| room.held(&id)).transpose()?;
-        Ok((Resolved::new(room, at)?, event, room.prove_entry(state, &r#type, &state_key)?))
+        Ok((Resolved::new(room, &place)?, event, room.prove_entry(state, &r#type, &state_key)?))
     };
     let (answer, event, proof) = room.run(Priority::Live, job).await?;
     Ok(Json(Entry {
@@ -121,12 +121,12 @@ pub(super) async fn page(
     let from =
         wishes.from.as_deref().unwrap_or_default().parse().map_err(MatrixError::invalid_param)?;
     let (with_events, with_proof) = (wishes.events == Some(true), wishes.proof == Some(true));
-    let room = server.room(&room_id)?;
+    let place = place.resolve(&server, &room_id).await?;
+    let (room, same_state) = (place.room.clone(), place.link("entries"));
     let job = move |room: &mut LiveRoom| {
-        let at = place.find(room)?;
-        let state = room.state_at(&at)?;
+        let state = room.state_at(&place.at)?;
         let (range, chunk) = first_chunk(room, state, from)?;
-        Ok((Resolved::new(room, at)?, room.state_hash(state), range, chunk))
+        Ok((Resolved::new(room, &place)?, room.state_hash(state), range, chunk))
     };
     let (answer, state_hash, range, chunk) = room.run(Priority::Bulk, job).await?;
     errors::blocking(move || {
@@ -134,7 +134,6 @@ pub(super) async fn page(
         let events = events.map_err(MatrixError::internal)?;
         let entry =
             |it: &Pdu| (it.event_type().into(), it.state_key().unwrap_or("").into(), it.id());
-        let same_state = link(&room_id, "entries", &answer.at);
         let next =
             |from| format!("{same_state}&from={from}&events={with_events}&proof={with_proof}");
         Ok(Json(Page {

@@ -11,7 +11,7 @@ use utoipa::IntoParams;
 
 use super::Error;
 use super::answer::NotYetResolvable;
-use super::place::{Place, parse_event_id};
+use super::place::{Located, Place, parse_event_id};
 use super::state::resolved;
 use crate::unhurried::Pace;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, errors};
@@ -54,11 +54,15 @@ pub(super) async fn explain(
     if let Some(id) = &place.at {
         resolved(&server, &room_id, parse_event_id(id)?).await?;
     }
-    let room = server.room(&room_id)?;
+    let mut place = place.locate(&server, &room_id).await?;
+    if place.present.is_some() && place.at.events().len() > Inquiry::MAX_HEADS {
+        place = place.on_chosen_parents().await?;
+    }
+    let Located { room, at, present, .. } = place;
     let begin = move |room: &mut LiveRoom| {
         let key = focus.r#type.map(|it| (it, focus.state_key.unwrap_or_default()));
         let limit = focus.limit.unwrap_or(Question::USUAL_LIMIT);
-        let question = Question { at: place.find(room)?, key, limit };
+        let question = Question { at, key, limit };
         Ok((Inquiry::new(room, question)?, room.incarnation()))
     };
     let (inquiry, incarnation) = room.run(Priority::Bulk, begin).await?;
@@ -73,7 +77,9 @@ pub(super) async fn explain(
         // The findings go back too: freeing a large trace is no work for the room.
         Ok((findings.describe(room)?, findings))
     };
-    Ok(Json(room.run(Priority::Bulk, describe).await?.0))
+    let (explanation, _) = room.run(Priority::Bulk, describe).await?;
+    let (waiting, unmerged) = present.map(|it| (it.waiting, it.unmerged)).unzip();
+    Ok(Json(Explanation { waiting, unmerged, ..explanation }))
 }
 
 /// Takes short turns with the room, behind all other work, until one says that it was the last.

@@ -77,7 +77,7 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(members::invites))
         .routes(routes!(state::current))
         .routes(routes!(state::at_event))
-        .routes(routes!(state::history))
+        .routes(routes!(state::history, state::history_after))
         .routes(routes!(state::keys))
         .routes(routes!(assumed::list))
         .routes(routes!(assumed::gaps))

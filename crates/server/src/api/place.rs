@@ -1,16 +1,21 @@
 //! Which state a request is about.
 
-use roomstate_certificate::At;
+use axum::http::HeaderName;
+use roomstate_certificate::{At, Hash};
 use roomstate_event::EventId;
-use roomstate_federation::MatrixError;
+use roomstate_federation::{MatrixError, escape};
+use roomstate_protocol::Timers;
 use roomstate_room::Answer;
-use serde::Deserialize;
-use utoipa::IntoParams;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
 use super::answer;
-use crate::{JobError, LiveRoom};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, proving};
 
-/// With neither parameter, the current state.
+/// A link spells out at most this many heads, which keeps it within the 8 KiB that proxies take.
+pub(super) const MAX_HEADS_IN_LINK: usize = 64;
+
+/// With no parameter, the current state.
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Place {
@@ -18,19 +23,88 @@ pub(super) struct Place {
     pub at: Option<String>,
     /// The resolution of the states after these events, separated by commas.
     pub heads: Option<String>,
+    /// The same for forward extremities that are too many to spell out. Links have this.
+    pub extremities: Option<String>,
+}
+
+/// A place in a room that has resolved all the events that name it.
+#[derive(Clone)]
+pub(super) struct Located {
+    pub room: RoomHandle,
+    pub at: At,
+    /// What the answer must admit, if the question was about the present.
+    pub present: Option<Present>,
+    /// If `at` are all the forward extremities of some moment, how many events the room had then.
+    moment: Option<usize>,
+    /// Whether the state there has yet to be worked out beside the room.
+    is_costly: bool,
+}
+
+/// What an answer about the present leaves out.
+#[derive(Clone, Default, Serialize, ToSchema)]
+pub(super) struct Present {
+    /// How many saved events cannot be resolved yet, for want of an ancestor or a key. Unless it
+    /// is 0, the room's real state may be quite different from this one.
+    pub waiting: usize,
+    /// How many forward extremities `heads` leave out. It is 0, unless resolving them all takes
+    /// long. Meanwhile `heads` are the parents that a new event would get.
+    pub unmerged: usize,
+    /// In that case, the path of the state of all forward extremities. It waits for the answer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    whole: Option<String>,
 }
 
 impl Place {
-    /// The place, if the room has resolved all that it names.
-    pub fn find(&self, room: &mut LiveRoom) -> Result<At, JobError> {
-        let at = match (&self.at, &self.heads) {
-            (Some(id), None) => At::Event(parse_event_id(id)?),
-            (None, Some(heads)) => At::heads(parse_event_ids(heads)?),
-            (None, None) => room.require_caught_up().map(|()| At::heads(room.heads()))?,
-            _ => return Err(MatrixError::invalid_param("give `at` or `heads`, not both").into()),
+    /// Whether the question is about the current state.
+    pub fn is_present(&self) -> bool {
+        self.at.is_none() && self.heads.is_none() && self.extremities.is_none()
+    }
+
+    /// The place. Its state may still be costly to work out.
+    pub async fn locate(self, server: &Server, room_id: &str) -> Result<Located, MatrixError> {
+        // Parked events first: one leaves there only after it has entered its room.
+        let parked = self.is_present().then(|| parked_in(server, room_id));
+        let handle = server.room(room_id)?;
+        let job = move |room: &mut LiveRoom| {
+            let (at, moment) = self.find(room)?;
+            let is_costly = match &at {
+                At::Event(_) => false,
+                At::Heads(heads) => proving::is_costly(room, heads)?,
+            };
+            let waiting = parked.map(|parked| parked + room.waiting_len());
+            Ok((at, moment, is_costly, waiting))
+        };
+        let (at, moment, is_costly, waiting) = handle.run(Priority::Live, job).await?;
+        let present = waiting.map(|waiting| Present { waiting, ..Present::default() });
+        Ok(Located { room: handle, at, present, moment, is_costly })
+    }
+
+    /// A place whose state is at hand. For the present, that may be the chosen parents.
+    pub async fn resolve(self, server: &Server, room_id: &str) -> Result<Located, MatrixError> {
+        let located = self.locate(server, room_id).await?;
+        if located.present.is_none() {
+            return located.work_out(server).await.map(|()| located);
+        }
+        let patience = Timers::DEFAULT.whole_state_patience;
+        match tokio::time::timeout(patience, located.work_out(server)).await {
+            Ok(outcome) => outcome.map(|()| located),
+            Err(_) => located.on_chosen_parents().await,
+        }
+    }
+
+    fn find(&self, room: &mut LiveRoom) -> Result<(At, Option<usize>), JobError> {
+        let at = match (&self.at, &self.heads, &self.extremities) {
+            (Some(id), None, None) => At::Event(parse_event_id(id)?),
+            (None, Some(heads), None) => At::heads(parse_event_ids(heads)?),
+            (None, None, Some(name)) => return find_extremities(room, name),
+            (None, None, None) => {
+                room.require_caught_up()?;
+                return Ok((At::Heads(room.heads()), Some(room.len())));
+            }
+            _ => return Err(JobError::invalid("give only one of `at`, `heads` and `extremities`")),
         };
         let Some(id) = at.events().iter().find(|id| room.position(id).is_none()) else {
-            return Ok(at);
+            return Ok((at, None));
         };
         Err(match room.answer(id)? {
             Answer::Waiting { missing } => answer::not_yet_resolvable(id, &missing, &[]).into(),
@@ -39,14 +113,83 @@ impl Place {
     }
 }
 
-/// The link to something about a place. Event IDs need no escaping in a query.
+impl Located {
+    /// A place that takes no work, and that its events name.
+    pub fn of(room: RoomHandle, at: At) -> Self {
+        Self { room, at, present: None, moment: None, is_costly: false }
+    }
+
+    /// Returns once the room can give the state there without being held up.
+    pub async fn work_out(&self, server: &Server) -> Result<(), MatrixError> {
+        if self.is_costly {
+            server.proving.merge_beside(&self.room, self.at.events().into()).await?;
+        }
+        Ok(())
+    }
+
+    /// The parents that a new event would get, in place of all forward extremities.
+    pub async fn on_chosen_parents(self) -> Result<Self, MatrixError> {
+        let parents = self.room.run(Priority::Live, |room| room.present().parents()).await?;
+        let unmerged = self.at.events().iter().filter(|head| !parents.contains(head)).count();
+        let whole = (unmerged > 0).then(|| self.link("state"));
+        let present = Some(Present { unmerged, whole, ..self.present.unwrap_or_default() });
+        Ok(Self { present, ..Self::of(self.room, At::heads(parents)) })
+    }
+
+    /// The link to something about this place.
+    pub fn link(&self, endpoint: &str) -> String {
+        let (room_id, events) = (self.room.room_id(), self.at.events());
+        match self.moment.filter(|_| events.len() > MAX_HEADS_IN_LINK) {
+            None => link(room_id, endpoint, &self.at),
+            Some(moment) => {
+                format!("{}?extremities={moment}.{}", path(room_id, endpoint), digest(events))
+            }
+        }
+    }
+
+    /// `waiting` for an answer that is no JSON object.
+    pub fn waiting_header(&self) -> Option<[(HeaderName, usize); 1]> {
+        Some([(HeaderName::from_static("roomstate-waiting"), self.present.as_ref()?.waiting)])
+    }
+}
+
+/// How many events of a room are saved outside it, for want of a key or of its create event.
+pub(super) fn parked_in(server: &Server, room_id: &str) -> usize {
+    server.parked.overview(|id| id == room_id, 1, 0).iter().map(|it| it.events).sum()
+}
+
+/// The forward extremities that a link names, as the room's length at the time and their digest.
+/// Positions survive a restart. On a replica they differ, and its present extremities may still fit.
+fn find_extremities(room: &LiveRoom, name: &str) -> Result<(At, Option<usize>), JobError> {
+    let (moment, wanted): (usize, Hash) = name
+        .split_once('.')
+        .and_then(|(moment, digest)| moment.parse().ok().zip(digest.parse().ok()))
+        .ok_or_else(|| JobError::invalid("`extremities` must be as a link has it"))?;
+    for moment in [moment, room.len()] {
+        let heads = room.heads_among_first(moment);
+        if !heads.is_empty() && digest(&heads) == wanted {
+            return Ok((At::Heads(heads), Some(moment)));
+        }
+    }
+    room.require_caught_up()?;
+    Err(JobError::not_found(
+        "this link is from another server, or from before a repair: POST the answer's `heads` to `history`",
+    ))
+}
+
+fn digest(heads: &[EventId]) -> Hash {
+    Hash::of(&Vec::from_iter(heads.iter().map(|id| &id.as_bytes()[..])))
+}
+
+/// A link that spells out the place. Event IDs need no escaping in a query.
 pub(super) fn link(room_id: &str, endpoint: &str, at: &At) -> String {
     let name = if matches!(at, At::Event(_)) { "at" } else { "heads" };
     let ids = Vec::from_iter(at.events().iter().map(EventId::to_string)).join(",");
-    format!(
-        "/_roomstate/v1/rooms/{}/{endpoint}?{name}={ids}",
-        roomstate_federation::escape(room_id)
-    )
+    format!("{}?{name}={ids}", path(room_id, endpoint))
+}
+
+fn path(room_id: &str, endpoint: &str) -> String {
+    format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(room_id))
 }
 
 /// No event of a supported room version has an ID of any other shape.

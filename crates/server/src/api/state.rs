@@ -3,23 +3,27 @@
 use std::sync::Arc;
 
 use axum::Json;
+use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use roomstate_certificate::At;
 use roomstate_event::EventId;
-use roomstate_federation::MatrixError;
+use roomstate_federation::{MatrixError, read_body};
 use roomstate_room::Answer;
 use roomstate_room::assumed::Subject;
 
 use super::answer::{NotYetResolvable, Resolved, Wishes, not_yet_resolvable};
-use super::place::{Place, parse_event_id};
+use super::place::{Located, Place, parse_event_id};
 use super::{Error, assumed};
+use crate::proving::Reader;
 use crate::{LiveRoom, Priority, Server, errors};
 
 /// How often an event is looked up while its ancestors keep arriving.
 const LOOKS: usize = 4;
 const MAX_MISSING: usize = 64;
+/// Room for a million heads.
+const MAX_HEADS_BYTES: usize = 64 << 20;
 
 /// The current state, with the heads that it resolves
 ///
@@ -32,6 +36,7 @@ const MAX_MISSING: usize = 64;
     responses(
         (status = 200, body = Resolved),
         (status = 404, body = Error),
+        (status = 422, description = "`since` is too far back. The error has the `history` link", body = Error),
         (status = 503, description = "The server is catching up with the room", body = Error)
     )
 )]
@@ -41,14 +46,14 @@ pub(super) async fn current(
     Query(place): Query<Place>,
     Query(wishes): Query<Wishes>,
 ) -> Result<Json<Resolved>, MatrixError> {
-    if (&place.at, &place.heads) == (&None, &None)
+    if place.is_present()
         && let Some(followed) = server.follow(&room_id).await?
     {
         return Ok(Json(Resolved::followed(followed, wishes)));
     }
-    let room = server.room(&room_id)?;
-    let job = move |room: &mut LiveRoom| place.find(room).and_then(|at| Resolved::new(room, at));
-    let answer = room.run(Priority::Live, job).await?;
+    let place = place.resolve(&server, &room_id).await?;
+    let room = place.room.clone();
+    let answer = room.run(Priority::Live, move |room| Resolved::new(room, &place)).await?;
     answer.certified(&server, &room, wishes).await.map(Json)
 }
 
@@ -115,9 +120,10 @@ async fn find(server: &Server, room_id: &str, id: EventId) -> Result<Found, Matr
         }
         room => room?,
     };
+    let place = Located::of(room.clone(), At::Event(id));
     let job = move |room: &mut LiveRoom| {
         let waits_for = match room.answer(&id)? {
-            Answer::Resolved(_) => return Resolved::new(room, At::Event(id)).map(Ok),
+            Answer::Resolved(_) => return Resolved::new(room, &place).map(Ok),
             Answer::Waiting { missing } => missing,
             Answer::Unknown if was_parked => vec![id],
             Answer::Unknown if room.assumed_subjects()?.contains(&Subject::Copy(id)) => vec![id],
@@ -189,10 +195,35 @@ pub(super) async fn history(
     Path(room_id): Path<String>,
     Query(place): Query<Place>,
 ) -> Result<impl IntoResponse, MatrixError> {
-    let room = server.room(&room_id)?;
-    let at = room.run(Priority::Live, move |room| place.find(room)).await?;
-    let body = server.stream_history(&room, at, false).await?;
-    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body))
+    let place = place.locate(&server, &room_id).await?;
+    place.work_out(&server).await?;
+    let body = server.proving.stream_history(&place.room, place.at.clone(), Reader::Local).await?;
+    Ok((place.waiting_header(), [(header::CONTENT_TYPE, "application/octet-stream")], body))
+}
+
+/// The same for the state after any number of heads, which are the body
+///
+/// Unlike a link with `extremities`, this works on every server that holds those events.
+#[utoipa::path(
+    post,
+    path = "/_roomstate/v1/rooms/{room_id}/history",
+    params(("room_id" = String, Path)),
+    request_body = Vec<String>,
+    responses(
+        (status = 200, description = "The certificate", body = Vec<u8>, content_type = "application/octet-stream"),
+        (status = 404, description = "The room or one of the events is unknown", body = Error),
+        (status = 409, description = "One of the events is not yet resolvable", body = NotYetResolvable)
+    )
+)]
+pub(super) async fn history_after(
+    server: State<Arc<Server>>,
+    room_id: Path<String>,
+    body: Body,
+) -> Result<impl IntoResponse, MatrixError> {
+    let heads = serde_json::from_slice(&read_body(body, MAX_HEADS_BYTES).await?);
+    let heads: Vec<String> = heads.map_err(MatrixError::bad_json)?;
+    history(server, room_id, Query(Place { heads: Some(heads.join(",")), ..Place::default() }))
+        .await
 }
 
 /// The server keys that this server believes, its own among them

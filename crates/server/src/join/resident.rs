@@ -16,6 +16,7 @@ use serde::Deserialize;
 
 use super::protocol::{MAX_RESIDENTS, Welcome, first_entries, read_statements};
 use crate::matrix::Change;
+use crate::proving::Reader;
 use crate::{AppState, JobError, LiveRoom, Priority, Server, errors};
 
 pub(crate) fn routes() -> Router<AppState> {
@@ -122,7 +123,8 @@ async fn serve_history(
 ) -> Result<Body, MatrixError> {
     let room = server.room(&room_id)?;
     room.run_for(&request.origin, Priority::Live, |room| Ok(room.require_caught_up()?)).await?;
-    server.stream_history(&room, At::Event(id), true).await
+    let reader = Reader::Remote(request.origin.as_str().into());
+    Ok(server.proving.stream_history(&room, At::Event(id), reader).await?)
 }
 
 #[derive(Deserialize)]

@@ -59,6 +59,11 @@ impl KeyStore {
 }
 
 impl RoomKeys {
+    /// The keys that count now, for work that takes long.
+    pub fn event_keys(&self) -> std::sync::Arc<roomstate_event::Keys> {
+        std::sync::Arc::new(self.0.keys().clone())
+    }
+
     /// Checks an event under the keys that are known now.
     pub fn verify(&self, event: &Pdu) -> Result<Verified, Unverified> {
         let keys = self.0.keys().only_of(event.required_signers());

@@ -18,7 +18,6 @@ use super::slots::Slots;
 use super::{Context, Source, Standing, Summary};
 use crate::JobError;
 use crate::intake::Claim;
-use crate::notes::Origins;
 use crate::{assumed, errors, matrix, sync};
 
 /// The [`Room`], to which it dereferences, and what the server keeps beside it.
@@ -38,7 +37,6 @@ pub struct LiveRoom {
     /// Who delivered the events that have resolved since the last commit.
     pub(super) deliveries: Vec<(Range<usize>, Source)>,
     slots: Slots,
-    pub(crate) origins: Origins,
     pub(crate) tally: sync::Tally,
     pub(crate) matrix: matrix::Cache,
     assumed: Option<assumed::Kept>,
@@ -60,7 +58,6 @@ impl LiveRoom {
             incarnation: rand::random(),
             deliveries: Vec::new(),
             slots: Slots::default(),
-            origins: Origins::default(),
             tally: sync::Tally::default(),
             matrix: matrix::Cache::default(),
             assumed: None,
