@@ -9,10 +9,13 @@
 //! The other parts are plain functions and tables. All of them take their durations from
 //! [`Timers`], and their random numbers from a [`Random`] that the driver has seeded.
 
+pub mod admission;
+
 mod backoff;
 
 pub mod feed;
 pub mod history_streams;
+pub mod budget;
 
 mod time;
 

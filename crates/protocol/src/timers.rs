@@ -29,6 +29,18 @@ timers! {
     // Keys.
 
     // Admission and budgets.
+    /// A sender may use this much of its future budget at once, which is enough for a heal's backlog.
+    budget_burst: Duration = secs(60),
+    /// The origin of a merge with ancient parents waits at least this long for its next one.
+    shortest_merge_rest: Duration = secs(1),
+    /// A job stops taking in events after this long, so that joins get their turn.
+    delivery_slice: Duration = millis(10),
+    /// A server that was found to be in a room may deliver for this long without another look,
+    /// because each look at the present state may cost a merge.
+    delivery_permit: Duration = secs(1),
+    /// A waiting event that was never acknowledged is forgotten after this long. Its ancestors have
+    /// been asked for dozens of times by then.
+    unacknowledged_waiting: Duration = secs(600),
 
     // Choosing parents.
 

@@ -15,6 +15,8 @@ pub struct Ancient {
     limit: Option<u64>,
     /// The entries of the largest state so far. States hardly ever lose any.
     pub largest: u64,
+    /// Whether every event that has waited is postponed, whatever its parents.
+    pub postpones_woken: bool,
     /// Waiting events that lack nothing, oldest first.
     pub postponed: Vec<EventId>,
 }
@@ -23,6 +25,12 @@ impl<L: Log> Room<L> {
     /// From now on, an event is postponed if the state of one of its parents lacks `entries`.
     pub fn postpone_ancient(&mut self, entries: u64) {
         self.dag.ancient.limit = Some(entries);
+    }
+
+    /// While this is on, an event whose last ancestor arrives is postponed too. One insertion then
+    /// resolves one event, however many others were stacked up behind it.
+    pub fn postpone_woken(&mut self, on: bool) {
+        self.dag.ancient.postpones_woken = on;
     }
 
     /// The events that wait only for [`resume`](Self::resume), oldest first.

@@ -375,6 +375,12 @@ impl<L: Log> Room<L> {
         })
     }
 
+    /// Whether the rules allow `pdu` by its own `auth_events`, or `None` until those have resolved.
+    /// It reads no state, and so computes no merge.
+    pub fn check_against_auth_events(&mut self, pdu: &Pdu) -> Option<Verdict> {
+        self.dag.history.check_against_auth_events(pdu)
+    }
+
     /// Whether the rules would allow `pdu` after `state`. For templates and soft failure.
     pub fn check_against(&mut self, state: StateId, pdu: &Pdu) -> Verdict {
         let (state, history) = (self.snapshot(state), &mut self.dag.history);

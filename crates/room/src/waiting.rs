@@ -95,6 +95,28 @@ impl Waiting {
         }
     }
 
+    /// Takes an event off the list of those that wait for `parent`, if it is on that list.
+    fn unlink(&mut self, id: &EventId, parent: &EventId) {
+        let (Some(waiter), Some(awaited)) = (self.find(id), self.find(parent)) else { return };
+        let (mut previous, mut current) = (END, self.slots[awaited as usize].first_waiter);
+        while current != waiter {
+            let Some(slot) = self.slots.get(current as usize) else { return };
+            (previous, current) = (current, slot.next_waiter);
+        }
+        let next = self.slots[waiter as usize].next_waiter;
+        match self.slots.get_mut(previous as usize) {
+            Some(previous) => previous.next_waiter = next,
+            None => self.slots[awaited as usize].first_waiter = next,
+        }
+        if self.place(parent).is_none() && !self.is_awaited(parent) {
+            self.release(parent, &mut Vec::new());
+        }
+    }
+
+    fn is_awaited(&self, id: &EventId) -> bool {
+        self.find(id).is_some_and(|slot| self.slots[slot as usize].first_waiter != END)
+    }
+
     /// Gives back the free slots. While a room that came backwards resolves, this table has to
     /// shrink as the history grows, or both would be in memory at full size.
     fn compact(&mut self) {
@@ -144,6 +166,25 @@ impl Waiting {
 }
 
 impl<L: Log> Room<L> {
+    /// Whether a waiting event waits for this one. Each waits for one ancestor at a time.
+    pub fn is_awaited(&self, id: &EventId) -> bool {
+        self.dag.waiting.is_awaited(id)
+    }
+
+    /// Forgets a waiting event, unless another waits for it. Returns whether it did.
+    pub fn discard(&mut self, id: &EventId) -> Result<bool, RoomError> {
+        let place = self.dag.waiting.place(id).filter(|_| !self.is_awaited(id));
+        let Some(place) = place else { return Ok(false) };
+        let event = self.read_waiting(place)?;
+        self.log.remove(place)?;
+        for parent in event.prev_events().iter().chain(event.auth_events()) {
+            self.dag.waiting.unlink(id, parent);
+        }
+        self.dag.waiting.release(id, &mut Vec::new());
+        self.dag.ancient.postponed.retain(|postponed| postponed != id);
+        Ok(true)
+    }
+
     /// The absent ancestors of the waiting event at `start`: all of them, or else the least IDs.
     pub(crate) fn missing_below(&mut self, start: u64) -> Result<Vec<EventId>, RoomError> {
         let mut stack = vec![start];

@@ -174,6 +174,16 @@ impl History {
         seen
     }
 
+    /// Judges an event that may never be added by its `auth_events` alone, if they are all here.
+    pub fn check_against_auth_events(&mut self, pdu: &Pdu) -> Option<crate::Verdict> {
+        let auth = Edges::auth_of(pdu, self.create, |id| self.find(id).ok_or(())).ok()?;
+        let mark = self.names.mark();
+        let gist = self.gist_of(pdu);
+        let Ok(verdict) = crate::step::verdict(self, &gist, &auth, None, &mut ());
+        self.names.rewind(mark);
+        Some(verdict)
+    }
+
     fn gist_of(&mut self, pdu: &Pdu) -> Gist {
         Gist::of(pdu, self.create, &mut self.names)
     }

@@ -1,0 +1,191 @@
+//! What other servers may cost us, in processor time and in bytes kept.
+//!
+//! A budget is a rate and never a cap. Each account holds one time, by which its costs so far will
+//! have been paid off at that rate. A sender is refused while that time lies too far ahead, and
+//! senders take turns in the order of their times, so one that has used nothing goes first.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use roomstate_event::ServerName;
+
+use crate::admission::Sender;
+use crate::{Time, Timers};
+
+/// One address has the budget of this many server names, since honest servers share machines too.
+const NAMES_PER_ADDRESS: u32 = 2;
+/// The rest after a costly merge, as a multiple of the time that it took: for all origins together,
+/// and for the event's own.
+const SHARED_MERGE_REST: u32 = 9;
+const ORIGIN_MERGE_REST: u32 = 39;
+
+/// What some work has cost.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    /// The time for which it held a thread.
+    pub time: Duration,
+    /// The size of the events that it stored.
+    pub bytes: usize,
+}
+
+/// The rates at which one server name may cost us. Zero means no limit.
+#[derive(Clone, Copy, Debug)]
+pub struct Rates {
+    /// Its share of one processor core, in percent.
+    pub cpu_percent: u32,
+    /// The bytes of events that it may have us store each second.
+    pub bytes_per_second: usize,
+}
+
+/// The accounts of all senders, by name and by address.
+pub struct Budget {
+    rates: Rates,
+    burst: Duration,
+    paid_off_at: HashMap<Account, Time>,
+    /// The number of accounts at which those that are paid off are next forgotten.
+    tidy_at: usize,
+}
+
+#[derive(PartialEq, Eq, Hash)]
+enum Account {
+    Name(ServerName),
+    Address(IpAddr),
+}
+
+impl Budget {
+    /// A budget of which nobody has used anything.
+    pub fn new(rates: Rates, timers: &Timers) -> Self {
+        Self { rates, burst: timers.budget_burst, paid_off_at: HashMap::new(), tidy_at: 0 }
+    }
+
+    /// Charges a cost to the sender's name and to its address.
+    pub fn charge(&mut self, now: Time, sender: &Sender, cost: Cost) {
+        let Rates { cpu_percent, bytes_per_second } = self.rates;
+        let for_time = (cost.time * 100).checked_div(cpu_percent).unwrap_or_default();
+        let for_bytes = Duration::try_from_secs_f64(cost.bytes as f64 / bytes_per_second as f64);
+        let debt = for_time.max(for_bytes.unwrap_or_default());
+        for account in accounts(sender) {
+            let share = if matches!(account, Account::Name(_)) { 1 } else { NAMES_PER_ADDRESS };
+            let paid_off_at = self.paid_off_at.entry(account).or_default();
+            *paid_off_at = now.max(*paid_off_at) + debt / share;
+        }
+        if self.paid_off_at.len() > self.tidy_at {
+            self.paid_off_at.retain(|_, paid_off_at| *paid_off_at > now);
+            self.tidy_at = 2 * self.paid_off_at.len() + 64;
+        }
+    }
+
+    /// The place in a queue of a job that arrived at `arrived`. The earliest goes first.
+    pub fn turn(&self, arrived: Time, sender: &Sender) -> Time {
+        let times = accounts(sender).filter_map(|account| self.paid_off_at.get(&account).copied());
+        times.fold(arrived, Time::max)
+    }
+
+    /// How long the sender has to wait before it may cost us more, if it has to.
+    pub fn wait(&self, now: Time, sender: &Sender) -> Option<Duration> {
+        self.turn(now, sender).since(now).checked_sub(self.burst).filter(|wait| !wait.is_zero())
+    }
+}
+
+fn accounts(sender: &Sender) -> impl Iterator<Item = Account> {
+    [Account::Name(sender.name.clone())].into_iter().chain(sender.address.map(Account::Address))
+}
+
+/// One room's budget for merges with ancient parents, each of which can hold a large room for
+/// seconds. They take turns with a rest after each, and get a tenth of the room's time at most.
+#[derive(Default)]
+pub struct MergeBudget {
+    next_turn: Time,
+    resting: HashMap<ServerName, Time>,
+}
+
+impl MergeBudget {
+    /// How long a costly event that `origin` has signed has to wait, if it has to.
+    pub fn wait(&self, now: Time, origin: &str) -> Option<Duration> {
+        let turn = self.next_turn.max(self.resting.get(origin).copied().unwrap_or_default());
+        (turn > now).then(|| turn.since(now))
+    }
+
+    /// Charges for a costly event that has just been resolved.
+    pub fn charge(&mut self, now: Time, origin: &str, took: Duration, timers: &Timers) {
+        self.next_turn = now + took * SHARED_MERGE_REST;
+        self.resting.retain(|_, until| *until > now);
+        let rest = timers.shortest_merge_rest.max(took * ORIGIN_MERGE_REST);
+        self.resting.insert(origin.into(), now + rest);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RATES: Rates = Rates { cpu_percent: 10, bytes_per_second: 1000 };
+    const BURST: Duration = Timers::DEFAULT.budget_burst;
+
+    fn sender(name: &str, address: u8) -> Sender {
+        Sender { name: name.into(), address: Some([10, 0, 0, address].into()) }
+    }
+
+    /// The number of pieces of work that greedy senders get done in an hour.
+    fn done_in_an_hour(cost: Cost, sender_of: impl Fn(u32) -> Sender) -> u32 {
+        let (mut budget, mut done) = (Budget::new(RATES, &Timers::DEFAULT), 0);
+        for second in 0..(3600 - BURST.as_secs()) {
+            let now = Time::ZERO + Duration::from_secs(second);
+            while budget.wait(now, &sender_of(done)).is_none() {
+                budget.charge(now, &sender_of(done), cost);
+                done += 1;
+            }
+        }
+        done
+    }
+
+    #[test]
+    fn a_sender_gets_its_rate_for_ever_whatever_names_or_addresses_it_uses() {
+        let time = Cost { time: Duration::from_millis(100), bytes: 0 };
+        let bytes = Cost { time: Duration::ZERO, bytes: 1000 };
+        for cost in [time, bytes] {
+            assert_eq!(done_in_an_hour(cost, |_| sender("one", 1)), 3600);
+            assert_eq!(done_in_an_hour(cost, |count| sender("one", count as u8)), 3600);
+            let with_many_names = done_in_an_hour(cost, |count| sender(&count.to_string(), 1));
+            assert_eq!(with_many_names, 3600 * NAMES_PER_ADDRESS - 1);
+        }
+    }
+
+    #[test]
+    fn a_newcomer_goes_before_a_heavy_sender_but_not_for_ever() {
+        let mut budget = Budget::new(RATES, &Timers::DEFAULT);
+        let (heavy, newcomer) = (sender("heavy", 1), sender("new", 2));
+        budget.charge(Time::ZERO, &heavy, Cost { time: Duration::from_secs(1), bytes: 0 });
+        let newcomer_at = |seconds| budget.turn(Time::ZERO + Duration::from_secs(seconds), &newcomer);
+        assert!(newcomer_at(9) < budget.turn(Time::ZERO, &heavy));
+        assert!(newcomer_at(11) > budget.turn(Time::ZERO, &heavy));
+    }
+
+    #[test]
+    fn accounts_that_are_paid_off_are_forgotten() {
+        let mut budget = Budget::new(RATES, &Timers::DEFAULT);
+        for second in 0..10_000 {
+            let (now, name) = (Time::ZERO + Duration::from_secs(second), second.to_string());
+            budget.charge(now, &name.into(), Cost { time: Duration::ZERO, bytes: 500 });
+        }
+        assert!(budget.paid_off_at.len() < 100);
+    }
+
+    #[test]
+    fn a_rate_of_zero_is_no_limit() {
+        let mut budget = Budget::new(Rates { cpu_percent: 0, bytes_per_second: 0 }, &Timers::DEFAULT);
+        budget.charge(Time::ZERO, &sender("one", 1), Cost { time: 9 * BURST, bytes: 1 << 40 });
+        assert_eq!(budget.wait(Time::ZERO, &sender("one", 1)), None);
+    }
+
+    #[test]
+    fn the_origin_of_a_costly_merge_rests_longer_than_the_others() {
+        let (mut budget, second) = (MergeBudget::default(), Duration::from_secs(1));
+        assert_eq!(budget.wait(Time::ZERO, "a"), None);
+        budget.charge(Time::ZERO, "a", second, &Timers::DEFAULT);
+        assert_eq!(budget.wait(Time::ZERO, "b"), Some(9 * second));
+        assert_eq!(budget.wait(Time::ZERO + 9 * second, "b"), None);
+        assert_eq!(budget.wait(Time::ZERO + 9 * second, "a"), Some(30 * second));
+    }
+}
