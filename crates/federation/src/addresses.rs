@@ -5,8 +5,21 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use roomstate_protocol::admission::Sender;
 
 use crate::client::is_public;
+
+/// The IPv4 address or IPv6 /64 that answers for a request. The listener puts it among the request's
+/// extensions. It is `None` behind a proxy that does not name its client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClientAddress(pub Option<IpAddr>);
+
+impl ClientAddress {
+    /// The server of this name, as a sender at this address.
+    pub fn sender(self, name: &str) -> Sender {
+        Sender { name: name.into(), address: self.0 }
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct Addresses {

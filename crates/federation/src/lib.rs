@@ -18,6 +18,7 @@ mod quic;
 mod signed;
 mod tls;
 
+pub use addresses::ClientAddress;
 pub use client::{
     Carrier, Carry, Client, ClientError, ClientSettings, Lane, Request, Response, escape,
 };

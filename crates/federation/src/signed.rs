@@ -8,11 +8,12 @@ use bytes::Bytes;
 use hyper::upgrade::OnUpgrade;
 use roomstate_event::json::canonical_with_any_numbers;
 use roomstate_event::{SigningKey, VerifyingKey, base64};
+use roomstate_protocol::admission::Sender;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 
-use crate::{Keyring, MatrixError, read_body};
+use crate::{ClientAddress, Keyring, MatrixError, read_body};
 
 pub(crate) const BINARY: &str = "application/octet-stream";
 /// The header that carries the sender's notary-signed key document.
@@ -31,9 +32,16 @@ pub struct Signed {
     pub is_roomstate: bool,
     /// The connection, if the sender asks to switch it to another protocol.
     pub upgrade: Option<OnUpgrade>,
+    /// The address that answers for the request.
+    pub address: ClientAddress,
 }
 
 impl Signed {
+    /// The name and the address that the request's cost is charged to.
+    pub fn sender(&self) -> Sender {
+        self.address.sender(&self.origin)
+    }
+
     /// The body as JSON.
     pub fn json<T: DeserializeOwned>(&self) -> Result<T, MatrixError> {
         serde_json::from_slice(&self.body).map_err(MatrixError::bad_json)
@@ -69,6 +77,7 @@ where
             body,
             is_roomstate: agent.starts_with("roomstate/"),
             upgrade: parts.extensions.remove(),
+            address: parts.extensions.remove().unwrap_or_default(),
         })
     }
 }
@@ -82,6 +91,8 @@ pub struct Unchecked {
     pub key_id: String,
     /// The body.
     pub body: Bytes,
+    /// The address that answers for the request.
+    pub address: ClientAddress,
 }
 
 impl<S: Sync> FromRequest<S> for Unchecked
@@ -94,7 +105,8 @@ where
         let (parts, body) = request.into_parts();
         let (Claim { origin, key_id, .. }, _) =
             identify(&parts.headers, &Keyring::from_ref(state)).await?;
-        Ok(Self { origin, key_id, body: read_body(body, MAX_BODY_BYTES).await? })
+        let address = parts.extensions.get().copied().unwrap_or_default();
+        Ok(Self { origin, key_id, address, body: read_body(body, MAX_BODY_BYTES).await? })
     }
 }
 

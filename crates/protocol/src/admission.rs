@@ -24,11 +24,29 @@ pub enum Source {
 
 /// Another server, as the one who answers for the cost of a request or a delivery.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "StoredSender")]
 pub struct Sender {
     /// The server's name. Names are free to make.
     pub name: ServerName,
     /// The address that its request came from, if there was a request and the address is known.
     pub address: Option<IpAddr>,
+}
+
+/// Version 0.1 stored a sender as its name alone.
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum StoredSender {
+    Name(ServerName),
+    Whole { name: ServerName, address: Option<IpAddr> },
+}
+
+impl From<StoredSender> for Sender {
+    fn from(stored: StoredSender) -> Self {
+        match stored {
+            StoredSender::Name(name) => name.into(),
+            StoredSender::Whole { name, address } => Self { name, address },
+        }
+    }
 }
 
 impl Source {

@@ -157,7 +157,8 @@ mod tests {
         let mut budget = Budget::new(RATES, &Timers::DEFAULT);
         let (heavy, newcomer) = (sender("heavy", 1), sender("new", 2));
         budget.charge(Time::ZERO, &heavy, Cost { time: Duration::from_secs(1), bytes: 0 });
-        let newcomer_at = |seconds| budget.turn(Time::ZERO + Duration::from_secs(seconds), &newcomer);
+        let newcomer_at =
+            |seconds| budget.turn(Time::ZERO + Duration::from_secs(seconds), &newcomer);
         assert!(newcomer_at(9) < budget.turn(Time::ZERO, &heavy));
         assert!(newcomer_at(11) > budget.turn(Time::ZERO, &heavy));
     }
@@ -174,7 +175,8 @@ mod tests {
 
     #[test]
     fn a_rate_of_zero_is_no_limit() {
-        let mut budget = Budget::new(Rates { cpu_percent: 0, bytes_per_second: 0 }, &Timers::DEFAULT);
+        let mut budget =
+            Budget::new(Rates { cpu_percent: 0, bytes_per_second: 0 }, &Timers::DEFAULT);
         budget.charge(Time::ZERO, &sender("one", 1), Cost { time: 9 * BURST, bytes: 1 << 40 });
         assert_eq!(budget.wait(Time::ZERO, &sender("one", 1)), None);
     }

@@ -13,9 +13,9 @@ pub mod admission;
 
 mod backoff;
 
+pub mod budget;
 pub mod feed;
 pub mod history_streams;
-pub mod budget;
 
 mod time;
 

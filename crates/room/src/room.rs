@@ -172,9 +172,11 @@ impl<L: Log> Room<L> {
         while let Some(place) = woken.pop() {
             let pdu = self.read_waiting(place)?;
             match self.dag.history.find_edges(&pdu) {
-                Ok(edges) if self.dag.ancient.postpones_woken || self.should_postpone(&edges)? => {
- self.dag.postpone(pdu.id(), place);
-}
+                Ok(edges)
+                    if self.dag.ancient.postpones_woken || self.should_postpone(&edges)? =>
+                {
+                    self.dag.postpone(pdu.id(), place);
+                }
                 Ok(edges) => {
                     self.resolve(&pdu, &edges)?;
                     self.log.remove(place)?;

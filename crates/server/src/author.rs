@@ -7,7 +7,7 @@ use roomstate_event::{EventId, Pdu, RoomVersion, Template, json, server_of};
 use roomstate_federation::{MatrixError, now_ms};
 use serde_json::{Map, Value, json};
 
-use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle, Server, Source, Standing};
+use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle, Server, Standing};
 use crate::{errors, identity, matrix};
 
 /// A request that repeats one of this recently is taken for a retry.
@@ -85,14 +85,13 @@ impl Server {
         errors::detached(async move {
             let key = server.signing_key().clone();
             let job = handle.run(priority, move |room| {
-                let (first, mut events) = (room.len(), Vec::new());
+                let mut events = Vec::new();
                 for draft in drafts {
                     events.push(match already_sent(room, &draft)? {
                         Some(event) => event,
                         None => room.author(draft, &key)?,
                     });
                 }
-                room.note_delivery(first, &Source::Operator);
                 Ok(events)
             });
             Ok(job.await?)

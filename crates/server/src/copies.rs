@@ -196,7 +196,7 @@ async fn save(
             server.room(room_id)?.run_for(&request.origin, Priority::Join, |_| Ok(())).await?;
         }
     }
-    let source = Source::Pushed(request.origin.clone());
+    let source = Source::Pushed(request.sender());
     let mut are_resolved = true;
     for outcome in server.submit(source, Priority::Live, events).await? {
         are_resolved &= outcome?.inserted == Some(Inserted::Resolved);
@@ -251,9 +251,12 @@ async fn hand_back(
 ) -> Result<Json<Page>, MatrixError> {
     errors::blocking(move || {
         // A configured peer may also have held the copies of our operator's events, and lost them.
-        let own = server.peers().is_configured(&request.origin).then_some(Source::Operator);
-        let sources: Vec<_> = own.into_iter().chain([Source::Pushed(request.origin)]).collect();
-        let names = server.parked.left_by(&sources, base64::decode_array(&after), EVENTS_PER_PAGE);
+        let is_replica = server.peers().is_configured(&request.origin);
+        let is_its = |source: &Source| match source {
+            Source::Pushed(sender) => sender.name == *request.origin,
+            other => is_replica && *other == Source::Operator,
+        };
+        let names = server.parked.left_by(is_its, base64::decode_array(&after), EVENTS_PER_PAGE);
         let events = server.parked.read(&names)?;
         let events = events.iter().filter_map(|json| serde_json::from_slice(json).ok()).collect();
         let next = names.last().filter(|_| names.len() == EVENTS_PER_PAGE).map(base64::encode);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use roomstate_event::EventError;
 use roomstate_federation::{ClientError, MatrixError};
 use roomstate_protocol::Timers;
+use roomstate_protocol::admission::Refusal;
 use roomstate_room::RoomError;
 
 const RETRY_AFTER: Duration = Timers::DEFAULT.retry_hint;
@@ -25,6 +26,12 @@ pub enum JobError {
     /// The room cannot answer yet, or not any more. It becomes a 503.
     #[error("{0}")]
     Unavailable(String),
+    /// The room's file failed, and the room will be read from disk again. It becomes a 503.
+    #[error("{0}")]
+    Storage(String),
+    /// The rules of admission keep an event out. It becomes a 403, or a 503 if that may change.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
     /// There is no such room or event. It becomes a 404.
     #[error("{0}")]
     NotFound(String),
@@ -72,7 +79,8 @@ impl JobError {
     pub fn retry_after(&self) -> Option<Duration> {
         match self {
             Self::Overloaded { retry_after, .. } => Some(*retry_after),
-            Self::Unavailable(_) => Some(RETRY_AFTER),
+            Self::Unavailable(_) | Self::Storage(_) => Some(RETRY_AFTER),
+            Self::Refused(refusal) => refusal.is_temporary().then_some(RETRY_AFTER),
             Self::Response(response) => response.retry_after(),
             Self::NotFound(_) | Self::Forbidden(_) | Self::Malformed(_) | Self::Invalid(_) => None,
         }
@@ -83,7 +91,9 @@ impl From<JobError> for MatrixError {
     fn from(error: JobError) -> Self {
         match error {
             JobError::Overloaded { reason, retry_after } => Self::overloaded(reason, retry_after),
-            JobError::Unavailable(reason) => unavailable(reason),
+            JobError::Unavailable(reason) | JobError::Storage(reason) => unavailable(reason),
+            JobError::Refused(refusal) if refusal.is_temporary() => unavailable(refusal),
+            JobError::Refused(refusal) => Self::forbidden(refusal),
             JobError::NotFound(reason) => Self::not_found(reason),
             JobError::Forbidden(reason) => Self::forbidden(reason),
             JobError::Malformed(reason) => Self::bad_json(reason),
@@ -102,7 +112,7 @@ impl From<JobError> for ClientError {
 
 impl From<io::Error> for JobError {
     fn from(error: io::Error) -> Self {
-        Self::unavailable(error)
+        Self::Storage(error.to_string())
     }
 }
 

@@ -44,8 +44,8 @@ pub use process::{run, run_with, termination};
 pub use proving::keep_note;
 pub use records::Records;
 pub use rooms::{
-    Access, Commit, Commits, Draft, Joiner, LiveRoom, Present, Priority, RoomHandle, Source,
-    Standing, Summary, preload,
+    Access, Commit, Commits, Delivery, Draft, Joiner, LiveRoom, Present, Priority, RoomHandle,
+    Source, Standing, Summary, preload,
 };
 pub use server::{AppState, Routers, Server};
 pub use settings::{FederationSettings, Limits, LogSettings, Settings, WitnessSettings};

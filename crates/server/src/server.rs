@@ -10,13 +10,15 @@ use roomstate_event::{Pdu, SigningKey};
 use roomstate_federation::{
     Carrier, Client, ClientSettings, Identity, Keyring, Listener, MatrixError,
 };
+use roomstate_protocol::Timers;
+use roomstate_protocol::budget::Budget;
 use roomstate_store::{Folder, Losses, Store};
 use tokio::sync::{Semaphore, SetOnce};
 
 use crate::audience::Audiences;
-use crate::intake::{Allowance, Intake, Parked};
+use crate::intake::{Intake, Parked};
 use crate::metrics::Metrics;
-use crate::rooms::{Context, Rooms};
+use crate::rooms::{Allowance, Context, Rooms};
 use crate::{Peers, Priority, Records, RoomHandle, Settings, Standing, Stop};
 use crate::{api, copies, errors, http, identity, join, keys, matrix, proving, sync, witness};
 
@@ -199,6 +201,7 @@ impl Server {
         self.spawn(self.clone().keep_seeking_keys());
         self.spawn(self.keyring.clone().keep_stapled());
         self.spawn(keys::keep_evicting(self.clone()));
+        self.rooms.for_each_room(crate::rooms::keep_resuming);
         sync::start(self);
         matrix::start(self);
     }
@@ -334,6 +337,8 @@ fn open_context(settings: Settings, carrier: Option<Carrier>) -> Result<(Arc<Con
     keyring.borrow_from(keys::lenders(&settings, identity::is_new(&key_file))?);
     let keys = keys::KeyStore::new(keyring);
     let context = Context {
+        budget: Budget::new(settings.limits.sender_rates(), &Timers::DEFAULT).into(),
+        gaps: Box::new(crate::assumed::AssumedGaps),
         settings,
         folder,
         records,

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use roomstate_certificate::Policy;
 use roomstate_federation::HostPort;
+use roomstate_protocol::budget::Rates;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -98,6 +99,12 @@ pub struct Limits {
     pub room_queue: usize,
     /// Events that may wait to have their signatures checked, in all rooms together.
     pub intake_events: u32,
+    /// The share of one core that the events of any one remote server may take, over a minute.
+    /// One address gets twice as much. 0 means no limit.
+    pub sender_cpu_percent: u32,
+    /// The events that any one remote server may have us store each second, over a minute.
+    /// One address gets twice as much. 0 means no limit.
+    pub sender_kib_per_s: usize,
     /// Waiting events from any one server that is not in `peers`.
     pub stranger_waiting_mib: usize,
     /// Waiting events from all such servers together.
@@ -270,6 +277,13 @@ impl Default for FederationSettings {
     }
 }
 
+impl Limits {
+    pub(crate) fn sender_rates(&self) -> Rates {
+        let bytes_per_second = self.sender_kib_per_s.saturating_mul(1024);
+        Rates { cpu_percent: self.sender_cpu_percent, bytes_per_second }
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {
@@ -279,6 +293,8 @@ impl Default for Limits {
             gossip_rooms: 128,
             room_queue: 4096,
             intake_events: 8192,
+            sender_cpu_percent: 20,
+            sender_kib_per_s: 512,
             stranger_waiting_mib: 4,
             all_strangers_waiting_mib: 64,
             stranger_keys_mib: 32,

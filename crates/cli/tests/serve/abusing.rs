@@ -99,7 +99,8 @@ fn a_server_in_the_room_may_leave_waiting_events_when_strangers_have_taken_all()
     let unknown = || vec![EventId::from_bytes(rand::random())];
     let too_many = Err("429 M_LIMIT_EXCEEDED".into());
     let from_fake = message(&member.join, fake.client.signing_key(), unknown());
-    assert_eq!(send(&fake, &node, &[from_fake]), too_many);
+    send(&fake, &node, std::slice::from_ref(&from_fake)).unwrap();
+    assert_eq!(node.state_at(&from_fake).status, 404);
 
     let send_one = || send(&member.stranger, &node, &[member.message(unknown())]);
     assert!(send_one().is_ok());

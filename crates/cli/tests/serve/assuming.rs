@@ -184,13 +184,21 @@ fn events_with_an_assumed_answer_take_up_no_allowance() {
         let request = sender.client.put(&node.name, "/_matrix/federation/v1/send/1");
         sender.ask(request.json(&json!({"pdus": [as_value(event)]}))).is_ok()
     };
+    let mut whole = resolve(&events);
+    let state = whole.state_ids(whole.state_before(&merge.id()).unwrap());
+    let assume_at = |event: &Pdu| {
+        let path = room_path(merge.room_id(), &format!("assumptions/state/{}", event.id()));
+        let reply = node.try_request("PUT", &path, &[], &json!({"state": state}).to_string());
+        assert_eq!(reply.unwrap().status, 200);
+    };
+    // Any assumption says that the room's resolved part does not tell who is in it.
+    let elsewhere = after(topic).unwrap();
+    node.save(std::slice::from_ref(&elsewhere));
+    assume_at(&elsewhere);
     let taken = messages.iter().take_while(is_taken).count();
     assert!((1..20).contains(&taken), "{taken} were taken");
 
-    let mut whole = resolve(&events);
-    let state = whole.state_ids(whole.state_before(&merge.id()).unwrap());
-    let path = room_path(merge.room_id(), &format!("assumptions/state/{}", merge.id()));
-    node.try_request("PUT", &path, &[], &json!({"state": state}).to_string());
+    assume_at(merge);
     assert!(messages[taken..].iter().all(|event| is_taken(&event)));
     assert_assumed(&node.state_at(&messages[59]), "state", merge);
 }

@@ -396,7 +396,7 @@ fn a_server_outside_the_room_is_not_offered_its_gossip() {
     };
     let orphan = orphan.build(RoomVersion::V12).unwrap().sign(stranger.client.signing_key());
     let copy = stranger.client.post(&node.name, format!("/_roomstate/v1/copies?past_in={room}"));
-    assert_eq!(stranger.ask(copy.bytes(orphan.to_json())), Err("503 M_UNKNOWN".into()));
+    assert_eq!(stranger.ask(copy.bytes(orphan.to_json())), forbidden());
     assert_eq!((count("heads"), count("gossip")), (0, 0));
 
     stranger.send_join(&node, &stranger.make_join(&node, &room_id, &user).unwrap(), true).unwrap();

@@ -159,13 +159,6 @@ impl LiveRoom {
         Ok(room.log_mut().delete(SHELF, &name_of(subject))?)
     }
 
-    /// Frees what was worked out under assumptions that are no longer needed.
-    pub(crate) fn tidy_assumptions(&mut self) {
-        if let (Some(kept), room) = self.with_assumed() {
-            kept.assumptions.tidy(room);
-        }
-    }
-
     fn keep(&mut self, assumption: Assumption, origin: Origin) -> Result<Listed, JobError> {
         let ((kept, room), subject) = (self.kept()?, assumption.subject());
         let stored = serde_json::to_vec(&Stored::of(&assumption, origin.clone()));
@@ -182,6 +175,26 @@ impl LiveRoom {
             None => Kept::read(room)?,
         };
         Ok((slot.insert(kept), room))
+    }
+}
+
+/// Tells a room's door which of its gaps are bridged by assumptions.
+pub(crate) struct AssumedGaps;
+
+impl crate::rooms::Gaps for AssumedGaps {
+    fn are_assumed(&self, room: &mut LiveRoom) -> Result<bool, JobError> {
+        Ok(!room.kept()?.0.origins.is_empty())
+    }
+
+    fn answerable(&self, room: &mut LiveRoom, ids: Vec<EventId>) -> Result<Vec<EventId>, JobError> {
+        Ok(room.assuming(|all, room| all.answerable(room, ids))?)
+    }
+
+    /// Frees what was worked out under assumptions that are no longer needed.
+    fn have_narrowed(&self, room: &mut LiveRoom) {
+        if let (Some(kept), room) = room.with_assumed() {
+            kept.assumptions.tidy(room);
+        }
     }
 }
 

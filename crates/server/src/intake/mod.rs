@@ -4,29 +4,28 @@
 //! or, if its key or its room is still unknown, *parked*. Either way it is durable before the
 //! caller hears back.
 
-mod allowance;
 mod convoy;
 mod parked;
 mod release;
 mod screen;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use roomstate_event::{EventId, Pdu};
-use roomstate_federation::MatrixError;
-use roomstate_room::{Inserted, RoomError};
+use roomstate_federation::{MatrixError, now};
+use roomstate_protocol::Timers;
+use roomstate_room::Inserted;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-pub(crate) use self::allowance::{Allowance, Claim};
 use self::convoy::Convoys;
 pub(crate) use self::parked::{Parked, Wanting};
 use self::screen::Screened;
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, Settings, Source, errors};
+use crate::keys::Verified;
+use crate::rooms::Claim;
+use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Server, Settings, Source, errors};
 
-/// Events in one job. Joins get their turn between jobs.
-const EVENTS_PER_JOB: usize = 256;
 const BULK_BATCHES_AT_ONCE: usize = 2;
 
 /// An event on its way in. Its signatures have yet to be checked.
@@ -108,19 +107,8 @@ impl Intake {
     }
 }
 
-/// An event whose signatures are good and whose room is held.
-struct Ready {
-    index: usize,
-    event: Pdu,
-}
-
-/// Who answers for the room that waiting events take up.
-#[derive(Clone)]
-struct Payer {
-    stranger: Option<Arc<str>>,
-    /// The events were parked, and so acknowledged. It is too late to refuse them.
-    already_saved: bool,
-}
+/// The events of one room whose signatures are good, each with its index in the submission.
+type Ready = VecDeque<(usize, Verified)>;
 
 impl Server {
     /// Takes in events of any rooms, in any order. They are durable *here* when this
@@ -178,8 +166,18 @@ impl Server {
         events: Vec<Incoming>,
         (screened, opened): (Vec<Screened>, bool),
     ) -> Result<Outcomes, MatrixError> {
-        let payer = Payer { stranger: self.stranger(&source), already_saved: false };
-        let (mut outcomes, wanting) = self.insert(&source, priority, payer, screened).await?;
+        let delivery = || Delivery::new(source.clone());
+        let (mut outcomes, mut wanting) = insert(delivery, priority, screened).await?;
+        if self.stranger(&source).is_some() {
+            let mut admissible = Vec::new();
+            for (index, it) in wanting {
+                match self.check_unverified(delivery(), priority, &it.event).await {
+                    Ok(()) => admissible.push((index, it)),
+                    Err(error) => outcomes[index] = Err(error.into()),
+                }
+            }
+            wanting = admissible;
+        }
         if !wanting.is_empty() {
             let (server, indices) =
                 (self.clone(), wanting.iter().map(|it| it.0).collect::<Vec<_>>());
@@ -195,73 +193,21 @@ impl Server {
         Ok(outcomes)
     }
 
-    /// Inserts the events that are ready, and returns those that are not, with their indices.
-    async fn insert(
+    /// Refuses to park an event that its room would not take once the key has come.
+    async fn check_unverified(
         &self,
-        source: &Source,
+        delivery: Delivery,
         priority: Priority,
-        payer: Payer,
-        screened: Vec<Screened>,
-    ) -> Result<(Outcomes, Vec<(usize, Wanting)>), MatrixError> {
-        let (mut outcomes, mut wanting) = (Outcomes::new(), Vec::new());
-        let mut by_room = BTreeMap::<String, (RoomHandle, Vec<Ready>)>::new();
-        for (index, screened) in screened.into_iter().enumerate() {
-            outcomes.push(match screened {
-                Screened::Refused(error) => Err(error),
-                Screened::Wanting(it) => {
-                    let id = it.event.id();
-                    wanting.push((index, it));
-                    Ok(Saved { id, inserted: None })
-                }
-                Screened::Ready(room, event) => {
-                    let id = event.id();
-                    let (_, ready) = by_room.entry(room.room_id().into()).or_insert((room, vec![]));
-                    ready.push(Ready { index, event });
-                    Ok(Saved { id, inserted: None })
-                }
-            });
-        }
-        let mut jobs = Vec::new();
-        for (room, mut ready) in by_room.into_values() {
-            while !ready.is_empty() {
-                let slice = ready.drain(..ready.len().min(EVENTS_PER_JOB)).collect();
-                jobs.push(self.insert_slice(room.clone(), source, priority, payer.clone(), slice));
-            }
-        }
-        for (index, outcome) in futures::future::try_join_all(jobs).await?.into_iter().flatten() {
-            outcomes[index] = outcome;
-        }
-        Ok((outcomes, wanting))
-    }
-
-    async fn insert_slice(
-        &self,
-        room: RoomHandle,
-        source: &Source,
-        priority: Priority,
-        payer: Payer,
-        slice: Vec<Ready>,
-    ) -> Result<Vec<(usize, Result<Saved, MatrixError>)>, MatrixError> {
-        let weight = slice.iter().map(|ready| weight_of(ready.event.content().len())).sum();
-        let source = source.clone();
-        let job = room.run_admitted(priority, weight, move |room| {
-            let (first, mut outcomes) = (room.len(), Vec::new());
-            for ready in slice {
-                outcomes.push((ready.index, insert_one(room, &ready.event, &payer)?));
-            }
-            room.note_delivery(first, &source);
-            Ok(outcomes)
-        });
-        Ok(job.await?)
+        event: &Pdu,
+    ) -> Result<(), JobError> {
+        let Some(room) = self.rooms.get(event.room_id()) else { return Ok(()) };
+        let event = event.clone();
+        room.run(priority, move |room| delivery.check_unverified(room, &event)).await
     }
 
     fn stranger(&self, source: &Source) -> Option<Arc<str>> {
-        match source {
-            Source::Operator => None,
-            Source::Pushed(name) | Source::Fetched(name) => {
-                (!self.peers().is_configured(name)).then(|| name.as_str().into())
-            }
-        }
+        let name = &source.sender()?.name;
+        (!self.peers().is_configured(name)).then(|| name.as_str().into())
     }
 
     fn count(&self, outcome: &Result<Saved, MatrixError>) {
@@ -281,20 +227,72 @@ fn weight_of(bytes: usize) -> usize {
     1 + bytes / 4096
 }
 
-/// The outer error ends the job. The inner one refuses this event alone.
-fn insert_one(
-    room: &mut LiveRoom,
-    event: &Pdu,
-    payer: &Payer,
-) -> Result<Result<Saved, MatrixError>, JobError> {
-    let inserted = match &payer.stranger {
-        None => room.insert(event).map(Some),
-        Some(name) => room.insert_from_stranger(event, name, payer.already_saved),
-    };
-    Ok(match inserted {
-        Ok(None) => Err(errors::overloaded("too many events are waiting for their ancestors")),
-        Ok(inserted) => Ok(Saved { id: event.id(), inserted }),
-        Err(error @ RoomError::Log(_)) => return Err(error.into()),
-        Err(error) => Err(MatrixError::invalid_param(error)),
-    })
+/// Offers the events that are ready to their rooms, and returns the others with their indices.
+async fn insert(
+    delivery: impl Fn() -> Delivery,
+    priority: Priority,
+    screened: Vec<Screened>,
+) -> Result<(Outcomes, Vec<(usize, Wanting)>), JobError> {
+    let (mut outcomes, mut wanting) = (Outcomes::new(), Vec::new());
+    let mut by_room = BTreeMap::<String, (RoomHandle, Ready)>::new();
+    for (index, screened) in screened.into_iter().enumerate() {
+        outcomes.push(match screened {
+            Screened::Refused(error) => Err(error),
+            Screened::Wanting(it) => {
+                let id = it.event.id();
+                wanting.push((index, it));
+                Ok(Saved { id, inserted: None })
+            }
+            Screened::Ready(room, event) => {
+                let id = event.id();
+                let (_, ready) =
+                    by_room.entry(room.room_id().into()).or_insert((room, Ready::new()));
+                ready.push_back((index, event));
+                Ok(Saved { id, inserted: None })
+            }
+        });
+    }
+    let deliveries = by_room.into_values().map(|(room, ready)| {
+        let delivery = delivery();
+        async move {
+            let (indices, events): (Vec<_>, Vec<_>) = ready.into_iter().unzip();
+            let admitted = deliver(&room, delivery, priority, events).await?;
+            Ok::<_, JobError>(indices.into_iter().zip(admitted))
+        }
+    });
+    for (index, admitted) in futures::future::try_join_all(deliveries).await?.into_iter().flatten()
+    {
+        match (&mut outcomes[index], admitted) {
+            (Ok(saved), Ok(inserted)) => saved.inserted = Some(inserted),
+            (outcome, Err(error)) => *outcome = Err(error.into()),
+            (Err(_), Ok(_)) => {}
+        }
+    }
+    Ok((outcomes, wanting))
+}
+
+/// Offers events to a room in their order, in as many short jobs as that takes. Joins and other
+/// senders get their turns between the jobs.
+pub(crate) async fn deliver(
+    room: &RoomHandle,
+    mut delivery: Delivery,
+    priority: Priority,
+    events: Vec<Verified>,
+) -> Result<Vec<Result<Inserted, JobError>>, JobError> {
+    let (mut events, mut outcomes) = (VecDeque::from(events), Vec::new());
+    while !events.is_empty() {
+        let weight = events.iter().map(|event| weight_of(event.content().len())).sum();
+        let job = move |room: &mut LiveRoom| {
+            let began = now().time;
+            while let Some(event) = events.pop_front() {
+                outcomes.push(delivery.admit(room, event)?);
+                if now().since(began) >= Timers::DEFAULT.delivery_slice {
+                    break;
+                }
+            }
+            Ok((delivery, events, outcomes))
+        };
+        (delivery, events, outcomes) = room.run_admitted(priority, weight, job).await?;
+    }
+    Ok(outcomes)
 }

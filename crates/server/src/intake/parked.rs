@@ -182,12 +182,15 @@ impl Parked {
     }
 
     /// The names of some sources' events that come after `after`.
-    pub fn left_by(&self, sources: &[Source], after: Option<Name>, limit: usize) -> Vec<Name> {
+    pub fn left_by(
+        &self,
+        is_wanted: impl Fn(&Source) -> bool,
+        after: Option<Name>,
+        limit: usize,
+    ) -> Vec<Name> {
         let index = self.index.lock();
-        let left = index
-            .entries
-            .iter()
-            .filter(|(name, it)| Some(**name) > after && sources.contains(&it.source));
+        let left =
+            index.entries.iter().filter(|(name, it)| Some(**name) > after && is_wanted(&it.source));
         left.map(|(name, _)| *name).take(limit).collect()
     }
 

@@ -6,9 +6,9 @@ use std::time::Duration;
 use roomstate_federation::MatrixError;
 use tokio::time::{sleep, timeout};
 
+use super::Incoming;
 use super::parked::Awaits;
-use super::{Incoming, Payer};
-use crate::{Priority, Server, errors};
+use crate::{Delivery, Priority, Server, errors};
 
 const EVENTS_AT_ONCE: usize = 1024;
 const KEYS_AT_ONCE: usize = 5000;
@@ -26,8 +26,8 @@ impl Server {
             let events = errors::blocking(move || server.parked.read(&wanted)).await?;
             let events = events.into_iter().map(Incoming::Json).collect();
             let (screened, _) = self.screen(&source, Priority::Bulk, events).await?;
-            let payer = Payer { stranger: self.stranger(&source), already_saved: true };
-            let (_, wanting) = self.insert(&source, Priority::Bulk, payer, screened).await?;
+            let delivery = || Delivery::parked(source.clone());
+            let (_, wanting) = super::insert(delivery, Priority::Bulk, screened).await?;
 
             let mut done: Vec<_> = names.into_iter().map(Some).collect();
             for (index, wanting) in wanting {

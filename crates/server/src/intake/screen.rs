@@ -2,19 +2,20 @@
 
 use std::sync::Arc;
 
-use roomstate_event::{EventError, Pdu, RoomVersion, SignatureError, json};
+use roomstate_event::{EventError, Pdu, RoomVersion, json};
 use roomstate_federation::MatrixError;
 use roomstate_room::HistoryError;
 
 use super::parked::{Awaits, Wanting};
 use super::{Incoming, Source};
+use crate::keys::{Unverified, Verified};
 use crate::{Priority, RoomHandle, Server, Standing, errors};
 
 /// Fewer events than this are not worth another thread.
 const EVENTS_PER_THREAD: usize = 128;
 
 pub(super) enum Screened {
-    Ready(RoomHandle, Pdu),
+    Ready(RoomHandle, Verified),
     Wanting(Wanting),
     Refused(MatrixError),
 }
@@ -61,7 +62,7 @@ impl Server {
     }
 
     fn may_start_rooms(&self, source: &Source) -> bool {
-        !matches!(source, Source::Pushed(name) if !self.peers().is_configured(name))
+        !matches!(source, Source::Pushed(from) | Source::Gossiped(from) if !self.peers().is_configured(&from.name))
     }
 
     fn start_rooms(&self, source: &Source, candidates: &[Incoming]) -> Result<bool, MatrixError> {
@@ -103,14 +104,12 @@ impl Server {
             self.redacted.note_among(std::slice::from_ref(&event));
             return Ok(Screened::Refused(MatrixError::invalid_param(HistoryError::NeedsWhole)));
         }
-        let keys = self.keyring().keys();
-        let awaits = match (event.verify(&keys), room) {
-            (Ok(()), Some(room)) => {
-                return Ok(Screened::Ready(room, event.verified_copy(&keys)));
-            }
-            (Ok(()), None) => Awaits::Room(event.room_id().into()),
-            (Err(SignatureError::UnknownKey { server, key_id }), _) => Awaits::Key(server, key_id),
-            (Err(error), _) => return Ok(Screened::Refused(MatrixError::forbidden(error))),
+        let keys = room.as_ref().map_or_else(|| self.keys().own_sources(), |it| it.keys().clone());
+        let awaits = match (keys.verify(&event), room) {
+            (Ok(event), Some(room)) => return Ok(Screened::Ready(room, event)),
+            (Ok(_), None) => Awaits::Room(event.room_id().into()),
+            (Err(Unverified::Lacking(key)), _) => Awaits::Key(key.server.to_string(), key.key_id),
+            (Err(error), _) => return Ok(Screened::Refused(error.into())),
         };
         Ok(Screened::Wanting(Wanting { event, awaits }))
     }

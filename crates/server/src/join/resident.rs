@@ -33,7 +33,7 @@ pub(crate) fn routes() -> Router<AppState> {
 async fn serve_join(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
-    Unchecked { origin, key_id, body }: Unchecked,
+    Unchecked { origin, key_id, body, address }: Unchecked,
 ) -> Result<Vec<u8>, MatrixError> {
     let room = server.room(&room_id)?;
     let join = Pdu::parse(&body, room.version()).map_err(MatrixError::bad_json)?;
@@ -45,7 +45,8 @@ async fn serve_join(
     let (prover, create) = (server.clone(), room.create().to_json());
     let welcome =
         move |room: &mut LiveRoom, join: &Pdu| room.welcome(&prover, join, create, residents);
-    let welcome = server.accept(&room, &origin, Change::Join, &join, welcome).await?;
+    let welcome =
+        server.accept(&room, address.sender(&origin), Change::Join, &join, welcome).await?;
     server.save_copies_with_past(&join).await?;
     Ok(welcome.to_bytes())
 }

@@ -316,8 +316,8 @@ pub(super) async fn keep_watching(server: Arc<Server>, room: RoomHandle) {
     while let Some(Commit { positions, source, .. }) = commits.next().await {
         match source {
             Some(Source::Operator) | None => server.matrix.outbox.ring(&room),
-            Some(Source::Pushed(from) | Source::Fetched(from))
-                if server.matrix.is_follower(&room, &from) =>
+            Some(Source::Pushed(from) | Source::Gossiped(from) | Source::Fetched(from))
+                if server.matrix.is_follower(&room, &from.name) =>
             {
                 let enrol = move |room: &mut LiveRoom| {
                     let positions = positions.start..positions.end.min(room.len());

@@ -10,6 +10,7 @@ use axum::response::Response;
 use bytes::Bytes;
 use roomstate_event::{EventId, Pdu, SignatureError, server_of};
 use roomstate_federation::{MatrixError, Signed};
+use roomstate_protocol::admission::Sender;
 use roomstate_room::Inserted;
 use serde::Deserialize;
 use serde_json::Value;
@@ -19,7 +20,7 @@ use super::reply::{self, Piece, events_json, large_turn};
 use super::state::{self, PartialState};
 use super::{Change, MEMBER, membership_of, repeated};
 use crate::join::offer::REFERRALS;
-use crate::{JobError, Joiner, LiveRoom, Priority, RoomHandle, Server, Source, errors};
+use crate::{Delivery, JobError, Joiner, LiveRoom, Priority, RoomHandle, Server, errors};
 
 impl LiveRoom {
     /// The unsigned join of one of `origin`'s users, or Matrix's error if it would not be let in.
@@ -28,7 +29,7 @@ impl LiveRoom {
         self.present().template(Joiner::Trusting, Change::Join.draft(user))
     }
 
-    /// Refuses a join that would wait, that would be rejected, or whose user has been banned
+    /// Refuses a join that would wait, or whose user has been banned
     /// since the template was made.
     fn vet_join(&mut self, join: &Pdu) -> Result<(), JobError> {
         self.require_caught_up()?;
@@ -37,9 +38,7 @@ impl LiveRoom {
         if let Some(unknown) = cited.find(|id| self.position(id).is_none()) {
             return Err(errors::unavailable(format!("{unknown} is not resolved here")).into());
         }
-        self.present().check(join)?;
-        let before = self.state_after(join.prev_events())?;
-        self.check_against(before, join).map_err(JobError::forbidden)
+        self.present().check(join)
     }
 }
 
@@ -52,7 +51,7 @@ impl Server {
     pub(crate) async fn accept<T: Send + 'static>(
         self: &Arc<Self>,
         room: &RoomHandle,
-        origin: &str,
+        sender: Sender,
         change: Change,
         join: &Pdu,
         then: impl FnOnce(&mut LiveRoom, &Pdu) -> Result<T, JobError> + Send + 'static,
@@ -65,18 +64,15 @@ impl Server {
                 change.as_str()
             )));
         }
-        require_user_of(origin, join.sender())?;
-        let join = self.check_signatures(join).await?;
+        require_user_of(&sender.name, join.sender())?;
+        let join = room.keys().verify_seeking(join, None).await?;
 
         let (server, handle) = (self.clone(), room.clone());
         errors::detached(async move {
             let insert = move |room: &mut LiveRoom| {
                 let first = room.len();
-                let vet_and_insert = |room: &mut LiveRoom| {
-                    room.vet_join(&join)?;
-                    Ok(room.insert(&join)?)
-                };
-                if room.rationed(&join, vet_and_insert)? == Inserted::Resolved {
+                room.vet_join(&join)?;
+                if Delivery::handshake(sender).admit(room, join.clone())?? == Inserted::Resolved {
                     if change == Change::Join {
                         room.present().note_join();
                     }
@@ -87,7 +83,6 @@ impl Server {
                     Some(Err(rule)) => Err(MatrixError::forbidden(rule)),
                     Some(Ok(())) => then(room, &join).map_err(MatrixError::from),
                 };
-                room.note_delivery(first, &Source::Pushed(join.origin().into()));
                 Ok((join, outcome, first..room.len()))
             };
             let (join, outcome, resolved) = handle.run(Priority::Join, insert).await?;
@@ -198,7 +193,7 @@ pub(super) async fn send_join(
     let room = server.room(&room_id)?;
     let join = server.countersign(&room, read_event(&request.body, &room, id)?).await?;
     let turn = (!omit_members).then(|| large_turn(&server)).transpose()?;
-    server.accept(&room, &request.origin, Change::Join, &join, |_, _| Ok(())).await?;
+    server.accept(&room, request.sender(), Change::Join, &join, |_, _| Ok(())).await?;
     if !request.is_roomstate {
         server.become_gateway(&room, &request.origin, id).await?;
     }

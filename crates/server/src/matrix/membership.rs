@@ -90,7 +90,7 @@ async fn take(
     request: &Signed,
 ) -> Result<(), MatrixError> {
     let event = read_event(&request.body, room, id)?;
-    server.accept(room, &request.origin, change, &event, |_, _| Ok(())).await?;
+    server.accept(room, request.sender(), change, &event, |_, _| Ok(())).await?;
     server.save_copies_with_past(&event).await
 }
 

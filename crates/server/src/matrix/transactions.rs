@@ -90,7 +90,7 @@ fn by_room(server: &Server, pdus: &[Box<RawValue>]) -> Result<ByRoom, MatrixErro
 async fn take_in(
     server: &Arc<Server>,
     room: &RoomHandle,
-    Signed { origin, is_roomstate, .. }: &Signed,
+    request @ Signed { origin, is_roomstate, .. }: &Signed,
     events: Vec<Pdu>,
 ) -> Result<Results, MatrixError> {
     // The sender's own join may reach us after its first event, so only the ACL is asked.
@@ -104,7 +104,7 @@ async fn take_in(
         server.enrol(room, origin).await?;
     }
     let outcomes =
-        server.submit(Source::Pushed(origin.clone()), Priority::Live, events.clone()).await?;
+        server.submit(Source::Pushed(request.sender()), Priority::Live, events.clone()).await?;
 
     let (circle, mut results, mut to_copy) = (server.circle(room), Results::new(), Vec::new());
     for (event, outcome) in events.iter().zip(outcomes) {

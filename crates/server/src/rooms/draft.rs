@@ -5,7 +5,8 @@ use roomstate_event::{EventId, Keys, Pdu, SigningKey, Template, server_of};
 use roomstate_federation::{MatrixError, now_ms};
 
 use super::LiveRoom;
-use crate::JobError;
+use crate::keys::Verified;
+use crate::{Delivery, JobError, Source};
 
 const MAX_DEPTH: u64 = (1 << 53) - 1;
 
@@ -85,7 +86,7 @@ impl LiveRoom {
         let mut own = Keys::default();
         own.insert(key.server(), key.key_id(), key.verifying_key());
         event.verify(&own).map_err(MatrixError::forbidden)?;
-        self.insert(&event)?;
+        Delivery::new(Source::Operator).admit(self, Verified::own(event.clone()))??;
         self.parents.note_own(event.id());
         Ok(event)
     }

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use roomstate_event::{Pdu, RoomVersion};
+use roomstate_protocol::Time;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
 
 use tokio_util::sync::CancellationToken;
@@ -79,6 +80,8 @@ pub(super) struct Shared {
     /// Locked by the worker for as long as it runs. Empty until loaded, and after a failure.
     pub room: Mutex<Option<LiveRoom>>,
     pub summary: watch::Sender<Summary>,
+    /// When the door next has work of its own.
+    pub door_due: watch::Sender<Option<Time>>,
     pub commits: watch::Sender<CommitLog>,
     /// Cancelled when the room is removed, or the server stops.
     closed: CancellationToken,
@@ -117,6 +120,7 @@ impl RoomHandle {
             closed: context.stop.child_token(),
             is_removed: AtomicBool::new(false),
             commits: watch::Sender::default(),
+            door_due: watch::Sender::default(),
             keys: context.keys.room(&create),
             context,
             create,
@@ -182,6 +186,10 @@ impl RoomHandle {
     /// A listener to every event that the room commits, whichever way it came in.
     pub fn commits(&self) -> Commits {
         Commits::new(self.0.commits.subscribe())
+    }
+
+    pub(super) fn watch_door(&self) -> watch::Receiver<Option<Time>> {
+        self.0.door_due.subscribe()
     }
 
     /// Resolves once the room has been removed, or the server is stopping.

@@ -1,23 +1,22 @@
 //! A room as a job sees it.
 
-use std::collections::{HashMap, HashSet};
+use std::io;
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
 
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::MatrixError;
-use roomstate_room::{Inserted, Room, RoomError, StateId};
+use roomstate_room::{Room, StateId};
 use roomstate_store::Database;
 
 use super::crowd::Crowd;
+use super::door::Door;
 use super::parents::Parents;
 use super::present::Present;
-use super::ration::Ration;
 use super::ripe::Ripe;
 use super::slots::Slots;
 use super::{Context, Source, Standing, Summary};
 use crate::JobError;
-use crate::intake::Claim;
 use crate::{assumed, errors, matrix, sync};
 
 /// The [`Room`], to which it dereferences, and what the server keeps beside it.
@@ -28,11 +27,8 @@ pub struct LiveRoom {
     standing: Standing,
     pub(super) parents: Parents,
     pub(super) crowd: Crowd,
-    pub(super) ration: Ration,
+    pub(super) door: Door,
     pub(super) ripe: Ripe,
-    /// The waiting events that each stranger has left here, with their sizes.
-    strangers: HashMap<Arc<str>, Vec<(EventId, usize)>>,
-    settled_at: usize,
     incarnation: u64,
     /// Who delivered the events that have resolved since the last commit.
     pub(super) deliveries: Vec<(Range<usize>, Source)>,
@@ -44,17 +40,18 @@ pub struct LiveRoom {
 }
 
 impl LiveRoom {
-    pub(super) fn new(mut room: Room<Database>, standing: Standing, context: Arc<Context>) -> Self {
-        room.postpone_ancient(context.settings.limits.ancient_entries);
-        Self {
+    pub(super) fn new(
+        mut room: Room<Database>,
+        standing: Standing,
+        context: Arc<Context>,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            door: Door::load(&mut room, &context)?,
             room,
             standing,
             parents: Parents::default(),
             crowd: Crowd::default(),
             ripe: Ripe::default(),
-            ration: Ration::default(),
-            strangers: HashMap::new(),
-            settled_at: 0,
             incarnation: rand::random(),
             deliveries: Vec::new(),
             slots: Slots::default(),
@@ -62,7 +59,7 @@ impl LiveRoom {
             matrix: matrix::Cache::default(),
             assumed: None,
             context,
-        }
+        })
     }
 
     /// The state of type `T` that a higher layer keeps for this room, beside the room itself.
@@ -84,7 +81,7 @@ impl LiveRoom {
     }
 
     /// Records who delivered the events that have resolved from position `first` on.
-    pub(crate) fn note_delivery(&mut self, first: usize, source: &Source) {
+    pub(super) fn note_delivery(&mut self, first: usize, source: &Source) {
         let end = self.len();
         match self.deliveries.last_mut() {
             _ if first == end => {}
@@ -171,82 +168,10 @@ impl LiveRoom {
         }
     }
 
-    /// The waiting events that are not a stranger's. Peers share those, and a stranger's would
-    /// take up room on each of them without anybody's allowance being charged.
+    /// The waiting events that did not come from a remote server. Replicas share only those, since
+    /// the others would take up room on each replica without anybody's allowance being charged.
     pub(crate) fn entrusted_waiting(&self) -> impl Iterator<Item = EventId> {
-        let strangers: HashSet<_> = self.strangers.values().flatten().map(|(id, _)| id).collect();
-        self.waiting().filter(move |id| !strangers.contains(id))
-    }
-
-    /// Inserts an event from a server that we have no reason to trust. `None` if it would have to
-    /// wait and the allowance for that is used up: nothing that was saved is ever evicted.
-    pub(crate) fn insert_from_stranger(
-        &mut self,
-        event: &Pdu,
-        stranger: &Arc<str>,
-        anyway: bool,
-    ) -> Result<Option<Inserted>, RoomError> {
-        let mut cited = event.prev_events().iter().chain(event.auth_events());
-        if cited.all(|id| self.room.position(id).is_some())
-            && (self.position(&event.id()).is_some() || !self.is_costly(event.prev_events())?)
-        {
-            return self.insert(event).map(Some);
-        }
-        let bytes = event.to_json().len();
-        let claim = match anyway {
-            true => Claim::Saved,
-            false if self.room.has_heard_of(stranger) => Claim::Member,
-            false => Claim::Unknown,
-        };
-        let charge = |room: &Self| room.context.allowance.charge(stranger, bytes, claim);
-        if !charge(self) {
-            self.settle_with_strangers();
-            self.settle_assumed()?;
-            if !charge(self) {
-                return Ok(None);
-            }
-        }
-        let inserted = self.room.insert(event);
-        match inserted {
-            Ok(Inserted::Waiting) => {
-                self.strangers.entry(stranger.clone()).or_default().push((event.id(), bytes));
-            }
-            _ => self.context.allowance.refund(stranger, bytes),
-        }
-        let inserted = inserted?;
-        self.sort_postponed().map(|()| Some(inserted))
-    }
-
-    pub(super) fn is_a_stranger_s(&self, waiting: &EventId) -> bool {
-        self.strangers.values().flatten().any(|(id, _)| id == waiting)
-    }
-
-    /// Gives strangers back the allowance of their events that have resolved since.
-    pub(super) fn settle_with_strangers(&mut self) {
-        if std::mem::replace(&mut self.settled_at, self.room.len()) == self.room.len() {
-            return;
-        }
-        self.refund_strangers(|room, id| room.position(id).is_some());
-    }
-
-    /// The same for events that have an assumed answer. Otherwise a room with a gap that never
-    /// closes could not be followed for long.
-    fn settle_assumed(&mut self) -> Result<(), RoomError> {
-        if !self.assumed_subjects()?.is_empty() {
-            let ids = Vec::from_iter(self.strangers.values().flatten().map(|(id, _)| *id));
-            let answered = self.assuming(|all, room| all.answerable(room, ids))?;
-            let answered: HashSet<_> = answered.into_iter().collect();
-            self.refund_strangers(|_, id| answered.contains(id));
-        }
-        Ok(())
-    }
-
-    fn refund_strangers(&mut self, is_settled: impl Fn(&Room<Database>, &EventId) -> bool) {
-        self.strangers.retain(|stranger, events| {
-            let settled = events.extract_if(.., |(id, _)| is_settled(&self.room, id));
-            self.context.allowance.refund(stranger, settled.map(|(_, bytes)| bytes).sum());
-            !events.is_empty()
-        });
+        self.waiting().filter(|id| !self.door.is_charged(id))
     }
 }
 

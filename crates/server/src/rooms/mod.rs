@@ -8,6 +8,7 @@ mod access;
 mod acl;
 mod commits;
 mod crowd;
+mod door;
 mod draft;
 mod freshness;
 mod handle;
@@ -16,10 +17,8 @@ mod parents;
 mod preload;
 mod present;
 mod queue;
-mod ration;
 mod ripe;
 mod slots;
-mod source;
 mod strands;
 mod worker;
 
@@ -28,12 +27,17 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use roomstate_event::{Pdu, RoomId};
-use roomstate_federation::MatrixError;
+use roomstate_federation::{MatrixError, now};
+use roomstate_protocol::admission::Sender;
+pub use roomstate_protocol::admission::Source;
+use roomstate_protocol::budget::{Budget, Cost};
 use roomstate_room::{Answer, MemoryLog, Room};
 use roomstate_store::{Folder, Losses, RoomFiles};
 use tokio::sync::mpsc;
 
 pub use self::commits::{Commit, Commits};
+pub use self::door::Delivery;
+pub(crate) use self::door::{Allowance, Claim, Gaps, keep_resuming};
 pub use self::draft::Draft;
 pub(crate) use self::freshness::freshness_of;
 pub use self::handle::{RoomHandle, Standing, Summary};
@@ -41,10 +45,8 @@ pub use self::live::LiveRoom;
 pub use self::preload::preload;
 pub use self::present::{Access, Joiner, Present};
 pub use self::queue::Priority;
-pub use self::source::Source;
-use crate::intake::Allowance;
 use crate::metrics::Metrics;
-use crate::{Peers, Records, Settings, Stop, errors, join};
+use crate::{JobError, Peers, Records, Settings, Stop, errors, join};
 
 /// What every room needs from the server.
 pub(crate) struct Context {
@@ -56,8 +58,32 @@ pub(crate) struct Context {
     pub room_files: RoomFiles,
     pub peers: Peers,
     pub allowance: Allowance,
+    pub budget: Mutex<Budget>,
+    pub gaps: Box<dyn Gaps>,
     pub metrics: Metrics,
     pub stop: Stop,
+}
+
+impl Context {
+    /// Refuses with a retry hint while a remote server has used up its budget.
+    pub fn check_budget(&self, sender: &Sender) -> Result<(), JobError> {
+        let Some(retry_after) = self.budget.lock().wait(now().time, sender) else { return Ok(()) };
+        self.metrics.over_budget.inc();
+        let reason = "your server or its address has used up its budget for now".into();
+        Err(JobError::Overloaded { reason, retry_after })
+    }
+
+    /// Charges a cost to a remote server. Replicas have no budget.
+    pub fn charge(&self, sender: &Sender, cost: Cost) {
+        if !self.is_replica(&sender.name) {
+            self.budget.lock().charge(now().time, sender, cost);
+        }
+    }
+
+    /// Whether the operator has listed a server as a replica, which is trusted with everything.
+    pub fn is_replica(&self, server: &str) -> bool {
+        self.settings.peers.iter().any(|replica| replica == server)
+    }
 }
 
 /// The rooms that a server holds. Cheap to clone.

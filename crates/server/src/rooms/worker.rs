@@ -109,10 +109,10 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
     }
     let summary = room.summary();
     if summary.waiting < shared.summary.borrow().waiting {
-        room.settle_with_strangers();
-        room.tidy_assumptions();
+        shared.context.gaps.have_narrowed(room);
     }
     shared.summary.send_if_modified(|old| std::mem::replace(old, summary) != summary);
+    shared.door_due.send_if_modified(|due| std::mem::replace(due, room.door.due) != *due);
     let deliveries = std::mem::take(&mut room.deliveries);
     shared.commits.send_if_modified(|log| log.extend(room.incarnation(), room.len(), deliveries));
     replies.into_iter().for_each(|reply| reply());
@@ -134,10 +134,7 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
     }
     let took_ms = start.elapsed().as_millis() as u64;
     tracing::info!(room = room_id, events = room.len(), took_ms, "loaded");
-    let mut room = LiveRoom::new(room, shared.summary.borrow().standing, shared.context.clone());
-    // Only a stranger's events are still postponed at a commit.
-    room.queue_postponed(|_, _| false).map_err(io::Error::other)?;
-    Ok(room)
+    LiveRoom::new(room, shared.summary.borrow().standing, shared.context.clone())
 }
 
 /// After a storage error, or with `None` after a panic.

@@ -10,11 +10,13 @@ use std::time::{Duration, Instant};
 
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, MatrixError};
-use roomstate_room::{Inserted, RoomError};
+use roomstate_room::Inserted;
 
 use super::missing::{CONSIDERED, some_of};
+use crate::keys::Verified;
 use crate::matrix::Archive;
-use crate::{LiveRoom, Priority, RoomHandle, Server, Source};
+use crate::unhurried::Pace;
+use crate::{Delivery, LiveRoom, Priority, RoomHandle, Server, Source, intake};
 
 /// A hundred events each.
 const MAX_BRIDGED_PAGES: usize = 5_000;
@@ -122,29 +124,22 @@ impl<'a> Backfill<'a> {
         self.was_given_redacted |= events.iter().any(|it| it.needs_whole() && !it.is_whole());
         self.server.redacted.note_among(&events);
         self.pass(&events);
-        let events = self.server.keep_signed(events, self.archive.holder).await;
+        let Archive { room, holder, .. } = self.archive;
+        let events = self.server.keep_verified(room.keys(), events, holder, Pace::Full).await;
         self.save(events).await.map_err(ClientError::Refused)
     }
 
-    async fn save(&mut self, events: Vec<Pdu>) -> Result<bool, MatrixError> {
+    async fn save(&mut self, events: Vec<Verified>) -> Result<bool, MatrixError> {
+        let Archive { room, holder, .. } = self.archive;
+        let delivery = Delivery::new(Source::Fetched(holder.into()));
+        let outcomes = intake::deliver(room, delivery, Priority::Bulk, events).await?;
         let mut frontier = std::mem::take(&mut self.frontier);
-        let source = Source::Fetched(self.archive.holder.into());
-        let insert = move |room: &mut LiveRoom| {
-            let (first, mut any_new) = (room.len(), false);
-            for event in events {
-                match room.insert(&event) {
-                    Ok(Inserted::Resolved | Inserted::Waiting) => any_new = true,
-                    Err(error @ RoomError::Log(_)) => return Err(error.into()),
-                    Ok(Inserted::Duplicate) | Err(_) => {}
-                }
-            }
+        let keep_missing = move |room: &mut LiveRoom| {
             frontier.retain(|(_, id)| room.position(id).is_none() && !room.is_waiting(id));
-            room.note_delivery(first, &source);
-            Ok((any_new, frontier))
+            Ok(frontier)
         };
-        let (any_new, frontier) = self.archive.room.run(Priority::Bulk, insert).await?;
-        self.frontier = frontier;
-        Ok(any_new)
+        self.frontier = room.run(Priority::Bulk, keep_missing).await?;
+        Ok(outcomes.iter().flatten().any(|inserted| *inserted != Inserted::Duplicate))
     }
 }
 

@@ -65,7 +65,6 @@ impl Circle {
         });
         server.spawn(Rounds::new(server.clone(), circle.clone()).run());
         server.spawn(spread::keep_publishing(server.keyring().clone(), circle.clone(), to_spread));
-        server.spawn(room.clone().keep_taking_turns());
         server.spawn(missing::keep_fetching(server.clone(), circle.clone()));
         circle
     }

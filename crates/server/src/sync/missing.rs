@@ -157,6 +157,7 @@ async fn fetch(
 
 async fn save(server: &Arc<Server>, holder: &Holder, events: Vec<Pdu>) -> Outcomes {
     let (Holder::Roomstate(name) | Holder::Matrix(name)) = holder;
-    let outcomes = server.submit(Source::Fetched(name.clone()), Priority::Live, events).await;
+    let outcomes =
+        server.submit(Source::Fetched(name.as_str().into()), Priority::Live, events).await;
     outcomes.unwrap_or_default()
 }

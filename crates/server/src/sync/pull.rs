@@ -9,9 +9,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::EventId;
 use roomstate_federation::{ClientError, MatrixError};
-use roomstate_room::RoomError;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::chunk::MAX_EVENTS;
@@ -19,7 +18,8 @@ use super::circle::{Circle, Lease};
 use super::contacts::{Cursor, Outcome, Visit};
 use super::protocol::{Heads, MAX_LISTED_IDS, Remote, SHARED_CONTACTS, Tally, class};
 use super::sources::{Chunk, Sources};
-use crate::{JobError, LiveRoom, Priority, Server, Source};
+use crate::keys::Verified;
+use crate::{Delivery, JobError, LiveRoom, Priority, Server, Source};
 
 /// Up to this many new positions are simply read. More take a search, and the room's one lease.
 const NEARBY: usize = 512;
@@ -84,6 +84,7 @@ pub(super) async fn visit(
         began: Instant::now(),
         has_listed: false,
         inserted: 0,
+        delivery: None,
     };
     let outcome = match pull.run_and_reclaim(server).await {
         Ok(()) => Outcome::Level { caught_up: pull.theirs.caught_up },
@@ -150,6 +151,8 @@ struct Pull<'a> {
     began: Instant,
     has_listed: bool,
     inserted: usize,
+    /// It is away while a job uses it, and lost if that job fails.
+    delivery: Option<Delivery>,
 }
 
 impl Pull<'_> {
@@ -173,7 +176,8 @@ impl Pull<'_> {
                 Ok(ids)
             };
             for ids in room.run(Priority::Live, keep_lacking).await?.chunks(MAX_EVENTS) {
-                let events = Vec::from(self.sources.clone().fetch(0, ids.to_vec()).await?.events);
+                let events = self.sources.clone().fetch(0, ids.to_vec()).await?.events;
+                let events = Vec::from_iter(events.into_iter().map(Verified::into_pdu));
                 server.submit(Source::Fetched(peer.into()), Priority::Bulk, events).await?;
             }
         }
@@ -213,10 +217,12 @@ impl Pull<'_> {
     /// Whether the peer is sure to have more: a head, or a different log that is not shorter.
     async fn lacks_something(&self) -> Result<bool, Halt> {
         let (heads, Tally { length, digest, .. }) = (self.theirs.heads.clone(), self.theirs.log);
+        // What we have dropped of its log never comes, unless it is a replica.
+        let is_replica = self.leader.server.peers().is_configured(self.leader.name);
         let compare = move |room: &mut LiveRoom| {
             let ours = room.tally();
             let differs = length > ours.length || (length == ours.length && digest != ours.digest);
-            Ok(differs || heads.iter().any(|head| room.position(head).is_none()))
+            Ok(is_replica && differs || heads.iter().any(|head| room.position(head).is_none()))
         };
         Ok(self.circle.room.run(Priority::Live, compare).await?)
     }
@@ -307,18 +313,21 @@ impl Pull<'_> {
             let inserted_before = self.inserted;
             while !events.is_empty() {
                 let (priority, mut skipped) = (class(events.len()).1, std::mem::take(unusable));
-                let (is_backlog, leader) = (self.lease.is_some(), self.leader.name.to_owned());
+                let (is_backlog, source) =
+                    (self.lease.is_some(), Source::Fetched(self.leader.name.into()));
+                let mut delivery =
+                    self.delivery.take().unwrap_or_else(|| Delivery::in_order(source));
                 let job = move |room: &mut LiveRoom| {
                     if is_backlog {
                         room.present().note_backlog(true);
                     }
-                    let first = room.len();
-                    let inserted = insert_some(room, &leader, slice, &mut events, &mut skipped);
-                    room.note_delivery(first, &Source::Fetched(leader));
-                    Ok((inserted?, events, skipped))
+                    let inserted =
+                        insert_some(room, &mut delivery, slice, &mut events, &mut skipped)?;
+                    Ok((inserted, events, skipped, Some(delivery)))
                 };
                 let inserted;
-                (inserted, events, *unusable) = self.circle.room.run(priority, job).await?;
+                (inserted, events, *unusable, self.delivery) =
+                    self.circle.room.run(priority, job).await?;
                 let Some(inserted) = inserted else { return Ok(false) };
                 self.inserted += inserted;
                 let events = &self.leader.server.metrics().events;
@@ -341,23 +350,24 @@ impl Pull<'_> {
 /// event whose ancestors are not all here, unless one of them is known to be `unusable`.
 fn insert_some(
     room: &mut LiveRoom,
-    leader: &str,
+    delivery: &mut Delivery,
     slice: Duration,
-    events: &mut VecDeque<Pdu>,
+    events: &mut VecDeque<Verified>,
     unusable: &mut HashSet<EventId>,
 ) -> Result<Option<usize>, JobError> {
     let (began, mut inserted) = (Instant::now(), 0);
     while began.elapsed() < slice
         && let Some(event) = events.pop_front()
     {
-        let mut cited = event.prev_events().iter().chain(event.auth_events());
-        match cited.find(|id| room.position(id).is_none()) {
-            Some(absent) if unusable.contains(absent) => drop(unusable.insert(event.id())),
+        let id = event.id();
+        match delivery.first_unknown(room, &event) {
+            Some(absent) if unusable.contains(&absent) => drop(unusable.insert(id)),
             Some(_) => return Ok(None),
-            None => match room.insert_pulled(&event, leader)? {
+            None => match delivery.admit(room, event)? {
                 Ok(_) => inserted += 1,
-                Err(error @ RoomError::Log(_)) => return Err(error.into()),
-                Err(_) => drop(unusable.insert(event.id())),
+                Err(JobError::Refused(_)) => {}
+                Err(error) if error.retry_after().is_some() => return Err(error),
+                Err(_) => drop(unusable.insert(id)),
             },
         }
     }

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use roomstate_event::{EventId, Keys, Pdu, verify_all};
+use roomstate_event::{EventId, Keys, Pdu};
 use roomstate_federation::{ClientError, KeyName};
 use tokio::time::{Instant, sleep};
 
 use super::chunk::MAX_EVENTS;
 use super::protocol::Remote;
+use crate::keys::{RoomKeys, Verified};
 use crate::unhurried::Pace;
 use crate::{RoomHandle, Server, errors};
 
@@ -34,7 +35,7 @@ pub(super) struct Sources {
 /// The outcome for a list of IDs.
 pub(super) struct Chunk {
     /// The best validly signed copy of each, in the list's order.
-    pub events: VecDeque<Pdu>,
+    pub events: VecDeque<Verified>,
     /// Those that nobody had such a copy of.
     pub lacking: Vec<EventId>,
 }
@@ -76,7 +77,7 @@ impl Sources {
         &self,
         helper: &str,
         ids: &[EventId],
-        copies: &mut HashMap<EventId, Pdu>,
+        copies: &mut HashMap<EventId, Verified>,
     ) {
         let gathered = self.gather(helper, HELPER_PATIENCE, ids, copies).await;
         if gathered.is_err() || copies.len() < ids.len() {
@@ -90,13 +91,14 @@ impl Sources {
         name: &str,
         patience: Duration,
         ids: &[EventId],
-        copies: &mut HashMap<EventId, Pdu>,
+        copies: &mut HashMap<EventId, Verified>,
     ) -> Result<(), ClientError> {
-        let wanted = ids.iter().filter(|id| !copies.get(id).is_some_and(Pdu::is_whole));
+        let wanted = ids.iter().filter(|id| !copies.get(id).is_some_and(|it| it.is_whole()));
         let (wanted, deadline) = (Vec::from_iter(wanted.copied()), Instant::now() + patience);
         let parts = wanted.chunks(MAX_EVENTS).map(|part| self.receive(name, deadline, part));
         let received = try_join_all(parts).await?.into_iter().flatten().collect();
-        let checked = self.server.keep_signed_at(received, name, self.room.pace()).await;
+        let checked =
+            self.server.keep_verified(self.room.keys(), received, name, self.room.pace()).await;
         copies.extend(checked.into_iter().map(|event| (event.id(), event)));
         Ok(())
     }
@@ -133,27 +135,35 @@ impl Server {
     /// Keeps the events that count: validly signed, and whole where they have to be. Unknown keys
     /// are sought first, beginning with the notary-signed ones that the events' `carrier` holds.
     pub(crate) async fn keep_signed(&self, events: Vec<Pdu>, carrier: &str) -> Vec<Pdu> {
-        self.keep_signed_at(events, carrier, Pace::Full).await
+        let keys = match events.first().and_then(|event| self.rooms.get(event.room_id())) {
+            Some(room) => room.keys().clone(),
+            None => self.keys().own_sources(),
+        };
+        let verified = self.keep_verified(&keys, events, carrier, Pace::Full).await;
+        verified.into_iter().map(Verified::into_pdu).collect()
     }
 
-    async fn keep_signed_at(&self, mut events: Vec<Pdu>, carrier: &str, pace: Pace) -> Vec<Pdu> {
+    pub(super) async fn keep_verified(
+        &self,
+        keys: &RoomKeys,
+        mut events: Vec<Pdu>,
+        carrier: &str,
+        pace: Pace,
+    ) -> Vec<Verified> {
+        events.retain(|it| it.is_whole() || !it.needs_whole());
         if events.is_empty() {
-            return events;
+            return Vec::new();
         }
-        let (mut keys, unknown) = self.keys_for(&events);
+        let unknown = self.keys_for(&events).1;
         if !unknown.is_empty() {
             self.seek_keys(events[0].room_id(), unknown, Some(carrier)).await;
-            keys = self.keys_for(&events).0;
         }
         // The turn goes with the work, which runs on even if our caller does not wait for it.
-        let turn = self.sync.checking.clone().acquire_owned().await;
+        let (turn, keys) = (self.sync.checking.clone().acquire_owned().await, keys.clone());
         let check = move || {
-            let mut is_signed = verify_all(&events, &keys, rand::random()).into_iter();
-            events.retain(|it| {
-                is_signed.next() == Some(true) && (it.is_whole() || !it.needs_whole())
-            });
+            let verified = keys.verify_all(&events).into_iter().flatten().collect();
             drop(turn);
-            Ok(events.into_iter().map(|it| it.verified_copy(&keys)).collect())
+            Ok(verified)
         };
         errors::blocking(move || pace.run(check)).await.unwrap_or_default()
     }

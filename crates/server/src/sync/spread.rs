@@ -165,7 +165,9 @@ async fn validate(
     // Only what has resolved is published or relayed.
     circle.elsewhere.note(events.iter().map(Pdu::id));
     let mut unresolved = Vec::new();
-    for outcome in server.submit(Source::Pushed(from.clone()), Priority::Live, events).await? {
+    for outcome in
+        server.submit(Source::Gossiped(from.as_str().into()), Priority::Live, events).await?
+    {
         match outcome {
             Ok(saved) if saved.inserted == Some(Inserted::Resolved) => {}
             Ok(saved) => unresolved.push(saved.id),

@@ -1,0 +1,77 @@
+//! The events that a room has refused during one delivery, in case a later event cites them.
+
+use std::collections::{HashMap, HashSet};
+
+use roomstate_event::{EventId, Pdu};
+use roomstate_protocol::admission::Refusal;
+
+use super::cited;
+use crate::keys::Verified;
+
+/// Past this, the copies are forgotten, and have to be fetched again if something cites them.
+const MAX_BYTES: usize = 8 << 20;
+/// About what an event takes in memory beside its content.
+const EVENT_OVERHEAD_BYTES: usize = 1024;
+/// A stranger's membership is checked given this many of the events behind it at most.
+const MAX_SUPPLIED: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Dropped {
+    copies: HashMap<EventId, Verified>,
+    bytes: usize,
+    /// The events that were delivered and did not resolve, and whether each is known to be invalid.
+    seen: HashMap<EventId, bool>,
+}
+
+impl Dropped {
+    pub fn keep(&mut self, event: Verified, refusal: Refusal) {
+        if self.bytes > MAX_BYTES {
+            (self.copies, self.bytes) = (HashMap::new(), 0);
+        }
+        self.bytes += event.content().len() + EVENT_OVERHEAD_BYTES;
+        self.seen.insert(event.id(), refusal == Refusal::FailsAuthEvents);
+        self.copies.insert(event.id(), event);
+    }
+
+    pub fn note_waiting(&mut self, id: EventId) {
+        self.seen.entry(id).or_default();
+    }
+
+    pub fn has_seen(&self, id: &EventId) -> bool {
+        self.seen.contains_key(id)
+    }
+
+    /// Whether an event was dropped because it fails against its `auth_events`. Any event that has
+    /// it among its own `auth_events` fails too.
+    pub fn is_invalid(&self, id: &EventId) -> bool {
+        self.seen.get(id) == Some(&true)
+    }
+
+    /// The nearest of the dropped events in an event's auth chain.
+    pub fn auth_chain_of(&self, event: &Pdu) -> Vec<Pdu> {
+        let (mut chain, mut unvisited) = (Vec::new(), event.auth_events().to_vec());
+        let mut visited = HashSet::new();
+        while let Some(id) = unvisited.pop().filter(|_| chain.len() < MAX_SUPPLIED) {
+            if let Some(event) = self.copies.get(&id).filter(|_| visited.insert(id)) {
+                unvisited.extend(event.auth_events());
+                chain.push(Pdu::clone(event));
+            }
+        }
+        chain
+    }
+
+    /// Takes out the dropped events that an event descends from, each after its own ancestors.
+    pub fn take_ancestors_of(&mut self, event: &Pdu) -> Vec<Verified> {
+        let (mut ancestors, mut path) = (Vec::new(), Vec::<Verified>::new());
+        while !self.copies.is_empty() || !path.is_empty() {
+            let child = path.last().map_or(event, |child| child);
+            let parent = cited(child).find_map(|id| self.copies.remove(id));
+            match parent {
+                Some(parent) => path.push(parent),
+                None if path.is_empty() => break,
+                None => ancestors.extend(path.pop()),
+            }
+        }
+        ancestors
+    }
+}
