@@ -2,7 +2,7 @@
 
 The verifier, the prover and the dispute were first tested on honest input only. This is what an
 adversary's reading found, what lying provers and fuzzing did not, and what is still open. Tests are
-named as in `cargo test -p roomstate-lab --test certificates`.
+named as in `cargo test -p roomstate-certificate --test certificates`.
 
 ## What was found
 

@@ -8,7 +8,7 @@ other. Synapse is the judge, but needs Python and a database.
 specification's text. It shares only the authorisation rules with the real resolver. It gives all 13 of
 ruma's expected states, with their events rebuilt so that the real IDs sort as the made-up ones do.
 
-    cargo test -p roomstate-lab --test resolver
+    cargo test -p roomstate-resolve --test resolver
 
 compares verdict, state and a state hash made from scratch at every event. It then delivers each room again
 in five ways (without reuse, reversed, shuffled, forks in turn, late auth events), with repeats, redacted

@@ -48,7 +48,7 @@ Still open:
 
 Of six mutations of the pruning and blending, the tests first caught five. None caught leaving out the floor of an
 event's own key in `Subgraph::may_lead`, and without it the state is wrong. That takes an event which cites a rename
-from another fork. `lab/tests/certificates/subgraph.rs` has such a room, and random ones like it. They catch the
+from another fork. `certificate/tests/certificates/subgraph.rs` has such a room, and random ones like it. They catch the
 removal of each of the three clauses, and of the verifier's use of the listed citers. With `ROOMSTATE_SOAK=100`, the room
 and its certificates agreed with the reference at every merge of 30,000 rooms, with 17,375 lists of citers among them.
 

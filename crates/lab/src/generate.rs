@@ -1,4 +1,4 @@
-//! `roomstate-lab generate`: the sandbox's rooms and the hostile ones, as files.
+//! `roomstate-lab generate`: the generated rooms and the hostile ones, as files.
 
 use std::fs;
 use std::path::PathBuf;
@@ -9,7 +9,7 @@ use anyhow::Context;
 use clap::ValueEnum;
 use clap::builder::PossibleValue;
 use roomstate_event::RoomVersion;
-pub use roomstate_sandbox::generate::*;
+pub use roomstate_testkit::generate::*;
 
 use crate::hostile;
 

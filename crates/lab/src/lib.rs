@@ -6,16 +6,12 @@ pub mod bench;
 #[cfg(target_os = "linux")]
 pub mod faults;
 pub mod generate;
-mod graph;
-pub mod hostile;
 pub mod interop;
 pub mod judge;
-pub mod liar;
 pub mod misbehave;
 pub mod peers;
 #[cfg(target_os = "linux")]
 pub mod race;
-pub mod reference;
 #[cfg(target_os = "linux")]
 pub mod simulation;
 pub mod spread;
@@ -23,3 +19,4 @@ pub mod storm;
 pub mod tamper;
 
 pub use roomstate_sandbox::loopback;
+pub use roomstate_testkit::{hostile, liar, reference};

@@ -1,5 +1,4 @@
-//! A federation to play with: [`generate`] makes rooms, and [`loopback`] runs real servers on one
-//! machine with a network between them. `roomstate demo` and the lab both stand on it.
+//! A federation to play with: [`loopback`] runs real servers on one machine, with a network between
+//! them. `roomstate demo` and the lab both stand on it.
 
-pub mod generate;
 pub mod loopback;

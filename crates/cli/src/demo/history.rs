@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use roomstate_event::Keys;
 use roomstate_room::{Log, Room};
-use roomstate_sandbox::generate::{Manifest, Recipe, write_room};
 use roomstate_store::FileLog;
 use roomstate_store::import::{EventsFile, Import};
+use roomstate_testkit::generate::{Manifest, Recipe, write_room};
 
 use super::stage::Stage;
 

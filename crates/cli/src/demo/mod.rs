@@ -14,9 +14,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use roomstate_certificate::{At, Finding, Hash, Invalid, Policy, Signed, Trust, verify};
 use roomstate_event::{EventId, Keys, RoomVersion, base64};
-use roomstate_sandbox::generate::{Recipe, Shape, parse_scale};
 use roomstate_sandbox::loopback::{Resident, eventually};
 use roomstate_server::join::{JoinStatus, Stage as JoinStage};
+use roomstate_testkit::generate::{Recipe, Shape, parse_scale};
 use serde::Deserialize;
 use serde_json::json;
 

@@ -207,15 +207,12 @@ fn an_event_that_could_not_be_added_fails_the_batch() {
     assert!(!batch.verify());
 }
 
-/// The twelve edge cases of novifinancial/ed25519-speccheck, if its `cases.json` has been put beside
-/// the repository.
+/// The twelve edge cases in the `cases.json` of novifinancial/ed25519-speccheck.
 #[test]
+#[ignore = "needs $ROOMSTATE_VECTORS/ed25519-speccheck/cases.json"]
 fn edge_cases_of_ed25519() {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let Ok(cases) = std::fs::read(root.join("../shared/vectors/ed25519-speccheck/cases.json"))
-    else {
-        return eprintln!("skipped: no ed25519-speccheck vectors");
-    };
+    let vectors = std::env::var_os("ROOMSTATE_VECTORS").expect("ROOMSTATE_VECTORS names a folder");
+    let cases = std::fs::read(Path::new(&vectors).join("ed25519-speccheck/cases.json")).unwrap();
     let (mut pass_singly, mut pass_in_a_batch) = (Vec::new(), Vec::new());
     for (index, case) in serde_json::from_slice::<Vec<Value>>(&cases).unwrap().iter().enumerate() {
         let bytes = |field: &str| -> Vec<u8> {

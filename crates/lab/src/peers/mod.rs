@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::Result;
 use roomstate_event::{EventId, Pdu};
 
-use crate::graph::{EventSet, conflicted_subgraph, not_in_all, reach};
+use roomstate_testkit::graph::{EventSet, conflicted_subgraph, not_in_all, reach};
 
 /// Some states to resolve, with all that a peer needs to do so.
 pub struct Merge<'a> {

@@ -12,7 +12,7 @@ use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, RoomId, RoomVersionId, User
 use serde_json::value::RawValue;
 
 use super::{Merge, Timed};
-use crate::graph::EventSet;
+use roomstate_testkit::graph::EventSet;
 
 /// A borrowed ID spares ruma an allocation for each of its many clones.
 type Id<'a> = &'a ruma::EventId;

@@ -10,7 +10,7 @@ use roomstate_event::{EventId, Pdu};
 use serde_json::json;
 
 use super::{Merge, Timed};
-use crate::graph::not_in_all;
+use roomstate_testkit::graph::not_in_all;
 
 const SCRIPT: &str = include_str!("time_synapse.py");
 

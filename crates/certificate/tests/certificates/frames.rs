@@ -1,0 +1,148 @@
+//! Frames: honest ones prove a resident's verdicts, and hide what the current state forbids.
+
+use std::collections::BTreeSet;
+
+use roomstate_certificate::frame::{self, Age, Context, Frame};
+use roomstate_certificate::{At, Invalid, Link};
+use roomstate_event::{EventId, RoomVersion, Template};
+use serde_json::json;
+
+use roomstate_testkit::fixture::Fixture;
+use roomstate_testkit::refused;
+use roomstate_testkit::script::{ALICE, BOB, MEMBER, POWER_LEVELS, Script};
+
+fn pack(fixture: &mut Fixture, heads: &[EventId], held: &[EventId], age: Age) -> Vec<u8> {
+    let room = &mut fixture.room;
+    let positions = room.events_between(heads, held, frame::MAX_EVENTS, usize::MAX);
+    let events = positions.into_iter().map(|at| room.event_at(at).unwrap()).collect();
+    room.pack_frame(heads, events, age).unwrap()
+}
+
+fn verify(
+    fixture: &mut Fixture,
+    bytes: &[u8],
+    heads: &[EventId],
+    age: Age,
+) -> Result<Frame, Invalid> {
+    let at = At::heads(heads.iter().copied());
+    let state_hash = fixture.room.finding(&at).unwrap().state_hash;
+    let trusted: Vec<Link> = fixture.room.statement(&at).unwrap().claim.links().into();
+    frame::verify(bytes, Context { create: &fixture.pdus[0], state_hash, age }, &trusted)
+}
+
+fn shown(script: &mut Script, heads: &[EventId], held: EventId, age: Age) -> BTreeSet<EventId> {
+    let bytes = pack(&mut script.fixture, heads, &[held], age);
+    let frame = verify(&mut script.fixture, &bytes, heads, age).unwrap();
+    frame.events.iter().filter(|event| event.is_shown).map(|event| event.pdu.id()).collect()
+}
+
+fn message_of_bob(script: &mut Script, after: EventId, body: &str) -> EventId {
+    let content = json!({"body": body}).to_string();
+    script.add(Template { sender: BOB.into(), content, ..script.message(&[after]) })
+}
+
+fn below(fixture: &Fixture, ids: &[EventId]) -> BTreeSet<EventId> {
+    let mut found = BTreeSet::from_iter(ids.iter().copied());
+    for pdu in fixture.pdus.iter().rev() {
+        if found.contains(&pdu.id()) {
+            found.extend(pdu.prev_events());
+        }
+    }
+    found
+}
+
+#[test]
+fn a_frame_has_exactly_the_events_that_the_member_lacks_with_their_true_records() {
+    for seed in 0..60 {
+        let mut fixture = Fixture::new(seed);
+        let (heads, held) = (fixture.room.heads(), [fixture.pdus[fixture.pdus.len() / 2].id()]);
+        let state = fixture.room.state_after(&heads).unwrap();
+        let bytes = pack(&mut fixture, &heads, &held, Age::New);
+        let frame = verify(&mut fixture, &bytes, &heads, Age::New).unwrap();
+
+        let lacking = &below(&fixture, &heads) - &below(&fixture, &held);
+        assert_eq!(BTreeSet::from_iter(frame.events.iter().map(|it| it.pdu.id())), lacking);
+        assert_eq!(frame.power_levels, fixture.room.get(state, POWER_LEVELS, ""));
+        for event in &frame.events {
+            assert_eq!(event.record, fixture.room.record(&event.pdu.id()).unwrap());
+            assert!(event.record.accepted || !event.is_shown);
+            let passes = fixture.room.check_against(state, &event.pdu).is_ok();
+            let is_message = event.pdu.state_key().is_none();
+            assert!(event.is_shown || !(is_message && event.record.accepted && passes));
+        }
+    }
+}
+
+#[test]
+fn no_bit_of_a_frame_can_be_changed() {
+    let mut script = Script::new(RoomVersion::V12);
+    let (held, join) = (script.head, script.join(BOB));
+    let ban = script.add(script.state(ALICE, MEMBER, BOB, json!({"membership": "ban"})));
+    let heads = [ban, message_of_bob(&mut script, join, "late")];
+    let honest = pack(&mut script.fixture, &heads, &[held], Age::New);
+    verify(&mut script.fixture, &honest, &heads, Age::New).unwrap();
+    for bit in 0..honest.len() * 8 {
+        let mut bytes = honest.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        assert!(verify(&mut script.fixture, &bytes, &heads, Age::New).is_err(), "bit {bit}");
+    }
+}
+
+#[test]
+fn an_event_that_the_heads_do_not_lead_to_is_refused() {
+    let mut script = Script::new(RoomVersion::V11);
+    let join = script.join(BOB);
+    let [one, other] = ["one", "other"].map(|body| message_of_bob(&mut script, join, body));
+    let bytes = pack(&mut script.fixture, &[one], &[join], Age::New);
+    refused!(verify(&mut script.fixture, &bytes, &[other], Age::New), Invalid::Unanchored(_));
+}
+
+#[test]
+fn a_goodbye_is_shown_and_what_evades_a_ban_is_not() {
+    for version in [RoomVersion::V10, RoomVersion::V12] {
+        let mut script = Script::new(version);
+        let join = script.join(BOB);
+        let goodbye = message_of_bob(&mut script, join, "goodbye");
+        let ban = script.add(script.state(ALICE, MEMBER, BOB, json!({"membership": "ban"})));
+        let evasion = message_of_bob(&mut script, goodbye, "still here");
+        let renamed = json!({"membership": "join", "displayname": "still here"});
+        let renaming = script.add(script.state(BOB, MEMBER, BOB, renamed));
+        // New power levels descend from the evasion, but it is the ban that forbids it.
+        let levels = json!({"invite": 51, "users": {}});
+        let levels = match version.privileged_creators() {
+            true => levels,
+            false => json!({"invite": 51, "users": {ALICE: 100}}),
+        };
+        let merge = script.state(ALICE, POWER_LEVELS, "", levels);
+        let merge = script.add(Template { prev_events: vec![ban, renaming], ..merge });
+
+        assert_eq!(shown(&mut script, &[merge], join, Age::New), [goodbye, ban, merge].into());
+        assert_eq!(shown(&mut script, &[merge], ban, Age::New), [merge].into());
+        assert!(!shown(&mut script, &[merge], join, Age::Old).contains(&evasion));
+    }
+}
+
+#[test]
+fn a_new_message_must_pass_the_current_power_levels_and_an_old_one_need_not() {
+    let mut script = Script::new(RoomVersion::V12);
+    let join = script.join(BOB);
+    let silence = script.add(script.state(ALICE, POWER_LEVELS, "", json!({"events_default": 50})));
+    let late = message_of_bob(&mut script, join, "late");
+    assert_eq!(shown(&mut script, &[silence, late], silence, Age::New), [].into());
+    assert_eq!(shown(&mut script, &[silence, late], silence, Age::Old), [late].into());
+}
+
+#[test]
+fn a_frame_that_would_be_too_large_keeps_the_newest_events() {
+    let mut script = Script::new(RoomVersion::V12);
+    let join = script.join(BOB);
+    for _ in 0..12 {
+        let head = script.head;
+        message_of_bob(&mut script, head, &"x".repeat(60_000));
+    }
+    let head = script.head;
+    let bytes = pack(&mut script.fixture, &[head], &[join], Age::New);
+    let frame = verify(&mut script.fixture, &bytes, &[head], Age::New).unwrap();
+    assert!((1..=4).contains(&frame.events.len()));
+    assert_eq!(frame.events.last().map(|event| event.pdu.id()), Some(head));
+}

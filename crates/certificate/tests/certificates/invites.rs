@@ -1,0 +1,74 @@
+//! Third-party invites against offers of very many keys cost nobody more than once.
+
+use roomstate_certificate::steps::{Anchor, MAX_INVITE_KEYS};
+use roomstate_certificate::{At, Kind};
+use roomstate_event::{EventId, RoomVersion, SigningKey, base64};
+use roomstate_room::{Room, RoomError};
+use roomstate_testkit::hostile::signing_key;
+use serde_json::json;
+
+use roomstate_testkit::script::{ALICE, MEMBER, Script};
+
+const KEYS: usize = 1024;
+
+fn identity_server(number: usize) -> SigningKey {
+    signing_key(&format!("id{number}.test"))
+}
+
+fn offer(script: &mut Script, servers: impl Iterator<Item = usize>) -> EventId {
+    let key = |number| json!({"public_key": identity_server(number).verifying_key().to_string()});
+    let content = json!({"public_keys": Vec::from_iter(servers.map(key))});
+    script.add(script.state(ALICE, "m.room.third_party_invite", "token", content))
+}
+
+fn invite(script: &mut Script, user: usize, key: &SigningKey) -> EventId {
+    let user = format!("@{user}:b.test");
+    let mut signed = json!({"mxid": user, "token": "token"});
+    let signature = base64::encode(key.sign(signed.to_string().as_bytes()));
+    signed["signatures"][key.server()][key.key_id()] = json!(signature);
+    let content = json!({"membership": "invite", "third_party_invite": {"signed": signed}});
+    script.add(script.state(ALICE, MEMBER, &user, content))
+}
+
+#[test]
+fn an_invite_keeps_its_signer_across_a_restart_and_is_judged_by_it() {
+    for (reissued, survives) in [(1..KEYS, false), (0..KEYS, true)] {
+        let mut script = Script::new(RoomVersion::V11);
+        let (signer, fork) = (identity_server(0), offer(&mut script, 0..1));
+        let reissue = offer(&mut script, reissued);
+        script.head = fork;
+        let invite = invite(&mut script, 0, &signer);
+        let pdu = script.fixture.pdus.last().unwrap();
+        assert_eq!(script.fixture.room.signature_checks_for(pdu), 1);
+
+        let mut room = Room::restore(script.fixture.room.into_log()).unwrap();
+        let history = room.history();
+        let kept = history.gist_at(history.find(&invite).unwrap()).invite_signer();
+        assert_eq!(kept.map(base64::encode), Some(signer.verifying_key().to_string()));
+        let merged = room.state_after(&[reissue, invite]).unwrap();
+        assert_eq!(room.get(merged, MEMBER, "@0:b.test"), survives.then_some(invite));
+    }
+}
+
+#[test]
+fn the_keys_of_offers_count_in_the_budget_of_the_steps() {
+    let mut script = Script::new(RoomVersion::V11);
+    let start = offer(&mut script, 0..KEYS);
+    // The key that is tried first keeps the test quick. The budget counts all the same.
+    let order = |key: &SigningKey| base64::decode(&key.verifying_key().to_string());
+    let signer = (0..KEYS).map(identity_server).min_by_key(order).unwrap();
+    let invites = (0..MAX_INVITE_KEYS / KEYS).map(|user| invite(&mut script, user, &signer));
+    let invites = Vec::from_iter(invites);
+    let fixture = &mut script.fixture;
+    assert_eq!(fixture.room.signature_checks_for(fixture.pdus.last().unwrap()), KEYS);
+
+    let claim = fixture.room.statement(&At::Event(start)).unwrap().claim;
+    let mut prove = |id| {
+        let anchors = vec![Anchor { claim: claim.clone(), signatures: Vec::new() }];
+        let at = At::Event(id);
+        fixture.room.prove_steps(Kind::Checkpoint, &at, anchors, &fixture.keys, &fixture.sender)
+    };
+    prove(invites[0]).unwrap();
+    let outcome = prove(*invites.last().unwrap());
+    assert!(matches!(outcome, Err(RoomError::TooFar)));
+}

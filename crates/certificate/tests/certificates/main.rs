@@ -1,0 +1,16 @@
+//! Certificates on hostile rooms: honest ones pass, and nothing else does.
+
+mod bytes;
+mod citers;
+mod costly;
+mod disputes;
+mod encodings;
+mod events;
+mod frames;
+mod framing;
+mod honest;
+mod invites;
+mod rooms;
+mod states;
+mod subgraph;
+mod witnesses;

@@ -1,0 +1,4 @@
+//! Explanations, held against the reference resolver and against state resets made by hand.
+
+mod explanations;
+mod resets;

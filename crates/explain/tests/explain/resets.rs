@@ -1,0 +1,168 @@
+//! The classic state resets, and merges that look like one and are none.
+
+use roomstate_certificate::At;
+use roomstate_event::{EventId, RoomVersion};
+use roomstate_explain::{
+    Contest, Explanation, Loss, Outcome, Question, RollbackKind, TieBreak, explain,
+};
+use serde_json::{Value, json};
+
+use roomstate_testkit::script::{ALICE, BOB, MEMBER, POWER_LEVELS, Script};
+
+const CAROL: &str = "@carol:b.test";
+const TOPIC: &str = "m.room.topic";
+const JOIN_RULES: &str = "m.room.join_rules";
+
+/// Bob is a moderator, and Carol a member.
+fn room(version: RoomVersion) -> Script {
+    let mut script = Script::new(version);
+    script.join(BOB);
+    script.join(CAROL);
+    set_level(&mut script, 50);
+    script
+}
+
+fn set_level(script: &mut Script, of_bob: i64) -> EventId {
+    let mut users = json!({BOB: of_bob});
+    if !script.fixture.room.version().privileged_creators() {
+        users[ALICE] = 100.into();
+    }
+    set(script, ALICE, POWER_LEVELS, "", json!({"users": users}))
+}
+
+fn set(script: &mut Script, sender: &str, event_type: &str, key: &str, content: Value) -> EventId {
+    script.add(script.state(sender, event_type, key, content))
+}
+
+fn merge(script: &mut Script, parents: &[EventId]) -> Explanation {
+    let at = At::Event(script.add(script.message(parents)));
+    explain(&mut script.fixture.room, Question { at, key: None, limit: 10 }).unwrap()
+}
+
+#[track_caller]
+fn contest<'a>(explanation: &'a Explanation, event_type: &str, key: &str) -> &'a Contest {
+    let mut keys = explanation.merge.as_ref().unwrap().keys.iter();
+    keys.find(|it| it.event_type == event_type && it.state_key == key).unwrap()
+}
+
+fn rollback(contest: &Contest) -> Option<(RollbackKind, EventId)> {
+    contest.rollback.as_ref().map(|it| (it.kind, it.lost))
+}
+
+#[test]
+fn a_slow_clock_brings_an_old_topic_back() {
+    for version in RoomVersion::ALL {
+        let mut script = room(version);
+        let old = set(&mut script, BOB, TOPIC, "", json!({"topic": "old"}));
+        let mut change = script.state(BOB, TOPIC, "", json!({"topic": "new"}));
+        change.origin_server_ts = 0;
+        let new = script.add(change);
+        let explanation = merge(&mut script, &[old, new]);
+        let topic = contest(&explanation, TOPIC, "");
+        assert_eq!((topic.winner, rollback(topic)), (Some(old), Some((RollbackKind::Reset, new))));
+        assert_eq!(topic.candidates[0].tie_break, Some(TieBreak::Timestamp));
+
+        // Much later, somebody asks where the new topic went.
+        let at = script.head;
+        for number in 0..40 {
+            script.join(&format!("@u{number}:a.test"));
+        }
+        let question =
+            Question { at: At::Event(script.head), key: Some((TOPIC.into(), "".into())), limit: 1 };
+        let entry = explain(&mut script.fixture.room, question).unwrap().entry.unwrap();
+        assert_eq!((entry.event_id, entry.lost), (Some(old), Some(Loss { event_id: new, at })));
+    }
+}
+
+/// The reset that room version 12 was made to end (MSC4297): a server with a stale state has the
+/// old join rules in conflict with the new, and their sender has since left on both branches.
+#[test]
+fn join_rules_vanish_because_their_sender_has_left_unless_the_room_is_of_version_12() {
+    for version in RoomVersion::ALL {
+        let mut script = room(version);
+        let fork = set(&mut script, BOB, JOIN_RULES, "", json!({"join_rule": "knock"}));
+        let closed = set(&mut script, BOB, JOIN_RULES, "", json!({"join_rule": "invite"}));
+        script.head = fork;
+        let left = set(&mut script, BOB, MEMBER, BOB, json!({"membership": "leave"}));
+        let merged = merge(&mut script, &[closed, left]);
+        assert_eq!(contest(&merged, JOIN_RULES, "").winner, Some(closed));
+
+        let parents = [script.head, left];
+        let explanation = merge(&mut script, &parents);
+        let rules = contest(&explanation, JOIN_RULES, "");
+        if version.state_resolution_v2_1() {
+            assert_eq!((rules.winner, rollback(rules)), (Some(closed), None));
+            continue;
+        }
+        assert_eq!((rules.winner, rollback(rules)), (None, Some((RollbackKind::Reset, closed))));
+        for candidate in &rules.candidates {
+            assert_eq!(candidate.step.failed.as_ref().unwrap().rule, "6");
+            assert_eq!(candidate.read.last().unwrap().event_id, Some(left));
+        }
+    }
+}
+
+#[test]
+fn a_ban_or_a_demotion_on_the_other_branch_is_no_reset() {
+    for (version, bans) in RoomVersion::ALL.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut script = room(version);
+        let old = set(&mut script, BOB, TOPIC, "", json!({"topic": "old"}));
+        let verdict = match bans {
+            true => set(&mut script, ALICE, MEMBER, BOB, json!({"membership": "ban"})),
+            false => set_level(&mut script, 0),
+        };
+        script.head = old;
+        let new = set(&mut script, BOB, TOPIC, "", json!({"topic": "new"}));
+        let kick = set(&mut script, BOB, MEMBER, CAROL, json!({"membership": "leave"}));
+        let explanation = merge(&mut script, &[kick, verdict]);
+
+        let (topic, carol) =
+            (contest(&explanation, TOPIC, ""), contest(&explanation, MEMBER, CAROL));
+        assert_eq!(rollback(carol), Some((RollbackKind::Overruled, kick)));
+        let refused = topic.candidates.last().unwrap();
+        assert_eq!((refused.step.event_id, refused.outcome), (new, Outcome::Refused));
+        assert!(refused.read.iter().any(|read| read.event_id == Some(verdict)));
+        // The old topic was set long before, and falls with the new one. That is a reset.
+        assert_eq!((topic.winner, rollback(topic)), (None, Some((RollbackKind::Reset, old))));
+    }
+}
+
+#[test]
+fn two_changes_at_once_are_no_reset() {
+    let mut script = room(RoomVersion::V12);
+    let fork = set(&mut script, BOB, TOPIC, "", json!({"topic": "old"}));
+    let first = set(&mut script, BOB, TOPIC, "", json!({"topic": "one"}));
+    script.head = fork;
+    let second = set(&mut script, ALICE, TOPIC, "", json!({"topic": "two"}));
+    let explanation = merge(&mut script, &[first, second]);
+    let topic = contest(&explanation, TOPIC, "");
+    assert_eq!((topic.winner, rollback(topic)), (Some(second), None));
+    assert_eq!(explanation.merge.unwrap().resets, 0);
+}
+
+/// A rename wins that neither parent has, because the ban that followed it is refused.
+#[test]
+fn a_newer_entry_that_no_parent_has_is_no_reset() {
+    for version in RoomVersion::ALL {
+        let mut script = room(version);
+        let (fork, demotion) = (script.head, set_level(&mut script, 0));
+        script.head = fork;
+        let renamed = set(
+            &mut script,
+            CAROL,
+            MEMBER,
+            CAROL,
+            json!({"membership": "join", "displayname": "C"}),
+        );
+        let ban = set(&mut script, BOB, MEMBER, CAROL, json!({"membership": "ban"}));
+        let explanation = merge(&mut script, &[ban, demotion]);
+        let carol = contest(&explanation, MEMBER, CAROL);
+        assert_eq!(
+            (carol.winner, rollback(carol)),
+            (Some(renamed), Some((RollbackKind::Overruled, ban)))
+        );
+        assert_eq!(carol.rollback.as_ref().unwrap().by, Some(demotion));
+        let read = &carol.candidates.last().unwrap().read;
+        assert_eq!(read.iter().find_map(|read| read.sender_power), Some(0));
+    }
+}

@@ -1,0 +1,73 @@
+//! The real resolver against the plain one, and against itself in every order of arrival.
+//!
+//! A failure names its seed. `ROOMSTATE_SOAK=100` tries a hundred times as many rooms.
+
+mod arrival;
+mod vectors;
+
+use clap::ValueEnum;
+use rayon::prelude::*;
+use roomstate_event::{Pdu, RoomVersion};
+use roomstate_testkit::compare::{self, assert_agrees, room_of};
+use roomstate_testkit::generate::{Recipe, Shape, generate};
+use roomstate_testkit::reference::{Reference, Variant};
+use roomstate_testkit::{hostile, partition, seeds};
+
+#[test]
+fn hostile_rooms() {
+    seeds(300).for_each(|seed| put_to_the_test(seed, &hostile::room_of(seed).pdus));
+}
+
+#[test]
+fn small_partitions() {
+    seeds(45).for_each(|seed| put_to_the_test(seed, &partition::room(seed, 40, 60)));
+}
+
+#[test]
+fn larger_partitions() {
+    seeds(6).for_each(|seed| put_to_the_test(seed, &partition::room(seed, 200, 150)));
+}
+
+/// Long enough for states and tries to be forgotten, and rebuilt when they are asked for.
+#[test]
+fn long_heals() {
+    seeds(3).for_each(|seed| put_to_the_test(seed, &partition::room(seed, 40, 750)));
+}
+
+#[test]
+fn a_new_path_to_an_old_conflict() {
+    seeds(3).for_each(|seed| {
+        put_to_the_test(seed, &partition::room_with_new_path_to_old_conflict());
+    });
+}
+
+/// The rooms of the benchmarks, at a size that the reference can follow.
+#[test]
+fn generated_shapes() {
+    let shapes = Shape::value_variants();
+    seeds(shapes.len() as u64).for_each(|seed| {
+        let shape = shapes[seed as usize % shapes.len()];
+        let scale = if shape == Shape::Harbor { 0.0005 } else { 0.005 };
+        let recipe = Recipe::new(shape, RoomVersion::ALL[(seed as usize + 2) % 3], scale, seed);
+        put_to_the_test(seed, &generate(&recipe).unwrap().events);
+    });
+}
+
+/// Agreeing with the reference would mean little on rooms where a wrong resolver agrees too.
+#[test]
+fn every_wrong_resolver_is_caught() {
+    let rooms: Vec<_> = (0..300).into_par_iter().map(|seed| hostile::room_of(seed).pdus).collect();
+    for variant in Variant::wrong() {
+        let caught = rooms.par_iter().any(|events| {
+            let (wrong, mut room) = (Reference::of(events, variant), room_of(events));
+            events.iter().any(|event| compare::difference(&mut room, &wrong, &event.id()).is_some())
+        });
+        assert!(caught, "{variant:?} passes");
+    }
+}
+
+fn put_to_the_test(seed: u64, events: &[Pdu]) {
+    let mut room = room_of(events);
+    assert_agrees(&mut room, events, &format!("seed {seed}"));
+    arrival::assert_order_is_irrelevant(seed, events, &mut room);
+}

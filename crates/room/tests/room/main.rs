@@ -1,0 +1,4 @@
+//! What a room does beside resolving: assumed answers, and questions about events that never come.
+
+mod assumed;
+mod templates;
