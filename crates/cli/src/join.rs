@@ -54,7 +54,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             .with_context(|| format!("cannot use {}", settings.data.display()))?;
         settings.name = settings.listen.to_string();
     }
-    let has_lenders = !settings.peers.is_empty() || !settings.witnesses.servers.is_empty();
+    let has_lenders = !settings.replicas.is_empty() || !settings.witnesses.servers.is_empty();
     if !settings.name.is_empty() && settings.federation.notaries.is_empty() && !has_lenders {
         tell(format_args!(
             "warning: with no --notary and no --witness, a join stalls at any event whose server is \

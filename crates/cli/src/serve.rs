@@ -41,9 +41,9 @@ pub struct Args {
     /// This server's signing key. It is made if need be [default: DIR/signing.key].
     #[arg(long, value_name = "FILE")]
     signing_key: Option<String>,
-    /// A server to catch up with and to leave copies on. May be repeated.
-    #[arg(long = "peer", value_name = "HOST:PORT")]
-    peers: Vec<String>,
+    /// A server that holds copies of every room, and lists this one too. May be repeated.
+    #[arg(long = "replica", alias = "peer", value_name = "HOST:PORT")]
+    replicas: Vec<String>,
     /// A server whose word is taken when joining a room. May be repeated.
     #[arg(long = "witness", value_name = "HOST:PORT")]
     witnesses: Vec<String>,
@@ -76,7 +76,7 @@ pub fn settings(args: Args) -> Result<Settings> {
         ("data", args.data),
         ("keys", args.keys),
         ("signing_key", args.signing_key),
-        ("peers", list(args.peers)),
+        ("replicas", list(args.replicas)),
         ("witnesses.servers", list(args.witnesses)),
         ("witnesses.threshold", args.threshold),
         ("federation.notaries", list(args.notaries)),

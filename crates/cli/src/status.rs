@@ -90,7 +90,7 @@ impl Display for Report {
             &self.server;
         let readiness = match self.server.ready {
             true => style("ready").green(),
-            false => style("not ready: loading, or catching up with its peers").yellow(),
+            false => style("not ready: loading, or catching up with its replicas").yellow(),
         };
         write!(f, "{} is {readiness}", style(Printable(name)).bold())?;
         write!(f, " (roomstate {}, key {})", Printable(version), Printable(key_id))?;
@@ -109,10 +109,9 @@ impl Display for Report {
         if !parked.is_empty() {
             section(f, "Parked events, which cannot enter their room yet", parked, parked_events)?;
         }
-        section(f, "Peers", peers, |f, peer| {
-            let kind = if peer.configured { "listed" } else { "met" };
+        section(f, "Replicas", peers, |f, peer| {
             let health = if peer.failing { style(", failing").red() } else { style("") };
-            write!(f, "\n  {}  {kind}{health}", Printable(&peer.name))
+            write!(f, "\n  {}{health}", Printable(&peer.name))
         })?;
         section(f, "Joins", joins, join)?;
         section(f, "Fraud proofs", fraud, |f, it| {
@@ -125,6 +124,7 @@ impl Report {
     fn room(&self, f: &mut Formatter<'_>, room: &RoomOverview) -> fmt::Result {
         let standing = match room.standing {
             Standing::Current => style("caught up").green(),
+            Standing::Consulting => style("consulting its other servers").yellow(),
             Standing::Behind => style("catching up").yellow(),
             Standing::Joining => style("joining").yellow(),
         };

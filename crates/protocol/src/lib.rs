@@ -16,6 +16,11 @@ mod backoff;
 pub mod budget;
 pub mod feed;
 pub mod history_streams;
+pub mod readiness;
+
+pub mod replicas;
+
+pub mod sync;
 
 mod time;
 

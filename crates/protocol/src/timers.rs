@@ -45,8 +45,48 @@ timers! {
     // Choosing parents.
 
     // Syncing with other residents.
+    /// A room syncs with a partner and one other contact this often, to find what gossip dropped.
+    sync_round: Duration = millis(1500),
+    /// A short request that has had no answer for this long has failed.
+    sync_request: Duration = secs(5),
+    /// Two syncs with one server are at least this far apart, however often it says that it has news.
+    sync_pause: Duration = millis(250),
+    /// A silent server is tried again after these pauses, so the end of a partition is soon noticed.
+    sync_unreachable: RangeInclusive<Duration> = millis(250)..=secs(4),
+    /// A server with a longer round trip is far away, so gossip takes a while to reach it.
+    far_round_trip: Duration = millis(60),
+    /// A large transfer that brings nothing for this long loses its lease. Its first events take
+    /// a dozen round trips to come.
+    transfer_stall: Duration = secs(5),
+    /// The same for a transfer in the background, which stands still whenever the machine is busy.
+    background_transfer_stall: Duration = secs(60),
+    /// A room's events count half as much after this long, when the busiest rooms are given gossip.
+    activity_half_life: Duration = secs(60),
+    /// A server's speed in its last transfer counts for this long. Then it gets another chance.
+    transfer_memory: Duration = secs(150),
 
     // Replicas and readiness.
+    /// A replica that has yet to answer is taken to be this far away.
+    assumed_round_trip: Duration = millis(100),
+    /// A replica gets twice its round trip and this much more to save a copy. Then the next is asked too.
+    copy_hedge: Duration = millis(50),
+    /// A copy waits this long for ancestors that gossip is probably bringing, before they are pulled.
+    copy_overtaken: Duration = millis(100),
+    /// Then it waits this long for that pull, which leaves its sender time to ask another replica.
+    copy_pull: Duration = secs(3),
+    /// A replica that has failed is the last to be asked for copies for this long.
+    replica_failure_memory: Duration = secs(30),
+    /// A disk's generation moves on at most this often, since each costs every replica an fsync.
+    disk_generation: Duration = millis(500),
+    /// An idle server asks each replica this often whether it has new rooms.
+    room_list: Duration = secs(10),
+    /// Replicas that have all just restarted wait this long for a silent one before they go on.
+    replica_grace: Duration = secs(10),
+    /// After this long, one replica's answer ends a restart even if most of the others are silent.
+    replica_majority: Duration = secs(600),
+    /// A restarted server without replicas waits this long for a word from a room's other servers,
+    /// before it witnesses there. They may all have vanished, so it cannot wait for ever.
+    consult_residents: Duration = secs(30),
 
     // The verified join.
 

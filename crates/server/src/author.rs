@@ -72,7 +72,8 @@ impl Server {
         if is_join {
             self.close_invites(room.room_id(), event.sender()).await?;
         }
-        self.save_copies_with_past(&event).await.map(|()| event)
+        self.replicas().save_copies_with_past(&event).await?;
+        Ok(event)
     }
 
     async fn make_events(
@@ -100,7 +101,10 @@ impl Server {
     }
 
     async fn copy(&self, events: &[Pdu]) -> Result<(), MatrixError> {
-        self.save_copies(&Vec::from_iter(events.iter().map(|it| Bytes::from(it.to_json())))).await
+        self.replicas()
+            .save_copies(&Vec::from_iter(events.iter().map(|it| Bytes::from(it.to_json()))))
+            .await?;
+        Ok(())
     }
 
     pub(crate) fn require_own_user(&self, user: &str) -> Result<(), MatrixError> {

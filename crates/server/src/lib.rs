@@ -3,16 +3,14 @@
 //! [`run`] is `roomstate serve`. Everything hangs off a shared [`Server`]:
 //!
 //! - events come in through [`Server::submit`], whoever sends them, and are acknowledged after
-//!   [`Server::save_copies`];
+//!   [`Replicas::save_copies`];
 //! - a room is reached through its [`RoomHandle`], by queueing a job. A job's result is held back
 //!   until all that it saw is durable, so nothing is reported that a crash could take back.
 
 mod api;
 mod assumed;
-mod audience;
 mod author;
 mod blocking;
-mod copies;
 mod errors;
 mod http;
 mod identity;
@@ -22,10 +20,10 @@ pub mod keys;
 mod matrix;
 mod metrics;
 pub mod overview;
-mod peers;
 mod process;
 mod proving;
 mod records;
+mod replicas;
 mod rooms;
 mod server;
 mod settings;
@@ -39,10 +37,10 @@ pub use blocking::simulate_threads;
 pub use errors::JobError;
 pub use identity::load_or_create_key;
 pub use intake::{Incoming, Outcomes, Saved};
-pub use peers::{Peer, Peers};
 pub use process::{run, run_with, termination};
 pub use proving::keep_note;
 pub use records::Records;
+pub use replicas::Replicas;
 pub use rooms::{
     Access, Commit, Commits, Delivery, Draft, Joiner, LiveRoom, Present, Priority, RoomHandle,
     Source, Standing, Summary, preload,

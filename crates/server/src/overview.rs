@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use crate::join::JoinStatus;
+use crate::replicas::inventory;
 use crate::{LiveRoom, Priority, RoomHandle, Server, Standing, Summary};
 
 /// Of rooms, joins and convictions each.
@@ -85,6 +86,8 @@ pub struct RoomOverview {
     pub room_version: RoomVersion,
     /// Whether it is caught up.
     pub standing: Standing,
+    /// Whether `standing` is `current`. Until then the server does not witness in this room.
+    pub caught_up: bool,
     /// Events that have a state.
     pub resolved: usize,
     /// Events that wait for ancestors.
@@ -132,12 +135,12 @@ pub struct ParkedOverview {
     pub missing_keys: Vec<KeyName>,
 }
 
-/// One peer.
+/// One replica.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PeerOverview {
     /// Its server name.
     pub name: String,
-    /// Whether the operator listed it.
+    /// Always true, since only replicas are listed.
     pub configured: bool,
     /// Whether its last answer was a failure, and a recent one.
     pub failing: bool,
@@ -175,11 +178,12 @@ impl Server {
             (standing == Standing::Current && waiting == 0, std::cmp::Reverse(resolved))
         });
         let listed = rooms.iter().take(MOST_LISTED).map(|room| self.room_overview(room));
-        let peers = self.peers().ranked().into_iter().map(|peer| PeerOverview {
-            failing: peer.is_failing(),
-            configured: peer.configured,
+        let peers = self.replicas().all().into_iter().map(|peer| PeerOverview {
+            failing: peer
+                .is_failing(roomstate_federation::now(), &roomstate_protocol::Timers::DEFAULT),
+            configured: true,
             round_trip_ms: peer.round_trip.as_millis() as u64,
-            name: peer.name,
+            name: peer.name.to_string(),
         });
         let joins = self.joins.all().into_iter().map(|join| join.overview());
         let mut joins = Vec::from_iter(joins.filter(|join| wanted(&join.room_id)));
@@ -192,7 +196,7 @@ impl Server {
             key_id: self.signing_key().key_id().into(),
             ready: self.is_ready(),
             losses: self.losses().all().into_iter().map(KnownLoss::from).collect(),
-            awaited_peers: self.awaited_peers(),
+            awaited_peers: inventory::awaited(self),
             rooms: join_all(listed).await,
             more_rooms: rooms.len().saturating_sub(MOST_LISTED),
             parked: self.parked.overview(wanted, MOST_LISTED, MOST_NAMED),
@@ -240,6 +244,7 @@ impl Server {
             room_id: room.room_id().into(),
             room_version: room.version(),
             standing,
+            caught_up: standing == Standing::Current,
             resolved,
             waiting,
             detail: detail.ok().and_then(Result::ok),

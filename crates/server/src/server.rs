@@ -1,7 +1,6 @@
 //! One server: what its parts share, and how it starts and stops.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context as _, Result};
 use axum::Router;
@@ -15,12 +14,12 @@ use roomstate_protocol::budget::Budget;
 use roomstate_store::{Folder, Losses, Store};
 use tokio::sync::{Semaphore, SetOnce};
 
-use crate::audience::Audiences;
 use crate::intake::{Intake, Parked};
 use crate::metrics::Metrics;
+use crate::replicas::{self, Replicas};
 use crate::rooms::{Allowance, Context, Rooms};
-use crate::{Peers, Priority, Records, RoomHandle, Settings, Standing, Stop};
-use crate::{api, copies, errors, http, identity, join, keys, matrix, proving, sync, witness};
+use crate::{Priority, Records, RoomHandle, Settings, Standing, Stop};
+use crate::{api, errors, http, identity, join, keys, matrix, proving, sync, witness};
 
 /// A running server. Every task and handler shares it.
 pub struct Server {
@@ -35,7 +34,7 @@ pub struct Server {
     pub(crate) explanations: Arc<Semaphore>,
     pub(crate) rooms: Rooms,
     pub(crate) parked: Parked,
-    pub(crate) audiences: Audiences,
+    replicas: Replicas,
     pub(crate) intake: Intake,
     pub(crate) sync: sync::Syncing,
     pub(crate) matrix: matrix::Matrix,
@@ -43,8 +42,6 @@ pub struct Server {
     pub(crate) joins: join::Joins,
     pub(crate) witnessing: witness::Witnessing,
     pub(crate) witness_client: witness::WitnessClient,
-    /// Whether peers have told us, since the start, which rooms we should be holding.
-    surveyed: AtomicBool,
     listening: SetOnce<()>,
 }
 
@@ -103,17 +100,16 @@ impl Server {
             witnessing: witness::Witnessing::new(client.signing_key().clone(), convictions),
             witness_client: witness::WitnessClient::new(client.clone(), keyring.clone()),
             keyring,
+            replicas: Replicas::new(context.clone(), client.clone()),
             client,
             rooms,
             parked: Parked::load(context.clone())?,
             intake: Intake::new(settings),
-            audiences: Audiences::default(),
-            sync: sync::Syncing::new(settings),
+            sync: sync::Syncing::new(context.clone()),
             matrix: matrix::Matrix::load(&context.records)?,
             redacted: Default::default(),
             joins: join::Joins::default(),
             listening: SetOnce::new(),
-            surveyed: AtomicBool::new(context.peers.is_empty()),
             context,
         }))
     }
@@ -122,7 +118,8 @@ impl Server {
     pub fn federation_routes(&self) -> Router<AppState> {
         self.keyring
             .routes()
-            .merge(copies::routes())
+            .merge(replicas::copies::routes())
+            .merge(replicas::inventory::routes())
             .merge(self.proving.routes())
             .merge(matrix::routes())
             .merge(sync::routes())
@@ -203,6 +200,7 @@ impl Server {
         self.spawn(keys::keep_evicting(self.clone()));
         self.rooms.for_each_room(crate::rooms::keep_resuming);
         sync::start(self);
+        replicas::inventory::start(self);
         matrix::start(self);
     }
 
@@ -213,9 +211,9 @@ impl Server {
 
     /// A room, or 404. A server that may be back from a lost disk says 503 instead.
     pub fn room(&self, room_id: &str) -> Result<RoomHandle, MatrixError> {
-        self.rooms.get(room_id).ok_or_else(|| match self.has_surveyed() {
+        self.rooms.get(room_id).ok_or_else(|| match self.replicas().has_room_list() {
             true => MatrixError::not_found("this server does not hold that room"),
-            false => errors::unavailable("this server is catching up with its peers"),
+            false => errors::unavailable("this server is catching up with its replicas"),
         })
     }
 
@@ -241,25 +239,17 @@ impl Server {
         Ok(room)
     }
 
-    /// Declares that peers have been asked which rooms this server should hold, and that it now
-    /// holds them, caught up or not.
-    pub fn mark_surveyed(&self) {
-        self.surveyed.store(true, Ordering::Release);
-    }
-
-    /// Whether the list of rooms is known to be complete.
-    pub fn has_surveyed(&self) -> bool {
-        self.surveyed.load(Ordering::Acquire) && !self.is_rebuilding()
-    }
-
     /// Whether every room is loaded and caught up, but for those that are still being joined.
     pub fn is_ready(&self) -> bool {
         let is_ready = |room: &RoomHandle| match room.summary() {
-            summary if summary.standing == Standing::Current => summary.loaded,
+            summary if summary.standing.is_serving() => summary.loaded,
             summary => summary.standing == Standing::Joining,
         };
         // The rooms come first, because loading one can bring a loss to light.
-        self.rooms().iter().all(is_ready) && self.has_surveyed() && !self.stop().is_requested()
+        self.rooms().iter().all(is_ready)
+            && self.replicas.has_room_list()
+            && self.losses().outstanding().is_empty()
+            && !self.stop().is_requested()
     }
 
     /// The server's name.
@@ -292,9 +282,14 @@ impl Server {
         &self.client
     }
 
-    /// The roomstate servers that this one knows.
-    pub fn peers(&self) -> &Peers {
-        &self.context.peers
+    /// The servers that hold this one's copies.
+    pub fn replicas(&self) -> &Replicas {
+        &self.replicas
+    }
+
+    /// The exchange of events with other roomstate servers.
+    pub fn sync(&self) -> &sync::Syncing {
+        &self.sync
     }
 
     /// Durable blobs that belong to no one room.
@@ -328,7 +323,6 @@ fn open_context(settings: Settings, carrier: Option<Carrier>) -> Result<(Arc<Con
     let Store { folder, records, losses, room_files } =
         Store::open(&settings.data, Some(&settings.name), on_failure)?;
     let records = Records(records);
-    let peers = Peers::load(&settings, records.clone())?;
     let allowance = Allowance::new(&settings.limits);
     let key_file = settings.signing_key.clone().unwrap_or_else(|| folder.signing_key());
     let key = identity::open_server_key(&settings.name, &key_file, &folder, &records, &losses)?;
@@ -345,7 +339,6 @@ fn open_context(settings: Settings, carrier: Option<Carrier>) -> Result<(Arc<Con
         losses,
         room_files,
         keys,
-        peers,
         allowance,
         metrics,
         stop,

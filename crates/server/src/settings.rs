@@ -1,12 +1,16 @@
 //! What an operator can set. `dist/roomstate.toml` explains every entry.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use roomstate_certificate::Policy;
+use roomstate_event::ServerName;
 use roomstate_federation::HostPort;
+use roomstate_protocol::Timers;
 use roomstate_protocol::budget::Rates;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -31,9 +35,10 @@ pub struct Settings {
     pub signing_key: Option<PathBuf>,
     /// A `KEYS` file of pinned server keys.
     pub keys: Option<PathBuf>,
-    /// Servers that this one catches up with and leaves copies on, and that may do so here.
-    pub peers: Vec<String>,
-    /// How many other servers must have saved an event before it is acknowledged.
+    /// Servers that are trusted with every room: they hold its copies, and it catches up with them.
+    #[serde(alias = "peers")]
+    pub replicas: Vec<String>,
+    /// How many replicas must have saved an event before it is acknowledged, if there are any.
     pub copies: usize,
     /// Threads for the network and for checking signatures. 0 means one a core, and 4 at most.
     pub threads: usize,
@@ -105,20 +110,19 @@ pub struct Limits {
     /// The events that any one remote server may have us store each second, over a minute.
     /// One address gets twice as much. 0 means no limit.
     pub sender_kib_per_s: usize,
-    /// Waiting events from any one server that is not in `peers`.
+    /// Waiting events from any one server that is not in `replicas`.
     pub stranger_waiting_mib: usize,
     /// Waiting events from all such servers together.
     pub all_strangers_waiting_mib: usize,
     /// Key documents of servers that have no event here.
     pub stranger_keys_mib: usize,
-    /// Events from the operator and `peers` that wait for a key or for their create event.
+    /// Events from the operator and `replicas` that wait for a key or for their create event.
     pub parked_mib: usize,
     /// A parent is ancient if its state lacks this many entries. Events on those are rationed.
     pub ancient_entries: u64,
     /// How long an acknowledgement may wait for its copies.
     pub copy_timeout_ms: u64,
-    /// How long a server whose disk has lost something waits to hear from all of its `peers`, and
-    /// any other that starts, from most of them.
+    /// How long a server that has started waits for a majority of its `replicas`, before one will do.
     pub rebuild_wait_s: u64,
 }
 
@@ -166,7 +170,7 @@ impl Settings {
         ensure!(!self.name.is_empty(), "the server needs a name, such as --name example.org:8448");
         for name in [&self.name]
             .into_iter()
-            .chain(&self.peers)
+            .chain(&self.replicas)
             .chain(&self.federation.notaries)
             .chain(&self.witnesses.servers)
         {
@@ -186,6 +190,23 @@ impl Settings {
         self.witnesses.policy()?;
         ensure!(self.limits.intake_events > 0, "limits.intake_events must be at least 1");
         Ok(())
+    }
+
+    /// Whether the operator has listed this server among the `replicas`.
+    pub fn is_replica(&self, name: &str) -> bool {
+        name != self.name && self.replicas.iter().any(|replica| replica == name)
+    }
+
+    /// The `replicas`, each once. Servers may share one list, so our own name is left out.
+    pub fn replica_names(&self) -> Vec<ServerName> {
+        let others = BTreeSet::from_iter(self.replicas.iter().filter(|name| **name != self.name));
+        others.into_iter().map(|name| name.as_str().into()).collect()
+    }
+
+    /// The protocol's timers, with those that are settings filled in.
+    pub fn timers(&self) -> Timers {
+        let replica_majority = Duration::from_secs(self.limits.rebuild_wait_s);
+        Timers { replica_majority, ..Timers::DEFAULT }
     }
 
     /// `threads`, with 0 worked out.
@@ -222,6 +243,7 @@ fn apply(tree: &mut Value, dotted_key: &str, text: &str) -> Result<()> {
 }
 
 fn entry<'tree>(tree: &'tree mut Value, dotted_key: &str) -> Option<&'tree mut Value> {
+    let dotted_key = if dotted_key == "peers" { "replicas" } else { dotted_key };
     let found = dotted_key.split('.').try_fold(tree, |table, key| table.get_mut(key))?;
     (!found.is_object()).then_some(found)
 }
@@ -249,7 +271,7 @@ impl Default for Settings {
             data: "data".into(),
             signing_key: None,
             keys: None,
-            peers: Vec::new(),
+            replicas: Vec::new(),
             copies: 1,
             threads: 0,
             federation: FederationSettings::default(),
@@ -353,7 +375,7 @@ mod tests {
             Settings::load(Some(file.path()), environment, pairs(&[("threads", "4")])).unwrap();
         assert_eq!((&*it.name, it.copies, it.threads, it.log.json), ("file", 3, 4, true));
         assert_eq!(it.api_token.as_deref(), Some("123"));
-        assert_eq!(it.peers, ["a:1", "b:2"]);
+        assert_eq!(it.replicas, ["a:1", "b:2"]);
         assert!(Settings::load(None, [], pairs(&[("limits.typo", "1")])).is_err());
     }
 }

@@ -195,9 +195,7 @@ fn a_lost_copy_of_a_waiting_event_is_made_again_when_its_holder_comes_back_in_re
     let room = hostile::room(13, RoomVersion::V12);
     let network = Network::new(|_, _| Duration::ZERO).unwrap();
     let nodes = federation(3, &room.keys, |_, _| true);
-    // As when a rebuild has given up waiting for a peer.
-    let nodes = nodes.into_iter().map(|node| node.with("--set", "limits.rebuild_wait_s=0"));
-    let mut nodes = start(nodes.map(|node| through(&network, node)));
+    let mut nodes = start(nodes.into_iter().map(|node| through(&network, node)));
     nodes[0].save(&room.pdus[..1]);
     assert_converge(&nodes, &room.pdus[..1]);
     let (waiting, parked) = (&room.pdus[9], &hostile::room(14, RoomVersion::V12).pdus[9]);
@@ -209,7 +207,11 @@ fn a_lost_copy_of_a_waiting_event_is_made_again_when_its_holder_comes_back_in_re
     fs::remove_dir_all(nodes[1].path("data")).unwrap();
     network.split([nodes[0].name.as_str()]);
     nodes[1].start();
-    nodes[1].wait_until_ready();
+    // Its operator does not wait for the silent replica.
+    eventually(|| {
+        nodes[1].post("/_roomstate/v1/losses/accept", "{}");
+        nodes[1].get("/ready").status == 200
+    });
     network.split([]);
     eventually(|| knows(&nodes[1], waiting) && knows(&nodes[1], parked));
 }

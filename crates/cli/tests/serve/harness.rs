@@ -158,7 +158,8 @@ impl Node {
     /// Posts events, and checks that each is acknowledged under its own ID.
     pub fn save(&self, events: &[Pdu]) {
         let ids: Vec<_> = events.iter().map(Pdu::id).collect();
-        assert_eq!(self.try_save(events).unwrap().json, json!({"saved": ids, "refused": []}));
+        let reply = self.try_save(events).unwrap().json;
+        assert_eq!(reply, json!({"saved": ids, "refused": [], "copies": reply["copies"].as_u64()}));
     }
 
     pub fn state_at(&self, event: &Pdu) -> Reply {

@@ -213,7 +213,7 @@ fn the_command_checks_the_whole_history_when_it_has_no_witnesses() {
 }
 
 #[test]
-fn a_server_met_in_one_room_gets_no_copies_of_a_private_other() {
+fn a_server_met_in_one_room_gets_no_copies_of_any_other() {
     let federation = Federation::new(1, "12");
     let (resident, node) = (&federation.residents[0], Node::new().started());
     last_status(&federation.join(&node, &[&resident.name], "resident"));
@@ -225,10 +225,8 @@ fn a_server_met_in_one_room_gets_no_copies_of_a_private_other() {
         let metrics = String::from_utf8(resident.get("/metrics").bytes).unwrap();
         metrics.contains(&format!("parked_events {count}\n"))
     };
-    create("invite").assert_error(429, "M_LIMIT_EXCEEDED");
+    assert_eq!(["invite", "public"].map(|rule| create(rule).json["copies"].clone()), [0, 0]);
     assert!(parked(0));
-    assert_eq!(create("public").status, 200);
-    assert!(parked(5));
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod operating;
 mod plain;
 mod proving;
 mod rebuilding;
+mod replicating;
 mod rogue;
 mod saving;
 mod settling;

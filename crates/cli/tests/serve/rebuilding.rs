@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use roomstate_event::{Keys, RoomVersion};
 use roomstate_lab::hostile;
@@ -84,7 +84,7 @@ fn an_old_disk_waits_for_the_peer_that_has_the_only_copy() {
 }
 
 #[test]
-fn a_peer_that_never_returns_is_given_up_but_not_forgotten() {
+fn after_a_loss_a_silent_replica_is_never_given_up() {
     let nodes = federation(3, &Keys::default(), |_, _| true).into_iter();
     let mut nodes = start(nodes.map(|node| node.with("--set", "limits.rebuild_wait_s=1")));
     nodes[0].kill();
@@ -92,9 +92,13 @@ fn a_peer_that_never_returns_is_given_up_but_not_forgotten() {
     fs::write(nodes[0].path("data/server.db"), [7; 8192]).unwrap();
     let _ = fs::remove_file(nodes[0].path("data/server.db-wal"));
     nodes[0].start();
-    nodes[0].wait_until_ready();
-    eventually(|| metric(&nodes[0], "awaited_peers") == 1);
+    let began = Instant::now();
+    eventually(|| {
+        nodes[0].get("/ready").assert_error(503, "M_UNKNOWN");
+        began.elapsed() > Duration::from_secs(3) && metric(&nodes[0], "awaited_peers") == 1
+    });
     nodes[1].start();
+    nodes[0].wait_until_ready();
     let losses = || nodes[0].get("/_roomstate/v1/status").json["losses"].clone();
     eventually(|| losses().as_array().unwrap().iter().all(|loss| loss["recovered"] == true));
     assert_ne!(losses(), json!([]));

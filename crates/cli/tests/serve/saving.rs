@@ -140,6 +140,9 @@ fn damage_is_set_aside_and_never_served() {
 
     node.start();
     node.assert_resolves(&room.pdus[..30]);
+    node.state_at(&room.pdus[30]).assert_error(503, "M_UNKNOWN");
+    node.post("/_roomstate/v1/losses/accept", "{}");
+    node.wait_until_ready();
     node.state_at(&room.pdus[30]).assert_error(404, "M_NOT_FOUND");
     assert_eq!(fs::read_dir(node.path("data/damaged")).unwrap().count(), 1);
     node.save(&room.pdus);
@@ -151,7 +154,7 @@ fn an_export_can_be_imported_offline_or_online() {
     let room = hostile::room(8, RoomVersion::V11);
     let first = Node::new().with_keys(&room.keys).started();
     let reply = first.post("/_roomstate/v1/import", &lines(room.pdus.iter().rev()));
-    assert_eq!(reply.json, json!({"saved": room.pdus.len(), "refused": []}));
+    assert_eq!(reply.json, json!({"saved": room.pdus.len(), "refused": [], "copies": 0}));
 
     let mut second = Node::new();
     let export = first.get(&room_path(room.pdus[0].room_id(), "export"));
@@ -186,15 +189,14 @@ fn with_a_peer_an_acknowledgement_needs_its_copy() {
 }
 
 #[test]
-fn a_stranger_gets_a_bounded_allowance_and_cannot_start_a_room() {
+fn a_stranger_can_leave_no_copies_and_cannot_start_a_room() {
     let keys = hostile::room_of(0).keys;
-    let host =
-        Node::new().with_keys(&keys).with("--set", "limits.stranger_waiting_mib=1").started();
+    let host = Node::new().with_keys(&keys).started();
     let stranger = Node::new().with_keys(&keys).with("--peer", &host.name).started();
     let status =
         |seed| stranger.try_save(&hostile::room(seed, RoomVersion::V12).pdus).unwrap().status;
-    let taken = (0..60).take_while(|seed| status(*seed) == 200).count();
-    assert!((5..60).contains(&taken), "{taken} rooms were taken");
+    assert!((0..60).all(|seed| status(seed) == 429));
+    assert_eq!(crate::federating::metric(&host, "parked_events"), 0);
     assert_eq!(host.get("/_roomstate/v1/rooms").json, json!({"rooms": []}));
     host.save(&hostile::room(100, RoomVersion::V12).pdus[1..]);
 }

@@ -8,7 +8,7 @@ use roomstate_event::EventId;
 use roomstate_federation::{MatrixError, escape};
 use roomstate_lab::loopback::copy_folder;
 use roomstate_room::Log;
-use roomstate_server::{Draft, Priority};
+use roomstate_server::{Draft, LiveRoom, Priority};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
@@ -32,20 +32,23 @@ async fn add_user(cast: &Cast, rogue: &Rogue) -> Result<EventId, MatrixError> {
 
 #[test]
 fn an_event_is_not_acknowledged_while_its_ancestors_are_on_one_disk() {
-    let (cast, runtime) = (Cast::new(room_of(20), 0, &[]), Runtime::new().unwrap());
-    let all = cast.room.events.len();
-    let (ahead, behind) = (cast.hermit(all, None), cast.hermit(all - 5, None));
+    let (mut room, runtime) = (room_of(20), Runtime::new().unwrap());
+    let newest = room.events.split_off(room.events.len() - 5);
+    let (cast, last) = (Cast::new(room, 0, &[None, None]), newest[4].id());
+    let [ahead, behind] = &cast.rogues[..] else { panic!() };
     ahead.on("packed", async |_| not_now());
-    runtime.block_on(behind.server().peers().met(&ahead.name)).unwrap();
-    eventually(|| runtime.block_on(add_user(&cast, &behind)).is_ok());
-    runtime.block_on(ahead.server().peers().met(&behind.name)).unwrap();
+    let room = ahead.server().rooms().remove(0);
+    let insert = move |room: &mut LiveRoom| {
+        Ok(newest.iter().try_for_each(|it| room.insert(it).map(drop))?)
+    };
+    runtime.block_on(room.run(Priority::Live, insert)).unwrap();
 
-    let refusal = runtime.block_on(add_user(&cast, &ahead)).unwrap_err();
+    let refusal = runtime.block_on(add_user(&cast, ahead)).unwrap_err();
     assert!(refusal.retry_after().is_some() && !behind.script.asked("copies").is_empty());
 
     ahead.script.start_over();
-    eventually(|| runtime.block_on(add_user(&cast, &ahead)).is_ok());
-    let (room, last) = (behind.server().rooms().remove(0), cast.room.events[all - 1].id());
+    eventually(|| runtime.block_on(add_user(&cast, ahead)).is_ok());
+    let room = behind.server().rooms().remove(0);
     let position = room.run(Priority::Live, move |room| Ok(room.position(&last)));
     assert!(runtime.block_on(position).unwrap().is_some());
 }
@@ -58,10 +61,9 @@ fn a_copy_does_not_count_on_a_server_that_would_never_give_it_back() {
     let [mirror, peer] = &cast.rogues[..] else { panic!() };
     let member = cast.newcomer(&[], 0);
     cast.join(&member, &[&mirror.name], "resident");
-    runtime.block_on(mirror.server().peers().met(&member.name)).unwrap();
 
     peer.on("copies", async |_| not_now());
-    assert!(runtime.block_on(mirror.server().save_copies(&copy)).is_err());
+    assert!(runtime.block_on(mirror.server().replicas().save_copies(&copy)).is_err());
 }
 
 #[test]
@@ -124,7 +126,7 @@ fn a_copy_that_would_never_be_given_back_is_not_kept_either() {
     let cast = Cast::new(room, 0, &[None]);
     let (mirror, member) = (&cast.rogues[0], cast.newcomer(&[], 0));
     let is_refused = |number: usize| {
-        let path = "/_roomstate/v1/copies?must_resolve=true";
+        let path = "/_roomstate/v1/copies";
         let request = mirror.server().client().post(&member.name, path);
         runtime.block_on(request.bytes(copies[number].to_json()).send()).is_err()
     };

@@ -289,7 +289,7 @@ fn liar(events: &[Pdu], deliver: fn(Pdu) -> Option<Pdu>, asked: Arc<Mutex<usize>
         "epoch": 1, "length": log.len(), "digest": 0, "waiting": 0,
     });
     let create: Value = serde_json::from_str(&log[0].to_json()).unwrap();
-    let rooms = json!({"creates": [create], "next": null, "version": 0, "surveyed": true});
+    let rooms = json!({"creates": [create], "next": null, "version": 0, "is_complete": true});
     let listed = log.clone();
     let list = async move |Query(query): Query<std::collections::HashMap<String, usize>>| {
         let part = listed[query["from"]..query["to"]].iter().step_by(query["step"]);
@@ -366,8 +366,7 @@ fn joins_that_are_under_way_together_merge_all_the_heads_that_they_find() {
 
 #[test]
 fn a_server_outside_the_room_is_not_offered_its_gossip() {
-    // The stranger will be the only peer that it has met, and saves no copies.
-    let node = Node::new().with("--set", "copies=0").started();
+    let node = Node::new().started();
     let admin = node.user("ada");
     let room_id = node.create_room(json!({"creator": admin}));
     let (head, room) = (node.get(&room_path(&room_id, "state")).ids("heads")[0], escape(&room_id));
@@ -395,7 +394,7 @@ fn a_server_outside_the_room_is_not_offered_its_gossip() {
         ..Template::default()
     };
     let orphan = orphan.build(RoomVersion::V12).unwrap().sign(stranger.client.signing_key());
-    let copy = stranger.client.post(&node.name, format!("/_roomstate/v1/copies?past_in={room}"));
+    let copy = stranger.client.post(&node.name, "/_roomstate/v1/copies?with_past=true");
     assert_eq!(stranger.ask(copy.bytes(orphan.to_json())), forbidden());
     assert_eq!((count("heads"), count("gossip")), (0, 0));
 

@@ -76,7 +76,7 @@ impl Cast {
             let notaries = others(&mut (0..self.residents));
             settings.federation = FederationSettings { notaries, ..settings.federation };
         } else {
-            settings.peers = others(&mut self.mirrors());
+            settings.replicas = others(&mut self.mirrors());
         }
         // The others use the `history` basis for joins, and `checkpoint` for answers.
         if random.random_bool(0.6) {

@@ -26,6 +26,8 @@ pub(super) struct Acknowledgement {
     #[schema(value_type = Vec<String>)]
     saved: Vec<EventId>,
     refused: Vec<Refused>,
+    /// How many replicas have saved each of them too. They survive the loss of that many disks.
+    copies: usize,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -33,6 +35,8 @@ pub(super) struct Imported {
     /// How many lines are now durable.
     saved: u64,
     refused: Vec<Refused>,
+    /// How many replicas have saved each of them too. They survive the loss of that many disks.
+    copies: usize,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -54,7 +58,7 @@ pub(super) struct Part {
 /// Save events
 ///
 /// One PDU a line, of any rooms and in any order. The answer comes once they are durable here and,
-/// unless this server runs alone, on a peer. Events that have to wait are saved too. After any
+/// if this server has replicas, on `copies` of them. Events that have to wait are saved too. After any
 /// error it is safe to send the same lines again.
 #[utoipa::path(
     post,
@@ -68,7 +72,7 @@ pub(super) async fn save(
 ) -> Result<Json<Acknowledgement>, MatrixError> {
     let mut saved = Vec::new();
     let refused = acknowledge(&server, body, Priority::Live, |id| saved.push(id)).await?;
-    Ok(Json(Acknowledgement { saved, refused }))
+    Ok(Json(Acknowledgement { saved, refused, copies: server.replicas().required_copies() }))
 }
 
 /// Import a file of events
@@ -86,7 +90,7 @@ pub(super) async fn import(
 ) -> Result<Json<Imported>, MatrixError> {
     let mut saved = 0;
     let refused = acknowledge(&server, body, Priority::Bulk, |_| saved += 1).await?;
-    Ok(Json(Imported { saved, refused }))
+    Ok(Json(Imported { saved, refused, copies: server.replicas().required_copies() }))
 }
 
 async fn acknowledge(

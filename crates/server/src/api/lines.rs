@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures::StreamExt;
 use roomstate_federation::MatrixError;
 
-use crate::copies::MAX_EVENTS;
+use crate::replicas::copies::MAX_EVENTS;
 
 const BATCH_BYTES: usize = 1 << 20;
 /// An event is at most 64 KiB, but its line can have spaces, escapes and `unsigned` too.

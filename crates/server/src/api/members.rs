@@ -76,7 +76,7 @@ pub(super) async fn change(
     if via.is_empty() {
         let (event_type, content) = (MEMBER.into(), Value::Object(content).to_string());
         let draft = Draft { sender, event_type, state_key: Some(user_id), content };
-        return Sent::of(&server.send(&server.room(&room_id)?, draft).await?, Vec::new());
+        return Sent::of(&server, &server.send(&server.room(&room_id)?, draft).await?, Vec::new());
     }
     let change = own_change.ok_or_else(|| {
         MatrixError::invalid_param(
@@ -85,7 +85,8 @@ pub(super) async fn change(
     })?;
     let (event, room_state) =
         server.change_through(&via, &room_id, &user_id, change, content).await?;
-    Sent::of(&event, room_state)
+    server.replicas().save_copies(&[event.to_json().into()]).await?;
+    Sent::of(&server, &event, room_state)
 }
 
 /// The invites from other servers that this server's users have not answered

@@ -31,6 +31,8 @@ struct RoomSummary {
     /// Until it has been read from disk, the counts are 0.
     loaded: bool,
     standing: Standing,
+    /// Whether `standing` is `current`. Until then the server does not witness in this room.
+    caught_up: bool,
     /// Events that have a state.
     resolved: usize,
     /// Events that wait for ancestors.
@@ -61,6 +63,8 @@ pub(super) struct Created {
     /// The room's first events, in order.
     #[schema(value_type = Vec<String>)]
     events: Vec<EventId>,
+    /// How many replicas have saved them too. They survive the loss of that many disks.
+    copies: usize,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -84,6 +88,8 @@ pub(super) struct Sent {
     /// The signed PDU.
     #[schema(value_type = Object)]
     event: Box<RawValue>,
+    /// How many replicas have saved it too. It survives the loss of that many disks.
+    copies: usize,
     /// After a knock through another server, what that says about the room. It is not verified.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     room_state: Vec<Stripped>,
@@ -96,7 +102,16 @@ pub(super) async fn list(State(server): State<Arc<Server>>) -> Json<RoomList> {
         let crate::Summary { loaded, standing, resolved, waiting, .. } = room.summary();
         let (room_id, room_version) = (room.room_id().into(), room.version());
         let create_event_id = room.create().id();
-        RoomSummary { room_id, room_version, create_event_id, loaded, standing, resolved, waiting }
+        RoomSummary {
+            room_id,
+            room_version,
+            create_event_id,
+            loaded,
+            standing,
+            caught_up: standing == Standing::Current,
+            resolved,
+            waiting,
+        }
     };
     Json(RoomList { rooms: server.rooms().iter().map(describe).collect() })
 }
@@ -118,12 +133,16 @@ pub(super) async fn create(
     let join_rule = join_rule.unwrap_or_else(|| "public".into());
     let new = NewRoom { creator, version, join_rule, name, creation_content };
     let (room, events) = server.create_room(new).await?;
-    Ok(Json(Created { room_id: room.room_id().into(), events }))
+    Ok(Json(Created {
+        room_id: room.room_id().into(),
+        events,
+        copies: server.replicas().required_copies(),
+    }))
 }
 
 /// Send an event as one of this server's users
 ///
-/// The server chooses its parents, and answers once it is durable here and on a peer. If the state
+/// The server chooses its parents, and answers once it is durable here and on its replicas. If the state
 /// already has this content from this sender, that event is returned, so it is safe to retry.
 /// An invite of another server's user is first delivered to that server. A redaction names its
 /// event in `content.redacts`, in every room version.
@@ -141,11 +160,20 @@ pub(super) async fn send(
 ) -> Result<Json<Sent>, MatrixError> {
     let SendEvent { sender, event_type, state_key, content } = json_body(body).await?;
     let draft = Draft { sender, event_type, state_key, content: content.get().into() };
-    Sent::of(&server.send(&server.room(&room_id)?, draft).await?, Vec::new())
+    Sent::of(&server, &server.send(&server.room(&room_id)?, draft).await?, Vec::new())
 }
 
 impl Sent {
-    pub fn of(event: &Pdu, room_state: Vec<Stripped>) -> Result<Json<Self>, MatrixError> {
-        Ok(Json(Self { event_id: event.id(), event: raw_json(event)?, room_state }))
+    pub fn of(
+        server: &Server,
+        event: &Pdu,
+        room_state: Vec<Stripped>,
+    ) -> Result<Json<Self>, MatrixError> {
+        Ok(Json(Self {
+            event_id: event.id(),
+            event: raw_json(event)?,
+            copies: server.replicas().required_copies(),
+            room_state,
+        }))
     }
 }

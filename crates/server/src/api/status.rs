@@ -11,6 +11,7 @@ use serde_json::json;
 
 use super::Error;
 use crate::overview::KnownLoss;
+use crate::replicas::inventory;
 use crate::{RoomHandle, Server, errors};
 
 /// Whether the process is alive
@@ -32,7 +33,7 @@ pub(super) async fn ready(State(server): State<Arc<Server>>) -> Result<String, M
             .iter()
             .fold("OK".into(), |text, it| text + "\nknown loss: " + &it.detail));
     }
-    let (peers, keys) = (server.awaited_peers(), server.missing_keys(None));
+    let (peers, keys) = (inventory::awaited(&server), server.missing_keys(None));
     let reason = match (peers.is_empty(), keys.is_empty()) {
         (_, false) => "signing keys cannot be found: pin them with `keys`, or name a notary",
         (false, _) => "this disk has lost something, and some peers have yet to hand it back",
@@ -57,9 +58,9 @@ pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoRespo
     metrics.resolved_events.set(rooms.iter().map(|room| room.resolved as i64).sum());
     metrics.waiting_events.set(rooms.iter().map(|room| room.waiting as i64).sum());
     metrics.parked_events.set(server.parked.len() as i64);
-    metrics.peers.set(server.peers().ranked().len() as i64);
+    metrics.peers.set(server.replicas().all().len() as i64);
     metrics.convicted_servers.set(server.witnessing.convictions.all().len() as i64);
-    metrics.awaited_peers.set(server.awaited_peers().len() as i64);
+    metrics.awaited_peers.set(inventory::awaited(&server).len() as i64);
     metrics.missing_keys.set(server.missing_keys(None).len() as i64);
     let losses = server.losses().all();
     metrics.known_losses.set(losses.len() as i64);

@@ -44,7 +44,7 @@ impl<'a> Holder<'a> {
         if self.lacks_any(cited.unwrap_or_default()).await? {
             self.save(self.archive.auth_chain(at).await).await?;
         }
-        self.server.circle(self.archive.room).ask_for_ancestors(self.archive.holder);
+        self.server.sync.room(self.archive.room).ask_for_ancestors(self.archive.holder);
         Ok(state)
     }
 

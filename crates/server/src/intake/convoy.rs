@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use super::{Outcomes, Saved, Source};
-use crate::audience::rooms_of;
+use crate::replicas::copies::room_id_of;
 use crate::{Priority, Server, errors};
 
 /// The next convoy does not wait longer than this for the last, whose copy may be far away.
@@ -29,8 +29,8 @@ const MAX_RIDER_BYTES: usize = 8 << 10;
 #[derive(Default)]
 pub(crate) struct Convoys(Mutex<HashMap<Route, Vec<Rider>>>);
 
-/// A room, and whether the events are state events. That decides which peers may see them.
-type Route = (String, bool);
+/// A room's ID.
+type Route = String;
 type Rider = (Bytes, oneshot::Sender<Result<Saved, MatrixError>>);
 
 impl Server {
@@ -58,7 +58,7 @@ impl Server {
     ) -> Option<oneshot::Receiver<Result<Saved, MatrixError>>> {
         let [event] = events else { return None };
         (priority == Priority::Live && event.len() <= MAX_RIDER_BYTES).then_some(())?;
-        let (route, (sender, arrival)) = (rooms_of(events).pop_first()?, oneshot::channel());
+        let (route, (sender, arrival)) = (room_id_of(event)?, oneshot::channel());
         match self.intake.convoys.0.lock().entry(route.clone()) {
             Entry::Occupied(waiting) if waiting.get().len() >= MAX_RIDERS => return None,
             Entry::Occupied(waiting) => waiting.into_mut().push((event.clone(), sender)),
@@ -98,7 +98,7 @@ impl Server {
             }
         }
         // Duplicates too: they may be here from an attempt that failed for want of a copy.
-        self.save_copies(&saved).await?;
+        self.replicas().save_copies(&saved).await?;
         Ok(outcomes)
     }
 }

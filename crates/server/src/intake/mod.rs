@@ -207,7 +207,7 @@ impl Server {
 
     fn stranger(&self, source: &Source) -> Option<Arc<str>> {
         let name = &source.sender()?.name;
-        (!self.peers().is_configured(name)).then(|| name.as_str().into())
+        (!self.settings().is_replica(name)).then(|| name.as_str().into())
     }
 
     fn count(&self, outcome: &Result<Saved, MatrixError>) {

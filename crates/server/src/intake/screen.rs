@@ -62,7 +62,7 @@ impl Server {
     }
 
     fn may_start_rooms(&self, source: &Source) -> bool {
-        !matches!(source, Source::Pushed(from) | Source::Gossiped(from) if !self.peers().is_configured(&from.name))
+        !matches!(source, Source::Pushed(from) | Source::Gossiped(from) if !self.settings().is_replica(&from.name))
     }
 
     fn start_rooms(&self, source: &Source, candidates: &[Incoming]) -> Result<bool, MatrixError> {
@@ -73,7 +73,7 @@ impl Server {
                 && crate::rooms::can_start_room(&event)
             {
                 let standing = match source {
-                    Source::Operator if self.has_surveyed() => Standing::Current,
+                    Source::Operator if self.replicas().has_room_list() => Standing::Current,
                     Source::Operator => Standing::Behind,
                     _ => Standing::Joining,
                 };

@@ -17,7 +17,7 @@ use super::attempt::Failure;
 use super::{Saved, Stage, Trail, protocol};
 use crate::sync::{Heads, room_path};
 use crate::witness::Panel;
-use crate::{Server, Standing, errors};
+use crate::{Server, errors};
 
 const RESIDENTS_AT_ONCE: usize = 3;
 const PATIENCE_WITH_EACH: Duration = Duration::from_secs(4);
@@ -49,8 +49,7 @@ impl Server {
         self: &Arc<Self>,
         room_id: &str,
     ) -> Result<Option<Followed>, MatrixError> {
-        let is_held =
-            self.rooms.get(room_id).is_some_and(|it| it.summary().standing == Standing::Current);
+        let is_held = self.rooms.get(room_id).is_some_and(|it| it.summary().standing.is_serving());
         let saved = self.joins.get(room_id).ok().filter(|_| !is_held).and_then(|it| it.saved());
         let Some(saved) =
             saved.filter(|saved| matches!(saved.status.stage, Stage::Verified | Stage::WholeState))

@@ -103,7 +103,7 @@ pub(super) async fn finish(
     let event = parse(&saved.join)?;
     let room = server.hold_room(parse(&saved.create)?, Standing::Joining).await?;
     server.submit(Source::Operator, Priority::Bulk, vec![event.clone()]).await?;
-    server.circle(&room).ask_for_ancestors(&saved.status.sender);
+    server.sync.room(&room).ask_for_ancestors(&saved.status.sender);
 
     let (mut pause, mut states_read) = (FIRST_PAUSE, HashSet::new());
     loop {

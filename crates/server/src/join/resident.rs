@@ -41,13 +41,13 @@ async fn serve_join(
         return Err(MatrixError::forbidden("the join is not signed with the request's key"));
     }
     let join = server.countersign(&room, join).await?;
-    let residents = server.circle(&room).residents(MAX_RESIDENTS);
+    let residents = server.sync.room(&room).residents(MAX_RESIDENTS);
     let (prover, create) = (server.clone(), room.create().to_json());
     let welcome =
         move |room: &mut LiveRoom, join: &Pdu| room.welcome(&prover, join, create, residents);
     let welcome =
         server.accept(&room, address.sender(&origin), Change::Join, &join, welcome).await?;
-    server.save_copies_with_past(&join).await?;
+    server.replicas().save_copies_with_past(&join).await?;
     Ok(welcome.to_bytes())
 }
 

@@ -24,16 +24,13 @@ pub(super) async fn run(
     join: &Join,
     verified: &Verified,
 ) -> Result<bool, MatrixError> {
-    let sender = join.status().map(|status| status.sender).unwrap_or_default();
-    // A server that has never met a peer takes its disk to be complete when it restarts.
-    server.peers().met(&sender).await?;
     let room =
         server.hold_room(signed_create(server, join, verified).await, Standing::Joining).await?;
-    let is_behind = room.summary().standing != Standing::Current;
+    let is_behind = room.summary().standing == Standing::Joining;
     room.set_unhurried(is_behind && verified.finding.entries >= LARGE_STATE);
     let residents =
         verified.residents.iter().filter(|name| !server.witnessing.convictions.names(name));
-    residents.for_each(|name| server.circle(&room).add_contact(name));
+    residents.for_each(|name| server.sync.room(&room).add_contact(name));
 
     let at = verified.finding.at.clone();
     let recomputed = loop {
@@ -42,7 +39,7 @@ pub(super) async fn run(
             saved.status.events_fetched = summary.resolved as u64;
             saved.status.missing_keys = server.missing_keys(Some(room.room_id()));
         });
-        if summary.standing == Standing::Current {
+        if summary.standing.is_serving() {
             room.set_unhurried(false);
             // Whoever we pulled from may lack the join, or have it only redacted.
             let _ =

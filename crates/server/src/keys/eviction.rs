@@ -30,7 +30,7 @@ pub(crate) async fn keep_evicting(server: Arc<Server>) {
 async fn evict(server: &Arc<Server>, chosen: BTreeSet<String>) -> Result<(), MatrixError> {
     let (settings, keyring) = (server.settings(), server.keyring());
     let pinned = server.records().run(super::pinned).await?;
-    let trusted = [&settings.peers, &settings.federation.notaries, &settings.witnesses.servers];
+    let trusted = [&settings.replicas, &settings.federation.notaries, &settings.witnesses.servers];
     let mut spare = chosen.clone();
     spare.retain(|name| {
         !pinned.knows(name)

@@ -116,7 +116,7 @@ pub(crate) fn lenders(settings: &Settings, own_key_is_new: bool) -> Result<Lende
         return Ok(Lenders::default());
     }
     let threshold = settings.witnesses.policy()?.map_or(1, |policy| policy.threshold());
-    let (peers, witnesses) = (settings.peers.clone(), settings.witnesses.servers.clone());
+    let (peers, witnesses) = (settings.replicas.clone(), settings.witnesses.servers.clone());
     Ok(Lenders { peers, witnesses, threshold, own_key_is_new })
 }
 

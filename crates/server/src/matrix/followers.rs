@@ -136,7 +136,7 @@ impl LiveRoom {
         let places = MAX_FOLLOWERS.saturating_sub(roster.followers.len());
         names.retain(|name| {
             let runs_roomstate =
-                roster.mistaken.contains(name) || context.peers.is_configured(name);
+                roster.mistaken.contains(name) || context.settings.is_replica(name);
             let is_known = roster.followers.contains_key(name) || hearsay && runs_roomstate;
             !is_known && *name != context.settings.name && HostPort::parse(name).is_some()
         });
@@ -180,7 +180,7 @@ impl Server {
         self.follow_with(room, enrol).await?;
         // If we go down right after the join, they must know whom to send to.
         let mut telling = FuturesUnordered::new();
-        for resident in self.circle(room).acquaintances(TOLD_AT_ONCE) {
+        for resident in self.sync.room(room).last_heard(TOLD_AT_ONCE) {
             let (server, room) = (self.clone(), room.clone());
             let tell = async move { server.swap_followers(&room, &resident, Some(join)).await };
             telling.push(tokio::spawn(tell));
@@ -287,7 +287,7 @@ pub(super) async fn swap(
     let List { followers, after } = request.json()?;
     let ours = room.run_for(&request.origin, Priority::Live, LiveRoom::follower_names).await?;
     if let Some(join) = after {
-        server.circle(&room).heard_from(&request.origin, true);
+        server.sync.room(&room).heard_from(&request.origin, true);
         let arrival = timeout(TELLING_TIMEOUT, sync::resolved(&room, &mut vec![join])).await;
         arrival.map_err(|_| errors::unavailable("that join has not come yet"))??;
     }
@@ -303,7 +303,7 @@ pub(super) async fn resume(server: Arc<Server>) {
         {
             let is_gateway = follower.share == Share::Everything;
             if is_gateway || room.summary().waiting > 0 {
-                server.circle(&room).ask_for_ancestors(&name);
+                server.sync.room(&room).ask_for_ancestors(&name);
             }
             outbox::start_sending(&server, &room, &name, is_gateway);
         }

@@ -128,7 +128,7 @@ impl Server {
             if let Some(room) = room.filter(|_| change == Change::Join) {
                 self.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
                 match by_roomstate {
-                    true => self.circle(&room).add_contact(resident),
+                    true => self.sync.room(&room).add_contact(resident),
                     false => self.spawn(self.clone().come_back(room, resident.clone(), event.id())),
                 }
             }
@@ -157,7 +157,7 @@ impl Server {
     /// Fetches what has happened in a room while we were not in it.
     async fn come_back(self: Arc<Self>, room: RoomHandle, resident: String, join: EventId) {
         let _ = Backfill::new(&self, &room, &resident).run(|| ()).await;
-        self.circle(&room).ask_for_ancestors(&resident);
+        self.sync.room(&room).ask_for_ancestors(&resident);
         let _ = self.become_gateway(&room, &resident, join).await;
         let _ = self.enrol_everyone(&room).await;
     }

@@ -87,7 +87,7 @@ impl Server {
             };
             let (join, outcome, resolved) = handle.run(Priority::Join, insert).await?;
             if !resolved.is_empty() {
-                server.circle(&handle).spread([join.id()]);
+                server.sync.room(&handle).spread([join.id()]);
                 server.matrix.outbox.ring(&handle);
             }
             outcome
@@ -119,7 +119,7 @@ pub(super) async fn make_join(
     let room = server.room(&room_id)?;
     require_version(&room, &query)?;
     let _turn = room.template_turn()?;
-    let is_wide = server.circle(&room).is_wide();
+    let is_wide = server.sync.room(&room).is_wide();
     let (asker, joiner) = (origin.clone(), user.clone());
     let make = move |room: &mut LiveRoom| {
         require_user_of(&origin, &user)?;
@@ -145,7 +145,7 @@ pub(super) async fn make_join(
         serde_json::json!({"room_version": room.version(), "event": unhashed(&template)?});
     if is_roomstate {
         answer["events"] = events.into();
-        answer["residents"] = server.circle(&room).near_residents(REFERRALS).into();
+        answer["residents"] = server.sync.room(&room).near_residents(REFERRALS).into();
     }
     Ok(Json(answer))
 }
@@ -198,7 +198,7 @@ pub(super) async fn send_join(
         server.become_gateway(&room, &request.origin, id).await?;
     }
     let json = Bytes::from(join.to_json());
-    server.save_copies_with_past(&join).await?;
+    server.replicas().save_copies_with_past(&join).await?;
 
     let origin = format!(r#"{{"origin":{},"event":"#, Value::from(server.name()));
     let mut pieces = vec![Piece::text(origin), Piece::Text(json)];

@@ -91,7 +91,8 @@ async fn take(
 ) -> Result<(), MatrixError> {
     let event = read_event(&request.body, room, id)?;
     server.accept(room, request.sender(), change, &event, |_, _| Ok(())).await?;
-    server.save_copies_with_past(&event).await
+    server.replicas().save_copies_with_past(&event).await?;
+    Ok(())
 }
 
 /// The event of a request whose path names its ID.

@@ -162,7 +162,7 @@ impl Sender {
         match send_transaction(server, name, pdus).await {
             Ok(Answer { roomstate: false }) => Some(Progress::DeliveredUpTo(up_to)),
             Ok(Answer { roomstate: true }) => {
-                server.circle(room).add_contact(name);
+                server.sync.room(room).add_contact(name);
                 Some(Progress::RunsRoomstate)
             }
             Err(error) => {

@@ -106,19 +106,19 @@ async fn take_in(
     let outcomes =
         server.submit(Source::Pushed(request.sender()), Priority::Live, events.clone()).await?;
 
-    let (circle, mut results, mut to_copy) = (server.circle(room), Results::new(), Vec::new());
+    let (sync, mut results, mut to_copy) = (server.sync.room(room), Results::new(), Vec::new());
     for (event, outcome) in events.iter().zip(outcomes) {
         // If too much waits, it is filling the gap that makes room.
-        let outcome = final_outcome(outcome).inspect_err(|_| circle.ask_for_ancestors(origin))?;
+        let outcome = final_outcome(outcome).inspect_err(|_| sync.ask_for_ancestors(origin))?;
         match outcome.as_ref().map(|saved| saved.inserted) {
-            Ok(Some(Inserted::Resolved)) => circle.spread([event.id()]),
-            Ok(Some(Inserted::Waiting) | None) => circle.ask_for_ancestors(origin),
+            Ok(Some(Inserted::Resolved)) => sync.spread([event.id()]),
+            Ok(Some(Inserted::Waiting) | None) => sync.ask_for_ancestors(origin),
             Ok(Some(Inserted::Duplicate)) | Err(_) => {}
         }
         to_copy.extend(outcome.is_ok().then(|| event.to_json().into()));
         results.insert(event.id(), outcome.map(drop));
     }
-    server.save_copies(&to_copy).await?;
+    server.replicas().save_copies(&to_copy).await?;
     Ok(results)
 }
 

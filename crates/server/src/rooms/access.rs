@@ -34,7 +34,7 @@ impl LiveRoom {
         if since.is_none_or(|since| since.elapsed() > ADMISSION) {
             (*admitted, *since) = (HashSet::new(), Some(Instant::now()));
         }
-        if admitted.contains(server) || self.context.peers.is_configured(server) {
+        if admitted.contains(server) || self.context.settings.is_replica(server) {
             return Ok(());
         }
         let state = self.present_state()?;
@@ -86,7 +86,7 @@ impl LiveRoom {
         id: &EventId,
     ) -> Result<Option<Pdu>, JobError> {
         let Some(event) = self.event(id)? else { return Ok(None) };
-        if event.state_key().is_some() || self.context.peers.is_configured(server) {
+        if event.state_key().is_some() || self.context.settings.is_replica(server) {
             return Ok(Some(event));
         }
         let state = match self.position(id) {

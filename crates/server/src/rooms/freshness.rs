@@ -69,7 +69,7 @@ impl OwnView {
 /// A server that was removed from a room hears nothing more of it, unless a replica is still in.
 fn has_lost_its_place(room: &mut LiveRoom, state: StateId) -> bool {
     let context = room.context.clone();
-    let names = || context.settings.peers.iter().chain([&context.settings.name]);
+    let names = || context.settings.replicas.iter().chain([&context.settings.name]);
     names().any(|name| room.has_heard_of(name))
         && !names().any(|name| room.has_joined_member(state, name))
 }

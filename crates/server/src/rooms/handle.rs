@@ -14,9 +14,9 @@ use tokio_util::sync::CancellationToken;
 use super::commits::{CommitLog, Commits};
 use super::queue::Queue;
 use super::{Context, LiveRoom, Priority, worker};
+use crate::JobError;
 use crate::keys::RoomKeys;
 use crate::unhurried::Pace;
-use crate::{JobError, Peers};
 
 /// How many templates may be on their way through a room's queue and back. It is reached when the
 /// core is behind, or the room has stood still for a second of a storm.
@@ -35,16 +35,29 @@ pub struct RoomHandle(Arc<Shared>);
 pub enum Standing {
     /// New to this server, which is still fetching its history.
     Joining,
-    /// Read from a disk that may be old or damaged, and not yet compared with a peer.
+    /// It may lack acknowledged events, and has yet to catch up with the replicas or a resident.
     Behind,
-    /// Caught up: the server offers joins and the current state, and makes events.
+    /// Restarted without replicas, and waiting for a word from the room's other servers. Meanwhile
+    /// the server offers joins and the current state and makes events, but does not witness.
+    Consulting,
+    /// Caught up.
     Current,
 }
 
 impl Standing {
-    /// A disk cannot tell how old it is. Only a peer can, if there is one.
-    pub(super) fn after_restart(peers: &Peers) -> Self {
-        if peers.is_empty() { Self::Current } else { Self::Behind }
+    /// Whether the server offers joins and the current state, and makes events.
+    pub fn is_serving(self) -> bool {
+        matches!(self, Self::Consulting | Self::Current)
+    }
+
+    /// The standing of a room that has just been read from a disk, which cannot tell its own age.
+    pub(super) fn after_restart(self, context: &Context, room_id: &str) -> Self {
+        let is_alone = context.settings.replica_names().is_empty();
+        match self {
+            Self::Joining => Self::Joining,
+            _ if is_alone && context.losses.outstanding_in(room_id).is_empty() => Self::Consulting,
+            _ => Self::Behind,
+        }
     }
 }
 
@@ -195,6 +208,16 @@ impl RoomHandle {
     /// Resolves once the room has been removed, or the server is stopping.
     pub fn closed(&self) -> impl Future<Output = ()> + Send + use<> {
         self.0.closed.clone().cancelled_owned()
+    }
+
+    /// Whether it is [closed](Self::closed) already.
+    pub fn is_closed(&self) -> bool {
+        self.0.closed.is_cancelled()
+    }
+
+    /// Whether both are one room. A room that was deleted and is held again is another.
+    pub fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
     }
 
     /// Runs a task until it ends or the room is [closed](Self::closed).

@@ -90,7 +90,7 @@ impl LiveRoom {
         }
     }
 
-    /// Declares that the room holds all that a peer had after this server started.
+    /// Declares that the room has caught up.
     pub fn mark_caught_up(&mut self) {
         if self.standing != Standing::Current {
             tracing::info!(room = self.room_id(), events = self.len(), "caught up");
@@ -98,11 +98,27 @@ impl LiveRoom {
         }
     }
 
-    /// Refuses with a retry hint unless the room is caught up. It guards joins, the current state
+    /// Takes the standing that fits the known losses as they are now. A room that has caught up
+    /// keeps its standing, unless it `has_lost` something since.
+    pub(crate) fn fall_behind(&mut self, has_lost: bool) {
+        if has_lost || self.standing != Standing::Current {
+            self.standing = self.standing.after_restart(&self.context, self.room.room_id());
+        }
+    }
+
+    /// Refuses with a retry hint while the room [consults](Standing::Consulting) others, or is behind.
+    pub fn require_may_witness(&self) -> Result<(), MatrixError> {
+        match self.standing {
+            Standing::Current => Ok(()),
+            _ => Err(errors::unavailable("this server is catching up with the room")),
+        }
+    }
+
+    /// Refuses with a retry hint unless the room [is serving](Standing::is_serving). It guards joins, the current state
     /// and new events. The state at a given event needs no guard, since that never changes.
     pub fn require_caught_up(&self) -> Result<(), MatrixError> {
         match self.standing {
-            Standing::Current => Ok(()),
+            Standing::Consulting | Standing::Current => Ok(()),
             _ => Err(errors::unavailable("this server is catching up with the room")),
         }
     }

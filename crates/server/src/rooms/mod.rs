@@ -46,7 +46,7 @@ pub use self::preload::preload;
 pub use self::present::{Access, Joiner, Present};
 pub use self::queue::Priority;
 use crate::metrics::Metrics;
-use crate::{JobError, Peers, Records, Settings, Stop, errors, join};
+use crate::{JobError, Records, Settings, Stop, errors, join};
 
 /// What every room needs from the server.
 pub(crate) struct Context {
@@ -56,7 +56,6 @@ pub(crate) struct Context {
     pub keys: crate::keys::KeyStore,
     pub losses: Losses,
     pub room_files: RoomFiles,
-    pub peers: Peers,
     pub allowance: Allowance,
     pub budget: Mutex<Budget>,
     pub gaps: Box<dyn Gaps>,
@@ -82,7 +81,7 @@ impl Context {
 
     /// Whether the operator has listed a server as a replica, which is trusted with everything.
     pub fn is_replica(&self, server: &str) -> bool {
-        self.settings.peers.iter().any(|replica| replica == server)
+        self.settings.is_replica(server)
     }
 }
 
@@ -105,13 +104,13 @@ struct Registry {
 impl Rooms {
     /// Finds the rooms in the data folder. Each is read from disk by its first job.
     pub fn find(context: Arc<Context>) -> anyhow::Result<Self> {
-        let standing = Standing::after_restart(&context.peers);
         let rooms = Self { context, registry: Arc::default(), adding: Arc::default() };
         let Context { room_files, records, .. } = &*rooms.context;
         let unfinished = join::unfinished_rooms(records)?;
         for create in room_files.find()? {
             let is_joining = unfinished.contains(create.room_id());
-            let standing = if is_joining { Standing::Joining } else { standing };
+            let standing = if is_joining { Standing::Joining } else { Standing::Consulting };
+            let standing = standing.after_restart(&rooms.context, create.room_id());
             rooms.insert(create, standing);
         }
         Ok(rooms)

@@ -161,7 +161,7 @@ fn fall_behind(shared: &Shared) {
     shared.summary.send_modify(|summary| {
         let standing = match summary.standing {
             Standing::Joining => Standing::Joining,
-            _ => Standing::after_restart(&shared.context.peers),
+            _ => Standing::Behind,
         };
         *summary = Summary { standing, resolved: 0, waiting: 0, ..*summary };
     });

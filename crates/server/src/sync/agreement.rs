@@ -58,10 +58,10 @@ pub enum Agreement {
 impl Server {
     /// Asks our listed peers, and some others that hold the room.
     pub(crate) async fn agreements(self: &Arc<Self>, room: &RoomHandle) -> Vec<PeerAgreement> {
-        let mut others = self.circle(room).residents(MAX_ASKED);
-        others.retain(|name| !self.peers().is_configured(name));
-        let listed = self.peers().ranked().into_iter().filter(|peer| peer.configured);
-        let mut names = Vec::from_iter(listed.map(|peer| peer.name).chain(others).take(MAX_ASKED));
+        let mut others = self.sync.room(room).residents(MAX_ASKED);
+        others.retain(|name| !self.settings().is_replica(name));
+        let listed = self.settings().replica_names().into_iter().map(|name| name.to_string());
+        let mut names = Vec::from_iter(listed.chain(others).take(MAX_ASKED));
         names.sort_unstable();
         let ask = async |name: String| {
             let remote = Remote { server: self, room, name: &name };

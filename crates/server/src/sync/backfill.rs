@@ -42,11 +42,8 @@ impl<'a> Backfill<'a> {
 
     /// Fetches for as long as that brings something new. `progress` is called after each page.
     pub async fn run(&mut self, progress: impl Fn()) -> Result<(), ClientError> {
-        let circle = self.server.circle(self.archive.room);
-        // It keeps the room from asking for the same events by itself.
-        let mut lease = circle.take_lease();
+        let _backfilling = self.server.sync.room(self.archive.room).hold_off_asking();
         while self.next_page().await? || self.some_missing().await? {
-            lease.as_mut().map(|lease| lease.renew());
             progress();
         }
         Ok(())

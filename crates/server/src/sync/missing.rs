@@ -11,13 +11,14 @@ use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::ClientError;
+use roomstate_protocol::sync::Input;
 use roomstate_room::Inserted;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::Backfill;
-use super::circle::Circle;
 use super::protocol::Remote;
+use super::room::RoomSync;
 use crate::matrix::Archive;
 use crate::{LiveRoom, Outcomes, Priority, Server, Source};
 
@@ -36,11 +37,18 @@ const MAX_SUSPECTS: usize = 8;
 pub(super) struct Suspects {
     names: Mutex<VecDeque<String>>,
     added: Notify,
+    /// Each backfill that is under way holds a clone.
+    backfills: Arc<()>,
     /// Held while a long gap is filled.
     bridging: Arc<tokio::sync::Mutex<()>>,
 }
 
-impl Circle {
+impl RoomSync {
+    /// Keeps the room from asking for missing events by itself, for as long as the result is held.
+    pub(super) fn hold_off_asking(&self) -> Arc<()> {
+        self.suspects.backfills.clone()
+    }
+
     /// Names a server that speaks only Matrix as likely to have what events wait for.
     pub fn ask_for_ancestors(&self, server: &str) {
         let mut names = self.suspects.names.lock();
@@ -57,24 +65,26 @@ enum Holder {
     Matrix(String),
 }
 
-pub(super) async fn keep_fetching(server: Arc<Server>, circle: Arc<Circle>) {
-    let (mut summary, mut pause) = (circle.room.watch(), FIRST_PAUSE);
+pub(super) async fn keep_fetching(server: Arc<Server>, sync: Arc<RoomSync>) {
+    let (mut summary, mut pause) = (sync.room.watch(), FIRST_PAUSE);
     loop {
         if timeout(WHOLE_COPY_INTERVAL, summary.wait_for(|it| it.waiting > 0)).await.is_err() {
             pause = FIRST_PAUSE;
-            seek_whole_copies(&server, &circle).await;
+            seek_whole_copies(&server, &sync).await;
             continue;
         }
-        let holder = match timeout(pause, circle.suspects.added.notified()).await {
-            Ok(()) => circle.suspects.names.lock().front().cloned().map(Holder::Matrix),
-            Err(_) => any_holder(&circle),
+        let holder = match timeout(pause, sync.suspects.added.notified()).await {
+            Ok(()) => sync.suspects.names.lock().front().cloned().map(Holder::Matrix),
+            Err(_) => any_holder(&sync),
         };
         pause = (pause * 2).min(LONGEST_PAUSE);
         let Some(holder) = holder else { continue };
-        while !circle.is_transferring() && fetch_ancestors(&server, &circle, &holder).await {
+        let is_free =
+            || !sync.is_transferring() && Arc::strong_count(&sync.suspects.backfills) == 1;
+        while is_free() && fetch_ancestors(&server, &sync, &holder).await {
             pause = FIRST_PAUSE;
         }
-        if circle.room.summary().waiting == 0 {
+        if sync.room.summary().waiting == 0 {
             pause = FIRST_PAUSE;
         }
         // A server that keeps sending such events does not get to set our pace.
@@ -82,54 +92,53 @@ pub(super) async fn keep_fetching(server: Arc<Server>, circle: Arc<Circle>) {
     }
 }
 
-fn any_holder(circle: &Circle) -> Option<Holder> {
-    let roomstate =
-        circle.contacts.lock().answering(MAX_SUSPECTS).into_iter().map(Holder::Roomstate);
+fn any_holder(sync: &RoomSync) -> Option<Holder> {
+    let roomstate = sync.residents(MAX_SUSPECTS).into_iter().map(Holder::Roomstate);
     let mut holders: Vec<_> = roomstate.collect();
-    holders.extend(circle.suspects.names.lock().iter().cloned().map(Holder::Matrix));
+    holders.extend(sync.suspects.names.lock().iter().cloned().map(Holder::Matrix));
     holders.choose(&mut rand::rng()).cloned()
 }
 
 /// Says whether anything new came.
-async fn fetch_ancestors(server: &Arc<Server>, circle: &Arc<Circle>, holder: &Holder) -> bool {
+async fn fetch_ancestors(server: &Arc<Server>, sync: &Arc<RoomSync>, holder: &Holder) -> bool {
     let choose = |room: &mut LiveRoom| Ok(some_of(room.missing(CONSIDERED).into_iter()));
-    let ids = circle.room.run(Priority::Live, choose).await.unwrap_or_default();
-    let Ok(events) = fetch(server, circle, holder, &ids).await else { return false };
+    let ids = sync.room.run(Priority::Live, choose).await.unwrap_or_default();
+    let Ok(events) = fetch(server, sync, holder, &ids).await else { return false };
     let outcomes = save(server, holder, events).await;
     let any = |wanted| outcomes.iter().flatten().any(|saved| saved.inserted == Some(wanted));
     if any(Inserted::Resolved) {
-        circle.tell_partners();
+        sync.tell(Input::HaveNews);
     }
     let is_full = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()));
     if let Holder::Matrix(name) = holder
         && is_full
-        && server.matrix.is_follower(&circle.room, name)
+        && server.matrix.is_follower(&sync.room, name)
     {
-        bridge(server, circle, name);
+        bridge(server, sync, name);
     }
     any(Inserted::Resolved) || any(Inserted::Waiting)
 }
 
 /// Starts to fill a gap from its old end, beside the asking, which a slow server must not hold up.
-fn bridge(server: &Arc<Server>, circle: &Arc<Circle>, holder: &str) {
-    let Ok(alone) = circle.suspects.bridging.clone().try_lock_owned() else { return };
-    let (fetcher, circle, holder) = (server.clone(), circle.clone(), holder.to_owned());
+fn bridge(server: &Arc<Server>, sync: &Arc<RoomSync>, holder: &str) {
+    let Ok(alone) = sync.suspects.bridging.clone().try_lock_owned() else { return };
+    let (fetcher, sync, holder) = (server.clone(), sync.clone(), holder.to_owned());
     server.spawn(async move {
-        if let Err(error) = Backfill::new(&fetcher, &circle.room, &holder).bridge().await {
-            tracing::info!(room = circle.room.room_id(), holder, %error, "cannot fill a long gap");
+        if let Err(error) = Backfill::new(&fetcher, &sync.room, &holder).bridge().await {
+            tracing::info!(room = sync.room.room_id(), holder, %error, "cannot fill a long gap");
         }
-        circle.tell_partners();
+        sync.tell(Input::HaveNews);
         // A gap that cannot be filled is not walked all the time.
         sleep(WHOLE_COPY_INTERVAL).await;
         drop(alone);
     });
 }
 
-async fn seek_whole_copies(server: &Arc<Server>, circle: &Circle) {
-    let Some(holder) = any_holder(circle) else { return };
+async fn seek_whole_copies(server: &Arc<Server>, sync: &RoomSync) {
+    let Some(holder) = any_holder(sync) else { return };
     let choose = |room: &mut LiveRoom| Ok(some_of(room.redacted()));
-    let ids = circle.room.run(Priority::Bulk, choose).await.unwrap_or_default();
-    if let Ok(mut events) = fetch(server, circle, &holder, &ids).await {
+    let ids = sync.room.run(Priority::Bulk, choose).await.unwrap_or_default();
+    if let Ok(mut events) = fetch(server, sync, &holder, &ids).await {
         events.retain(Pdu::is_whole);
         save(server, &holder, events).await;
     }
@@ -141,11 +150,11 @@ pub(super) fn some_of(ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
 
 async fn fetch(
     server: &Server,
-    circle: &Circle,
+    sync: &RoomSync,
     holder: &Holder,
     ids: &[EventId],
 ) -> Result<Vec<Pdu>, ClientError> {
-    let room = &circle.room;
+    let room = &sync.room;
     match holder {
         _ if ids.is_empty() => Ok(Vec::new()),
         Holder::Roomstate(name) => Remote { server, room, name }.packed(ids, TIMEOUT).await,

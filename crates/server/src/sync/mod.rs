@@ -1,133 +1,122 @@
-//! Keeping rooms level with other roomstate servers. `docs/federation.md` has the whole picture.
+//! Keeping rooms up to date with other roomstate servers. `docs/federation.md` has the whole picture.
 //!
-//! Gossip brings new events fast, and may forget. So each room also compares heads with a few
-//! contacts, and pulls what it lacks. The same pull heals a partition, refills an empty disk and
-//! makes a newcomer a resident.
+//! The decisions are those of [`roomstate_protocol::sync`]. This module carries them out.
 
 mod agreement;
 mod backfill;
 pub mod chunk;
-mod circle;
-mod contacts;
-mod elsewhere;
-mod marks;
 mod missing;
 mod protocol;
 mod pull;
 mod readers;
-mod rebuild;
+mod room;
 mod sources;
 mod spread;
-mod survey;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use axum::Router;
 use parking_lot::Mutex;
+use roomstate_event::RoomId;
+use roomstate_protocol::sync::Meshes;
 use tokio::sync::{Notify, Semaphore};
 
 pub use self::agreement::{Agreement, PeerAgreement};
 pub(crate) use self::backfill::Backfill;
-pub use self::circle::Circle;
 pub use self::protocol::{Heads, Remote, Tally, room_path};
+pub use self::room::RoomSync;
 pub use self::spread::read_message;
 pub(crate) use self::spread::resolved;
-use crate::{AppState, RoomHandle, Server, Settings};
+use crate::rooms::Context;
+use crate::{AppState, RoomHandle, Server};
 
 /// The field of a 503 which says that the asker is not in the room, as far as we have caught up.
 pub(crate) const UNDECIDED: &str = "undecided";
-const MAX_VISITS: usize = 128;
-/// Large chunks being packed at once. Past this, a peer is told to come back.
+/// The number of syncs with remote servers at once, in all rooms together.
+const MAX_SYNCS: usize = 128;
+/// The number of large chunks that are packed at once. Past this, a reader is told to come back.
 const MAX_UPLOADS: usize = 64;
-/// How soon a room that nobody has asked about begins to look for its peers.
-const NEW_ROOMS_INTERVAL: Duration = Duration::from_millis(200);
 
-/// What all rooms share.
-pub(crate) struct Syncing {
-    circles: Mutex<HashMap<String, Arc<Circle>>>,
-    visits: Semaphore,
+/// What the syncs of all rooms share.
+pub struct Syncing {
+    context: Arc<Context>,
+    rooms: Mutex<HashMap<RoomId, Arc<RoomSync>>>,
+    meshes: Mutex<Meshes>,
+    remote_syncs: Semaphore,
+    /// Replicas have places of their own, so that no remote server can keep a room from them.
+    replica_syncs: Semaphore,
     uploads: Semaphore,
     /// The same for backlogs, which whole histories must not crowd out.
     backlogs: Semaphore,
     readers: Mutex<readers::Readers>,
     /// Threads that may unpack pulled events and check their signatures.
     checking: Arc<Semaphore>,
-    /// Tells this run of the server from others.
-    epoch: u32,
-    /// A configured peer that has asked about a room that we do not hold.
-    mentioned_by: Mutex<Option<String>>,
-    mention: Notify,
-    marks: marks::Marks,
-    /// The peers that a rebuild has yet to hear, and whether it has stopped waiting for them.
-    awaited: Mutex<BTreeSet<String>>,
-    gave_up: AtomicBool,
+    recovery: Notify,
 }
 
 impl Syncing {
-    pub fn new(settings: &Settings) -> Self {
+    pub(crate) fn new(context: Arc<Context>) -> Self {
         Self {
-            circles: Mutex::default(),
-            visits: Semaphore::new(MAX_VISITS),
+            rooms: Mutex::default(),
+            meshes: Mutex::new(Meshes::new(context.settings.limits.gossip_rooms)),
+            remote_syncs: Semaphore::new(MAX_SYNCS),
+            replica_syncs: Semaphore::new(MAX_SYNCS),
             uploads: Semaphore::new(MAX_UPLOADS),
             backlogs: Semaphore::new(MAX_UPLOADS),
             readers: Mutex::default(),
-            checking: Arc::new(Semaphore::new(settings.thread_count())),
-            epoch: rand::random(),
-            mentioned_by: Mutex::default(),
-            mention: Notify::new(),
-            marks: marks::Marks::default(),
-            awaited: Mutex::default(),
-            gave_up: AtomicBool::new(false),
+            checking: Arc::new(Semaphore::new(context.settings.thread_count())),
+            recovery: Notify::new(),
+            context,
         }
     }
 
-    fn rooms(&self) -> usize {
-        self.circles.lock().len()
-    }
-}
-
-impl Server {
-    /// The servers that a room exchanges events with. Every held room compares and pulls by
-    /// itself, so a newcomer only has to hold the room and [add contacts](Circle::add_contact).
-    pub fn circle(self: &Arc<Self>, room: &RoomHandle) -> Arc<Circle> {
-        let mut circles = self.sync.circles.lock();
-        if let Some(circle) = circles.get(room.room_id()) {
-            return circle.clone();
+    /// A room's sync. Every held room compares and pulls by itself, so a newcomer only has to hold
+    /// the room and [add contacts](RoomSync::add_contact).
+    pub fn room(&self, room: &RoomHandle) -> Arc<RoomSync> {
+        let mut rooms = self.rooms.lock();
+        if let Some(sync) = rooms.get(room.room_id()).filter(|it| it.room.is_same(room)) {
+            return sync.clone();
         }
-        let with_gossip = circles.len() < self.settings().limits.gossip_rooms;
-        let circle = Circle::start(self, room, with_gossip);
-        circles.insert(room.room_id().to_owned(), circle.clone());
-        circle
+        let sync = Arc::new(RoomSync::new(&self.context, room));
+        if !room.is_closed() {
+            rooms.insert(room.room_id().into(), sync.clone());
+        }
+        sync
     }
 
-    fn room_mentioned_by(&self, server: &str) {
-        if self.peers().is_configured(server) {
-            *self.sync.mentioned_by.lock() = Some(server.to_owned());
-            self.sync.mention.notify_one();
+    /// Resolves when some room has caught up. It is for one listener only.
+    pub(crate) async fn a_room_recovered(&self) {
+        self.recovery.notified().await;
+    }
+
+    fn forget(&self, room: &RoomHandle) {
+        let mut rooms = self.rooms.lock();
+        if rooms.get(room.room_id()).is_some_and(|it| it.room.is_same(room)) {
+            rooms.remove(room.room_id());
+            self.meshes.lock().remove(room.room_id());
         }
     }
 }
 
 pub(crate) fn routes() -> Router<AppState> {
-    protocol::routes().merge(survey::routes())
+    protocol::routes()
 }
 
+/// Syncs every room, present and future, until that room is deleted.
 pub(crate) fn start(server: &Arc<Server>) {
-    server.spawn(survey::keep_surveying(server.clone()));
-    server.spawn(rebuild::keep_rebuilding(server.clone()));
-    let spreader = server.clone();
-    server.rooms.for_each_room(move |room| spread::keep_spreading_own(spreader.clone(), room));
-    server.spawn(keep_starting_circles(server.clone()));
-}
-
-async fn keep_starting_circles(server: Arc<Server>) {
-    loop {
-        if server.rooms.len() > server.sync.rooms() {
-            server.rooms().iter().for_each(|room| drop(server.circle(room)));
+    let (mut rooms, owner) = (server.rooms.subscribe(), server.clone());
+    server.spawn(async move {
+        while let Some(room) = rooms.recv().await {
+            let (server, sync) = (owner.clone(), owner.sync.room(&room));
+            room.spawn(room::Driver::new(server.clone(), sync.clone()).run());
+            room.spawn(spread::keep_spreading_own(server.clone(), sync.clone()));
+            room.spawn(spread::keep_publishing(server.keyring().clone(), sync.clone()));
+            room.spawn(missing::keep_fetching(server.clone(), sync));
+            owner.spawn(async move {
+                room.closed().await;
+                server.sync.forget(&room);
+            });
         }
-        tokio::time::sleep(NEW_ROOMS_INTERVAL).await;
-    }
+    });
 }

@@ -225,7 +225,7 @@ fn upload_priority(room: &RoomHandle, items: usize, first_position: usize) -> Pr
 }
 
 fn admit_reader(server: &Server, name: &str) -> Result<(), MatrixError> {
-    let admitted = server.peers().is_configured(name)
+    let admitted = server.settings().is_replica(name)
         || server.sync.readers.lock().admit(name, server.witnessing.is_in_demand(), Instant::now());
     if admitted { Ok(()) } else { Err(overloaded("enough servers are reading history from here")) }
 }
@@ -236,10 +236,15 @@ async fn serve_heads(
     Query(query): Query<HeadsQuery>,
     Signed { origin, .. }: Signed,
 ) -> Result<Json<Heads>, MatrixError> {
-    let room = server.room(&room_id).inspect_err(|_| server.room_mentioned_by(&origin))?;
-    let circle = server.circle(&room);
-    let contacts = circle.contacts.lock().recommended(SHARED_CONTACTS);
-    let is_peer = server.peers().is_configured(&origin);
+    let room =
+        server.room(&room_id).inspect_err(|_| server.replicas().room_mentioned_by(&origin))?;
+    let sync = server.sync.room(&room);
+    let contacts = sync.names(|it| it.recommended(SHARED_CONTACTS, &mut rand::rng()));
+    if query.newest.is_some() && !server.losses().outstanding_in(&room_id).is_empty() {
+        // The asker's join may be among what was lost. It is believed only if that join comes back.
+        sync.heard_from(&origin, false);
+    }
+    let is_peer = server.settings().is_replica(&origin);
     let (heads, has_news) = room
         .run_for(&origin, Priority::Live, move |room| {
             let has = |id: &str| id.parse().is_ok_and(|id| room.position(&id).is_some());
@@ -268,7 +273,7 @@ async fn serve_heads(
         })
         .await?;
     if query.newest.is_some() {
-        circle.heard_from(&origin, has_news);
+        sync.heard_from(&origin, has_news);
     }
     Ok(Json(heads))
 }
@@ -358,7 +363,7 @@ async fn serve_gossip(
 ) -> Result<Response, MatrixError> {
     let room = server.room(&room_id)?;
     room.run_for(&origin, Priority::Live, |_| Ok(())).await?;
-    let circle = server.circle(&room);
-    let gossip = circle.mesh().ok_or(MatrixError::not_found("no mesh for this room"))?;
+    let sync = server.sync.room(&room);
+    let gossip = sync.mesh().ok_or(MatrixError::not_found("no mesh for this room"))?;
     Ok(gossip.accept(origin, upgrade))
 }

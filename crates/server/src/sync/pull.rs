@@ -11,12 +11,14 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, stream};
 use roomstate_event::EventId;
 use roomstate_federation::{ClientError, MatrixError};
+use roomstate_federation::{HostPort, now};
+use roomstate_protocol::readiness::Outcome;
+use roomstate_protocol::sync::{Cursor, Input, Report, Request};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::chunk::MAX_EVENTS;
-use super::circle::{Circle, Lease};
-use super::contacts::{Cursor, Outcome, Visit};
 use super::protocol::{Heads, MAX_LISTED_IDS, Remote, SHARED_CONTACTS, Tally, class};
+use super::room::{RoomSync, stored_residents};
 use super::sources::{Chunk, Sources};
 use crate::keys::Verified;
 use crate::{Delivery, JobError, LiveRoom, Priority, Server, Source};
@@ -33,7 +35,6 @@ const CHUNKS_IN_FLIGHT: usize = 8;
 /// A signature costs less in a larger batch, so an unhurried room takes so many chunks as one.
 const UNHURRIED_GROUP: usize = 4;
 const UNHURRIED_GROUPS_IN_FLIGHT: usize = 3;
-const HELPERS: usize = 3;
 /// How long one job may keep the room from joins, unless a single event takes longer.
 const SLICE: Duration = Duration::from_millis(10);
 /// After this long another peer may lead, so one that is slow on purpose does not set the pace.
@@ -42,43 +43,44 @@ const TURN: Duration = Duration::from_secs(20);
 const UNHURRIED_SLICE: Duration = Duration::from_secs(1);
 const UNHURRIED_TURN: Duration = Duration::from_secs(60);
 
-/// Compares with a peer, pulls, and moves the visit's cursor. Also says if the peer was far ahead.
-pub(super) async fn visit(
-    server: &Arc<Server>,
-    circle: &Circle,
-    visit: &mut Visit,
-) -> (Outcome, bool) {
-    let leader = Remote { server, room: &circle.room, name: &visit.name };
-    let newest = circle.room.run(Priority::Live, |room| Ok(room.id_at(room.len() - 1))).await;
+/// Compares with a server, and pulls what it has and we lack.
+pub(super) async fn sync_with(server: &Arc<Server>, sync: &RoomSync, visit: &Request) -> Report {
+    let places =
+        if visit.is_replica { &server.sync.replica_syncs } else { &server.sync.remote_syncs };
+    let _place = places.acquire().await;
+    let leader = Remote { server, room: &sync.room, name: &visit.name };
+    let newest = sync.room.run(Priority::Live, |room| Ok(room.id_at(room.len() - 1))).await;
     let asked_at = Instant::now();
-    let theirs = match leader.heads(newest.ok().filter(|_| !circle.room.is_unhurried())).await {
+    let theirs = match leader.heads(newest.ok().filter(|_| !sync.room.is_unhurried())).await {
         Ok(theirs) => theirs,
-        Err(ClientError::Refused(error)) if matches!(error.status.as_u16(), 403 | 404) => {
-            return (Outcome::Absent, false);
+        Err(ClientError::Refused(error)) if error.status == 404 => {
+            return Report::new(visit, Outcome::Absent);
+        }
+        Err(ClientError::Refused(error)) if error.status == 403 => {
+            return Report::new(visit, Outcome::Refused);
         }
         Err(ClientError::Refused(error)) if error.has(super::UNDECIDED) => {
-            return (Outcome::Undecided, false);
+            return Report::new(visit, Outcome::Undecided);
         }
         Err(error) => {
-            tracing::debug!(peer = visit.name, %error, "cannot compare heads");
-            return (Outcome::Unreachable, false);
+            tracing::debug!(remote = %visit.name, %error, "cannot compare heads");
+            return Report::new(visit, Outcome::Unreachable);
         }
     };
-    visit.round_trip = Some(asked_at.elapsed());
-    let _ = server.peers().met(&visit.name).await;
-    server.peers().answered(&visit.name, asked_at.elapsed());
-    theirs.contacts.iter().take(SHARED_CONTACTS).for_each(|name| circle.introduce(name));
-
-    circle.elsewhere.note(theirs.heads.iter().copied());
+    let round_trip = Some(asked_at.elapsed());
+    let named =
+        theirs.contacts.iter().take(SHARED_CONTACTS).filter(|it| HostPort::parse(it).is_some());
+    named.for_each(|name| sync.tell(Input::Introduced(name.as_str().into())));
 
     let epoch = theirs.log.epoch;
     let cursor = visit.cursor.filter(|it| it.epoch == epoch && it.position <= theirs.log.length);
-    let helpers = circle.contacts.lock().helpers(HELPERS, leader.name);
+    let helpers = visit.helpers.iter().map(ToString::to_string).collect();
     let mut pull = Pull {
         leader,
-        circle,
-        sources: Sources::new(server, &circle.room, leader.name, helpers),
-        lease: None,
+        sync,
+        sources: Sources::new(server, &sync.room, leader.name, helpers),
+        has_lease: false,
+        request: visit,
         theirs,
         position: cursor.map(|cursor| cursor.position),
         began: Instant::now(),
@@ -87,31 +89,33 @@ pub(super) async fn visit(
         delivery: None,
     };
     let outcome = match pull.run_and_reclaim(server).await {
-        Ok(()) => Outcome::Level { caught_up: pull.theirs.caught_up },
+        Ok(()) => {
+            Outcome::UpToDate { caught_up: pull.theirs.caught_up && pull.is_believed().await }
+        }
         Err(Halt::Later) => Outcome::Ahead,
         Err(Halt::Failed(reason)) => {
-            tracing::info!(room = circle.room.room_id(), peer = visit.name, reason, "cannot pull");
+            tracing::info!(room = sync.room.room_id(), remote = %visit.name, reason, "cannot pull");
             Outcome::Unhelpful
         }
     };
     // All that the peer had may be only the half of a backlog that it has got so far.
-    if pull.lease.is_some() && outcome != Outcome::Ahead && !pull.theirs.amid_backlog {
+    if pull.has_lease && outcome != Outcome::Ahead && !pull.theirs.amid_backlog {
         let end = |room: &mut LiveRoom| {
             room.present().note_backlog(false);
             Ok(())
         };
-        let _ = circle.room.run(Priority::Live, end).await;
+        let _ = sync.room.run(Priority::Live, end).await;
     }
-    if matches!(outcome, Outcome::Level { .. }) {
-        server.compare_followers(&circle.room, &visit.name, pull.theirs.followers).await;
+    if matches!(outcome, Outcome::UpToDate { .. }) {
+        server.compare_followers(&sync.room, &visit.name, pull.theirs.followers).await;
     }
     let far_ahead = pull.inserted > NEARBY;
     if far_ahead {
         let (events, took_ms) = (pull.inserted, pull.began.elapsed().as_millis() as u64);
-        tracing::info!(room = circle.room.room_id(), peer = visit.name, events, took_ms, "pulled");
+        tracing::info!(room = sync.room.room_id(), remote = %visit.name, events, took_ms, "pulled");
     }
-    visit.cursor = pull.position.map(|position| Cursor { epoch, position });
-    (outcome, far_ahead)
+    let cursor = pull.position.map(|position| Cursor { epoch, position });
+    Report { cursor, round_trip, was_far_ahead: far_ahead, ..Report::new(visit, outcome) }
 }
 
 /// Why a pull ends before we hold everything.
@@ -142,9 +146,10 @@ impl From<MatrixError> for Halt {
 
 struct Pull<'a> {
     leader: Remote<'a>,
-    circle: &'a Circle,
+    sync: &'a RoomSync,
     sources: Arc<Sources>,
-    lease: Option<Lease<'a>>,
+    has_lease: bool,
+    request: &'a Request,
     theirs: Heads,
     /// How far the leader's log has been read.
     position: Option<usize>,
@@ -156,15 +161,29 @@ struct Pull<'a> {
 }
 
 impl Pull<'_> {
+    /// A known loss is not made good on the word of a server that we only know by hearsay.
+    async fn is_believed(&self) -> bool {
+        let name = self.request.name.clone();
+        let is_resident = move |room: &mut LiveRoom| {
+            Ok(stored_residents(room)?.contains(&name) || room.present().admit(&name).is_ok())
+        };
+        !self.request.is_after_loss
+            || self.sync.room.run(Priority::Live, is_resident).await.unwrap_or(false)
+    }
+
+    fn keeps_lease(&self, events: usize) -> bool {
+        self.sync.machine.lock().transferred(now(), &self.request.name, events)
+    }
+
     /// An event is acknowledged even if it has to wait, so configured peers share those as well.
     /// Doing so only after a restart is not enough: the peer that has the last copy of what our
     /// disk has lost may be out of reach just then.
     async fn run_and_reclaim(&mut self, server: &Arc<Server>) -> Result<(), Halt> {
         self.run().await?;
-        let (room, peer, theirs) = (&self.circle.room, self.leader.name, self.theirs.waiting);
+        let (room, peer, theirs) = (&self.sync.room, self.leader.name, self.theirs.waiting);
         let differs = move |room: &mut LiveRoom| Ok(room.waiting_digest() != theirs);
         let mut more = theirs != 0
-            && server.peers().is_configured(peer)
+            && server.settings().is_replica(peer)
             && room.run(Priority::Live, differs).await?;
         let mut after = None;
         while more {
@@ -195,12 +214,15 @@ impl Pull<'_> {
         if self.read_from(from).await? {
             return Ok(());
         }
-        self.lease = Some(self.circle.take_lease().ok_or(Halt::Later)?);
+        self.has_lease = self.sync.machine.lock().request_transfer(now(), &self.request.name);
+        if !self.has_lease {
+            return Err(Halt::Later);
+        }
         let warn = |room: &mut LiveRoom| {
             room.present().expect_backlog();
             Ok(())
         };
-        self.circle.room.run(Priority::Live, warn).await?;
+        self.sync.room.run(Priority::Live, warn).await?;
         let mut from = self.find_start().await?;
         // Samples can miss a lone event, so look further back until nothing is lacking.
         let mut step_back = MAX_EVENTS;
@@ -218,13 +240,13 @@ impl Pull<'_> {
     async fn lacks_something(&self) -> Result<bool, Halt> {
         let (heads, Tally { length, digest, .. }) = (self.theirs.heads.clone(), self.theirs.log);
         // What we have dropped of its log never comes, unless it is a replica.
-        let is_replica = self.leader.server.peers().is_configured(self.leader.name);
+        let is_replica = self.leader.server.settings().is_replica(self.leader.name);
         let compare = move |room: &mut LiveRoom| {
             let ours = room.tally();
             let differs = length > ours.length || (length == ours.length && digest != ours.digest);
             Ok(is_replica && differs || heads.iter().any(|head| room.position(head).is_none()))
         };
-        Ok(self.circle.room.run(Priority::Live, compare).await?)
+        Ok(self.sync.room.run(Priority::Live, compare).await?)
     }
 
     /// Narrows down, by evenly spaced samples, where the leader's log turns into news.
@@ -236,7 +258,7 @@ impl Pull<'_> {
             let count_known = move |room: &mut LiveRoom| {
                 Ok(samples.iter().take_while(|id| room.position(id).is_some()).count())
             };
-            let known = self.circle.room.run(Priority::Live, count_known).await?;
+            let known = self.sync.room.run(Priority::Live, count_known).await?;
             let start = part.start + known.saturating_sub(1) * step;
             part = start..start.saturating_add(step).min(part.end);
         }
@@ -256,16 +278,15 @@ impl Pull<'_> {
                 Ok((ids, knows_first, room.len()))
             };
             let (lacking, knows_first, ours) =
-                self.circle.room.run(class(end - start).1, keep_lacking).await?;
+                self.sync.room.run(class(end - start).1, keep_lacking).await?;
             // A tail that is all news is the end of a backlog, and would be checked in vain.
-            let is_guess = self.position.is_none() && self.lease.is_none() && from > 0;
+            let is_guess = self.position.is_none() && !self.has_lease && from > 0;
             if is_guess && !knows_first && 2 * lacking.len() > end - start {
                 return Ok(false);
             }
             // Finding the start has used up much of the lease.
-            let is_first_list =
-                self.lease.is_some() && !std::mem::replace(&mut self.has_listed, true);
-            if is_first_list && self.lease.as_mut().is_some_and(|it| !it.renew()) {
+            let is_first_list = self.has_lease && !std::mem::replace(&mut self.has_listed, true);
+            if is_first_list && !self.keeps_lease(0) {
                 return Err(Halt::Later);
             }
             known += end - start - lacking.len();
@@ -296,7 +317,7 @@ impl Pull<'_> {
         let spawn = move |(number, ids)| {
             AbortOnDropHandle::new(tokio::spawn(sources.clone().fetch(number, ids)))
         };
-        let (slice, turn, group, in_flight) = match self.circle.room.is_unhurried() {
+        let (slice, turn, group, in_flight) = match self.sync.room.is_unhurried() {
             true => (UNHURRIED_SLICE, UNHURRIED_TURN, UNHURRIED_GROUP, UNHURRIED_GROUPS_IN_FLIGHT),
             false => (SLICE, TURN, 1, CHUNKS_IN_FLIGHT),
         };
@@ -314,7 +335,7 @@ impl Pull<'_> {
             while !events.is_empty() {
                 let (priority, mut skipped) = (class(events.len()).1, std::mem::take(unusable));
                 let (is_backlog, source) =
-                    (self.lease.is_some(), Source::Fetched(self.leader.name.into()));
+                    (self.has_lease, Source::Fetched(self.leader.name.into()));
                 let mut delivery =
                     self.delivery.take().unwrap_or_else(|| Delivery::in_order(source));
                 let job = move |room: &mut LiveRoom| {
@@ -327,7 +348,7 @@ impl Pull<'_> {
                 };
                 let inserted;
                 (inserted, events, *unusable, self.delivery) =
-                    self.circle.room.run(priority, job).await?;
+                    self.sync.room.run(priority, job).await?;
                 let Some(inserted) = inserted else { return Ok(false) };
                 self.inserted += inserted;
                 let events = &self.leader.server.metrics().events;
@@ -336,8 +357,9 @@ impl Pull<'_> {
             if unusable.len() > MAX_EVENTS {
                 return Err(Halt::Failed("too many events without a usable copy".into()));
             }
-            if let Some(lease) = self.lease.as_mut().filter(|_| self.inserted > inserted_before)
-                && !lease.renew()
+            if self.has_lease
+                && self.inserted > inserted_before
+                && !self.keeps_lease(self.inserted - inserted_before)
             {
                 return Err(Halt::Later);
             }

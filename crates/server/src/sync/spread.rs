@@ -16,13 +16,14 @@ use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, RoomVersion};
 use roomstate_federation::{
     Gossip, KeyDocument, Keyring, MAX_MESSAGE_BYTES, MatrixError, Rumour, Validation,
 };
+use roomstate_protocol::Timers;
+use roomstate_protocol::sync::Input;
 use roomstate_room::Inserted;
-use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::chunk::{self, Packer};
-use super::circle::Circle;
 use super::protocol::path;
+use super::room::RoomSync;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
 
 const MAX_DOCUMENTS: usize = 32;
@@ -40,9 +41,11 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 const OVERTAKEN: Duration = Duration::from_millis(400);
 
 /// Spreads what comes in through the local API.
-pub(super) async fn keep_spreading_own(server: Arc<Server>, room: RoomHandle) {
+pub(super) async fn keep_spreading_own(server: Arc<Server>, sync: Arc<RoomSync>) {
+    let (room, room_id) = (&sync.room, sync.room.room_id().into());
     let mut commits = room.commits();
     while let Some(first) = commits.next().await {
+        take_mesh_if_busy(&server, &sync, &room_id);
         // One job covers all that was committed while the last one waited for the room.
         let own = std::iter::once(first).chain(std::iter::from_fn(|| commits.try_next()));
         let own = own.filter(|commit| commit.source == Some(Source::Operator));
@@ -56,29 +59,26 @@ pub(super) async fn keep_spreading_own(server: Arc<Server>, room: RoomHandle) {
             Ok((!is_import).then(|| Vec::from_iter(held.map(|at| room.id_at(at)))))
         };
         match room.run_admitted(Priority::Live, 1, list).await {
-            Ok(Some(ids)) => server.circle(&room).spread(ids),
-            Ok(None) | Err(_) => server.circle(&room).tell_partners(),
+            Ok(Some(ids)) => sync.spread(ids),
+            Ok(None) | Err(_) => sync.tell(Input::HaveNews),
         }
     }
 }
 
-pub(super) async fn keep_publishing(
-    keyring: Keyring,
-    circle: Arc<Circle>,
-    mut unspread: mpsc::Receiver<EventId>,
-) {
+pub(super) async fn keep_publishing(keyring: Keyring, sync: Arc<RoomSync>) {
+    let Some(mut unspread) = sync.to_spread.lock().take() else { return };
     loop {
         let mut ids = Vec::new();
         if unspread.recv_many(&mut ids, chunk::MAX_EVENTS).await == 0 {
             return;
         }
-        let Some(gossip) = circle.gossip.as_ref().filter(|it| !it.neighbours().is_empty()) else {
-            circle.tell_partners();
+        let Some(gossip) = sync.mesh().filter(|it| !it.neighbours().is_empty()) else {
+            sync.tell(Input::HaveNews);
             continue;
         };
         let keyring = keyring.clone();
         let pack = move |room: &mut LiveRoom| write_messages(room, &keyring, &ids);
-        let messages = circle.room.run(Priority::Live, pack).await;
+        let messages = sync.room.run(Priority::Live, pack).await;
         messages.into_iter().flatten().for_each(|message| gossip.publish(message));
         sleep(BATCH_INTERVAL).await;
     }
@@ -133,7 +133,20 @@ pub fn read_message(
     (!events.is_empty()).then_some((documents, events))
 }
 
-pub(super) fn start_mesh(server: &Arc<Server>, room: &RoomHandle) -> Gossip {
+/// Counts a commit, and gives the room a mesh if it is now among the busiest.
+fn take_mesh_if_busy(server: &Arc<Server>, sync: &RoomSync, room_id: &roomstate_event::RoomId) {
+    let rooms = server.sync.rooms.lock();
+    let mut meshes = server.sync.meshes.lock();
+    let displaced = meshes.record(roomstate_federation::now(), room_id, &Timers::DEFAULT);
+    if let Some(quieter) = displaced.and_then(|it| rooms.get(&it)) {
+        *quieter.gossip.lock() = None;
+    }
+    if meshes.has(room_id) {
+        sync.gossip.lock().get_or_insert_with(|| start_mesh(server, &sync.room));
+    }
+}
+
+fn start_mesh(server: &Arc<Server>, room: &RoomHandle) -> Gossip {
     let (weak, handle) = (Arc::downgrade(server), room.clone());
     Gossip::start(server.client().clone(), path(room, "gossip"), move |rumour| {
         let (server, room) = (weak.upgrade(), handle.clone());
@@ -150,20 +163,18 @@ async fn validate(
     room: RoomHandle,
     Rumour { from, data }: Rumour,
 ) -> Result<Validation, MatrixError> {
-    let circle = server.circle(&room);
+    let sync = server.sync.room(&room);
     let (version, room_id) = (room.version(), room.room_id().to_owned());
     let read = errors::blocking(move || Ok(read_message(&data, version, &room_id))).await?;
     let Some((documents, events)) = read else { return Ok(Validation::Reject) };
-    if circle.is_transferring() && (room.is_joining() || !have_parents(&room, &events).await?) {
+    if sync.is_transferring() && (room.is_joining() || !have_parents(&room, &events).await?) {
         // These events would only wait. The pull that follows this one brings them.
-        circle.heard_from(&from, true);
+        sync.heard_from(&from, true);
         return Ok(Validation::Ignore);
     }
     for document in &documents {
         server.keyring().offer(document).await;
     }
-    // Only what has resolved is published or relayed.
-    circle.elsewhere.note(events.iter().map(Pdu::id));
     let mut unresolved = Vec::new();
     for outcome in
         server.submit(Source::Gossiped(from.as_str().into()), Priority::Live, events).await?
@@ -173,7 +184,7 @@ async fn validate(
             Ok(saved) => unresolved.push(saved.id),
             Err(error) if error.retry_after().is_none() => return Ok(Validation::Reject),
             Err(error) => {
-                circle.heard_from(&from, true);
+                sync.heard_from(&from, true);
                 return Err(error);
             }
         }
@@ -183,7 +194,7 @@ async fn validate(
         if timeout(OVERTAKEN, resolved(&room, &mut unresolved)).await.is_ok_and(|it| it.is_ok()) {
             return Ok(Validation::Relay);
         }
-        circle.heard_from(&from, true);
+        sync.heard_from(&from, true);
     }
     Ok(Validation::Ignore)
 }

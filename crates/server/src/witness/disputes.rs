@@ -201,7 +201,7 @@ impl Server {
         let calming = async {
             while room.summary().is_large() {
                 sleep(UNREST.1).await;
-                if !self.witnessing.has_had(UNREST) && !self.circle(room).is_transferring() {
+                if !self.witnessing.has_had(UNREST) && !self.sync.room(room).is_transferring() {
                     break;
                 }
             }
@@ -260,7 +260,7 @@ pub(super) async fn serve_testimony(
     }
     let room = server.room(&room_id)?;
     let read = move |room: &mut LiveRoom| {
-        room.require_caught_up()?;
+        room.require_may_witness()?;
         let resolved: Vec<_> = events.iter().filter(|id| room.position(id).is_some()).collect();
         Ok(resolved.into_iter().map(|id| room.record(id)).collect::<Result<Vec<_>, _>>()?)
     };

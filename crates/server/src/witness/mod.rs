@@ -142,7 +142,7 @@ async fn serve_statement(
             if let Some(via) = hint.via
                 && room.run_for(&via, Priority::Live, |_| Ok(())).await.is_ok()
             {
-                server.circle(&room).heard_from(&via, true);
+                server.sync.room(&room).heard_from(&via, true);
             }
             answering.await?
         }
@@ -213,7 +213,7 @@ impl Witnessing {
 
 impl LiveRoom {
     fn try_statement(&mut self, at: &At, priority: Priority) -> Result<Readiness, JobError> {
-        self.require_caught_up()?;
+        self.require_may_witness()?;
         let Some(positions) =
             at.events().iter().map(|id| self.position(id)).collect::<Option<Vec<_>>>()
         else {

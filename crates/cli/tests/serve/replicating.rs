@@ -1,0 +1,156 @@
+//! Only replicas hold required copies or delay readiness, whatever other servers do.
+
+use std::fs;
+use std::time::Duration;
+
+use roomstate_event::Keys;
+use roomstate_lab::loopback::Network;
+use serde_json::{Value, json};
+
+use crate::federating::{federation, start, through};
+use crate::harness::{Node, Reply, eventually, room_path};
+
+pub fn create(node: &Node, join_rule: &str) -> String {
+    node.create_room(json!({"creator": node.user("ada"), "join_rule": join_rule}))
+}
+
+/// Has the user `ada` of a server say something.
+pub fn say(node: &Node, room_id: &str) -> Reply {
+    let message = json!({"sender": node.user("ada"), "type": "m.room.message", "content": {}});
+    node.in_room(room_id, "send", message)
+}
+
+/// Has the user `ada` of a server join, and waits until that server is a resident.
+pub fn join(node: &Node, room_id: &str, via: &Node) {
+    let request = json!({"user": node.user("ada"), "via": [via.name], "until": "resident"});
+    let text = String::from_utf8(node.in_room(room_id, "join", request).bytes).unwrap();
+    let status: Value = serde_json::from_str(text.lines().last().unwrap()).unwrap();
+    assert_eq!(status["stage"], "resident", "{status}");
+}
+
+/// Whether a server has resolved the event of an acknowledgement.
+pub fn has(node: &Node, room_id: &str, sent: &Reply) -> bool {
+    let id = sent.json["event_id"].as_str().unwrap_or_else(|| panic!("{}", sent.json));
+    node.get(&room_path(room_id, &format!("state/{id}"))).status == 200
+}
+
+pub fn restart(node: &mut Node) {
+    node.kill();
+    node.start();
+}
+
+fn is_caught_up(node: &Node, room_id: &str) -> bool {
+    let rooms = node.get("/_roomstate/v1/rooms").json["rooms"].take();
+    let room = rooms.as_array().unwrap().iter().find(|room| room["room_id"] == room_id);
+    room.unwrap()["caught_up"].as_bool().unwrap()
+}
+
+/// Overwrites the file of a server's only room.
+fn damage_the_room(node: &mut Node) {
+    node.kill();
+    let file = node.room_file();
+    let _ = fs::remove_file(format!("{}-wal", file.display()));
+    fs::write(file, [7; 8192]).unwrap();
+    node.start();
+}
+
+#[test]
+fn a_copy_on_a_server_that_is_only_in_the_room_does_not_count() {
+    let network = Network::new(|_, _| Duration::ZERO).unwrap();
+    let nodes = federation(2, &Keys::default(), |_, _| true);
+    let nodes = start(nodes.into_iter().map(|node| through(&network, node)));
+    let (room_id, member) = (create(&nodes[0], "public"), through(&network, Node::new()).started());
+    join(&member, &room_id, &nodes[0]);
+    let sent = say(&nodes[0], &room_id);
+    assert_eq!(sent.json["copies"], 1);
+    assert!(has(&nodes[1], &room_id, &sent));
+    eventually(|| has(&member, &room_id, &sent));
+
+    network.split([nodes[1].name.as_str()]);
+    say(&nodes[0], &room_id).assert_error(429, "M_LIMIT_EXCEEDED");
+    network.split([]);
+    eventually(|| say(&nodes[0], &room_id).json["copies"] == 1);
+}
+
+#[test]
+fn a_lone_server_keeps_working_whoever_joins_leaves_or_vanishes() {
+    let (mut node, visitor, mut vanishing) =
+        (Node::new().started(), Node::new().started(), Node::new().started());
+    let rooms = ["public", "invite"].map(|join_rule| create(&node, join_rule));
+    let assert_works = |node: &Node| {
+        node.wait_until_ready();
+        rooms.iter().for_each(|room_id| assert_eq!(say(node, room_id).json["copies"], 0));
+        let created =
+            node.post("/_roomstate/v1/rooms", &json!({"creator": node.user("ada")}).to_string());
+        assert_eq!(created.json["copies"], 0);
+    };
+    join(&visitor, &rooms[0], &node);
+    let sent = say(&visitor, &rooms[0]);
+    eventually(|| has(&node, &rooms[0], &sent));
+    assert_works(&node);
+
+    let leave = json!({"user_id": visitor.user("ada"), "membership": "leave"});
+    let left = visitor.in_room(&rooms[0], "membership", leave);
+    eventually(|| has(&node, &rooms[0], &left));
+    assert_works(&node);
+    restart(&mut node);
+    assert_works(&node);
+    eventually(|| is_caught_up(&node, &rooms[0]));
+
+    join(&vanishing, &rooms[0], &node);
+    vanishing.kill();
+    assert_works(&node);
+    restart(&mut node);
+    assert_works(&node);
+}
+
+#[test]
+fn a_restarted_room_takes_events_at_once_and_witnesses_once_a_resident_has_answered() {
+    let (mut node, mut other) = (Node::new().started(), Node::new().started());
+    let [shared, private] = ["public", "invite"].map(|join_rule| create(&node, join_rule));
+    join(&other, &shared, &node);
+    node.kill();
+    let missed = say(&other, &shared);
+    other.kill();
+
+    node.start();
+    node.wait_until_ready();
+    eventually(|| is_caught_up(&node, &private));
+    let sent = say(&node, &shared);
+    assert!(!is_caught_up(&node, &shared));
+
+    other.start();
+    eventually(|| is_caught_up(&node, &shared));
+    assert!(has(&node, &shared, &missed));
+    eventually(|| has(&other, &shared, &sent));
+}
+
+#[test]
+fn after_a_loss_a_server_without_replicas_waits_for_a_resident() {
+    let (mut node, mut other) = (Node::new().started(), Node::new().started());
+    let room_id = create(&node, "public");
+    join(&other, &room_id, &node);
+    let sent = say(&node, &room_id);
+    eventually(|| has(&other, &room_id, &sent));
+    other.kill();
+
+    damage_the_room(&mut node);
+    eventually(|| node.get("/ready").json["losses"][0]["room_id"] == room_id);
+    say(&node, &room_id).assert_error(503, "M_UNKNOWN");
+    other.start();
+    node.wait_until_ready();
+    assert!(has(&node, &room_id, &sent));
+    // A resident may have lied, so the loss is still named.
+    assert_eq!(node.get("/_roomstate/v1/status").json["losses"][0]["recovered"], true);
+}
+
+#[test]
+fn a_replica_that_does_not_list_us_is_named_in_the_refusal() {
+    let other = Node::new().started();
+    let node = Node::new().with("--replica", &other.name).started();
+    node.wait_until_ready();
+    let reply =
+        node.post("/_roomstate/v1/rooms", &json!({"creator": node.user("ada")}).to_string());
+    reply.assert_error(429, "M_LIMIT_EXCEEDED");
+    assert!(reply.json["error"].as_str().unwrap().contains("does not list"), "{}", reply.json);
+}

@@ -1,0 +1,227 @@
+//! The one rule for when a server has caught up.
+//!
+//! It is asked for each room, and once more for the server's list of rooms, which only replicas can
+//! give back. A remote server can make it true, and can never keep it false: only replicas are
+//! waited for, so nothing that a stranger does changes what a server requires.
+
+use std::time::Duration;
+
+use crate::Timers;
+
+/// Why a server has to catch up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// The room is new to this server, which has never had its history.
+    History,
+    /// The server has started. As far as it knows its disk is intact, but a disk cannot tell its age.
+    Restart,
+    /// The disk is known to have lost something, which may have been acknowledged.
+    Loss,
+    /// The operator has restored a backup, which is a known loss that the operator has chosen.
+    Restore,
+}
+
+/// How the last sync with another server ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// We hold all that it had.
+    UpToDate {
+        /// Whether it said that it was caught up itself.
+        caught_up: bool,
+    },
+    /// It has more, and either its transfer or another is under way.
+    Ahead,
+    /// It does not hold the room.
+    Absent,
+    /// It says that we are not in the room.
+    Refused,
+    /// It will not share the room, but is catching up and may change its mind.
+    Undecided,
+    /// It answers, but does not deliver what it claims to have.
+    Unhelpful,
+    /// It does not answer.
+    Unreachable,
+}
+
+/// What a server has found out since the [`Need`] arose. `None` is a server yet to be asked.
+#[derive(Clone, Copy, Debug)]
+pub struct Evidence<'a> {
+    /// Why the server has to catch up.
+    pub need: Need,
+    /// The outcome with each of its replicas.
+    pub replicas: &'a [Option<Outcome>],
+    /// The outcome with each remote server that may hold the room.
+    pub remotes: &'a [Option<Outcome>],
+    /// Whether the room's state may name servers that are not among the `remotes`.
+    pub has_more_remotes: bool,
+    /// The time since the need arose.
+    pub waited: Duration,
+}
+
+/// Whether the evidence shows that the server has caught up.
+pub fn is_caught_up(evidence: &Evidence, timers: &Timers) -> bool {
+    let Evidence { need, replicas, remotes, has_more_remotes, waited } = *evidence;
+    if replicas.iter().any(|it| matches!(it, None | Some(Outcome::Ahead))) {
+        return false;
+    }
+    let resident = Some(Outcome::UpToDate { caught_up: true });
+    match (need, replicas.is_empty()) {
+        // Servers that lack events themselves cannot make a room whole, however many of them agree.
+        (Need::History, _) | (Need::Loss, true) => {
+            replicas.contains(&resident) || remotes.contains(&resident)
+        }
+        (Need::Restore, true) => {
+            remotes.contains(&resident) || (remotes.is_empty() && !has_more_remotes)
+        }
+        // Any one replica may have the only copy of an acknowledged event.
+        (Need::Loss | Need::Restore, false) => {
+            replicas.iter().flatten().all(Outcome::has_nothing_more)
+        }
+        (Need::Restart, false) => has_quorum(replicas, waited, timers),
+        (Need::Restart, true) => {
+            let is_asked_in_vain =
+                |it: &Option<Outcome>| it.is_some_and(|it| it.has_nothing_more());
+            remotes.iter().any(|it| matches!(it, Some(Outcome::UpToDate { .. })))
+                || (!has_more_remotes && remotes.iter().all(is_asked_in_vain))
+                || waited >= timers.consult_residents
+        }
+    }
+}
+
+/// The waiting times at which [`is_caught_up`] can turn true without new evidence.
+pub fn deadlines(timers: &Timers) -> [Duration; 3] {
+    [timers.replica_grace, timers.consult_residents, timers.replica_majority]
+}
+
+/// Whether enough replicas have answered for a restart.
+///
+/// Only they can tell that our disk is old, so at least one must, and with us they must be a
+/// majority. All are not required, or a single dead machine would keep the others from restarting.
+fn has_quorum(replicas: &[Option<Outcome>], waited: Duration, timers: &Timers) -> bool {
+    let is_patient = waited >= timers.replica_grace;
+    let has_answered = |outcome: &&Outcome| {
+        outcome.has_nothing_more() || (is_patient && **outcome != Outcome::Unreachable)
+    };
+    let heard = replicas.iter().flatten().filter(has_answered).count();
+    let silent = replicas.len() - heard;
+    let has_resident = replicas.contains(&Some(Outcome::UpToDate { caught_up: true }));
+    silent == 0
+        || (silent <= heard && (has_resident || is_patient))
+        || (heard > 0 && waited >= timers.replica_majority)
+}
+
+impl Need {
+    /// Whether the disk is known to lack events that it once had.
+    pub fn is_loss(self) -> bool {
+        matches!(self, Self::Loss | Self::Restore)
+    }
+}
+
+impl Outcome {
+    /// Whether the server has given us all that it ever will, for now.
+    pub fn has_nothing_more(&self) -> bool {
+        matches!(self, Self::UpToDate { .. } | Self::Absent | Self::Refused)
+    }
+
+    /// Whether the server holds the room and shares it with us.
+    pub fn is_sharing(&self) -> bool {
+        matches!(self, Self::UpToDate { .. } | Self::Ahead)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Need::*;
+    use super::*;
+
+    /// One letter for each server: `C` is up to date and caught up, `u` is up to date with one that
+    /// is catching up, `>` is ahead, `-` is absent, `x` refuses, `~` is undecided, `!` is unhelpful,
+    /// `.` is unreachable, and `?` is yet to be asked. A `+` says that the room has more servers.
+    fn outcomes(letters: &str) -> Vec<Option<Outcome>> {
+        let outcome = |letter| match letter {
+            'C' => Some(Outcome::UpToDate { caught_up: true }),
+            'u' => Some(Outcome::UpToDate { caught_up: false }),
+            '>' => Some(Outcome::Ahead),
+            '-' => Some(Outcome::Absent),
+            'x' => Some(Outcome::Refused),
+            '~' => Some(Outcome::Undecided),
+            '!' => Some(Outcome::Unhelpful),
+            '.' => Some(Outcome::Unreachable),
+            _ => None,
+        };
+        letters.chars().filter(|letter| *letter != '+').map(outcome).collect()
+    }
+
+    /// The first second at which the server is caught up, if any in the first hour is.
+    fn caught_up_after(need: Need, replicas: &str, remotes: &str) -> Option<u64> {
+        let has_more_remotes = remotes.contains('+');
+        let (replicas, remotes) = (&outcomes(replicas)[..], &outcomes(remotes)[..]);
+        (0..3600).find(|&second| {
+            let waited = Duration::from_secs(second);
+            let evidence = Evidence { need, replicas, remotes, has_more_remotes, waited };
+            is_caught_up(&evidence, &Timers::DEFAULT)
+        })
+    }
+
+    const NEVER: Option<u64> = None;
+    const AT_ONCE: Option<u64> = Some(0);
+
+    #[test]
+    fn the_table() {
+        let table = [
+            // A restart without replicas consults the room's other servers, but not for long.
+            (Restart, "", "", AT_ONCE),
+            (Restart, "", "+", Some(30)),
+            (Restart, "", "u.>!?+", AT_ONCE),
+            (Restart, "", "-x", AT_ONCE),
+            (Restart, "", "-x+", Some(30)),
+            (Restart, "", "-?", Some(30)),
+            (Restart, "", ".", Some(30)),
+            (Restart, "", ">", Some(30)),
+            // A restart with replicas needs a majority of them, and nobody else makes up for that.
+            (Restart, "u-", "", AT_ONCE),
+            (Restart, "C.", "", AT_ONCE),
+            (Restart, "u.", "", Some(10)),
+            (Restart, "C-..", "", AT_ONCE),
+            (Restart, "C!!", "", Some(10)),
+            (Restart, "C..", "CCC", Some(600)),
+            (Restart, ".", "CCC", NEVER),
+            (Restart, "C?", "", NEVER),
+            (Restart, "C>", "", NEVER),
+            // A known loss needs every replica, or else a resident.
+            (Loss, "u-x", "", AT_ONCE),
+            (Loss, "CC.", "C", NEVER),
+            (Loss, "CC!", "C", NEVER),
+            (Loss, "CC~", "C", NEVER),
+            (Loss, "", "", NEVER),
+            (Loss, "", "u-x.", NEVER),
+            (Loss, "", "C>!.?+", AT_ONCE),
+            // A backup is the same, but a room that nobody else holds has nothing to wait for.
+            (Restore, "C.", "", NEVER),
+            (Restore, "", ".", NEVER),
+            (Restore, "", "C.", AT_ONCE),
+            (Restore, "", "", AT_ONCE),
+            // A new room needs one server that is caught up.
+            (History, "", "C>!.?+", AT_ONCE),
+            (History, "-.", "C", AT_ONCE),
+            (History, "C", "", AT_ONCE),
+            (History, ">", "C", NEVER),
+            (History, "u", "uu", NEVER),
+        ];
+        for (need, replicas, remotes, expected) in table {
+            let found = caught_up_after(need, replicas, remotes);
+            assert_eq!(found, expected, "{need:?}, replicas {replicas:?}, remotes {remotes:?}");
+        }
+    }
+
+    #[test]
+    fn no_remote_server_delays_a_server_that_has_heard_enough() {
+        let enough = [(Restart, "C.", ""), (Restart, "", "u"), (Loss, "u", ""), (History, "", "C")];
+        for (need, replicas, remotes) in enough {
+            for letter in "Cu>-x~!.?+".chars() {
+                let remotes = format!("{remotes}{}", String::from(letter).repeat(60));
+                assert_eq!(caught_up_after(need, replicas, &remotes), AT_ONCE, "{remotes}");
+            }
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! The servers that one room syncs with: a bounded, changing sample of those that hold it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use roomstate_event::ServerName;
+
+use super::{Cursor, Report};
+use crate::readiness::Outcome;
+use crate::{Backoff, Now, Random, Time, Timers};
+
+/// The same in a federation of any size, so connections and traffic are too. Replicas come on top.
+pub(super) const MAX_CONTACTS: usize = 64;
+/// Contacts that once answered and no longer do may be the far side of a partition. Nobody on our
+/// side will name them again, so this many are kept for as long as it lasts.
+const MAX_LOST: usize = 16;
+/// Names come faster than they can be tried. Past this many they only replace each other, so that
+/// most contacts are ones that have answered, and can be named to newcomers.
+pub(super) const MAX_UNASKED: usize = 16;
+/// Partners are the contacts that we sync with in turn, and open gossip links to.
+pub(super) const PARTNERS: usize = 4;
+/// One answering contact in so many replaces a partner, which keeps the mesh well mixed.
+const ROTATION: u32 = 16;
+/// A partner that has no free gossip link after this many dials makes room for another.
+const MAX_DIALS: u32 = 3;
+
+/// One room's contacts.
+#[derive(Default)]
+pub struct Contacts(pub(super) BTreeMap<ServerName, Contact>);
+
+pub(super) struct Contact {
+    pub is_replica: bool,
+    /// We know it only from the room's state, which does not say whether it is a resident.
+    pub is_guess: bool,
+    pub cursor: Option<Cursor>,
+    pub outcome: Option<Outcome>,
+    backoff: Backoff,
+    pub not_before: Time,
+    pub synced_at: Option<Time>,
+    pub is_syncing: bool,
+    heard_at: Option<Time>,
+    /// When it stopped answering, if it ever did answer.
+    pub lost_at: Option<Time>,
+    /// It seems to have something that we lack, or to lack something that we have.
+    pub is_urgent: bool,
+    /// It has handed over events, or we have held all that it had. Anybody can claim to be ahead.
+    is_proven: bool,
+    partner_since: Option<Time>,
+    dials: u32,
+    /// The least time that it has taken to answer.
+    round_trip: Option<Duration>,
+}
+
+impl Contacts {
+    /// Some contacts that shared the room when they were last asked.
+    pub fn answering(&self, count: usize, random: &mut impl Rng) -> Vec<ServerName> {
+        self.named(Contact::is_sharing).choose_multiple(random, count)
+    }
+
+    /// Some contacts to name to others. One that has only made claims is not among them.
+    pub fn recommended(&self, count: usize, random: &mut impl Rng) -> Vec<ServerName> {
+        self.named(|it| it.is_proven && it.is_sharing()).choose_multiple(random, count)
+    }
+
+    /// Some of the nearest that answered. They are the likeliest to have the same events as we do.
+    pub fn near(&self, count: usize, random: &mut impl Rng) -> Vec<ServerName> {
+        let mut names = Vec::from_iter(self.named(Contact::is_sharing));
+        names.sort_by_key(|name| self.0[name].round_trip.unwrap_or(Duration::MAX));
+        names.into_iter().take(2 * count).choose_multiple(random, count)
+    }
+
+    /// The contacts that have last spoken to us about the room, whatever our own syncs have found.
+    pub fn last_heard(&self, count: usize) -> Vec<ServerName> {
+        let mut names = Vec::from_iter(self.named(|it| it.heard_at.is_some() || it.is_resident()));
+        names.sort_by_key(|name| std::cmp::Reverse(self.0[name].heard_at));
+        names.truncate(count);
+        names
+    }
+
+    /// Whether they are so many, or so far apart, that an event takes a while to reach them all.
+    pub fn are_widespread(&self, timers: &Timers) -> bool {
+        let known = self.named(|it| !it.is_guess).count();
+        let far = self.named(|it| it.round_trip >= Some(timers.far_round_trip)).count();
+        known > 4 * PARTNERS || (known >= PARTNERS && far > 1)
+    }
+
+    /// Contacts to share a pull with its leader. A room's first pull begins before any has
+    /// answered, so those that were never asked make up the number.
+    pub(super) fn helpers(
+        &self,
+        count: usize,
+        leader: &ServerName,
+        random: &mut Random,
+    ) -> Vec<ServerName> {
+        let unasked = self.named(|it| it.outcome.is_none() && !it.is_guess);
+        let unasked = unasked.choose_multiple(random, count + 1);
+        let names = self.answering(count + 1, random).into_iter().chain(unasked);
+        names.filter(|name| name != leader).take(count).collect()
+    }
+
+    /// The contact of this name, which is added if need be. In a full list it replaces another.
+    pub(super) fn add(
+        &mut self,
+        name: &ServerName,
+        timers: &Timers,
+        random: &mut Random,
+    ) -> &mut Contact {
+        if !self.0.contains_key(name) && self.named(|it| !it.is_replica).count() >= MAX_CONTACTS {
+            self.least_useful(random).map(|name| self.0.remove(&name));
+        }
+        self.0.entry(name.clone()).or_insert_with(|| Contact::new(timers))
+    }
+
+    fn least_useful(&self, random: &mut Random) -> Option<ServerName> {
+        let is_idle = |it: &Contact| !it.is_replica && !it.is_partner() && !it.is_syncing;
+        let lost = Vec::from_iter(self.named(|it| is_idle(it) && it.lost_at.is_some()));
+        if lost.len() > MAX_LOST {
+            return lost.into_iter().min_by_key(|name| self.0[name].lost_at);
+        }
+        // The servers that a join has named are urgent, and hearsay must not push them out unasked.
+        let is_spare = |it: &Contact| is_idle(it) && it.lost_at.is_none() && !it.is_urgent;
+        let are_many_unasked = self.unasked() >= MAX_UNASKED;
+        self.any(random, |it| is_spare(it) && it.outcome.is_some() && !it.is_sharing())
+            .or_else(|| {
+                self.any(random, |it| is_spare(it) && are_many_unasked && it.outcome.is_none())
+            })
+            .or_else(|| self.any(random, is_spare))
+            .or_else(|| self.any(random, is_idle))
+    }
+
+    /// Records a sync, and reconsiders the partners. Returns those that are partners no longer.
+    pub(super) fn record(
+        &mut self,
+        now: Now,
+        report: &Report,
+        timers: &Timers,
+        random: &mut Random,
+    ) -> Option<ServerName> {
+        let partners = self.named(Contact::is_partner).count();
+        let contact = self.0.get_mut(&report.name)?;
+        contact.record(now, report, timers, random);
+        let is_gone = !contact.is_sharing() && report.outcome != Outcome::Unhelpful;
+        if is_gone || contact.dials > MAX_DIALS {
+            contact.dials = 0;
+            return contact.partner_since.take().map(|_| report.name.clone());
+        }
+        // A contact that was far ahead of us is in a part of the mesh that we are not.
+        let is_wanted =
+            partners < PARTNERS || report.was_far_ahead || random.random_ratio(1, ROTATION);
+        if contact.is_partner() || !contact.is_sharing() || !is_wanted {
+            return None;
+        }
+        contact.partner_since = Some(now.time);
+        let others =
+            self.0.iter_mut().filter(|(name, it)| it.is_partner() && **name != report.name);
+        let (name, oldest) =
+            others.min_by_key(|(_, it)| it.partner_since).filter(|_| partners >= PARTNERS)?;
+        (oldest.partner_since, oldest.dials) = (None, 0);
+        Some(name.clone())
+    }
+
+    pub(super) fn unasked(&self) -> usize {
+        self.0.values().filter(|it| it.outcome.is_none()).count()
+    }
+
+    pub(super) fn any(
+        &self,
+        random: &mut Random,
+        wanted: impl Fn(&Contact) -> bool,
+    ) -> Option<ServerName> {
+        self.named(wanted).choose(random)
+    }
+
+    pub(super) fn named(
+        &self,
+        wanted: impl Fn(&Contact) -> bool,
+    ) -> impl Iterator<Item = ServerName> {
+        self.0.iter().filter(move |(_, it)| wanted(it)).map(|(name, _)| name.clone())
+    }
+}
+
+impl Contact {
+    fn new(timers: &Timers) -> Self {
+        Self {
+            is_replica: false,
+            is_guess: false,
+            cursor: None,
+            outcome: None,
+            backoff: Backoff::new(&timers.retry),
+            not_before: Time::ZERO,
+            synced_at: None,
+            is_syncing: false,
+            heard_at: None,
+            lost_at: None,
+            is_urgent: false,
+            is_proven: false,
+            partner_since: None,
+            dials: 0,
+            round_trip: None,
+        }
+    }
+
+    fn record(&mut self, now: Now, report: &Report, timers: &Timers, random: &mut Random) {
+        let pause = match report.outcome {
+            Outcome::UpToDate { .. } | Outcome::Ahead => {
+                self.backoff.reset();
+                timers.sync_pause
+            }
+            Outcome::Unreachable | Outcome::Undecided => {
+                self.backoff.fail(random).min(*timers.sync_unreachable.end())
+            }
+            Outcome::Absent | Outcome::Refused | Outcome::Unhelpful => self.backoff.fail(random),
+        };
+        self.lost_at = match report.outcome {
+            Outcome::Unreachable => self.lost_at.or(self.is_sharing().then_some(now.time)),
+            _ => None,
+        };
+        self.is_guess &= !report.outcome.is_sharing();
+        self.is_proven |=
+            report.was_far_ahead || matches!(report.outcome, Outcome::UpToDate { .. });
+        (self.cursor, self.outcome) = (report.cursor, Some(report.outcome));
+        (self.is_syncing, self.synced_at, self.not_before) =
+            (false, Some(now.time), now.time + pause);
+        self.round_trip = self.round_trip.into_iter().chain(report.round_trip).min();
+    }
+
+    /// Records that it has shown itself alive, which ends the pause that its silence had earned.
+    pub fn heard(&mut self, now: Now, has_news: bool, timers: &Timers) {
+        (self.heard_at, self.is_guess) = (Some(now.time), false);
+        self.is_urgent |= has_news;
+        if let Some(synced_at) = self.synced_at.filter(|_| self.outcome != Some(Outcome::Unhelpful))
+        {
+            self.not_before = self.not_before.min(synced_at + timers.sync_pause);
+        }
+    }
+
+    /// Whether to dial it, given whether we have a gossip link with it.
+    pub fn should_dial(&mut self, is_linked: bool) -> bool {
+        let should_dial = self.is_partner() && !is_linked;
+        self.dials = if should_dial { self.dials + 1 } else { 0 };
+        should_dial
+    }
+
+    /// Forgets what syncs have shown, because the room may have lost events.
+    pub fn start_over(&mut self) {
+        (self.cursor, self.outcome, self.is_syncing) = (None, None, false);
+        self.not_before = Time::ZERO;
+    }
+
+    pub fn is_partner(&self) -> bool {
+        self.partner_since.is_some()
+    }
+
+    pub fn is_resident(&self) -> bool {
+        self.outcome == Some(Outcome::UpToDate { caught_up: true })
+    }
+
+    pub fn is_sharing(&self) -> bool {
+        self.outcome.is_some_and(|it| it.is_sharing())
+    }
+
+    pub fn is_due(&self, now: Now) -> bool {
+        !self.is_syncing && self.not_before <= now.time
+    }
+}

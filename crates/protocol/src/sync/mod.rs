@@ -1,0 +1,133 @@
+//! Keeping a room up to date with the other servers that hold it.
+//!
+//! Gossip brings new events fast, and may forget. So a [`RoomSync`] also compares forward
+//! extremities with a few contacts, and pulls what it lacks. The same pull heals a partition,
+//! refills an empty disk and makes a newcomer a resident.
+
+mod contacts;
+mod meshes;
+mod room;
+#[cfg(test)]
+mod tests;
+mod transfer;
+
+use std::time::Duration;
+
+use roomstate_event::ServerName;
+
+pub use self::contacts::Contacts;
+pub use self::meshes::Meshes;
+pub use self::room::RoomSync;
+use crate::readiness::{Need, Outcome};
+
+/// What has happened to a [`RoomSync`].
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// Somebody has named a server that may hold the room.
+    Introduced(ServerName),
+    /// A server that holds the room has shown itself alive.
+    HeardFrom {
+        /// The server.
+        name: ServerName,
+        /// Whether it seems to have events that we lack.
+        has_news: bool,
+    },
+    /// The room has events that gossip will not bring to the partners.
+    HaveNews,
+    /// The answer to [`Action::ListJoinedServers`].
+    JoinedServers {
+        /// Some of them, at random.
+        sample: Vec<ServerName>,
+        /// Whether those are all.
+        is_complete: bool,
+    },
+    /// The answer to [`Action::SyncWith`].
+    Synced(Report),
+    /// The room has to catch up. The driver has dropped the syncs that were under way.
+    CatchUp(Need),
+    /// The room has caught up.
+    CaughtUp,
+    /// The server's load has changed.
+    Load {
+        /// Whether the room has minutes of history to fetch, which nobody waits for.
+        is_in_background: bool,
+        /// The number of rooms that the server holds.
+        rooms_held: usize,
+    },
+    /// The time of [`RoomSync::poll_timeout`] has come.
+    Timeout,
+}
+
+/// What a [`RoomSync`] wants done.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Compare with a server, pull what it has, and answer with [`Input::Synced`].
+    SyncWith(Request),
+    /// Look up which servers are in the room, and answer with [`Input::JoinedServers`].
+    ListJoinedServers,
+    /// The evidence shows that the room has caught up. Answer with [`Input::CaughtUp`] if it has.
+    DeclareCaughtUp,
+    /// Open a gossip link, if the server may read the room.
+    Dial(ServerName),
+    /// Close the gossip link that we opened.
+    HangUp(ServerName),
+    /// Close every gossip link with a server.
+    Disconnect(ServerName),
+    /// Close the gossip links of the servers that may no longer read the room.
+    CheckNeighbours,
+}
+
+/// A sync that is to begin.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    /// The server to sync with.
+    pub name: ServerName,
+    /// Whether it is a replica, which shares rejected and waiting events too.
+    pub is_replica: bool,
+    /// Whether the room is known to have lost events.
+    pub is_after_loss: bool,
+    /// How far its log has been read.
+    pub cursor: Option<Cursor>,
+    /// Other servers that probably have the same events.
+    pub helpers: Vec<ServerName>,
+}
+
+/// A sync that has ended.
+#[derive(Clone, Debug)]
+pub struct Report {
+    /// The server that was synced with.
+    pub name: ServerName,
+    /// How it ended.
+    pub outcome: Outcome,
+    /// How far its log has now been read.
+    pub cursor: Option<Cursor>,
+    /// How long its first answer took.
+    pub round_trip: Option<Duration>,
+    /// Whether it has brought more events than gossip would have dropped.
+    pub was_far_ahead: bool,
+    /// Whether we have a gossip link with it.
+    pub is_linked: bool,
+}
+
+/// A place in another server's log, before which we hold all that it shares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cursor {
+    /// The epoch of the log, in which alone the position holds.
+    pub epoch: u32,
+    /// The number of events before the place.
+    pub position: usize,
+}
+
+impl Report {
+    /// The report of a sync that has brought nothing.
+    pub fn new(request: &Request, outcome: Outcome) -> Self {
+        Self {
+            name: request.name.clone(),
+            outcome,
+            cursor: request.cursor,
+            round_trip: None,
+            was_far_ahead: false,
+            is_linked: false,
+        }
+    }
+}

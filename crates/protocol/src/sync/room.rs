@@ -1,0 +1,350 @@
+//! Whom one room syncs with, and when.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::Rng;
+use roomstate_event::ServerName;
+
+use super::contacts::{Contact, Contacts, MAX_CONTACTS, MAX_UNASKED, PARTNERS};
+use super::transfer::Transfers;
+use super::{Action, Input, Report, Request};
+use crate::readiness::{self, Evidence, Need, Outcome};
+use crate::{Now, Random, Time, Timers};
+
+/// The number of remote servers that a room syncs with at once. Replicas never wait for those.
+const SYNCS_AT_ONCE: usize = 8;
+/// A room in the background needs one source. Thousands of them must not all ask the popular ones.
+const BACKGROUND_SYNCS_AT_ONCE: usize = 2;
+/// With more rooms than this, rounds get longer, so that a server's syncs a second are bounded.
+const ROOMS_AT_FULL_PACE: usize = 64;
+/// Among many contacts, each sync with one that is no partner takes a new connection. Once most of
+/// them have been asked, only one round in so many has such a sync.
+const EXPLORING_ROUNDS: u32 = 3;
+/// One round in so many tries a contact that was lost, and one tries a server from the room's state.
+const SEARCHING_ROUNDS: u32 = 4;
+/// The number of contacts that share the fetching with a pull's leader.
+const HELPERS: usize = 3;
+
+/// The sync of one room with the other servers that hold it.
+pub struct RoomSync {
+    timers: Timers,
+    random: Random,
+    own_name: ServerName,
+    contacts: Contacts,
+    transfers: Transfers,
+    /// Why the room has to catch up, and since when.
+    need: Option<(Need, Time)>,
+    /// Servers from the room's state that are yet to be tried.
+    guesses: Vec<ServerName>,
+    has_more_servers: bool,
+    is_in_background: bool,
+    rooms_held: usize,
+    next_round: Time,
+    now: Now,
+    actions: VecDeque<Action>,
+}
+
+impl RoomSync {
+    /// The sync of a room that knows no other servers yet but the `replicas`.
+    pub fn new(
+        now: Now,
+        own_name: ServerName,
+        replicas: &[ServerName],
+        timers: Timers,
+        mut random: Random,
+    ) -> Self {
+        let mut contacts = Contacts::default();
+        for name in replicas {
+            contacts.add(name, &timers, &mut random).is_replica = true;
+        }
+        Self {
+            timers,
+            random,
+            own_name,
+            contacts,
+            transfers: Transfers::default(),
+            need: None,
+            guesses: Vec::new(),
+            has_more_servers: true,
+            is_in_background: false,
+            rooms_held: 1,
+            next_round: now.time,
+            now,
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Takes in what has happened.
+    pub fn handle(&mut self, now: Now, input: Input) {
+        self.now = now;
+        let may_decide =
+            matches!(input, Input::Synced(_) | Input::JoinedServers { .. } | Input::Timeout);
+        match input {
+            Input::Introduced(name) => drop(self.add(&name)),
+            Input::HeardFrom { name, has_news } => {
+                self.add(&name);
+                let contact = self.contacts.0.get_mut(&name);
+                contact.into_iter().for_each(|it| it.heard(now, has_news, &self.timers));
+            }
+            Input::HaveNews => self.tell_partners(),
+            Input::JoinedServers { sample, is_complete } => self.take_guesses(sample, is_complete),
+            Input::Synced(report) => self.record(&report),
+            Input::CatchUp(need) => self.start_over(need),
+            Input::CaughtUp => self.need = None,
+            Input::Load { is_in_background, rooms_held } => {
+                (self.is_in_background, self.rooms_held) = (is_in_background, rooms_held);
+            }
+            Input::Timeout => {}
+        }
+        if self.lease_expires_at().is_some_and(|at| at <= now.time) {
+            self.transfers.revoke(now);
+            self.pass_lease_on();
+        }
+        self.start_urgent_syncs();
+        if now.time >= self.next_round {
+            self.start_round();
+        }
+        if may_decide && self.is_caught_up() {
+            self.actions.push_back(Action::DeclareCaughtUp);
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// When to call [`handle`](Self::handle) if nothing happens.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let wanted = self.contacts.0.values().filter(|it| !it.is_syncing && self.is_wanted(it));
+        let deadlines = self.need.iter().flat_map(|(_, since)| {
+            readiness::deadlines(&self.timers).map(|waited| *since + waited)
+        });
+        // What was due and has not begun waits for the end of another sync, not for a time.
+        let later =
+            wanted.map(|it| it.not_before).chain(deadlines).filter(|at| *at > self.now.time);
+        later.chain(self.lease_expires_at()).chain([self.next_round]).min()
+    }
+
+    /// The room's contacts.
+    pub fn contacts(&self) -> &Contacts {
+        &self.contacts
+    }
+
+    /// Asks for the room's one large transfer, on behalf of the sync with `name`. If this is
+    /// refused, that sync ends as [`Outcome::Ahead`], and is begun again when its turn has come.
+    pub fn request_transfer(&mut self, now: Now, name: &ServerName) -> bool {
+        self.transfers.request(now, name)
+    }
+
+    /// Records a transfer's progress. False if it has lost the lease, and must end.
+    pub fn transferred(&mut self, now: Now, name: &ServerName, events: usize) -> bool {
+        self.transfers.delivered(now, name, events)
+    }
+
+    /// Whether a large transfer is bringing events.
+    pub fn is_transferring(&self) -> bool {
+        self.transfers.is_delivering()
+    }
+
+    /// The replicas that have yet to hand over the room after a known loss.
+    pub fn awaited(&self) -> impl Iterator<Item = ServerName> {
+        let is_loss = self.need.is_some_and(|(need, _)| need.is_loss());
+        self.contacts.named(move |it| {
+            is_loss && it.is_replica && !it.outcome.is_some_and(|it| it.has_nothing_more())
+        })
+    }
+
+    fn add(&mut self, name: &ServerName) -> Option<&mut Contact> {
+        (*name != self.own_name).then(|| self.contacts.add(name, &self.timers, &mut self.random))
+    }
+
+    fn tell_partners(&mut self) {
+        self.contacts.0.values_mut().for_each(|it| it.is_urgent |= it.is_partner());
+    }
+
+    /// Whether only the room's other servers can tell that it has caught up.
+    fn depends_on_remotes(&self) -> bool {
+        self.need.is_some() && self.contacts.named(|it| it.is_replica).next().is_none()
+    }
+
+    fn take_guesses(&mut self, sample: Vec<ServerName>, is_complete: bool) {
+        (self.guesses, self.has_more_servers) = (sample, !is_complete);
+        while self.depends_on_remotes() && !self.guesses.is_empty() {
+            self.add_guess();
+        }
+    }
+
+    fn add_guess(&mut self) -> Option<ServerName> {
+        let name = self.guesses.pop().filter(|name| !self.contacts.0.contains_key(name))?;
+        self.add(&name)?.is_guess = true;
+        Some(name)
+    }
+
+    fn start_over(&mut self, need: Need) {
+        self.contacts.0.values_mut().for_each(Contact::start_over);
+        (self.need, self.has_more_servers) = (Some((need, self.now.time)), true);
+        self.transfers = Transfers::default();
+        self.actions.clear();
+        if self.depends_on_remotes() {
+            self.actions.push_back(Action::ListJoinedServers);
+        }
+    }
+
+    fn record(&mut self, report: &Report) {
+        let former = self.contacts.record(self.now, report, &self.timers, &mut self.random);
+        self.actions.extend(former.map(Action::HangUp));
+        let contact = self.contacts.0.get_mut(&report.name);
+        if contact.is_some_and(|it| !self.is_in_background && it.should_dial(report.is_linked)) {
+            self.actions.push_back(Action::Dial(report.name.clone()));
+        }
+        if report.outcome == Outcome::Unreachable && report.is_linked {
+            self.actions.push_back(Action::Disconnect(report.name.clone()));
+        }
+        if report.was_far_ahead {
+            self.tell_partners();
+        }
+        if self.transfers.finished(self.now, &report.name, report.outcome == Outcome::Ahead) {
+            self.pass_lease_on();
+        }
+    }
+
+    fn pass_lease_on(&mut self) {
+        let contacts = &mut self.contacts.0;
+        self.transfers.retain(|name| contacts.contains_key(name));
+        for name in self.transfers.pass_on(self.now, &self.timers, |name| contacts[name].is_replica)
+        {
+            contacts.entry(name).and_modify(|it| it.is_urgent = true);
+        }
+    }
+
+    fn lease_expires_at(&self) -> Option<Time> {
+        self.transfers.expires_at(match self.is_in_background {
+            true => self.timers.background_transfer_stall,
+            false => self.timers.transfer_stall,
+        })
+    }
+
+    /// Whether a contact is synced with as soon as its pause is over, and not only in a round.
+    fn is_wanted(&self, contact: &Contact) -> bool {
+        let is_settled = contact.is_resident() || contact.outcome == Some(Outcome::Ahead);
+        let may_tell = contact.is_replica
+            || self.depends_on_remotes()
+            || matches!(self.need, Some((Need::History, _)));
+        contact.is_urgent || (self.need.is_some() && may_tell && !is_settled)
+    }
+
+    fn start_urgent_syncs(&mut self) {
+        let now = self.now;
+        let holder = self.transfers.holder().cloned();
+        self.start_sync(
+            holder.filter(|name| self.contacts.0.get(name).is_some_and(|it| it.is_due(now))),
+        );
+        let mut wanted =
+            Vec::from_iter(self.contacts.named(|it| it.is_due(now) && self.is_wanted(it)));
+        wanted.sort_by_cached_key(|name| {
+            let contact = &self.contacts.0[name];
+            let rank = (
+                !contact.is_replica,
+                !contact.is_urgent,
+                contact.is_guess,
+                contact.outcome.is_some(),
+            );
+            (rank, self.random.random::<u32>())
+        });
+        wanted.into_iter().for_each(|name| self.start_sync(Some(name)));
+    }
+
+    /// Syncs with the partner whose turn it is and with another contact. Now and then it also
+    /// tries those that may be the far side of a partition.
+    fn start_round(&mut self) {
+        let (now, crowding) = (self.now, self.rooms_held.div_ceil(ROOMS_AT_FULL_PACE).max(1));
+        let length: Duration = self.timers.sync_round * crowding as u32;
+        self.next_round = now.time + length.mul_f64(self.random.random_range(0.75..1.25));
+        self.actions.push_back(Action::CheckNeighbours);
+        if !self.depends_on_remotes() {
+            let is_wrong = |it: &Contact| {
+                it.is_guess && !it.is_syncing && it.outcome == Some(Outcome::Unreachable)
+            };
+            self.contacts.0.retain(|_, contact| !is_wrong(contact));
+        }
+
+        let partners = Vec::from_iter(self.contacts.named(Contact::is_partner));
+        let due = partners.iter().filter(|name| self.contacts.0[*name].is_due(now));
+        self.start_sync(due.min_by_key(|name| self.contacts.0[*name].synced_at).cloned());
+        let asked = self.contacts.0.len() - self.contacts.unasked();
+        let explores =
+            asked < MAX_CONTACTS - MAX_UNASKED || self.random.random_ratio(1, EXPLORING_ROUNDS);
+        for _ in 0..PARTNERS.saturating_sub(partners.len()).max(explores.into()) {
+            let prefers_unasked = self.random.random_ratio(3, 4);
+            let unasked = self.any_due(|it| prefers_unasked && it.outcome.is_none());
+            let other = unasked.or_else(|| self.any_due(|it| !it.is_partner()));
+            self.start_sync(other);
+        }
+        let replica = self.any_due(|it| it.is_replica && !it.is_sharing());
+        self.start_sync(replica);
+        if partners.is_empty() || self.random.random_ratio(1, SEARCHING_ROUNDS) {
+            self.search();
+        }
+    }
+
+    fn search(&mut self) {
+        let lost = self.any_due(|it| it.lost_at.is_some());
+        self.start_sync(lost);
+        if self.guesses.is_empty() && self.contacts.unasked() < MAX_UNASKED {
+            self.actions.push_back(Action::ListJoinedServers);
+        }
+        let guess = self.add_guess();
+        self.start_sync(guess);
+    }
+
+    fn any_due(&mut self, wanted: impl Fn(&Contact) -> bool) -> Option<ServerName> {
+        let now = self.now;
+        self.contacts.any(&mut self.random, |it| it.is_due(now) && wanted(it))
+    }
+
+    fn start_sync(&mut self, name: Option<ServerName>) {
+        let Some(name) = name.filter(|name| self.has_place_for(name)) else { return };
+        let helpers = self.contacts.helpers(HELPERS, &name, &mut self.random);
+        let Some(contact) = self.contacts.0.get_mut(&name) else { return };
+        (contact.is_syncing, contact.is_urgent) = (true, false);
+        let is_loss = self.need.is_some_and(|(need, _)| need.is_loss());
+        self.actions.push_back(Action::SyncWith(Request {
+            is_replica: contact.is_replica,
+            is_after_loss: is_loss,
+            cursor: contact.cursor,
+            helpers,
+            name,
+        }));
+    }
+
+    fn has_place_for(&self, name: &ServerName) -> bool {
+        let Some(contact) = self.contacts.0.get(name).filter(|it| !it.is_syncing) else {
+            return false;
+        };
+        let busy = self.contacts.named(|it| it.is_syncing && !it.is_replica).count();
+        contact.is_replica
+            || self.transfers.holder() == Some(name)
+            || match self.is_in_background {
+                true => busy < BACKGROUND_SYNCS_AT_ONCE && !self.transfers.is_delivering(),
+                false => busy < SYNCS_AT_ONCE,
+            }
+    }
+
+    fn is_caught_up(&self) -> bool {
+        let Some((need, since)) = self.need else { return false };
+        let outcomes = |are_replicas| {
+            let contacts = self.contacts.0.values().filter(|it| it.is_replica == are_replicas);
+            Vec::from_iter(contacts.map(|contact| contact.outcome))
+        };
+        let evidence = Evidence {
+            need,
+            replicas: &outcomes(true),
+            remotes: &outcomes(false),
+            has_more_remotes: self.has_more_servers,
+            waited: self.now.since(since),
+        };
+        readiness::is_caught_up(&evidence, &self.timers)
+    }
+}

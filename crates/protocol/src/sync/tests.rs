@@ -1,0 +1,146 @@
+//! A [`RoomSync`] against scripted servers.
+
+use rand::SeedableRng;
+
+use super::contacts::{Contact, MAX_CONTACTS, MAX_UNASKED, PARTNERS};
+use super::*;
+use crate::{Now, Random, Time, Timers};
+
+const RESIDENT: Outcome = Outcome::UpToDate { caught_up: true };
+
+struct Bench {
+    sync: RoomSync,
+    now: Now,
+    joined: Vec<ServerName>,
+    asked: Vec<ServerName>,
+    caught_up_at: Option<Time>,
+}
+
+impl Bench {
+    fn new(replicas: &[&str], joined: &[&str], need: Option<Need>) -> Self {
+        let names = |names: &[&str]| Vec::from_iter(names.iter().map(|it| ServerName::from(*it)));
+        let (now, random) = (Now::default(), Random::seed_from_u64(1));
+        let mut sync = RoomSync::new(now, "us".into(), &names(replicas), Timers::DEFAULT, random);
+        need.into_iter().for_each(|need| sync.handle(now, Input::CatchUp(need)));
+        Self { sync, now, joined: names(joined), asked: Vec::new(), caught_up_at: None }
+    }
+
+    fn tell(&mut self, input: Input) {
+        self.sync.handle(self.now, input);
+    }
+
+    /// Runs for some seconds. A server for which `answer` has nothing keeps its sync hanging.
+    fn run(&mut self, seconds: u64, answer: impl Fn(&str) -> Option<Outcome>) {
+        let end = self.now.time + Duration::from_secs(seconds);
+        while self.now.time < end {
+            match self.sync.poll_action() {
+                Some(Action::SyncWith(request)) => {
+                    self.asked.push(request.name.clone());
+                    let report = answer(&request.name).map(|it| Report::new(&request, it));
+                    let report = report.map(|it| Report { is_linked: true, ..it });
+                    report.into_iter().for_each(|report| self.tell(Input::Synced(report)));
+                }
+                Some(Action::ListJoinedServers) => {
+                    self.tell(Input::JoinedServers {
+                        sample: self.joined.clone(),
+                        is_complete: true,
+                    });
+                }
+                Some(Action::DeclareCaughtUp) => {
+                    self.caught_up_at.get_or_insert(self.now.time);
+                    self.tell(Input::CaughtUp);
+                }
+                Some(_) => {}
+                None => {
+                    let time = self.sync.poll_timeout().unwrap();
+                    assert!(time > self.now.time || time == Time::ZERO, "it polls");
+                    self.now.time = time.min(end);
+                    self.tell(Input::Timeout);
+                }
+            }
+        }
+    }
+
+    fn seconds_to_catch_up(&self) -> Option<u64> {
+        self.caught_up_at.map(|time| time.since(Time::ZERO).as_secs())
+    }
+}
+
+#[test]
+fn a_restarted_room_finds_its_residents_in_its_own_state() {
+    let mut bench = Bench::new(&[], &["us", "gone", "resident"], Some(Need::Restart));
+    bench.run(60, |name| Some(if name == "resident" { RESIDENT } else { Outcome::Unreachable }));
+    assert_eq!(bench.seconds_to_catch_up(), Some(0));
+    assert!(!bench.asked.contains(&"us".into()));
+    assert_eq!(
+        bench.sync.contacts().answering(9, &mut Random::seed_from_u64(1)),
+        [ServerName::from("resident")]
+    );
+}
+
+#[test]
+fn a_room_whose_other_servers_have_vanished_stops_consulting_them() {
+    let mut alone = Bench::new(&[], &["us"], Some(Need::Restart));
+    alone.run(60, |_| None);
+    let mut shared = Bench::new(&[], &["us", "gone"], Some(Need::Restart));
+    shared.run(60, |_| None);
+    assert_eq!([alone, shared].map(|it| it.seconds_to_catch_up()), [Some(0), Some(30)]);
+}
+
+#[test]
+fn servers_that_stall_do_not_keep_a_room_from_its_replicas() {
+    let mut bench = Bench::new(&["replica"], &[], None);
+    for number in 0..1000 {
+        bench.tell(Input::HeardFrom { name: format!("hostile{number}").into(), has_news: true });
+    }
+    bench.tell(Input::CatchUp(Need::Loss));
+    bench.run(10, |name| (name == "replica").then_some(RESIDENT));
+    assert_eq!(bench.seconds_to_catch_up(), Some(0));
+}
+
+#[test]
+fn a_server_that_claims_for_ever_to_be_ahead_delays_nothing_and_is_not_recommended() {
+    let mut bench = Bench::new(&[], &[], Some(Need::History));
+    for name in ["boaster", "resident"] {
+        bench.tell(Input::HeardFrom { name: name.into(), has_news: true });
+    }
+    bench.run(10, |name| Some(if name == "resident" { RESIDENT } else { Outcome::Ahead }));
+    assert_eq!(bench.seconds_to_catch_up(), Some(0));
+    let recommended = bench.sync.contacts().recommended(9, &mut Random::seed_from_u64(1));
+    assert_eq!(recommended, [ServerName::from("resident")]);
+}
+
+#[test]
+fn hearsay_does_not_crowd_out_the_contacts_that_have_answered() {
+    let mut bench = Bench::new(&[], &[], None);
+    for round in 0..300 {
+        (0..5).for_each(|number| bench.tell(Input::Introduced(format!("{round}.{number}").into())));
+        bench.run(1, |_| Some(RESIDENT));
+    }
+    let answering = bench.sync.contacts().answering(MAX_CONTACTS, &mut Random::seed_from_u64(1));
+    assert!(answering.len() >= MAX_CONTACTS - MAX_UNASKED);
+}
+
+#[test]
+fn work_is_bounded_in_a_large_federation_and_the_far_side_of_a_partition_is_remembered() {
+    let mut bench = Bench::new(&[], &[], None);
+    (0..4000).for_each(|number| bench.tell(Input::Introduced(number.to_string().into())));
+    assert_eq!(bench.sync.contacts().0.len(), MAX_CONTACTS);
+    bench.run(150, |_| Some(RESIDENT));
+    bench.asked.clear();
+
+    let is_near = |name: &str| name.ends_with(['0', '2', '4', '6', '8']);
+    for second in 0..1800 {
+        // Hearsay goes on, and only ever names servers on our side.
+        (0..4)
+            .for_each(|it| bench.tell(Input::Introduced((8 * second + 2 * it).to_string().into())));
+        bench.run(1, |name| Some(if is_near(name) { RESIDENT } else { Outcome::Unreachable }));
+    }
+    assert!(bench.asked.len() <= 2 * 1800);
+    let partners = Vec::from_iter(bench.sync.contacts().named(Contact::is_partner));
+    assert!(partners.len() == PARTNERS && partners.iter().all(|name| is_near(name)));
+
+    bench.asked.clear();
+    bench.run(60, |_| Some(RESIDENT));
+    assert!(bench.asked.iter().any(|name| !is_near(name)));
+}

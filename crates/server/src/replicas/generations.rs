@@ -1,0 +1,103 @@
+//! How a server finds out that its disk has gone back in time: see [`DiskGeneration`].
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::Mutex;
+use roomstate_event::ServerName;
+use roomstate_protocol::replicas::DiskGeneration;
+use roomstate_store::Cause;
+
+use crate::rooms::Context;
+use crate::{JobError, errors};
+
+/// The last tick of each of our runs.
+const RUNS_TABLE: &str = "runs";
+/// The last generation of each replica's disk.
+const REPLICAS_TABLE: &str = "marks";
+
+/// Our own disk's generations, and those that the replicas have left here.
+pub(super) struct Generations {
+    context: Arc<Context>,
+    pub run: u32,
+    /// The last tick that is durable.
+    tick: tokio::sync::Mutex<u64>,
+    /// Whether events have come since then. An idle server writes nothing.
+    has_changed: AtomicBool,
+    /// The replicas whose memory of us has been examined in this run. Only those get a new one.
+    examined: Mutex<HashSet<ServerName>>,
+}
+
+impl Generations {
+    pub fn new(context: Arc<Context>) -> Self {
+        Self {
+            context,
+            run: rand::random(),
+            tick: Default::default(),
+            has_changed: AtomicBool::new(true),
+            examined: Mutex::default(),
+        }
+    }
+
+    /// Records that the disk has taken events. Returns whether that is news.
+    pub fn note_change(&self) -> bool {
+        !self.has_changed.swap(true, Ordering::AcqRel)
+    }
+
+    /// The generation to leave with a replica. It is durable here first.
+    pub async fn for_replica(&self, name: &str) -> Result<Option<DiskGeneration>, JobError> {
+        if !self.examined.lock().contains(name) {
+            return Ok(None);
+        }
+        let (run, mut tick) = (self.run, self.tick.lock().await);
+        if self.has_changed.swap(false, Ordering::AcqRel) {
+            let (key, value) = (run.to_be_bytes(), (*tick + 1).to_be_bytes());
+            self.context.records.run(move |records| records.put(RUNS_TABLE, &key, &value)).await?;
+            *tick += 1;
+        }
+        Ok(Some(DiskGeneration { run, tick: *tick }))
+    }
+
+    /// Examines the generation that a replica holds for us. One from a later disk is a known loss.
+    pub async fn examine(
+        &self,
+        name: &ServerName,
+        held: Option<DiskGeneration>,
+    ) -> Result<(), JobError> {
+        if let Some(DiskGeneration { run, tick }) =
+            held.filter(|_| !self.examined.lock().contains(name))
+        {
+            let stored = self.context.records.run(move |it| it.get(RUNS_TABLE, &run.to_be_bytes()));
+            let reached = stored.await?.and_then(|it| it.try_into().ok()).map(u64::from_be_bytes);
+            if reached < Some(tick) {
+                let detail =
+                    format!("this disk is empty or old, since {name} has seen a later one");
+                let losses = self.context.losses.clone();
+                let record = move || {
+                    losses.record(None, Cause::OldDisk, detail).map_err(errors::unavailable)
+                };
+                errors::blocking(record).await?;
+            }
+        }
+        self.examined.lock().insert(name.clone());
+        Ok(())
+    }
+
+    /// Keeps a replica's new generation, if it gives one, and returns the one before.
+    pub async fn swap(
+        &self,
+        name: String,
+        new: Option<DiskGeneration>,
+    ) -> Result<Option<DiskGeneration>, JobError> {
+        let swap = self.context.records.run(move |records| {
+            let held = records.get(REPLICAS_TABLE, name.as_bytes())?;
+            let held = held.and_then(|json| serde_json::from_slice(&json).ok());
+            if new.is_some() && new != held {
+                records.put(REPLICAS_TABLE, name.as_bytes(), &serde_json::to_vec(&new)?)?;
+            }
+            Ok(held)
+        });
+        Ok(swap.await?)
+    }
+}

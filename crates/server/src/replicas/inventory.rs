@@ -1,0 +1,321 @@
+//! Learning from the replicas which rooms to hold, and ending a known loss once all is back.
+
+use std::collections::{BTreeSet, HashMap};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::{Arc, Once};
+
+use axum::extract::{Query, State};
+use axum::routing::get;
+use axum::{Json, Router};
+use roomstate_event::{Pdu, RoomVersion, ServerName};
+use roomstate_federation::{ClientError, MatrixError, Signed, escape, now, sleep_until};
+use roomstate_protocol::Timers;
+use roomstate_protocol::readiness::{Need, Outcome};
+use roomstate_protocol::replicas::{DiskGeneration, InventoryAction, InventoryInput};
+use roomstate_store::{Cause, Loss};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tokio::task::JoinSet;
+
+use super::{Replicas, copies};
+use crate::{AppState, Priority, Server, Standing, errors};
+
+const PATH: &str = "/_roomstate/v1/rooms";
+const ROOMS_PER_PAGE: usize = 64;
+const MAX_PAGE_BYTES: usize = 8 << 20;
+/// A version that no list has, so that whoever has seen it is given the whole list.
+const UNSEEN: u64 = 0;
+
+#[derive(Deserialize)]
+struct PageQuery {
+    /// The room ID that the last page ended with.
+    after: String,
+    /// The `version` that the asker last saw. While that is current, there is nothing to list.
+    seen: u64,
+    /// The asker's new [`DiskGeneration`].
+    run: Option<u32>,
+    tick: Option<u64>,
+}
+
+#[derive(Deserialize, Serialize)]
+struct Page {
+    creates: Vec<Box<RawValue>>,
+    next: Option<String>,
+    version: u64,
+    /// Whether the answering server's own list is known to be complete.
+    is_complete: bool,
+    /// The last generation that the asker left here.
+    generation: Option<DiskGeneration>,
+}
+
+impl Replicas {
+    /// Records that the disk has taken events, so that the replicas hear of a new generation.
+    pub(super) fn note_disk_change(&self) {
+        if self.0.generations.note_change() {
+            self.tell(InventoryInput::DiskChanged);
+        }
+    }
+}
+
+/// The replicas that may still hold what this server's disk has lost. While there are any, no
+/// other disk should be given up.
+pub(crate) fn awaited(server: &Server) -> Vec<String> {
+    let mut names = BTreeSet::from_iter(server.replicas().0.inventory.lock().awaited().cloned());
+    if !server.losses().outstanding().is_empty() {
+        names.extend(server.rooms().iter().flat_map(|room| server.sync.room(room).awaited()));
+    }
+    names.iter().map(ServerName::to_string).collect()
+}
+
+pub(crate) fn start(server: &Arc<Server>) {
+    server.spawn(Driver::new(server.clone()).run());
+    let replicas = server.replicas().clone();
+    server.rooms.for_each_room(move |room| {
+        let (replicas, mut summary) = (replicas.clone(), room.watch());
+        async move {
+            while !replicas.all().is_empty() && summary.changed().await.is_ok() {
+                replicas.note_disk_change();
+            }
+        }
+    });
+}
+
+/// Carries out what the inventory decides.
+struct Driver {
+    server: Arc<Server>,
+    requests: JoinSet<(ServerName, Result<Page, ClientError>)>,
+    /// The version of each replica's list, as of when we last held all its rooms.
+    seen: HashMap<ServerName, u64>,
+    /// The newest known loss that the replicas are being asked about.
+    loss: Option<u64>,
+}
+
+impl Driver {
+    fn new(server: Arc<Server>) -> Self {
+        Self { server, requests: JoinSet::new(), seen: HashMap::new(), loss: None }
+    }
+
+    async fn run(mut self) {
+        let (replicas, mut losses) = (self.server.replicas().clone(), self.server.losses().watch());
+        loop {
+            self.follow_losses(&replicas);
+            while let Some(action) = { replicas.0.inventory.lock().poll_action() } {
+                self.act(action);
+            }
+            self.end_losses().await;
+            let timeout = replicas.0.inventory.lock().poll_timeout();
+            tokio::select! {
+                Some(Ok((name, result))) = self.requests.join_next() => {
+                    // The answer may have brought a loss to light, which it does not make up for.
+                    self.follow_losses(&replicas);
+                    replicas.tell(self.outcome_of(name, result));
+                }
+                () = sleep_until(timeout) => replicas.tell(InventoryInput::Timeout),
+                () = replicas.0.wake.notified() => {}
+                () = self.server.sync.a_room_recovered() => {}
+                _ = losses.changed() => {}
+            }
+        }
+    }
+
+    /// Starts over at a new loss, and when the operator accepts one that was still being waited for.
+    fn follow_losses(&mut self, replicas: &Replicas) {
+        let newest = self.server.losses().outstanding().iter().map(|loss| loss.serial).max();
+        let is_new = newest > self.loss && !replicas.all().is_empty();
+        if is_new || (newest.is_none() && self.loss.is_some() && !*replicas.0.are_heard.borrow()) {
+            replicas.0.are_heard.send_replace(false);
+            let mut inventory = replicas.0.inventory.lock();
+            let stale = Vec::from_iter(std::iter::from_fn(|| inventory.poll_action()));
+            inventory.handle(
+                now(),
+                InventoryInput::CatchUp(if is_new { Need::Loss } else { Need::Restart }),
+            );
+            drop(inventory);
+            stale
+                .into_iter()
+                .filter(|it| *it != InventoryAction::CaughtUp)
+                .for_each(|it| self.act(it));
+            self.loss = newest;
+        }
+    }
+
+    fn act(&mut self, action: InventoryAction) {
+        match action {
+            InventoryAction::Ask { name, is_recovery } => {
+                let seen = self.seen.get(&name).copied().filter(|_| !is_recovery).unwrap_or(UNSEEN);
+                let standing = if is_recovery { Standing::Behind } else { Standing::Joining };
+                let server = self.server.clone();
+                self.requests.spawn(async move {
+                    let result = hold_rooms_of(&server, &name, seen, standing).await;
+                    (name, result)
+                });
+            }
+            InventoryAction::CaughtUp => {
+                self.server.replicas().0.are_heard.send_replace(true);
+            }
+        }
+    }
+
+    fn outcome_of(
+        &mut self,
+        name: ServerName,
+        result: Result<Page, ClientError>,
+    ) -> InventoryInput {
+        let outcome = match result {
+            Ok(page) => {
+                self.seen.insert(name.clone(), page.version);
+                Outcome::UpToDate { caught_up: page.is_complete }
+            }
+            Err(error) => {
+                tracing::debug!(replica = %name, %error, "cannot ask for rooms");
+                self.server.replicas().update(&name, |replica| replica.failed(now()));
+                Outcome::Unreachable
+            }
+        };
+        InventoryInput::Asked(name, outcome)
+    }
+
+    /// Records as recovered each loss whose rooms have all caught up since.
+    async fn end_losses(&self) {
+        let outstanding = self.server.losses().outstanding();
+        for Loss { serial, detail, .. } in
+            outstanding.into_iter().filter(|it| self.is_made_good(it))
+        {
+            let losses = self.server.losses().clone();
+            let mark = move || losses.mark_recovered(serial).map_err(errors::unavailable);
+            if errors::blocking(mark).await.is_ok() {
+                tracing::info!("caught up after a known loss: {detail}");
+            }
+        }
+    }
+
+    fn is_made_good(&self, loss: &Loss) -> bool {
+        let mut rooms = self.server.rooms();
+        rooms.retain(|room| loss.room_id.as_ref().is_none_or(|id| id == room.room_id()));
+        let has_asked_everybody = match self.server.replicas().all().is_empty() {
+            true => !rooms.is_empty() || loss.cause == Cause::Restored,
+            false => *self.server.replicas().0.are_heard.borrow() && Some(loss.serial) <= self.loss,
+        };
+        has_asked_everybody
+            && rooms.iter().all(|it| self.server.sync.room(it).has_recovered(loss.serial))
+    }
+}
+
+/// Holds every room that a replica lists, takes back what it has parked, and returns its last page.
+async fn hold_rooms_of(
+    server: &Arc<Server>,
+    replica: &ServerName,
+    seen: u64,
+    standing: Standing,
+) -> Result<Page, ClientError> {
+    let (mut after, mut version, mut is_whole) = (String::new(), None, true);
+    for _ in 0..=server.settings().limits.rooms / ROOMS_PER_PAGE + 1 {
+        let mut page = read_page(server.replicas(), replica, seen, &after).await?;
+        page.version = *version.get_or_insert(page.version);
+        is_whole &= hold_listed(server, replica, &page, standing).await;
+        if let Some(next) = page.next.take() {
+            after = next;
+            continue;
+        }
+        if !is_whole && standing == Standing::Behind {
+            return Err(lacks_key(replica));
+        }
+        if page.version != seen || seen == UNSEEN {
+            copies::reclaim(server, replica).await?;
+        }
+        // A key that is lacking may turn up, so the list is then to be read again.
+        return Ok(Page { version: if is_whole { page.version } else { UNSEEN }, ..page });
+    }
+    Err(ClientError::BadResponse("more rooms than this server may hold".into()))
+}
+
+/// Returns whether every create event's signature could be checked.
+async fn hold_listed(server: &Arc<Server>, replica: &str, page: &Page, standing: Standing) -> bool {
+    let mut creates = Vec::from_iter(page.creates.iter().filter_map(|it| parse_create(it)));
+    creates.retain(|create| server.rooms.get(create.room_id()).is_none());
+    let new = creates.len();
+    let signed = server.keep_signed(creates, replica).await;
+    let is_whole = signed.len() == new;
+    for create in signed {
+        if let Err(error) = server.hold_room(create, standing).await {
+            tracing::warn!(replica, %error, "cannot hold a replica's room");
+        }
+    }
+    is_whole
+}
+
+async fn read_page(
+    replicas: &Replicas,
+    name: &ServerName,
+    seen: u64,
+    after: &str,
+) -> Result<Page, ClientError> {
+    let generations = &replicas.0.generations;
+    let generation = generations.for_replica(name).await?;
+    let generation =
+        generation.map(|DiskGeneration { run, tick }| format!("&run={run}&tick={tick}"));
+    let path =
+        format!("{PATH}?seen={seen}&after={}{}", escape(after), generation.unwrap_or_default());
+    let request = replicas.0.client.get(name, path).timeout(Timers::DEFAULT.sync_request);
+    let began = now().time;
+    let page: Page = request.max_response_bytes(MAX_PAGE_BYTES).send().await?.json().await?;
+    replicas.update(name, |replica| replica.answered(now().since(began)));
+    generations.examine(name, page.generation).await?;
+    Ok(page)
+}
+
+/// Becoming ready without such a room would make its acknowledged events look lost.
+fn lacks_key(replica: &str) -> ClientError {
+    static TOLD: Once = Once::new();
+    TOLD.call_once(|| {
+        tracing::error!(
+            replica,
+            "a replica's room was created under a key that we cannot get. If it was ours, restore \
+             signing_key. If its server stays away, pin it with `keys`, or name a notary that knows it"
+        );
+    });
+    ClientError::BadResponse("a room under an unknown key".into())
+}
+
+fn parse_create(json: &RawValue) -> Option<Pdu> {
+    let json = json.get().as_bytes();
+    let create = Pdu::parse(json, RoomVersion::of_create_event(json).ok()?).ok()?;
+    roomstate_room::begins_room(&create).then_some(create)
+}
+
+pub(crate) fn routes() -> Router<AppState> {
+    Router::new().route(PATH, get(serve_rooms))
+}
+
+/// Lists the rooms that the asker may read: for a replica, all of them.
+async fn serve_rooms(
+    State(server): State<Arc<Server>>,
+    Query(PageQuery { after, seen, run, tick }): Query<PageQuery>,
+    Signed { origin, .. }: Signed,
+) -> Result<Json<Page>, MatrixError> {
+    let (mut rooms, generations) = (server.rooms(), &server.replicas().0.generations);
+    let is_complete = server.replicas().has_room_list();
+    let mut page =
+        Page { creates: Vec::new(), next: None, version: UNSEEN, is_complete, generation: None };
+    let is_replica = server.settings().is_replica(&origin);
+    // For any other server the list also changes with memberships, so it has no version.
+    if is_replica {
+        let mut hasher = DefaultHasher::new();
+        (generations.run, Vec::from_iter(rooms.iter().map(|it| it.room_id()))).hash(&mut hasher);
+        page.version = hasher.finish();
+        let new = run.zip(tick).map(|(run, tick)| DiskGeneration { run, tick });
+        page.generation = generations.swap(origin.clone(), new).await?;
+    }
+    rooms
+        .retain(|room| room.room_id() > after.as_str() && (seen == UNSEEN || seen != page.version));
+    for room in rooms {
+        if is_replica || room.run_for(&origin, Priority::Bulk, |_| Ok(())).await.is_ok() {
+            page.creates.extend(RawValue::from_string(room.create().to_json()));
+        }
+        if page.creates.len() == ROOMS_PER_PAGE {
+            page.next = Some(room.room_id().into());
+            break;
+        }
+    }
+    Ok(Json(page))
+}
