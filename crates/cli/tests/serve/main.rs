@@ -5,6 +5,7 @@ mod abusing;
 mod assuming;
 mod authoring;
 mod browsing;
+mod damage;
 mod deceiving;
 mod explaining;
 mod extremities;

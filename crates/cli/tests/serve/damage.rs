@@ -1,0 +1,201 @@
+//! Damage to the data folder is never silent. `store/tests/damage.rs` tries many more offsets.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use roomstate_event::{Pdu, RoomVersion};
+use roomstate_lab::hostile;
+use roomstate_lab::loopback::copy_folder;
+use serde_json::{Value, json};
+
+use crate::harness::{BINARY, Node, eventually, lines, room_path};
+
+fn losses(node: &Node) -> Vec<Value> {
+    serde_json::from_value(node.get("/_roomstate/v1/status").json["losses"].take()).unwrap()
+}
+
+fn command(node: &Node, name: &str) -> String {
+    let output = Command::new(BINARY).args([name, "--api", &node.api]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Every file and folder below `folder`.
+fn paths_in(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
+    entries.flat_map(|path| [paths_in(&path), vec![path]].concat()).collect()
+}
+
+fn flip_a_bit(file: &Path, at: usize) {
+    let mut bytes = fs::read(file).unwrap();
+    bytes[at] ^= 1 << (at % 7);
+    fs::write(file, bytes).unwrap();
+}
+
+fn flip_a_bit_in_the_room_s_log(node: &Node) {
+    let log = node.room_file().with_extension("db-wal");
+    flip_a_bit(&log, fs::metadata(&log).unwrap().len() as usize / 2);
+}
+
+#[test]
+fn a_flipped_bit_in_the_write_ahead_log_is_a_known_loss_until_it_is_accepted() {
+    let room = hostile::room(6, RoomVersion::V12);
+    let (room_id, last) = (room.pdus[0].room_id(), room.pdus.last().unwrap());
+    let mut node = Node::new().with_keys(&room.keys).started();
+    room.pdus.chunks(5).for_each(|events| node.save(events));
+    node.kill();
+    flip_a_bit_in_the_room_s_log(&node);
+
+    for _restart in 0..2 {
+        node.kill();
+        node.start();
+        assert_ne!(node.state_at(last).status, 200);
+        let ready = node.get("/ready");
+        ready.assert_error(503, "M_UNKNOWN");
+        assert_eq!(ready.json["losses"][0]["room_id"], room_id);
+        assert_eq!(ready.json["losses"][0]["cause"], "commits_missing");
+    }
+    assert!(fs::read_to_string(node.path("log")).unwrap().contains("known loss: rooms/"));
+    assert!(command(&node, "status").contains("Known losses"));
+    assert!(String::from_utf8(node.get("/metrics").bytes).unwrap().contains("known_losses 1"));
+
+    let elsewhere = node.post("/_roomstate/v1/losses/accept", r#"{"room_id": "!other"}"#);
+    assert_eq!(elsewhere.json, json!({"accepted": []}));
+    assert!(command(&node, "accept-loss").contains(room_id));
+    node.wait_until_ready();
+    node.state_at(last).assert_error(404, "M_NOT_FOUND");
+    node.kill();
+    node.start();
+    node.wait_until_ready();
+    assert_eq!((node.get("/ready").bytes, losses(&node)), (b"OK".into(), vec![]));
+}
+
+#[test]
+fn after_such_a_loss_a_server_waits_for_the_replica_that_has_the_copies() {
+    let room = hostile::room(6, RoomVersion::V12);
+    let mut nodes = [(); 3].map(|()| Node::new().with_keys(&room.keys));
+    let names = nodes.each_ref().map(|node| node.name.clone());
+    for (index, node) in nodes.iter_mut().enumerate() {
+        // The third server hears of nothing, since it does not run while the events are saved.
+        let replicas = if index == 0 { &names[1..] } else { &names[..1] };
+        replicas.iter().for_each(|it| node.arguments.extend(["--peer".into(), it.clone()]));
+    }
+    let [damaged, holder, other] = &mut nodes;
+    holder.start();
+    damaged.start();
+    for events in room.pdus.chunks(5) {
+        eventually(|| damaged.try_save(events).unwrap().status == 200);
+    }
+    damaged.kill();
+    holder.kill();
+    flip_a_bit_in_the_room_s_log(damaged);
+
+    other.start();
+    damaged.start();
+    eventually(|| damaged.get("/ready").json["awaited_peers"] == json!([holder.name]));
+    holder.start();
+    damaged.wait_until_ready();
+    damaged.assert_resolves(&room.pdus);
+    assert!(String::from_utf8(damaged.get("/ready").bytes).unwrap().contains("known loss: rooms/"));
+    assert_eq!(losses(damaged)[0]["recovered"], true);
+}
+
+/// Restarts the server on each of several damaged versions of each of its files.
+fn damage_every_file(stop: impl Fn(&mut Node)) {
+    let [room, parked] = [6, 7].map(|seed| hostile::room(seed, RoomVersion::V12));
+    let mut node = Node::new().with_keys(&room.keys).started();
+    room.pdus.chunks(20).for_each(|events| node.save(events));
+    // Without their create event, these wait in `server.db`.
+    parked.pdus[1..9].chunks(2).for_each(|events| node.save(events));
+    let export = room_path(room.pdus[0].room_id(), "export");
+    let holdings = |node: &Node| {
+        let mut status = node.get("/_roomstate/v1/status").json;
+        let keys = node.get("/_roomstate/v1/keys").json;
+        (node.get(&export).bytes, status["parked"].take(), status["key_id"].take(), keys)
+    };
+    let before = holdings(&node);
+    assert_eq!(before.0.len(), lines(&room.pdus).len());
+    stop(&mut node);
+    let (data, intact) = (node.path("data"), node.path("intact"));
+    fs::rename(&data, &intact).unwrap();
+
+    for file in paths_in(&intact).iter().filter(|path| path.is_file()) {
+        let length = fs::metadata(file).unwrap().len() as usize;
+        let file = data.join(file.strip_prefix(&intact).unwrap());
+        let cut = |length| fs::write(&file, &fs::read(&file).unwrap()[..length]).unwrap();
+        for damage in 0..11 {
+            copy_folder(&intact, &data).unwrap();
+            match damage {
+                0 => fs::remove_file(&file).unwrap(),
+                1 => cut(0),
+                2 => cut(length / 2),
+                3 => cut(length - 2),
+                _ => flip_a_bit(&file, (length - 1) * (damage - 4) / 6),
+            }
+            node.start();
+            eventually(|| node.get("/ready").status == 200 || !losses(&node).is_empty());
+            let is_harmless = holdings(&node) == before;
+            assert!(is_harmless || !losses(&node).is_empty(), "damage {damage} to {file:?}");
+            assert_eq!(node.post("/_roomstate/v1/losses/accept", "").status, 200);
+            node.wait_until_ready();
+            node.kill();
+            fs::remove_dir_all(&data).unwrap();
+        }
+    }
+}
+
+#[test]
+fn after_a_kill_damage_to_any_file_is_harmless_or_known() {
+    damage_every_file(Node::kill);
+}
+
+#[test]
+fn after_a_clean_stop_damage_to_any_file_is_harmless_or_known() {
+    damage_every_file(|node| {
+        node.signal("TERM");
+        assert!(node.exit_status().success());
+    });
+}
+
+#[test]
+fn a_damaged_key_outside_the_folder_stops_the_start() {
+    let node = Node::new();
+    let key_file = node.path("signing.key");
+    let mut node = node.with("--signing-key", key_file.to_str().unwrap()).started();
+    node.kill();
+    let mut text = fs::read(&key_file).unwrap();
+    text[30] = if text[30] == b'B' { b'C' } else { b'B' };
+    fs::write(&key_file, &text).unwrap();
+    let output = node.command().output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("is damaged"));
+    assert_eq!((output.status.code(), fs::read(&key_file).unwrap()), (Some(2), text));
+}
+
+#[test]
+fn no_other_user_can_read_the_folder() {
+    let room = hostile::room(6, RoomVersion::V12);
+    let mut node = Node::new().with_keys(&room.keys);
+    node.prelude = "umask 0";
+    fs::create_dir(node.path("data")).unwrap();
+    node.start();
+    node.save(&room.pdus);
+    for path in [paths_in(&node.path("data")), vec![node.path("data")]].concat() {
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o007, 0, "{path:?}");
+    }
+}
+
+#[test]
+fn a_folder_refuses_another_server_name() {
+    let events: &[Pdu] = &hostile::room(6, RoomVersion::V12).pdus;
+    let mut node = Node::new().started();
+    node.save(events);
+    node.kill();
+    let other = Node::new();
+    copy_folder(&node.path("data"), &other.path("data")).unwrap();
+    let output = other.command().output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    let expected = format!("it belongs to the server {}", node.name);
+    assert!(String::from_utf8_lossy(&output.stderr).contains(&expected));
+}

@@ -1,0 +1,211 @@
+//! Damage to any file of a data folder is either harmless or a known loss, and a crash is neither.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use roomstate_event::{Pdu, RoomVersion, SigningKey, Template};
+use roomstate_room::Room;
+use roomstate_store::{Cause, Database, Store, StoreError};
+
+const NAME: &str = "example.org";
+const COMMITS: usize = 12;
+
+/// The files of a folder, by their paths within it.
+type Image = BTreeMap<PathBuf, Vec<u8>>;
+
+fn open(path: &Path) -> Store {
+    Store::open(path, Some(NAME), |error| panic!("{error}")).unwrap()
+}
+
+fn events() -> Vec<Pdu> {
+    let key = SigningKey::from_seed(NAME, "a", [1; 32]);
+    let mut events: Vec<Pdu> = Vec::new();
+    for depth in 1..=COMMITS as u64 {
+        let template = Template {
+            room_id: format!("!room:{NAME}"),
+            sender: format!("@alice:{NAME}"),
+            event_type: if depth == 1 { "m.room.create" } else { "m.room.message" }.into(),
+            state_key: (depth == 1).then(String::new),
+            content: format!(r#"{{"room_version":"11","text":"{}"}}"#, "x".repeat(900)),
+            prev_events: Vec::from_iter(events.last().map(Pdu::id)),
+            auth_events: Vec::from_iter(events.first().map(Pdu::id)),
+            depth,
+            origin_server_ts: 1,
+        };
+        events.push(template.build(RoomVersion::V11).unwrap().sign(&key));
+    }
+    events
+}
+
+/// Commits an event and a row to the room, and a row to the server's records.
+fn commit(store: &Store, room: &mut Room<Database>, event: &Pdu) {
+    let put = |it: &mut Database| it.put("table", event.id().as_bytes(), &[7; 900]);
+    room.insert(event).unwrap();
+    put(room.log_mut()).and_then(|()| room.log_mut().commit()).unwrap();
+    store.records.transact(put).unwrap();
+}
+
+/// A folder after each of its commits as a crash would leave it, and last after a clean stop.
+fn images(events: &[Pdu]) -> Vec<Image> {
+    let folder = tempfile::tempdir().unwrap();
+    let store = open(folder.path());
+    store.room_files.add(&events[0]).unwrap();
+    let (mut room, mut images) = (store.room_files.load(&events[0]).unwrap(), Vec::new());
+    for event in events {
+        commit(&store, &mut room, event);
+        images.push(image_of(folder.path()));
+    }
+    drop((room, store));
+    images.push(image_of(folder.path()));
+    images
+}
+
+fn image_of(folder: &Path) -> Image {
+    let entries = [folder, &folder.join("rooms")].map(|it| fs::read_dir(it).unwrap());
+    let files = entries.into_iter().flatten().map(|it| it.unwrap().path()).filter(|it| it.is_file());
+    files.map(|it| (it.strip_prefix(folder).unwrap().into(), fs::read(it).unwrap())).collect()
+}
+
+fn unpack(image: &Image) -> tempfile::TempDir {
+    // Thousands of folders are opened, and none needs a real fsync.
+    let folder = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+    for name in ["rooms", "joins"] {
+        fs::create_dir(folder.path().join(name)).unwrap();
+    }
+    image.iter().for_each(|(name, bytes)| fs::write(folder.path().join(name), bytes).unwrap());
+    folder
+}
+
+/// Opens a folder as a server does. Says whether it has all of `events`, and what it knows it lost.
+fn inspect(folder: &Path, events: &[Pdu]) -> (bool, Vec<Cause>) {
+    let store = open(folder);
+    let has_rows = |it: &mut Database| {
+        let row = |event: &Pdu| it.get("table", event.id().as_bytes());
+        Ok(events.iter().map(row).all(|row| row.is_ok_and(|it| it == Some(vec![7; 900]))))
+    };
+    let creates = store.room_files.find().unwrap();
+    let mut is_whole = creates.len() == 1 && store.records.transact(has_rows).unwrap();
+    for create in creates {
+        let mut room = store.room_files.load(&create).unwrap();
+        for event in events {
+            match room.event(&event.id()) {
+                Ok(found) => is_whole &= found.is_some_and(|it| it.to_json() == event.to_json()),
+                Err(error) => {
+                    drop(room);
+                    let damage = std::io::Error::other(error);
+                    store.room_files.set_aside(create.room_id(), &damage).unwrap();
+                    return (false, vec![Cause::Damaged]);
+                }
+            }
+        }
+        is_whole &= has_rows(room.log_mut()).unwrap();
+    }
+    (is_whole, store.losses.outstanding().iter().map(|loss| loss.cause).collect())
+}
+
+/// Deletion, and truncations and flipped bits throughout. Headers get the most.
+fn damaged_versions(bytes: &[u8]) -> impl Iterator<Item = (String, Option<Vec<u8>>)> {
+    let length = bytes.len();
+    let in_headers = (0..length).filter(move |at| *at < 100 || length < 99_000 && at % 8192 < 20);
+    let flips = in_headers.chain((0..length).step_by(length / 150 + 1)).map(|at| {
+        let mut flipped = bytes.to_vec();
+        flipped[at] ^= 1 << (at % 8);
+        (format!("a bit flipped at {at}"), Some(flipped))
+    });
+    let cuts = (0..length).step_by(length / 30 + 1).chain((0..length).step_by(8192));
+    let cuts = cuts.chain([length - 1]).map(|at| (format!("cut at {at}"), Some(bytes[..at].into())));
+    flips.chain(cuts).chain([("deleted".into(), None)])
+}
+
+fn damage_every_file(image: &Image, events: &[Pdu]) {
+    for (name, bytes) in image {
+        let mut harmed = 0;
+        for (damage, version) in damaged_versions(bytes) {
+            let mut image = image.clone();
+            image.remove(name);
+            image.extend(version.map(|bytes| (name.clone(), bytes)));
+            let (folder, what) = (unpack(&image), format!("{}, {damage}", name.display()));
+            let outcome = std::panic::catch_unwind(|| inspect(folder.path(), events));
+            let (is_whole, losses) = outcome.unwrap_or_else(|_| panic!("{what}"));
+            assert!(is_whole || !losses.is_empty(), "{what}: the loss is silent");
+            if !losses.is_empty() {
+                assert_ne!(inspect(folder.path(), events).1, [], "{what}: a restart forgets it");
+                harmed += 1;
+            }
+        }
+        assert!(harmed > 0, "nothing that was done to {} mattered", name.display());
+    }
+}
+
+#[test]
+fn after_a_crash_damage_to_any_file_is_harmless_or_known() {
+    let events = events();
+    let image = &images(&events)[COMMITS - 1];
+    assert_eq!(image.len(), 6, "two databases, each with its log and its count");
+    damage_every_file(image, &events);
+}
+
+#[test]
+fn after_a_clean_stop_damage_to_any_file_is_harmless_or_known() {
+    let events = events();
+    damage_every_file(&images(&events)[COMMITS], &events);
+}
+
+#[test]
+fn losing_any_set_of_files_is_known() {
+    let events = events();
+    let whole = &images(&events)[COMMITS - 1];
+    for lost in 1..1 << whole.len() {
+        let kept = whole.iter().enumerate().filter(|(index, _)| lost >> index & 1 == 0);
+        let image: Image = kept.map(|(_, (name, bytes))| (name.clone(), bytes.clone())).collect();
+        assert_ne!(inspect(unpack(&image).path(), &events).1, [], "with {:?}", image.keys());
+    }
+}
+
+#[test]
+fn a_crash_between_a_commit_and_its_count_is_no_loss_and_hides_none() {
+    let events = events();
+    let images = images(&events);
+    let is_count = |name: &PathBuf| name.extension().is_some_and(|it| it == "count");
+    let with_counts_of = |databases: &Image, counts: &Image| {
+        let mut image = databases.clone();
+        image.extend(counts.clone().into_iter().filter(|(name, _)| is_count(name)));
+        unpack(&image)
+    };
+    let folder = with_counts_of(&images[5], &images[4]);
+    assert_eq!(inspect(folder.path(), &events[..6]), (true, vec![]));
+
+    // That run may have served the uncounted commit, so losing it now is a loss.
+    let folder = with_counts_of(&images[4], &image_of(folder.path()));
+    assert_eq!(inspect(folder.path(), &events[..6]), (false, vec![Cause::CommitsMissing; 2]));
+}
+
+#[test]
+fn an_accepted_loss_stays_accepted_and_a_newer_one_is_not_recovered_with_an_older() {
+    let events = events();
+    let mut image = images(&events).remove(COMMITS - 1);
+    image.retain(|name, _| !name.starts_with("rooms"));
+    let folder = unpack(&image);
+    assert_eq!(inspect(folder.path(), &events).1, [Cause::CommitsMissing]);
+
+    let store = open(folder.path());
+    let older = store.losses.all().remove(0);
+    store.losses.record(older.room_id.as_deref(), older.cause, "again".into()).unwrap();
+    store.losses.mark_recovered(older.serial).unwrap();
+    assert_eq!(store.losses.outstanding_in(events[0].room_id()).len(), 1);
+    assert_eq!(store.losses.outstanding_in("!other").len(), 0);
+    store.losses.accept(|_| true).unwrap();
+    drop(store);
+    assert_eq!(inspect(folder.path(), &events), (false, vec![]));
+}
+
+#[test]
+fn a_folder_keeps_to_the_first_server_name_that_it_is_opened_under() {
+    let folder = tempfile::tempdir().unwrap();
+    let open_as = |name| Store::open(folder.path(), name, |_| ()).map(drop);
+    for name in [None, Some(NAME), None, Some(NAME)] {
+        open_as(name).unwrap();
+    }
+    assert!(matches!(open_as(Some("other.org")), Err(StoreError::OtherServer { .. })));
+}
