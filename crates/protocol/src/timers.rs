@@ -146,6 +146,11 @@ timers! {
     /// make one appear by citing an old event.
     member_gap: Duration = secs(2),
 
+    // The disk.
+    /// After a pass that overwrites erased content, the next waits for a time that grows with the
+    /// room's file, within this range. Its end is how long such content can stay on the disk.
+    scrub_rest: RangeInclusive<Duration> = secs(1)..=secs(300),
+
     // Servers that speak only Matrix.
 }
 

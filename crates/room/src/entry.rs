@@ -5,6 +5,7 @@
 //! | header | the rule set, the room version, the room ID, the packed create event |
 //! | waiting | the packed event |
 //! | resolved | an [`Entry`], the event's packed body |
+//! | judgement | a redaction's number, its target's ID, and its reach |
 //!
 //! A second resolved record for one event holds a whole copy in place of a redacted one.
 
@@ -17,11 +18,12 @@ use roomstate_rules::Rule;
 use roomstate_trie::Hash;
 use smallvec::SmallVec;
 
-use crate::RoomError;
+use crate::{Reach, RoomError};
 
 const HEADER: u8 = 0;
 pub const WAITING: u8 = 1;
 const RESOLVED: u8 = 2;
+pub const JUDGEMENT: u8 = 3;
 
 // The flags of a resolved record.
 const AFTER_BASE: u8 = 1;
@@ -34,6 +36,14 @@ pub struct Entry {
     pub roots: Roots,
     pub edges: Edges,
     pub saved: Saved,
+}
+
+/// What the room's owner has decided about a redaction.
+#[derive(Debug)]
+pub struct Judgement {
+    pub redaction: Event,
+    pub target: EventId,
+    pub reach: Reach,
 }
 
 pub fn write_header(out: &mut Vec<u8>, create: &Pdu) {
@@ -122,6 +132,28 @@ pub fn read_resolved<'a>(
     let base = base.map(|event| Moment { event, after: flags & AFTER_BASE != 0 });
     let saved = Saved { verdict, base, changes, replaced: event(input)?, invite_signer };
     Ok((Entry { link, roots, edges, saved }, reader))
+}
+
+pub fn write_judgement(out: &mut Vec<u8>, Judgement { redaction, target, reach }: &Judgement) {
+    out.clear();
+    out.push(JUDGEMENT);
+    out.put_varint(redaction.index() as u64);
+    out.extend(target.as_bytes());
+    out.push(*reach as u8);
+}
+
+pub fn read_judgement(record: &[u8], history: &History) -> Result<Judgement, DecodeError> {
+    let mut input = open(record, JUDGEMENT)?;
+    let position = usize::try_from(input.varint()?).ok().filter(|&it| it < history.len());
+    let redaction = Event::from_index(position.ok_or(DecodeError("no such redaction"))?);
+    let target = EventId::from_bytes(input.array()?);
+    let reach = match input.byte()? {
+        0 => Reach::Nobody,
+        1 => Reach::OwnServer,
+        2 => Reach::Anybody,
+        _ => return Err(DecodeError("unknown reach")),
+    };
+    Ok(Judgement { redaction, target, reach })
 }
 
 impl Entry {

@@ -13,6 +13,9 @@ pub trait Log {
     /// Replaces the contents of `record` with the record that was appended `at`.
     fn read(&mut self, at: u64, record: &mut Vec<u8>) -> io::Result<()>;
 
+    /// Overwrites a record, which keeps its place.
+    fn replace(&mut self, at: u64, record: &[u8]) -> io::Result<()>;
+
     /// Drops a record that will not be read again.
     fn remove(&mut self, at: u64) -> io::Result<()>;
 
@@ -36,6 +39,11 @@ impl Log for MemoryLog {
         let found = self.records.get(at as usize).and_then(Option::as_deref);
         record.clear();
         record.extend_from_slice(found.ok_or(io::ErrorKind::NotFound)?);
+        Ok(())
+    }
+
+    fn replace(&mut self, at: u64, record: &[u8]) -> io::Result<()> {
+        *self.records.get_mut(at as usize).ok_or(io::ErrorKind::NotFound)? = Some(record.into());
         Ok(())
     }
 

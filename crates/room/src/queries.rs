@@ -126,7 +126,7 @@ impl<L: Log> Room<L> {
         }
     }
 
-    /// Resolved events of which only a redacted copy has come.
+    /// Resolved events of which only a redacted copy has come, and that no redaction has erased.
     pub fn redacted(&self) -> impl ExactSizeIterator<Item = EventId> {
         self.dag.redacted.iter().map(|&event| self.dag.history.id(event))
     }
@@ -168,6 +168,17 @@ impl<L: Log> Room<L> {
     /// Whether the event at a position has a state key.
     pub fn is_state_at(&self, position: usize) -> bool {
         self.dag.history.key_at(Event::from_index(position)).is_some()
+    }
+
+    /// The type and state key of the event at a position, if it is a state event.
+    pub fn key_at(&self, position: usize) -> Option<(&str, &str)> {
+        let history = &self.dag.history;
+        history.key_at(Event::from_index(position)).map(|key| history.names().name(key))
+    }
+
+    /// The positions of the `auth_events` of the event at a position.
+    pub fn auth_events_at(&self, position: usize) -> impl Iterator<Item = usize> {
+        self.dag.history.edges(Event::from_index(position)).auth.into_iter().map(Event::index)
     }
 
     /// The verdict of the event at a position below [`Self::len`].

@@ -14,7 +14,7 @@ const MOST_KEPT: usize = 48;
 /// A server holds thousands of small rooms, so a room keeps one event for this many that it has.
 const EVENTS_FOR_EACH: usize = 256;
 
-/// By their places in the log, whose contents never change. The last one used is first.
+/// By their places in the log, so an erasure must clear them. The last one used is first.
 #[derive(Debug, Default)]
 pub struct Recent(VecDeque<(u64, Arc<(Entry, Pdu)>)>);
 

@@ -23,6 +23,10 @@ impl<L: Log> Room<L> {
                     waiting.push(place);
                     Ok(())
                 }
+                Some(dag) if record.first() == Some(&entry::JUDGEMENT) => {
+                    let judgement = entry::read_judgement(record, &dag.history);
+                    judgement.map(|it| dag.note_judgement(it)).map_err(Into::into)
+                }
                 Some(dag) => dag.restore_resolved(place, record, &mut redacted),
             };
             restored.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
@@ -55,8 +59,8 @@ impl Dag {
     ) -> Result<(), RoomError> {
         let (entry, body) = entry::read_resolved(record, &self.history)?;
         if let Some(event) = redacted.remove(&entry.link.id) {
-            self.redacted.remove(&event);
-            self.places.set(event, place);
+            let pdu = entry.unpack_for_rules(body, &self.history)?;
+            self.note_copy(event, place, &pdu);
             return Ok(());
         }
         let pdu = entry.unpack_for_rules(body, &self.history)?;

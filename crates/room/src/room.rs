@@ -18,6 +18,7 @@ use crate::log::Log;
 use crate::places::Places;
 use crate::proving::PackedRanges;
 use crate::recent::Recent;
+use crate::redactions::Redactions;
 use crate::servers::Servers;
 use crate::waiting::Waiting;
 
@@ -37,8 +38,9 @@ pub(crate) struct Dag {
     /// By event.
     pub seals: Vec<Hash>,
     pub places: Places,
-    /// The resolved events of which only a redacted copy has come.
+    /// The resolved events of which only a redacted copy has come, though they are not erased.
     pub redacted: BTreeSet<Event>,
+    pub redactions: Redactions,
     pub commitments: Commitments,
     pub waiting: Waiting,
     pub ancient: Ancient,
@@ -105,13 +107,15 @@ impl<L: Log> Room<L> {
             return Ok(Inserted::Duplicate);
         }
         if let Some(place) = self.dag.waiting.place(&pdu.id()) {
-            if pdu.is_whole() && !self.read_waiting(place)?.is_whole() {
+            if pdu.is_whole() && !self.is_erased(pdu) && !self.read_waiting(place)?.is_whole() {
                 let better = self.write_waiting(pdu)?;
                 self.dag.waiting.move_to(&pdu.id(), better);
                 self.log.remove(place)?;
             }
             return Ok(Inserted::Duplicate);
         }
+        let erased = self.erased_copy(pdu);
+        let pdu = erased.as_ref().unwrap_or(pdu);
         match self.dag.history.find_edges(pdu) {
             Ok(edges) if self.should_postpone(&edges)? => {
                 let place = self.write_waiting(pdu)?;
@@ -140,6 +144,11 @@ impl<L: Log> Room<L> {
     /// state takes `&mut`; events must come in through [`Self::insert`] alone.
     pub fn history(&mut self) -> &mut History {
         &mut self.dag.history
+    }
+
+    /// The room's log.
+    pub fn log(&self) -> &L {
+        &self.log
     }
 
     /// The room's log, for its owner to make durable.
@@ -189,11 +198,11 @@ impl<L: Log> Room<L> {
     }
 
     fn keep_better_copy(&mut self, event: Event, pdu: &Pdu) -> Result<(), RoomError> {
-        if pdu.is_whole() && self.dag.redacted.remove(&event) {
+        if pdu.is_whole() && self.dag.redacted.contains(&event) && !self.is_erased(pdu) {
             self.dag.packed = PackedRanges::default();
             let entry = self.read_entry(event)?;
             entry::write_resolved(&mut self.buffer, &entry, pdu);
-            self.dag.places.set(event, self.log.append(&self.buffer)?);
+            self.dag.note_copy(event, self.log.append(&self.buffer)?, pdu);
         }
         Ok(())
     }
@@ -227,6 +236,7 @@ impl Dag {
             seals: Vec::new(),
             places: Places::default(),
             redacted: BTreeSet::new(),
+            redactions: Redactions::default(),
             commitments: Commitments::default(),
             waiting: Waiting::default(),
             ancient: Ancient::default(),
@@ -244,9 +254,20 @@ impl Dag {
     /// Fills in the columns of the newest event.
     pub fn note(&mut self, event: Event, seal: Hash, place: u64, pdu: &Pdu) {
         self.seals.push(seal);
+        self.note_copy(event, place, pdu);
+    }
+
+    /// Notes which copy of a resolved event the log has, and where.
+    pub fn note_copy(&mut self, event: Event, place: u64, pdu: &Pdu) {
         self.places.set(event, place);
-        if !pdu.is_whole() {
+        let is_first_copy = !self.redacted.remove(&event);
+        if !pdu.is_whole() && !self.is_erased(pdu) {
             self.redacted.insert(event);
+        }
+        // A redacted copy of a redaction names its target too, from room version 11 on.
+        let is_news = is_first_copy || !pdu.version().updated_redaction();
+        if is_news && pdu.redacts().is_some() && self.history.verdict(event).is_ok() {
+            self.redactions.unjudged.insert(event);
         }
     }
 

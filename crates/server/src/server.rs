@@ -202,6 +202,8 @@ impl Server {
         sync::start(self);
         replicas::inventory::start(self);
         matrix::start(self);
+        let records = self.records().clone();
+        self.rooms.for_each_room(move |room| crate::rooms::keep_scrubbing(room, records.clone()));
     }
 
     /// Runs a task until it ends or the server stops.

@@ -12,6 +12,7 @@ use crate::checksum::{self, damage, place_of_record, place_of_row};
 use crate::commit_count::CommitCount;
 use crate::files::{close_to_others, private_file, sync_folder_of};
 use crate::frozen::{Freezer, Frozen};
+use crate::scrub::{Scrub, Scrubbed};
 use crate::tally::Tally;
 
 /// The exclusive lock keeps a second process out, and spares the shared-memory file. The heap limit
@@ -25,6 +26,7 @@ const SETUP: &str = "
     PRAGMA journal_size_limit = 8388608;
     PRAGMA cache_size = -2048;
     PRAGMA soft_heap_limit = 16777216;
+    PRAGMA secure_delete = ON;
     PRAGMA cell_size_check = ON;";
 
 /// All tables share `blobs`, whose columns are the table, the key and the value.
@@ -41,6 +43,13 @@ const CHECKPOINT: &str = "PRAGMA wal_checkpoint(TRUNCATE)";
 const RESUME_CHECKPOINTS: &str = "PRAGMA wal_autocheckpoint = 1000";
 
 const TALLY_TABLE: &str = "tally";
+/// It has a row while the file may hold remains of erased content.
+const SCRUB_TABLE: &str = "scrub";
+/// What one step of a scrub reads: a few milliseconds' worth.
+const SCRUB_STEP_BYTES: u64 = 2 << 20;
+/// Checking a larger file's B-trees would delay the start. There, a wrong inner node comes to light
+/// when a look-up goes through it.
+const MAX_STRUCTURE_CHECK_BYTES: u64 = 64 << 20;
 
 /// A durable [`Log`], with tables of keys and values beside it.
 ///
@@ -54,6 +63,8 @@ pub struct Database {
     tally: Tally,
     /// Where each commit is also counted, for a database of the data folder.
     count: Option<CommitCount>,
+    /// The erasures that no scrub has covered yet.
+    erasures: u64,
     dirty: bool,
     /// The first error. SQLite may have rolled back by then, so nothing is committed after it.
     failure: Option<io::Error>,
@@ -90,7 +101,7 @@ impl Database {
         connection.execute_batch(CHECKPOINT).map_err(to_io)?;
         let (freezer, tally) = (Freezer::new(path), Tally::default());
         let mut database =
-            Self { connection, freezer, tally, count: None, dirty: false, failure: None };
+            Self { connection, freezer, tally, count: None, erasures: 0, dirty: false, failure: None };
         if let Some(bytes) = database.get(TALLY_TABLE, b"")? {
             database.tally = Tally::from_bytes(&bytes)?;
         }
@@ -107,7 +118,19 @@ impl Database {
         if database.sum_rows()? != database.tally.row_sum {
             return Err(damage("rows are missing"));
         }
+        if std::fs::metadata(path)?.len() <= MAX_STRUCTURE_CHECK_BYTES {
+            database.query("PRAGMA quick_check(1)", [], |row| match row.get_ref(0) {
+                Ok(finding) if finding.as_str().is_ok_and(|it| it == "ok") => Ok(()),
+                _ => Err(damage("a B-tree is out of order")),
+            })?;
+        }
+        database.erasures = database.get(SCRUB_TABLE, b"")?.is_some().into();
         Ok(database)
+    }
+
+    /// Writes the whole file anew, which drops all that was ever deleted from it.
+    pub(crate) fn rewrite(&mut self) -> io::Result<()> {
+        self.connection.execute_batch(&format!("VACUUM; {CHECKPOINT}")).map_err(to_io)
     }
 
     /// Commits, and from now on also records the number of commits in `count`, starting at once:
@@ -179,6 +202,45 @@ impl Database {
         bytes: Range<u64>,
     ) -> io::Result<Option<Vec<u8>>> {
         self.freezer.read(frozen, bytes)
+    }
+
+    /// Notes durably that content has been erased, of which the file may still hold remains.
+    pub fn request_scrub(&mut self) -> io::Result<()> {
+        self.erasures += 1;
+        self.put(SCRUB_TABLE, b"", b"")
+    }
+
+    /// Whether a [scrub](Self::scrub) has been requested since the last one began.
+    pub fn needs_scrub(&self) -> bool {
+        self.erasures > 0
+    }
+
+    /// Commits, and takes one step of a pass that removes all remains of deleted and overwritten
+    /// values from the file and its write-ahead log. The pass begins with `Scrub::default()`.
+    pub fn scrub(&mut self, mut pass: Scrub) -> io::Result<Scrubbed> {
+        self.commit()?;
+        if self.freezer.current().is_some() {
+            return Ok(Scrubbed::Frozen);
+        }
+        if pass.offset == 0 {
+            pass.erasures = self.erasures;
+        }
+        let mut step = || {
+            let pragmas = format!("{CHECKPOINT}; PRAGMA shrink_memory");
+            self.connection.execute_batch(&pragmas).map_err(to_io)?;
+            let length = self.freezer.length()?;
+            let end = length.min(pass.offset + SCRUB_STEP_BYTES);
+            self.freezer.scrub(pass.offset.min(end)..end).map(|()| (end, length))
+        };
+        let (offset, length) = step().map_err(|error| self.fail(error))?;
+        if offset < length {
+            return Ok(Scrubbed::Partly(Scrub { offset, ..pass }));
+        }
+        self.erasures = self.erasures.saturating_sub(pass.erasures);
+        if self.erasures == 0 {
+            self.delete(SCRUB_TABLE, b"")?;
+        }
+        Ok(Scrubbed::Wholly(length))
     }
 
     /// Whether [`commit`](Self::commit) has something to do: writes to sync, or a failure to report.
@@ -313,6 +375,10 @@ impl Database {
         run().map_err(|error| self.fail(error))
     }
 
+    fn require_record(&mut self, at: u64, is_there: bool) -> io::Result<()> {
+        if is_there { Ok(()) } else { Err(self.fail(damage(format!("record {at} is gone")))) }
+    }
+
     fn fail(&mut self, error: io::Error) -> io::Error {
         self.failure.get_or_insert_with(|| copy_of(&error));
         error
@@ -334,7 +400,13 @@ impl Log for Database {
             found = true;
             Ok(())
         })?;
-        if found { Ok(()) } else { Err(self.fail(damage(format!("record {at} is gone")))) }
+        self.require_record(at, found)
+    }
+
+    fn replace(&mut self, at: u64, record: &[u8]) -> io::Result<()> {
+        let stored = checksum::wrap(place_of_record(at), record);
+        let replaced = self.write("UPDATE log SET record = ? WHERE at = ?", (stored, at as i64))?;
+        self.require_record(at, replaced == 1)
     }
 
     fn remove(&mut self, at: u64) -> io::Result<()> {

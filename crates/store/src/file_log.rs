@@ -61,6 +61,11 @@ impl Log for FileLog {
         read_record(&mut BufReader::with_capacity(READ_AHEAD_BYTES, &self.file), record)
     }
 
+    /// Only redactions overwrite records, and the command line does not judge any.
+    fn replace(&mut self, _: u64, _: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     fn remove(&mut self, at: u64) -> io::Result<()> {
         self.removed.insert(at);
         Ok(())

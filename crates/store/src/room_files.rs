@@ -111,6 +111,11 @@ impl RoomFiles {
             let detail = format!("{} {shortfall}", self.folder.within(&file).display());
             self.losses.record(Some(create.room_id()), Cause::CommitsMissing, detail)?;
         }
+        // Store format 1 counted no commits, and left deleted content in the file's free space.
+        if database.commits() == 0 && database.records() > 0 {
+            database.rewrite()?;
+            database.request_scrub()?;
+        }
         database.count_commits_in(count)?;
         // Salvage can leave a room's header without the create event that should follow it.
         if database.records() == 1 {

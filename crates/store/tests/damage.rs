@@ -89,15 +89,8 @@ fn inspect(folder: &Path, events: &[Pdu]) -> (bool, Vec<Cause>) {
     for create in creates {
         let mut room = store.room_files.load(&create).unwrap();
         for event in events {
-            match room.event(&event.id()) {
-                Ok(found) => is_whole &= found.is_some_and(|it| it.to_json() == event.to_json()),
-                Err(error) => {
-                    drop(room);
-                    let damage = std::io::Error::other(error);
-                    store.room_files.set_aside(create.room_id(), &damage).unwrap();
-                    return (false, vec![Cause::Damaged]);
-                }
-            }
+            let found = room.event(&event.id()).unwrap();
+            is_whole &= found.is_some_and(|it| it.to_json() == event.to_json());
         }
         is_whole &= has_rows(room.log_mut()).unwrap();
     }

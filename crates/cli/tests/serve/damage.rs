@@ -23,7 +23,7 @@ fn command(node: &Node, name: &str) -> String {
 }
 
 /// Every file and folder below `folder`.
-fn paths_in(folder: &Path) -> Vec<PathBuf> {
+pub fn paths_in(folder: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
     entries.flat_map(|path| [paths_in(&path), vec![path]].concat()).collect()
 }

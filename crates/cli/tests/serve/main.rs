@@ -18,6 +18,7 @@ mod operating;
 mod plain;
 mod proving;
 mod rebuilding;
+mod redacting;
 mod replicating;
 mod rogue;
 mod saving;

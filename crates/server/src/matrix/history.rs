@@ -112,14 +112,13 @@ async fn copies(
     priority: Priority,
     choose: impl FnOnce(&mut LiveRoom) -> Result<Vec<usize>, JobError> + Send + 'static,
 ) -> Result<Vec<Box<RawValue>>, MatrixError> {
-    while !room.run_for(reader, priority, LiveRoom::search_for_redactions).await? {}
     let name = reader.to_owned();
     let read = move |room: &mut LiveRoom| {
         let mut copies = Vec::new();
         for position in choose(room)? {
             let id = room.id_at(position);
             let copy = room.present().event_for(&name, &id)?;
-            copies.extend(copy.map(|event| raw(&room.censored(event))));
+            copies.extend(copy.map(|event| raw(&event)));
         }
         Ok(copies)
     };

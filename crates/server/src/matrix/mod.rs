@@ -8,7 +8,6 @@ mod invites;
 mod join;
 mod membership;
 mod outbox;
-mod redactions;
 mod reply;
 mod restricted;
 mod state;
@@ -69,7 +68,6 @@ impl Matrix {
 #[derive(Default)]
 pub(crate) struct Cache {
     roster: Option<followers::Roster>,
-    redactions: redactions::Redactions,
     listing: Option<state::Listing>,
     partial_state: Option<Arc<state::PartialState>>,
 }

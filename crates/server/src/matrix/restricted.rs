@@ -126,7 +126,7 @@ impl LiveRoom {
     /// Our joined users that have a power level of their own, and some that have the default.
     fn likely_authorisers(&mut self) -> Result<Vec<String>, JobError> {
         let (present, own_name) = (self.present().state()?, self.context.settings.name.clone());
-        let mut named = self.creators()?;
+        let mut named = crate::rooms::creators(&self.event_at(0)?);
         if let Some(levels) = self.setting(present, "m.room.power_levels")? {
             let users = json::get(levels.content(), "users").into_iter().flat_map(json::members);
             let mut users: Vec<_> = users.collect();

@@ -133,6 +133,8 @@ fn unknown() -> MatrixError {
 /// power levels or other settings change.
 pub(super) struct PartialState {
     ids: Vec<EventId>,
+    /// The room's [erasures](roomstate_room::Room::erasures) when the pieces were made.
+    erasures: u64,
     /// The state and its chain together.
     pub included: HashSet<EventId>,
     pub state: Piece,
@@ -142,7 +144,9 @@ pub(super) struct PartialState {
 impl PartialState {
     pub fn of(room: &mut LiveRoom, state: StateId) -> Result<Arc<Self>, JobError> {
         let ids = room.state_ids_without_members(state);
-        if let Some(kept) = room.matrix.partial_state.as_ref().filter(|kept| kept.ids == ids) {
+        let erasures = room.erasures();
+        let is_current = |kept: &&Arc<Self>| kept.ids == ids && kept.erasures == erasures;
+        if let Some(kept) = room.matrix.partial_state.as_ref().filter(is_current) {
             return Ok(kept.clone());
         }
         let chain = room.auth_chain_of(&ids, |_| false);
@@ -151,6 +155,7 @@ impl PartialState {
             state: written_if_small(room, &ids)?,
             auth_chain: written_if_small(room, &chain)?,
             ids,
+            erasures,
         });
         room.matrix.partial_state = Some(partial.clone());
         Ok(partial)

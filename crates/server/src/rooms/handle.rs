@@ -74,6 +74,8 @@ pub struct Summary {
     pub waiting: usize,
     /// Those of them that only wait for their turn, because they have ancient parents.
     pub postponed: usize,
+    /// Whether its files may still hold remains of content that a redaction has erased.
+    pub needs_scrub: bool,
 }
 
 impl Summary {
@@ -127,7 +129,7 @@ pub(super) type Reply = Box<dyn FnOnce() + Send>;
 impl RoomHandle {
     pub(super) fn new(context: Arc<Context>, create: Pdu, standing: Standing) -> Self {
         let inbox = Mutex::new(Inbox { queue: Queue::new(), has_worker: false });
-        let summary = Summary { loaded: false, standing, resolved: 0, waiting: 0, postponed: 0 };
+        let summary = Summary { loaded: false, standing, resolved: 0, waiting: 0, postponed: 0, needs_scrub: false };
         let summary = watch::Sender::new(summary);
         Self(Arc::new(Shared {
             closed: context.stop.child_token(),

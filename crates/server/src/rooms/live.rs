@@ -181,6 +181,7 @@ impl LiveRoom {
             resolved,
             waiting,
             postponed: self.postponed().len(),
+            needs_scrub: self.room.log().needs_scrub(),
         }
     }
 

@@ -17,6 +17,7 @@ mod parents;
 mod preload;
 mod present;
 mod queue;
+mod redactions;
 mod ripe;
 mod slots;
 mod strands;
@@ -45,6 +46,7 @@ pub use self::live::LiveRoom;
 pub use self::preload::preload;
 pub use self::present::{Access, Joiner, Present};
 pub use self::queue::Priority;
+pub(crate) use self::redactions::{creators, keep_scrubbing};
 use crate::metrics::Metrics;
 use crate::{JobError, Records, Settings, Stop, errors, join};
 

@@ -88,6 +88,7 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
         let start = Instant::now();
         let conflicts = room.conflicts_met();
         replies.push((job.work)(room));
+        judge_redactions(room);
         if start.elapsed() > SLOW {
             let (took, conflicts) = (start.elapsed(), room.conflicts_met() - conflicts);
             tracing::debug!(room = room.room_id(), job.name, ?took, conflicts, "a slow job");
@@ -134,7 +135,18 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
     }
     let took_ms = start.elapsed().as_millis() as u64;
     tracing::info!(room = room_id, events = room.len(), took_ms, "loaded");
-    LiveRoom::new(room, shared.summary.borrow().standing, shared.context.clone())
+    let mut room = LiveRoom::new(room, shared.summary.borrow().standing, shared.context.clone())?;
+    judge_redactions(&mut room);
+    Ok(room)
+}
+
+/// A failure of the disk surfaces in the commit. After any other, the next job brings another try.
+fn judge_redactions(room: &mut LiveRoom) {
+    if !room.log_mut().has_failed()
+        && let Err(error) = super::redactions::judge_new(room)
+    {
+        tracing::warn!(room = room.room_id(), %error, "cannot judge a redaction yet");
+    }
 }
 
 /// After a storage error, or with `None` after a panic.

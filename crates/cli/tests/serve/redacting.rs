@@ -1,0 +1,266 @@
+//! A redaction erases: its target's content is served to nobody, and leaves the disk.
+
+use std::fs;
+
+use roomstate_event::{EventId, Keys, Pdu, RoomVersion, Template};
+use roomstate_room::{MemoryLog, Room};
+use serde_json::{Value, json};
+
+use crate::damage::paths_in;
+use crate::harness::{Node, eventually, lines, room_path};
+use crate::support::{ALICE, BOB, SERVERS, key};
+
+const SECRET: &str = "my password is hunter2";
+const CAROL: &str = "@carol:a.example";
+
+/// A public room of Alice, Bob and Carol, in which Bob is a moderator. Events go where they are put.
+struct Scene {
+    room: Room<MemoryLog>,
+    events: Vec<Pdu>,
+}
+
+impl Scene {
+    fn new(version: RoomVersion) -> Self {
+        let content = json!({"room_version": version, "creator": ALICE}).to_string();
+        let create = Template {
+            room_id: "!room:a.example".into(),
+            sender: ALICE.into(),
+            event_type: "m.room.create".into(),
+            state_key: Some(String::new()),
+            content,
+            ..Template::default()
+        };
+        let create = create.build(version).unwrap().sign(&key("a.example"));
+        let room = Room::create(create.clone(), MemoryLog::default()).unwrap();
+        let mut scene = Self { room, events: vec![create] };
+        scene.set_membership(ALICE, ALICE, "join");
+        scene.set_bob_s_level(50);
+        scene.add(ALICE, "m.room.join_rules", Some(""), json!({"join_rule": "public"}));
+        scene.set_membership(BOB, BOB, "join");
+        scene.set_membership(CAROL, CAROL, "join");
+        scene
+    }
+
+    fn add(&mut self, sender: &str, kind: &str, state_key: Option<&str>, content: Value) -> Pdu {
+        self.add_after(self.events[self.events.len() - 1].id(), sender, kind, state_key, content)
+    }
+
+    fn add_after(
+        &mut self,
+        parent: EventId,
+        sender: &str,
+        kind: &str,
+        state_key: Option<&str>,
+        content: Value,
+    ) -> Pdu {
+        let (version, state) = (self.room.version(), self.room.state_after(&[parent]).unwrap());
+        let mut template = Template {
+            room_id: self.room.room_id().into(),
+            sender: sender.into(),
+            event_type: kind.into(),
+            state_key: state_key.map(Into::into),
+            content: content.to_string(),
+            prev_events: vec![parent],
+            depth: self.events.len() as u64,
+            origin_server_ts: self.events.len() as i64,
+            ..Template::default()
+        };
+        template.auth_events = self.room.auth_events_for(state, &template.build(version).unwrap());
+        let event = template.build(version).unwrap();
+        let event = event.clone().sign(&key(event.origin()));
+        self.room.insert(&event).unwrap();
+        assert_eq!(self.room.verdict_at(self.room.len() - 1), Ok(()));
+        self.events.push(event.clone());
+        event
+    }
+
+    fn say(&mut self, sender: &str, body: &str) -> Pdu {
+        self.add(sender, "m.room.message", None, json!({"body": body}))
+    }
+
+    fn redact_after(&mut self, parent: &Pdu, sender: &str, target: &Pdu) -> Pdu {
+        self.add_after(parent.id(), sender, "m.room.redaction", None, json!({"redacts": target.id()}))
+    }
+
+    fn set_membership(&mut self, sender: &str, user: &str, membership: &str) -> Pdu {
+        self.add(sender, "m.room.member", Some(user), json!({"membership": membership}))
+    }
+
+    fn set_bob_s_level(&mut self, level: i64) -> Pdu {
+        let mut users = json!({BOB: level});
+        if !self.room.version().privileged_creators() {
+            users[ALICE] = 100.into();
+        }
+        self.add(ALICE, "m.room.power_levels", Some(""), json!({"users": users, "note": "kept"}))
+    }
+}
+
+fn node() -> Node {
+    let mut keys = Keys::default();
+    for key in SERVERS.map(key) {
+        keys.insert(key.server(), key.key_id(), key.verifying_key());
+    }
+    Node::new().with_keys(&keys).started()
+}
+
+fn has_secret(bytes: &[u8]) -> bool {
+    bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes())
+}
+
+fn disk_has_secret(node: &Node) -> bool {
+    paths_in(&node.path("data")).iter().any(|path| has_secret(&fs::read(path).unwrap_or_default()))
+}
+
+fn serves_whole(node: &Node, event: &Pdu) -> bool {
+    let reply = node.get(&room_path(event.room_id(), &format!("events/{}", event.id())));
+    Pdu::parse(&reply.bytes, event.version()).unwrap().is_whole()
+}
+
+/// Checks every way of reading the event through the local API, and then the disk.
+fn assert_erased(node: &Node, room_id: &str, id: EventId) {
+    let paths = [
+        format!("events/{id}"),
+        format!("state/{id}"),
+        format!("explain?at={id}"),
+        format!("graph?at={id}"),
+        "export".into(),
+        "state".into(),
+        "entries".into(),
+    ];
+    let paths = paths.iter().map(|path| room_path(room_id, path));
+    for path in paths.chain(["/_roomstate/v1/backup".into()]) {
+        let reply = node.get(&path);
+        assert!(matches!(reply.status, 200 | 409), "{path}: {}", reply.json);
+        assert!(!has_secret(&reply.bytes), "{path} serves it");
+    }
+    eventually(|| !disk_has_secret(node));
+}
+
+#[test]
+fn redacted_content_leaves_every_server_and_reaches_no_newcomer() {
+    for version in ["10", "12"] {
+        let (first, second) = (Node::new(), Node::new());
+        let host = first.with("--peer", &second.name).started();
+        let replica = second.with("--peer", &host.name).started();
+        host.wait_until_ready();
+        let alice = host.user("alice");
+        let room_id = host.create_room(json!({"creator": alice, "room_version": version}));
+        let send = |kind: &str, state_key: Option<&str>, content: Value| -> EventId {
+            let event =
+                json!({"sender": alice, "type": kind, "state_key": state_key, "content": content});
+            let reply = host.in_room(&room_id, "send", event);
+            reply.json["event_id"].as_str().unwrap_or_else(|| panic!("{}", reply.json)).parse().unwrap()
+        };
+        let join = |node: Node| {
+            let joined = node.in_room(&room_id, "join", json!({"via": [host.name]}));
+            assert!(String::from_utf8_lossy(&joined.bytes).contains(r#""stage":"resident""#));
+            node
+        };
+        let targets = [
+            send("m.room.message", None, json!({"body": SECRET})),
+            send("m.room.message", None, json!({"body": SECRET.repeat(2000)})),
+            send("m.room.topic", Some(""), json!({"topic": SECRET})),
+        ];
+        let early = join(Node::new().started());
+        assert!([&host, &replica, &early].into_iter().all(disk_has_secret));
+
+        let last = targets.map(|id| send("m.room.redaction", None, json!({"redacts": id})))[2];
+        let late = join(Node::new().started());
+        for node in [&host, &replica, &early, &late] {
+            eventually(|| node.get(&room_path(&room_id, &format!("state/{last}"))).status == 200);
+            targets.iter().for_each(|&id| assert_erased(node, &room_id, id));
+            assert_eq!(node.get("/_roomstate/v1/status").json["rooms"][0]["detail"]["redacted"], 0);
+        }
+    }
+}
+
+#[test]
+fn the_order_of_arrival_does_not_matter_and_no_later_copy_brings_the_content_back() {
+    let mut scene = Scene::new(RoomVersion::V12);
+    let base = scene.events.clone();
+    let (gap, target) = (scene.say(CAROL, "hello"), scene.say(CAROL, SECRET));
+    let redaction = scene.redact_after(&base[base.len() - 1], BOB, &target);
+    let (blank, room_id) = (target.redacted(), target.room_id());
+    for order in [
+        vec![&gap, &target, &redaction],
+        vec![&redaction, &gap, &target],
+        vec![&target, &redaction, &gap],
+        vec![&redaction, &target, &gap],
+        vec![&gap, &blank, &redaction, &target],
+        vec![&gap, &blank, &target, &redaction],
+        vec![&blank, &redaction, &target, &gap],
+    ] {
+        let mut node = node();
+        node.save(&base);
+        let (mut has_target, mut has_redaction) = (false, false);
+        for event in order {
+            node.save(std::slice::from_ref(event));
+            has_target |= event.id() == target.id();
+            has_redaction |= event.id() == redaction.id();
+            assert!(!(has_target && has_redaction && serves_whole(&node, &target)));
+            node.kill();
+            node.start();
+        }
+        node.save(std::slice::from_ref(&target));
+        assert_erased(&node, room_id, target.id());
+        node.assert_resolves(&scene.events);
+    }
+}
+
+#[test]
+fn a_redaction_counts_only_if_its_sender_had_the_right_when_it_arrived() {
+    type Removal = fn(&mut Scene) -> Pdu;
+    let removals: [Removal; 3] = [
+        |scene| scene.set_membership(ALICE, BOB, "ban"),
+        |scene| scene.set_membership(BOB, BOB, "leave"),
+        |scene| scene.set_bob_s_level(0),
+    ];
+    for (remove, version) in removals.into_iter().zip([RoomVersion::V12, RoomVersion::V11].repeat(2)) {
+        let mut scene = Scene::new(version);
+        let (spam, evidence) = (scene.say(CAROL, SECRET), scene.say(ALICE, "evidence"));
+        let bob_s = scene.say(BOB, "Carol may not redact this");
+        let powerless = scene.redact_after(&bob_s, CAROL, &bob_s);
+        let in_office = scene.redact_after(&powerless, BOB, &spam);
+        remove(&mut scene);
+        scene.say(ALICE, "so much for Bob");
+        scene.redact_after(&in_office, BOB, &evidence);
+
+        // One server hears of each event as it happens, and one catches up with all at once.
+        for batch in [1, scene.events.len()] {
+            let mut node = node();
+            scene.events.chunks(batch).for_each(|events| node.save(events));
+            for _restart in 0..2 {
+                let served = [&spam, &evidence, &bob_s].map(|event| serves_whole(&node, event));
+                assert_eq!(served, [false, true, true]);
+                node.kill();
+                node.start();
+            }
+        }
+    }
+}
+
+#[test]
+fn events_that_must_stay_whole_do_and_an_imported_room_is_erased_when_it_loads() {
+    let mut scene = Scene::new(RoomVersion::V11);
+    let target = scene.say(CAROL, SECRET);
+    let kept = [
+        scene.set_bob_s_level(60),
+        scene.add(ALICE, "m.room.server_acl", Some(""), json!({"allow": ["*"]})),
+        scene.add(ALICE, "m.room.member", Some("@d:b.example"), json!({"membership": "invite", "reason": "x"})),
+    ];
+    for event in kept.iter().chain([&target]) {
+        scene.redact_after(&scene.events[scene.events.len() - 1].clone(), ALICE, event);
+    }
+    let mut node = node();
+    node.kill();
+    fs::write(node.path("events"), lines(&scene.events)).unwrap();
+    let mut import = std::process::Command::new(crate::harness::BINARY);
+    import.args(["import", "events", "--keys", "keys.json", "--data", "data"]);
+    assert!(import.current_dir(node.folder.path()).output().unwrap().status.success());
+    assert!(disk_has_secret(&node));
+
+    node.start();
+    assert_erased(&node, target.room_id(), target.id());
+    assert!(kept.iter().all(|event| serves_whole(&node, event)));
+    node.assert_resolves(&scene.events);
+}

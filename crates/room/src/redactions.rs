@@ -1,0 +1,136 @@
+//! Redactions, which erase content from the log.
+//!
+//! A redaction changes no verdict and no state. Whether it is obeyed depends on what had arrived
+//! before it, so the room's owner judges each one, once. The room keeps those judgements in its
+//! log, and from then on holds and hands out only the redacted copy of each target.
+
+use std::collections::BTreeSet;
+
+use hashbrown::HashMap;
+use roomstate_event::{EventId, Pdu, server_of};
+use roomstate_resolve::Event;
+use smallvec::SmallVec;
+
+use crate::entry::{self, Judgement};
+use crate::room::Dag;
+use crate::{Log, Room, RoomError};
+
+/// Whose events a redaction may erase, from the least to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reach {
+    /// Nobody's: the redaction is not obeyed.
+    Nobody,
+    /// Those from its sender's server.
+    OwnServer,
+    /// Anybody's, because its sender has the `redact` power level.
+    Anybody,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Redactions {
+    /// The accepted redactions that have not been judged yet.
+    pub unjudged: BTreeSet<Event>,
+    /// The obeyed redactions by their target, which need not have arrived.
+    obeyed: HashMap<EventId, SmallVec<[(Event, Reach); 1]>>,
+    erasures: u64,
+}
+
+impl<L: Log> Room<L> {
+    /// The position of the first accepted redaction that has not been [judged](Self::judge).
+    pub fn unjudged_redaction(&self) -> Option<usize> {
+        self.dag.redactions.unjudged.first().map(|event| event.index())
+    }
+
+    /// Settles for good how far the redaction at a position reaches. If its target is within reach,
+    /// that is erased now, or else when it arrives.
+    pub fn judge(&mut self, position: usize, reach: Reach) -> Result<(), RoomError> {
+        let redaction = Event::from_index(position);
+        let Some(target) = self.read_pdu(redaction)?.redacts() else {
+            self.dag.redactions.unjudged.remove(&redaction);
+            return Ok(());
+        };
+        let judgement = Judgement { redaction, target, reach };
+        entry::write_judgement(&mut self.buffer, &judgement);
+        self.log.append(&self.buffer)?;
+        self.dag.note_judgement(judgement);
+
+        let Some(copy) = self.event(&target)?.and_then(|it| self.erased_copy(&it)) else {
+            return Ok(());
+        };
+        let place = match self.dag.history.find(&target) {
+            Some(event) => {
+                let entry = self.read_entry(event)?;
+                entry::write_resolved(&mut self.buffer, &entry, &copy);
+                self.dag.places.get(event)
+            }
+            None => {
+                entry::write_waiting(&mut self.buffer, &copy);
+                self.dag.waiting.place(&target).ok_or(RoomError::Unresolved(target))?
+            }
+        };
+        self.dag.recent = Default::default();
+        if copy.state_key().is_some() {
+            self.dag.packed = Default::default();
+        }
+        Ok(self.log.replace(place, &self.buffer)?)
+    }
+
+    /// Whether an obeyed redaction covers this event, so that its content must not be passed on.
+    pub fn is_erased(&self, event: &Pdu) -> bool {
+        self.dag.is_erased(event)
+    }
+
+    /// How many events have had their content erased since the room was opened. Copies of events
+    /// that are kept outside the room are stale once this has changed.
+    pub fn erasures(&self) -> u64 {
+        self.dag.redactions.erasures
+    }
+
+    /// The copy to keep in place of `event`, if that has content which is to be erased.
+    pub(crate) fn erased_copy(&mut self, event: &Pdu) -> Option<Pdu> {
+        let copy = (event.is_whole() && self.is_erased(event)).then(|| event.redacted());
+        let copy = copy.filter(|copy| !copy.is_whole())?;
+        self.dag.redactions.erasures += 1;
+        Some(copy)
+    }
+}
+
+impl Dag {
+    pub fn is_erased(&self, event: &Pdu) -> bool {
+        !is_kept_whole(event) && self.is_within_reach(&event.id(), event.origin())
+    }
+
+    pub fn note_judgement(&mut self, Judgement { redaction, target, reach }: Judgement) {
+        self.redactions.unjudged.remove(&redaction);
+        if reach == Reach::Nobody {
+            return;
+        }
+        self.redactions.obeyed.entry(target).or_default().push((redaction, reach));
+        // No whole copy of the target is wanted any more, unless it is an ACL.
+        if let Some(event) = self.history.find(&target)
+            && self.history.key_at(event).map(|key| self.history.names().name(key)) != Some(ACL)
+            && self.is_within_reach(&target, self.origin_of(event))
+        {
+            self.redacted.remove(&event);
+        }
+    }
+
+    fn is_within_reach(&self, target: &EventId, origin: &str) -> bool {
+        let mut redactions = self.redactions.obeyed.get(target).into_iter().flatten();
+        redactions.any(|&(it, reach)| reach == Reach::Anybody || self.origin_of(it) == origin)
+    }
+
+    fn origin_of(&self, event: Event) -> &str {
+        server_of(self.history.names().name(self.history.sender_at(event)).1).unwrap_or_default()
+    }
+}
+
+const ACL: (&str, &str) = ("m.room.server_acl", "");
+
+/// The rules read more of some events than redaction leaves. A create event names the room's
+/// version and its notaries, and a redacted ACL would shut every server out.
+fn is_kept_whole(event: &Pdu) -> bool {
+    event.needs_whole()
+        || event.is_create()
+        || event.state_key().is_some_and(|state_key| (event.event_type(), state_key) == ACL)
+}
