@@ -147,9 +147,9 @@ timers! {
     member_gap: Duration = secs(2),
 
     // The disk.
-    /// After a pass that overwrites erased content, the next waits for a time that grows with the
-    /// room's file, within this range. Its end is how long such content can stay on the disk.
-    scrub_rest: RangeInclusive<Duration> = secs(1)..=secs(300),
+    /// Redacted content is overwritten on the disk after this long, so that a burst of redactions
+    /// shares the cost.
+    scrub_delay: Duration = secs(1),
 
     // Servers that speak only Matrix.
 }

@@ -12,11 +12,11 @@ use crate::checksum::{self, damage, place_of_record, place_of_row};
 use crate::commit_count::CommitCount;
 use crate::files::{close_to_others, private_file, sync_folder_of};
 use crate::frozen::{Freezer, Frozen};
-use crate::scrub::{Scrub, Scrubbed};
 use crate::tally::Tally;
 
 /// The exclusive lock keeps a second process out, and spares the shared-memory file. The heap limit
 /// is on all open files together, whose caches would otherwise add up to 2 MiB a room.
+/// `secure_delete` zeroes the space of whatever is deleted or overwritten.
 const SETUP: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA page_size = 8192;
@@ -43,10 +43,6 @@ const CHECKPOINT: &str = "PRAGMA wal_checkpoint(TRUNCATE)";
 const RESUME_CHECKPOINTS: &str = "PRAGMA wal_autocheckpoint = 1000";
 
 const TALLY_TABLE: &str = "tally";
-/// It has a row while the file may hold remains of erased content.
-const SCRUB_TABLE: &str = "scrub";
-/// What one step of a scrub reads: a few milliseconds' worth.
-const SCRUB_STEP_BYTES: u64 = 2 << 20;
 /// Checking a larger file's B-trees would delay the start. There, a wrong inner node comes to light
 /// when a look-up goes through it.
 const MAX_STRUCTURE_CHECK_BYTES: u64 = 64 << 20;
@@ -63,8 +59,7 @@ pub struct Database {
     tally: Tally,
     /// Where each commit is also counted, for a database of the data folder.
     count: Option<CommitCount>,
-    /// The erasures that no scrub has covered yet.
-    erasures: u64,
+    needs_scrub: bool,
     dirty: bool,
     /// The first error. SQLite may have rolled back by then, so nothing is committed after it.
     failure: Option<io::Error>,
@@ -100,8 +95,15 @@ impl Database {
         // A killed process can leave a commit written but never synced. It is about to be served.
         connection.execute_batch(CHECKPOINT).map_err(to_io)?;
         let (freezer, tally) = (Freezer::new(path), Tally::default());
-        let mut database =
-            Self { connection, freezer, tally, count: None, erasures: 0, dirty: false, failure: None };
+        let mut database = Self {
+            connection,
+            freezer,
+            tally,
+            count: None,
+            needs_scrub: false,
+            dirty: false,
+            failure: None,
+        };
         if let Some(bytes) = database.get(TALLY_TABLE, b"")? {
             database.tally = Tally::from_bytes(&bytes)?;
         }
@@ -124,7 +126,6 @@ impl Database {
                 _ => Err(damage("a B-tree is out of order")),
             })?;
         }
-        database.erasures = database.get(SCRUB_TABLE, b"")?.is_some().into();
         Ok(database)
     }
 
@@ -204,43 +205,27 @@ impl Database {
         self.freezer.read(frozen, bytes)
     }
 
-    /// Notes durably that content has been erased, of which the file may still hold remains.
-    pub fn request_scrub(&mut self) -> io::Result<()> {
-        self.erasures += 1;
-        self.put(SCRUB_TABLE, b"", b"")
+    /// Notes that content has been erased. Its old pages stay in the file and in the write-ahead
+    /// log until the next [`scrub`](Self::scrub), or until the file is opened again.
+    pub fn request_scrub(&mut self) {
+        self.needs_scrub = true;
     }
 
-    /// Whether a [scrub](Self::scrub) has been requested since the last one began.
+    /// Whether a scrub has been requested since the last one.
     pub fn needs_scrub(&self) -> bool {
-        self.erasures > 0
+        self.needs_scrub
     }
 
-    /// Commits, and takes one step of a pass that removes all remains of deleted and overwritten
-    /// values from the file and its write-ahead log. The pass begins with `Scrub::default()`.
-    pub fn scrub(&mut self, mut pass: Scrub) -> io::Result<Scrubbed> {
+    /// Commits, and removes all remains of deleted and overwritten values from the disk. Returns
+    /// false if that has to wait because the file is [frozen](Self::freeze).
+    pub fn scrub(&mut self) -> io::Result<bool> {
         self.commit()?;
         if self.freezer.current().is_some() {
-            return Ok(Scrubbed::Frozen);
+            return Ok(false);
         }
-        if pass.offset == 0 {
-            pass.erasures = self.erasures;
-        }
-        let mut step = || {
-            let pragmas = format!("{CHECKPOINT}; PRAGMA shrink_memory");
-            self.connection.execute_batch(&pragmas).map_err(to_io)?;
-            let length = self.freezer.length()?;
-            let end = length.min(pass.offset + SCRUB_STEP_BYTES);
-            self.freezer.scrub(pass.offset.min(end)..end).map(|()| (end, length))
-        };
-        let (offset, length) = step().map_err(|error| self.fail(error))?;
-        if offset < length {
-            return Ok(Scrubbed::Partly(Scrub { offset, ..pass }));
-        }
-        self.erasures = self.erasures.saturating_sub(pass.erasures);
-        if self.erasures == 0 {
-            self.delete(SCRUB_TABLE, b"")?;
-        }
-        Ok(Scrubbed::Wholly(length))
+        self.connection.execute_batch(CHECKPOINT).map_err(|error| self.fail(to_io(error)))?;
+        self.needs_scrub = false;
+        Ok(true)
     }
 
     /// Whether [`commit`](Self::commit) has something to do: writes to sync, or a failure to report.

@@ -1,12 +1,10 @@
-//! Reading and scrubbing the bytes of a database file while SQLite has it open.
+//! Reading the bytes of a database file while SQLite has it open.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-
-use crate::scrub::clear_unused;
 
 /// While this exists, a [`Database`](crate::Database) leaves its file as it is.
 #[derive(Debug)]
@@ -41,7 +39,7 @@ impl Freezer {
 
     pub fn freeze(&mut self) -> io::Result<Arc<Frozen>> {
         self.frozen = Some(Weak::new());
-        let frozen = Arc::new(Frozen { length: self.length()? });
+        let frozen = Arc::new(Frozen { length: self.file()?.metadata()?.len() });
         self.frozen = Some(Arc::downgrade(&frozen));
         Ok(frozen)
     }
@@ -55,36 +53,16 @@ impl Freezer {
         if !self.current().is_some_and(|ours| std::ptr::eq(&*ours, frozen)) {
             return Ok(None);
         }
-        let mut read = self.read_range(bytes.clone())?;
-        clear_unused(bytes.start, &mut read);
-        Ok(Some(read))
-    }
-
-    pub fn length(&mut self) -> io::Result<u64> {
-        Ok(self.file()?.metadata()?.len())
-    }
-
-    /// Zeroes the unused parts of these pages, durably. SQLite must have none of them cached.
-    pub fn scrub(&mut self, bytes: Range<u64>) -> io::Result<()> {
-        let mut pages = self.read_range(bytes.clone())?;
-        let (changed, mut file) = (clear_unused(bytes.start, &mut pages), self.file()?);
-        for range in &changed {
-            file.seek(SeekFrom::Start(bytes.start + range.start as u64))?;
-            file.write_all(&pages[range.clone()])?;
-        }
-        if changed.is_empty() { Ok(()) } else { file.sync_data() }
-    }
-
-    fn read_range(&mut self, bytes: Range<u64>) -> io::Result<Vec<u8>> {
         let (mut file, mut read) = (self.file()?, vec![0; (bytes.end - bytes.start) as usize]);
         file.seek(SeekFrom::Start(bytes.start))?;
-        file.read_exact(&mut read).map(|()| read)
+        file.read_exact(&mut read)?;
+        Ok(Some(read))
     }
 
     fn file(&mut self) -> io::Result<&File> {
         Ok(match &mut self.file {
             Some(file) => file,
-            closed => closed.insert(File::options().read(true).write(true).open(&self.path)?),
+            closed => closed.insert(File::open(&self.path)?),
         })
     }
 }

@@ -20,7 +20,6 @@ pub mod import;
 mod losses;
 mod records;
 mod room_files;
-mod scrub;
 mod store;
 mod tally;
 
@@ -34,5 +33,4 @@ pub use frozen::Frozen;
 pub use losses::{Cause, Loss, Losses};
 pub use records::Records;
 pub use room_files::RoomFiles;
-pub use scrub::{Scrub, Scrubbed};
 pub use store::Store;

@@ -114,7 +114,8 @@ impl RoomFiles {
         // Store format 1 counted no commits, and left deleted content in the file's free space.
         if database.commits() == 0 && database.records() > 0 {
             database.rewrite()?;
-            database.request_scrub()?;
+            // A write makes the commit count, so that this is done only once.
+            store_create(&mut database, create)?;
         }
         database.count_commits_in(count)?;
         // Salvage can leave a room's header without the create event that should follow it.

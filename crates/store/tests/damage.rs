@@ -63,7 +63,8 @@ fn images(events: &[Pdu]) -> Vec<Image> {
 
 fn image_of(folder: &Path) -> Image {
     let entries = [folder, &folder.join("rooms")].map(|it| fs::read_dir(it).unwrap());
-    let files = entries.into_iter().flatten().map(|it| it.unwrap().path()).filter(|it| it.is_file());
+    let files =
+        entries.into_iter().flatten().map(|it| it.unwrap().path()).filter(|it| it.is_file());
     files.map(|it| (it.strip_prefix(folder).unwrap().into(), fs::read(it).unwrap())).collect()
 }
 
@@ -107,7 +108,8 @@ fn damaged_versions(bytes: &[u8]) -> impl Iterator<Item = (String, Option<Vec<u8
         (format!("a bit flipped at {at}"), Some(flipped))
     });
     let cuts = (0..length).step_by(length / 30 + 1).chain((0..length).step_by(8192));
-    let cuts = cuts.chain([length - 1]).map(|at| (format!("cut at {at}"), Some(bytes[..at].into())));
+    let cuts =
+        cuts.chain([length - 1]).map(|at| (format!("cut at {at}"), Some(bytes[..at].into())));
     flips.chain(cuts).chain([("deleted".into(), None)])
 }
 

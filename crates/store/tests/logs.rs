@@ -6,7 +6,7 @@ use std::path::Path;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use roomstate_room::{Log, MemoryLog};
-use roomstate_store::{Database, FileLog, Scrub, Scrubbed, is_damage};
+use roomstate_store::{Database, FileLog, is_damage};
 
 fn record(number: usize) -> Vec<u8> {
     let length = if number % 97 == 1 { 70_000 } else { number * 37 % 600 };
@@ -147,11 +147,13 @@ fn a_frozen_file_stays_as_it_was_while_commits_go_on() {
     assert!(fs::metadata(&path).unwrap().len() > length, "it never thaws");
 }
 
+/// Older versions of SQLite fail this: they leave old cells in a page that they rebuild.
 #[test]
-fn a_scrub_leaves_nothing_of_overwritten_records_in_the_files_or_in_a_backup() {
+fn a_scrub_leaves_nothing_of_overwritten_records_on_the_disk() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("db");
-    let (mut database, mut random) = (Database::open(&path).unwrap(), rand::rngs::StdRng::seed_from_u64(1));
+    let (mut database, mut random) =
+        (Database::open(&path).unwrap(), rand::rngs::StdRng::seed_from_u64(1));
     // Removals make SQLite move the other records from page to page.
     let (mut places, mut removed) = (Vec::new(), Vec::new());
     for number in 0..30_000 {
@@ -162,32 +164,14 @@ fn a_scrub_leaves_nothing_of_overwritten_records_in_the_files_or_in_a_backup() {
         }
     }
     removed.shuffle(&mut random);
-    let others = removed.split_off(20_000).len();
-    removed.iter().for_each(|&at| database.remove(at).unwrap());
-    places.iter().for_each(|&at| database.replace(at, b"blank").unwrap());
-    database.request_scrub().and_then(|()| database.commit()).unwrap();
-    drop(database);
-    let secrets = |bytes: &[u8]| bytes.windows(6).filter(|it| it == b"SECRET").count();
-
-    let mut database = Database::open_checked(&path).unwrap();
+    removed[..20_000].iter().for_each(|&at| database.remove(at).unwrap());
     let frozen = database.freeze().unwrap();
-    assert_eq!(secrets(&database.read_frozen(&frozen, 0..frozen.length()).unwrap().unwrap()), 0);
-    assert_eq!(database.scrub(Scrub::default()).unwrap(), Scrubbed::Frozen);
+    places.iter().for_each(|&at| database.replace(at, b"blank").unwrap());
+    let is_on_disk = || {
+        let mut files = fs::read_dir(folder.path()).unwrap().map(|it| it.unwrap().path());
+        files.any(|file| fs::read(file).unwrap().windows(6).any(|it| it == b"SECRET"))
+    };
+    assert!(!database.scrub().unwrap() && is_on_disk(), "a frozen file was written to");
     drop(frozen);
-
-    assert!(database.needs_scrub(), "the request was lost in the restart");
-    let mut pass = Scrub::default();
-    while let Scrubbed::Partly(further) = database.scrub(pass).unwrap() {
-        pass = further;
-        places.push(database.append(b"blank").unwrap());
-    }
-    database.commit().unwrap();
-    assert!(!database.needs_scrub());
-    for file in fs::read_dir(folder.path()).unwrap() {
-        assert_eq!(secrets(&fs::read(file.unwrap().path()).unwrap()), 0);
-    }
-    drop(database);
-    let records = contents(&mut Database::open_checked(&path).unwrap()).unwrap();
-    assert_eq!(records.iter().filter(|it| *it == b"blank").count(), places.len());
-    assert_eq!(records.len(), places.len() + others);
+    assert!(database.scrub().unwrap() && !is_on_disk());
 }

@@ -79,7 +79,13 @@ impl Scene {
     }
 
     fn redact_after(&mut self, parent: &Pdu, sender: &str, target: &Pdu) -> Pdu {
-        self.add_after(parent.id(), sender, "m.room.redaction", None, json!({"redacts": target.id()}))
+        self.add_after(
+            parent.id(),
+            sender,
+            "m.room.redaction",
+            None,
+            json!({"redacts": target.id()}),
+        )
     }
 
     fn set_membership(&mut self, sender: &str, user: &str, membership: &str) -> Pdu {
@@ -149,7 +155,11 @@ fn redacted_content_leaves_every_server_and_reaches_no_newcomer() {
             let event =
                 json!({"sender": alice, "type": kind, "state_key": state_key, "content": content});
             let reply = host.in_room(&room_id, "send", event);
-            reply.json["event_id"].as_str().unwrap_or_else(|| panic!("{}", reply.json)).parse().unwrap()
+            reply.json["event_id"]
+                .as_str()
+                .unwrap_or_else(|| panic!("{}", reply.json))
+                .parse()
+                .unwrap()
         };
         let join = |node: Node| {
             let joined = node.in_room(&room_id, "join", json!({"via": [host.name]}));
@@ -215,7 +225,9 @@ fn a_redaction_counts_only_if_its_sender_had_the_right_when_it_arrived() {
         |scene| scene.set_membership(BOB, BOB, "leave"),
         |scene| scene.set_bob_s_level(0),
     ];
-    for (remove, version) in removals.into_iter().zip([RoomVersion::V12, RoomVersion::V11].repeat(2)) {
+    for (remove, version) in
+        removals.into_iter().zip([RoomVersion::V12, RoomVersion::V11].repeat(2))
+    {
         let mut scene = Scene::new(version);
         let (spam, evidence) = (scene.say(CAROL, SECRET), scene.say(ALICE, "evidence"));
         let bob_s = scene.say(BOB, "Carol may not redact this");
@@ -246,7 +258,12 @@ fn events_that_must_stay_whole_do_and_an_imported_room_is_erased_when_it_loads()
     let kept = [
         scene.set_bob_s_level(60),
         scene.add(ALICE, "m.room.server_acl", Some(""), json!({"allow": ["*"]})),
-        scene.add(ALICE, "m.room.member", Some("@d:b.example"), json!({"membership": "invite", "reason": "x"})),
+        scene.add(
+            ALICE,
+            "m.room.member",
+            Some("@d:b.example"),
+            json!({"membership": "invite", "reason": "x"}),
+        ),
     ];
     for event in kept.iter().chain([&target]) {
         scene.redact_after(&scene.events[scene.events.len() - 1].clone(), ALICE, event);

@@ -129,7 +129,14 @@ pub(super) type Reply = Box<dyn FnOnce() + Send>;
 impl RoomHandle {
     pub(super) fn new(context: Arc<Context>, create: Pdu, standing: Standing) -> Self {
         let inbox = Mutex::new(Inbox { queue: Queue::new(), has_worker: false });
-        let summary = Summary { loaded: false, standing, resolved: 0, waiting: 0, postponed: 0, needs_scrub: false };
+        let summary = Summary {
+            loaded: false,
+            standing,
+            resolved: 0,
+            waiting: 0,
+            postponed: 0,
+            needs_scrub: false,
+        };
         let summary = watch::Sender::new(summary);
         Self(Arc::new(Shared {
             closed: context.stop.child_token(),

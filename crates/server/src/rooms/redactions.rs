@@ -3,12 +3,10 @@
 //! The [`Room`] does the erasing, so no reader of a room has to think of redactions. They are
 //! judged after the job that resolved them, and before any other job runs.
 
-use std::time::Duration;
-
 use roomstate_event::{EventId, Pdu, json};
 use roomstate_protocol::Timers;
 use roomstate_room::{Reach, Room};
-use roomstate_store::{Database, Scrub, Scrubbed};
+use roomstate_store::Database;
 
 use super::{LiveRoom, Priority, RoomHandle};
 use crate::{JobError, Records};
@@ -16,8 +14,6 @@ use crate::{JobError, Records};
 const MEMBER: &str = "m.room.member";
 const POWER_LEVELS: &str = "m.room.power_levels";
 const DEFAULT_REDACT_LEVEL: i64 = 50;
-/// The rest after a pass over a file is as long as reading the file at this rate would take.
-const SCRUBBED_BYTES_PER_SECOND: u64 = 1 << 20;
 
 /// How many of the room's erasures a scrub has been requested for.
 #[derive(Default)]
@@ -38,7 +34,7 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
     }
     let (Noted(noted), room) = room.slot();
     if std::mem::replace(noted, room.erasures()) != room.erasures() {
-        room.log_mut().request_scrub()?;
+        room.log_mut().request_scrub();
     }
     Ok(())
 }
@@ -112,34 +108,15 @@ pub(crate) fn creators(create: &Pdu) -> Vec<String> {
     [create.sender().into()].into_iter().chain(more.map(Into::into)).collect()
 }
 
-/// Overwrites what is left of erased content in a room's files. `server.db` is covered too, because
-/// the content may have been parked there.
+/// Gets erased content out of a room's write-ahead log and file. `server.db` is covered too,
+/// because the content may have been parked there.
 pub(crate) async fn keep_scrubbing(room: RoomHandle, records: Records) {
     let mut summary = room.watch();
-    let rests = Timers::DEFAULT.scrub_rest;
     while summary.wait_for(|summary| summary.needs_scrub).await.is_ok() {
-        // The room's file comes last, because the end of its pass withdraws the request.
-        let mut bytes = 0;
-        if let Some(length) = scrub(|at| records.run(move |database| database.scrub(at))).await {
-            let step = |at| move |room: &mut LiveRoom| Ok(room.log_mut().scrub(at)?);
-            let in_room = scrub(|at| room.run_admitted(Priority::Bulk, 1, step(at))).await;
-            bytes = length + in_room.unwrap_or(0);
-        }
-        let rest = Duration::from_secs(bytes / SCRUBBED_BYTES_PER_SECOND);
-        tokio::time::sleep(rest.clamp(*rests.start(), *rests.end())).await;
-    }
-}
-
-/// Makes one pass over a file, and returns its length. `None` means that the pass must be repeated.
-async fn scrub<E, F>(step: impl Fn(Scrub) -> F) -> Option<u64>
-where F: Future<Output = Result<Scrubbed, E>>,
-{
-    let mut progress = Scrub::default();
-    loop {
-        match step(progress).await.ok()? {
-            Scrubbed::Partly(further) => progress = further,
-            Scrubbed::Wholly(bytes) => return Some(bytes),
-            Scrubbed::Frozen => return None,
+        tokio::time::sleep(Timers::DEFAULT.scrub_delay).await;
+        // The room's file comes last, because scrubbing it withdraws the request.
+        if records.run(Database::scrub).await.unwrap_or(false) {
+            let _ = room.run_admitted(Priority::Live, 1, |room| Ok(room.log_mut().scrub()?)).await;
         }
     }
 }
