@@ -1,0 +1,260 @@
+//! Comparing the ancestors of up to 64 events in one walk.
+
+use std::collections::BTreeMap;
+
+use super::graph::{Effect, Graph, Position};
+
+/// Events that differ in fewer ancestors than this are cheap to merge.
+pub const NEAR: usize = 1024;
+/// The walk goes no further than this beyond the oldest of the parents.
+const WINDOW: usize = 1 << 18;
+
+/// A set of the compared events, with one bit for each.
+pub(super) type Tips = u64;
+
+/// How an event stands to the branch that we are on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Branch {
+    /// It is on it, and cheap to merge.
+    Near,
+    /// It has much that our branch lacks: it is the other side of a partition.
+    OtherSide,
+    /// It lacks much, and adds little.
+    Lagging,
+}
+
+/// Which ancestors each of some events, the tips, has that others lack.
+pub(super) struct Comparison {
+    tips: Vec<Position>,
+    /// For each tip, itself and the tips that descend from it.
+    descendants: Vec<Tips>,
+    /// The events that some tips have and others lack, by the tips that have them.
+    groups: BTreeMap<Tips, Group>,
+    /// The tips that are the present parents.
+    pub parents: Tips,
+}
+
+#[derive(Clone, Copy)]
+struct Group {
+    events: usize,
+    oldest: Position,
+    /// Whether the parents have an event here that a new choice may not drop.
+    is_binding: bool,
+}
+
+impl Comparison {
+    /// Compares the parents with as many of the candidates as fit. The parents' ancestors are
+    /// binding if they are restrictions, or come before `settled`.
+    pub fn new(
+        room: &impl Graph,
+        parents: &[Position],
+        candidates: &[Position],
+        settled: Position,
+    ) -> Self {
+        let mut tips = Vec::new();
+        for &event in parents.iter().chain(candidates) {
+            if tips.len() < Tips::BITS as usize && !tips.contains(&event) {
+                tips.push(event);
+            }
+        }
+        let newest = tips.iter().copied().max().unwrap_or(0);
+        let floor = parents.iter().copied().min().unwrap_or(newest).saturating_sub(WINDOW);
+        let mut this = Self { tips, descendants: Vec::new(), groups: BTreeMap::new(), parents: 0 };
+        this.parents = this.set_of(parents);
+        let mut walk = Walk { newest, all: this.set_of(&this.tips), below: Vec::new(), open: 0 };
+        for (index, &tip) in this.tips.iter().enumerate().filter(|(_, tip)| **tip >= floor) {
+            walk.mark(tip, 1 << index);
+        }
+        this.count_groups(room, &mut walk, floor, settled);
+        let descendants = |(index, &tip): (usize, _)| walk.tips_above(tip) | 1 << index;
+        this.descendants = this.tips.iter().enumerate().map(descendants).collect();
+        this
+    }
+
+    /// Those of the events that were compared.
+    pub fn set_of(&self, events: &[Position]) -> Tips {
+        events.iter().filter_map(|&event| self.tip(event)).fold(0, |set, tip| set | tip)
+    }
+
+    /// The event as a set of one, if it was compared.
+    pub fn tip(&self, event: Position) -> Option<Tips> {
+        self.tips.iter().position(|&tip| tip == event).map(|index| 1 << index)
+    }
+
+    /// The events of a set, oldest first.
+    pub fn events(&self, set: Tips) -> Vec<Position> {
+        let mut events: Vec<_> = self.indices(set).map(|index| self.tips[index]).collect();
+        events.sort_unstable();
+        events
+    }
+
+    /// The tip with the most ancestors.
+    pub fn heaviest(&self) -> Tips {
+        let weight = |&index: &usize| (self.adds(1 << index, 0), self.tips[index]);
+        (0..self.tips.len()).max_by_key(weight).map_or(0, |index| 1 << index)
+    }
+
+    /// How `tip` stands to the branch of `ours`.
+    pub fn branch(&self, tip: Tips, ours: Tips) -> Branch {
+        match (self.adds(tip, ours), self.adds(ours, tip)) {
+            (adds, lacks) if adds + lacks < NEAR => Branch::Near,
+            (adds, lacks) if 4 * adds < lacks => Branch::Lagging,
+            _ => Branch::OtherSide,
+        }
+    }
+
+    /// Whether the event was compared, and is on the branch of `ours`.
+    pub fn is_near(&self, event: Position, ours: Tips) -> bool {
+        self.tip(event).is_some_and(|tip| self.branch(tip, ours) == Branch::Near)
+    }
+
+    /// The oldest event that `these` have and `others` lack.
+    pub fn oldest_added(&self, these: Tips, others: Tips) -> Option<Position> {
+        self.added(these, others).map(|group| group.oldest).min()
+    }
+
+    /// Whether `choice` has all that is binding of the parents' ancestors.
+    pub fn is_allowed(&self, choice: Tips) -> bool {
+        !self.added(self.parents, choice).any(|group| group.is_binding)
+    }
+
+    /// The newest of the parents, and as few of the others as are needed for all that is binding.
+    pub fn fewest_parents(&self) -> Tips {
+        let mut oldest_first = self.events(self.parents);
+        oldest_first.pop();
+        oldest_first.into_iter().filter_map(|event| self.tip(event)).fold(
+            self.parents,
+            |kept, tip| if self.is_allowed(kept & !tip) { kept & !tip } else { kept },
+        )
+    }
+
+    /// Adds candidates to `chosen` in their order, while there are fewer than `slots`. One that
+    /// descends from chosen events takes their place, and so needs no free slot.
+    pub fn fill(&self, mut chosen: Tips, candidates: &[Position], slots: usize) -> Tips {
+        let candidates: Vec<_> = candidates.iter().filter_map(|&event| self.tip(event)).collect();
+        // After each change the order starts again, since the change may have freed slots.
+        while let Some(next) = candidates.iter().find_map(|&tip| {
+            let next = self.without_ancestors(chosen | tip);
+            (next != chosen && next.count_ones() as usize <= slots).then_some(next)
+        }) {
+            chosen = next;
+        }
+        chosen
+    }
+
+    /// Whether `chosen` has the event, as a tip or as an ancestor of one.
+    pub fn covers(&self, chosen: Tips, event: Position) -> bool {
+        let index = self.tips.iter().position(|&tip| tip == event);
+        index.is_some_and(|index| self.descendants[index] & chosen != 0)
+    }
+
+    fn without_ancestors(&self, set: Tips) -> Tips {
+        let outermost = self.indices(set).filter(|&it| self.descendants[it] & set == 1 << it);
+        outermost.fold(0, |kept, index| kept | 1 << index)
+    }
+
+    fn indices(&self, set: Tips) -> impl Iterator<Item = usize> + use<> {
+        let rests = std::iter::successors(Some(set), |rest| Some(rest & rest.wrapping_sub(1)));
+        rests.take_while(|&rest| rest != 0).map(|rest| rest.trailing_zeros() as usize)
+    }
+
+    fn adds(&self, these: Tips, others: Tips) -> usize {
+        self.added(these, others).map(|group| group.events).sum()
+    }
+
+    fn added(&self, these: Tips, others: Tips) -> impl Iterator<Item = &Group> {
+        let is_added = move |tips: Tips| tips & these != 0 && tips & others == 0;
+        self.groups.iter().filter(move |(tips, _)| is_added(**tips)).map(|(_, group)| group)
+    }
+
+    /// Walks back from the newest tip, until all that is left is below every tip.
+    fn count_groups(&mut self, room: &impl Graph, walk: &mut Walk, floor: Position, settled: Position) {
+        const EMPTY: Group = Group { events: 0, oldest: Position::MAX, is_binding: false };
+        // Neighbours are mostly below the same tips, so a group is looked up once for all of them.
+        let mut last = (0, EMPTY);
+        for event in (floor..=walk.newest).rev() {
+            if walk.open == 0 {
+                break;
+            }
+            let (tips, mut leaves_window) = (walk.tips_above(event), false);
+            if tips == 0 {
+                continue;
+            }
+            for parent in room.prev_events(event) {
+                match parent < floor {
+                    true => leaves_window = true,
+                    false => walk.mark(parent, tips),
+                }
+            }
+            if tips == walk.all {
+                continue;
+            }
+            // What lies beyond the window is unknown, so the walk has to go all the way there.
+            walk.open -= usize::from(!leaves_window);
+            if tips != last.0 {
+                self.groups.insert(last.0, last.1);
+                last = (tips, self.groups.get(&tips).copied().unwrap_or(EMPTY));
+            }
+            let group = &mut last.1;
+            (group.events, group.oldest) = (group.events + 1, event);
+            if tips & self.parents != 0 && !group.is_binding {
+                group.is_binding =
+                    event < settled || leaves_window || room.effect(event) == Effect::Restricts;
+            }
+        }
+        self.groups.insert(last.0, last.1);
+    }
+}
+
+/// Which tips descend from each event that the walk has reached.
+struct Walk {
+    newest: Position,
+    all: Tips,
+    /// By distance from the newest tip.
+    below: Vec<Tips>,
+    /// How many events are yet to be visited that are below some tips, but not below all.
+    open: usize,
+}
+
+impl Walk {
+    fn tips_above(&self, event: Position) -> Tips {
+        self.below.get(self.newest - event).copied().unwrap_or(0)
+    }
+
+    fn mark(&mut self, event: Position, tips: Tips) {
+        let distance = self.newest - event;
+        self.below.resize(self.below.len().max(distance + 1), 0);
+        let (old, new) = (self.below[distance], self.below[distance] | tips);
+        let is_open = |tips: Tips| usize::from(tips != 0 && tips != self.all);
+        self.open = self.open + is_open(new) - is_open(old);
+        self.below[distance] = new;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::parents::model::Model;
+
+    #[test]
+    fn an_event_beyond_the_window_is_lagging() {
+        let mut room = Model::default();
+        let newest = room.chain(&[0], WINDOW + 5000);
+        let [old, new] = [room.chain(&[7], 1), room.chain(&[newest], 1)];
+        let comparison = Comparison::new(&room, &[newest], &[7, old, new], 0);
+        let branch = |event| comparison.branch(comparison.set_of(&[event]), comparison.parents);
+        assert_eq!([7, old, new].map(branch), [Branch::Lagging, Branch::Lagging, Branch::Near]);
+    }
+
+    #[test]
+    fn a_descendant_takes_the_slots_of_its_ancestors_and_frees_one_for_an_earlier_candidate() {
+        let mut room = Model::default();
+        let [a, b, c, d] = [(); 4].map(|()| room.chain(&[0], 1));
+        let merge = room.chain(&[a, b], 1);
+        let comparison = Comparison::new(&room, &[a, b], &[c, d, merge], 0);
+        let fill = |order: &[_]| comparison.events(comparison.fill(comparison.parents, order, 2));
+        assert_eq!(fill(&[c, d]), [a, b]);
+        assert_eq!(fill(&[c, merge, d]), [c, merge]);
+        assert_eq!(fill(&[d, c, merge, a]), [d, merge]);
+    }
+}

@@ -1,0 +1,138 @@
+//! Far branches, and when to merge them.
+//!
+//! Every server must replay every merge. If each new event merged all forward extremities, then for
+//! some seconds after a heal each would be a large merge of a new shape, and they would come faster
+//! than a core can resolve them. So one merge joins the two sides, everybody moves on from that,
+//! and what slower servers go on adding to the old sides is merged together, a little later.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::arrivals::Arrivals;
+use super::graph::{Ancestors, Position};
+use crate::{Random, Time, Timers};
+
+/// Why a forward extremity is left for later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Reason {
+    /// It is the other side of a partition, and is merged as soon as all of it has arrived.
+    OtherSide,
+    /// It lags, and is merged together with others that do.
+    Lagging,
+    /// Its merge costs as much as the whole room, and anybody could have made it.
+    Costly,
+}
+
+/// The forward extremities that are left for later.
+#[derive(Debug)]
+pub(super) struct Deferred {
+    timers: &'static Timers,
+    /// Each with the oldest of its ancestors that we have not merged.
+    tips: BTreeMap<Position, (Reason, Position)>,
+    /// Since when there have been costly ones, without any of them being merged.
+    costly_since: Option<Time>,
+    /// Until when a backlog is expected, or when the last one ended.
+    backlog_until: Time,
+    /// When somebody last merged a far branch, or was given the parents to do so.
+    merged_at: Time,
+    /// This server's own quiet period.
+    quiet_period: Duration,
+    random: Random,
+}
+
+impl Deferred {
+    pub fn new(timers: &'static Timers, mut random: Random) -> Self {
+        Self {
+            timers,
+            tips: BTreeMap::new(),
+            costly_since: None,
+            backlog_until: Time::ZERO,
+            merged_at: Time::ZERO,
+            quiet_period: random.random_range(timers.merge_quiet_period.clone()),
+            random,
+        }
+    }
+
+    pub fn insert(&mut self, now: Time, tip: Position, reason: Reason, oldest: Position) {
+        if reason == Reason::Costly {
+            self.costly_since.get_or_insert(now);
+        }
+        self.tips.insert(tip, (reason, oldest));
+    }
+
+    pub fn contains(&self, tip: Position) -> bool {
+        self.tips.contains_key(&tip)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tips.is_empty()
+    }
+
+    /// The tips that are deferred for this reason, oldest first.
+    pub fn because(&self, wanted: Reason) -> impl Iterator<Item = Position> {
+        self.tips.iter().filter(move |(_, (reason, _))| *reason == wanted).map(|(tip, _)| *tip)
+    }
+
+    /// Forgets the tips that are deferred for this reason, so that they are compared again.
+    pub fn forget(&mut self, unwanted: Reason) {
+        self.tips.retain(|_, (reason, _)| *reason != unwanted);
+    }
+
+    /// Forgets the tips that are no longer forward extremities, or that have been merged.
+    pub fn update(&mut self, now: Time, extremities: &[Position], merged: &Ancestors) {
+        if self.tips.keys().any(|&tip| merged.contains(tip)) {
+            self.note_merge(now);
+        }
+        let has_merged_costly = self.because(Reason::Costly).any(|tip| merged.contains(tip));
+        self.tips.retain(|tip, _| !merged.contains(*tip) && extremities.binary_search(tip).is_ok());
+        let since = self.costly_since.filter(|_| !has_merged_costly).unwrap_or(now);
+        self.costly_since = self.because(Reason::Costly).next().map(|_| since);
+    }
+
+    /// Begins a new quiet period. Each server draws its length anew, so that one of them goes
+    /// first and most others see its merge in time.
+    pub fn note_merge(&mut self, now: Time) {
+        self.merged_at = now;
+        self.quiet_period = self.random.random_range(self.timers.merge_quiet_period.clone());
+    }
+
+    pub fn note_backlog(&mut self, now: Time, more: bool) {
+        self.backlog_until = if more { now + self.timers.backlog_silence } else { now };
+    }
+
+    pub fn is_amid_backlog(&self, now: Time) -> bool {
+        now < self.backlog_until
+    }
+
+    /// The tips that a merge takes in now, oldest first.
+    pub fn mergeable(&self, now: Time) -> impl Iterator<Item = Position> {
+        self.mergeable_with_details(now).map(|(tip, _)| tip)
+    }
+
+    /// When new events should begin to merge the far branches. A restriction that is in force
+    /// counts as a lagging branch, whatever it is on.
+    pub fn due_at(&self, now: Time, arrivals: &Arrivals, restrictions: &[Position]) -> Option<Time> {
+        let restrictions = restrictions.iter().map(|&event| (event, (Reason::Lagging, event)));
+        let (mut oldest, mut newest, mut has_other_side) = (None, 0, false);
+        for (tip, (reason, first)) in self.mergeable_with_details(now).chain(restrictions) {
+            (oldest, newest) = (Some(first.min(oldest.unwrap_or(first))), newest.max(tip));
+            has_other_side |= reason == Reason::OtherSide;
+        }
+        let waiting_since = arrivals.of(oldest?);
+        let wanted = match has_other_side {
+            true => waiting_since.max(self.backlog_until),
+            false => {
+                arrivals.of(newest).max(self.backlog_until).max(self.merged_at) + self.quiet_period
+            }
+        };
+        Some(wanted.min(waiting_since + self.timers.longest_deferral + self.quiet_period))
+    }
+
+    fn mergeable_with_details(&self, now: Time) -> impl Iterator<Item = (Position, (Reason, Position))> {
+        let takes_costly = self.costly_since.is_some_and(|it| now.since(it) >= self.timers.costly_deferral);
+        let tips = self.tips.iter().map(|(tip, details)| (*tip, *details));
+        tips.filter(move |(_, (reason, _))| takes_costly || *reason != Reason::Costly)
+    }
+}

@@ -1,0 +1,400 @@
+//! Which events a server builds on, so that no fork and no flood can undo a ban.
+//!
+//! [`Parents`] keeps a room's *chosen parents*. Three rules govern them:
+//!
+//! 1. A new choice may drop only events that arrived lately, and never a ban, a kick, an ACL, a join
+//!    rule or power levels. Within that limit the heaviest branch leads, and far branches wait.
+//! 2. Events of those five kinds that the parents lack are replayed over the parents' state. Those
+//!    that pass are the *restrictions*, and are in force although they are not merged.
+//! 3. Free slots go to restrictions, then to our own last event, then to origins in turn.
+//!
+//! The parents of a new event, of a member's feed and of a join template are all made from that
+//! choice. `docs/present-state.md` has the reasons.
+
+mod arrivals;
+mod comparison;
+mod deferred;
+mod graph;
+pub mod model;
+mod order;
+mod templates;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use roomstate_event::{MAX_PREV_EVENTS, server_of};
+
+use self::arrivals::Arrivals;
+pub use self::comparison::NEAR;
+use self::comparison::{Branch, Comparison, Tips};
+use self::deferred::{Deferred, Reason};
+pub use self::graph::{Ancestors, Effect, Graph, Position};
+use self::order::{origins_in_turn, senders_in_turn};
+pub use self::templates::Joiner;
+use self::templates::Templates;
+use crate::{Random, Time, Timers};
+
+/// The most parents that are chosen. A new event has four more slots, so a restriction finds one
+/// even when a flood has filled all of these for good.
+pub const MAX_CHOSEN: usize = 16;
+/// This many parents show that events are made faster than they spread.
+const BUSY: usize = 4;
+
+/// One room's chosen parents on one server.
+#[derive(Debug)]
+pub struct Parents {
+    timers: &'static Timers,
+    own_name: String,
+    chosen: Vec<Position>,
+    /// The chosen parents and their ancestors.
+    merged: Ancestors,
+    last_choice: Option<Choice>,
+    /// How many of the room's events have been looked at.
+    observed: usize,
+    /// How many of those were state events other than joins.
+    changes: u64,
+    /// The events that could be restrictions, and are not merged.
+    restricting: Vec<Position>,
+    last_own: Option<Position>,
+    arrivals: Arrivals,
+    deferred: Deferred,
+    templates: Templates,
+}
+
+/// The circumstances of a choice.
+#[derive(Debug)]
+struct Choice {
+    at: Time,
+    events: usize,
+    changes: u64,
+    was_amid_backlog: bool,
+    /// Whether a forward extremity found no slot.
+    is_crowded: bool,
+    /// The parents that were last made from it, with their slots and whether they merge.
+    extended: Option<((usize, bool), Vec<Position>)>,
+}
+
+/// The chosen parents.
+impl Parents {
+    /// Goes on from the parents that were stored in an earlier run, if there are any.
+    pub fn new(
+        now: Time,
+        room: &impl Graph,
+        mut stored: Vec<Position>,
+        own_name: &str,
+        timers: &'static Timers,
+        random: Random,
+    ) -> Self {
+        stored.truncate(MAX_CHOSEN);
+        let mut merged = Ancestors::default();
+        merged.add(&stored, |event| room.prev_events(event));
+        let restricts = |&event: &Position| room.effect(event) == Effect::Restricts;
+        let restricting = merged.others(room.events()).filter(restricts).collect();
+        let is_own = |&event: &Position| server_of(room.sender(event)) == Some(own_name);
+        Self {
+            timers,
+            own_name: own_name.to_owned(),
+            chosen: stored,
+            merged,
+            last_choice: None,
+            observed: room.events(),
+            changes: 0,
+            restricting,
+            last_own: room.forward_extremities().into_iter().rfind(is_own),
+            arrivals: Arrivals::new(now, room.events()),
+            deferred: Deferred::new(timers, random),
+            templates: Templates::default(),
+        }
+    }
+
+    /// Takes note of the events that have arrived. All methods that take the room do this first.
+    pub fn observe(&mut self, now: Time, room: &impl Graph) {
+        self.arrivals.settle(now, self.timers.settling);
+        if self.observed == room.events() {
+            return;
+        }
+        self.arrivals.note(now, room.events());
+        for event in std::mem::replace(&mut self.observed, room.events())..room.events() {
+            let effect = room.effect(event);
+            self.changes += u64::from(matches!(effect, Effect::Restricts | Effect::SetsState));
+            if effect == Effect::Restricts {
+                self.restricting.push(event);
+                self.templates.note_restriction();
+            }
+            if effect != Effect::Rejected && server_of(room.sender(event)) == Some(&self.own_name) {
+                self.last_own = Some(event);
+            }
+        }
+    }
+
+    /// Says that the room is still catching up, so that its events do not settle yet. The branch
+    /// that happened to come first is no better than any other.
+    pub fn note_catching_up(&mut self, now: Time) {
+        self.arrivals.renew(now);
+    }
+
+    /// Chooses the parents anew, if anything has arrived since the last choice.
+    pub fn choose(&mut self, now: Time, room: &mut impl Graph) -> &[Position] {
+        self.observe(now, room);
+        let circumstances = (room.events(), self.deferred.is_amid_backlog(now));
+        if self.last_choice.as_ref().is_none_or(|it| (it.events, it.was_amid_backlog) != circumstances) {
+            self.choose_anew(now, room);
+        }
+        &self.chosen
+    }
+
+    /// Like [`choose`](Self::choose), but while the room is busy a choice serves for a few
+    /// milliseconds, unless a state event other than a join arrives. Joins that are under way
+    /// together then share one state resolution.
+    pub fn choose_shared(&mut self, now: Time, room: &mut impl Graph) -> &[Position] {
+        self.observe(now, room);
+        let still_serves =
+            |it: &Choice| it.changes == self.changes && now.since(it.at) < self.timers.shared_choice;
+        match self.is_busy() && self.last_choice.as_ref().is_some_and(still_serves) {
+            true => &self.chosen,
+            false => self.choose(now, room),
+        }
+    }
+
+    /// The last choice, oldest first.
+    pub fn chosen(&self) -> &[Position] {
+        &self.chosen
+    }
+
+    /// The last choice with its ancestors.
+    pub fn merged(&self) -> &Ancestors {
+        &self.merged
+    }
+
+    /// The bans, kicks, ACLs, join rules and power levels that the last choice lacks, whether or
+    /// not they are in force.
+    pub fn unmerged_restricting(&self) -> &[Position] {
+        &self.restricting
+    }
+
+    /// How many state events other than joins have arrived in this run.
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    /// Whether the last choice found events being made faster than they spread.
+    pub fn is_busy(&self) -> bool {
+        self.chosen.len() >= BUSY
+    }
+
+    /// Whether the last choice left a far branch for later.
+    pub fn has_deferred(&self) -> bool {
+        !self.deferred.is_empty()
+    }
+
+    fn restrictions(&self, room: &mut impl Graph) -> Vec<Position> {
+        match self.restricting.is_empty() || self.chosen.is_empty() {
+            true => Vec::new(),
+            false => room.replay(&self.chosen, &self.merged, &self.restricting),
+        }
+    }
+
+    fn choose_anew(&mut self, now: Time, room: &mut impl Graph) {
+        let (extremities, amid_backlog) = (room.forward_extremities(), self.is_amid_backlog(now));
+        self.deferred.forget(Reason::OtherSide);
+        let waiting = self.waiting(room, &extremities);
+        // With a slot for everything the order does not matter, and the replay can be saved.
+        let slots_are_short = self.chosen.len() + waiting.len() > MAX_CHOSEN && !amid_backlog;
+        let restrictions = if slots_are_short { self.restrictions(room) } else { Vec::new() };
+        let candidates = self.in_order(room, restrictions, &waiting);
+        let comparison = self.compare(room, &candidates);
+        let (branch, choice) = self.pick(&comparison, &candidates, amid_backlog);
+
+        let has_moved_far = self.move_to(room, &comparison, choice);
+        self.deferred.update(now, &extremities, &self.merged);
+        if has_moved_far {
+            self.deferred.note_merge(now);
+            self.deferred.forget(Reason::Lagging);
+        }
+        let mut is_crowded = false;
+        for event in extremities {
+            if !self.merged.contains(event) && !self.deferred.contains(event) {
+                is_crowded |= !self.defer_if_far(now, room, &comparison, event, [branch, choice]);
+            }
+        }
+        self.last_choice = Some(Choice {
+            at: now,
+            events: room.events(),
+            changes: self.changes,
+            was_amid_backlog: amid_backlog,
+            is_crowded,
+            extended: None,
+        });
+    }
+
+    /// The events that could be merged now, oldest first. A costly merge stands back for its own
+    /// parents, or anybody could hide the room's newest events below one.
+    fn waiting(&self, room: &impl Graph, extremities: &[Position]) -> Vec<Position> {
+        let hidden = self.deferred.because(Reason::Costly).flat_map(|it| room.prev_events(it));
+        let hidden = hidden.filter(|&it| it + NEAR > room.events() && room.effect(it) != Effect::Rejected);
+        let mut waiting: Vec<_> = extremities.iter().copied().chain(hidden).collect();
+        waiting.retain(|&event| !self.merged.contains(event) && !self.deferred.contains(event));
+        waiting.sort_unstable();
+        waiting
+    }
+
+    /// The candidates for free slots: restrictions, our own last event, and then the others.
+    fn in_order(
+        &self,
+        room: &impl Graph,
+        restrictions: Vec<Position>,
+        others: &[Position],
+    ) -> Vec<Position> {
+        let own = self.last_own.filter(|&it| !self.merged.contains(it) && !self.deferred.contains(it));
+        [senders_in_turn(room, restrictions), Vec::from_iter(own), origins_in_turn(room, others)].concat()
+    }
+
+    fn compare(&self, room: &impl Graph, candidates: &[Position]) -> Comparison {
+        Comparison::new(room, &self.chosen, candidates, self.arrivals.settled)
+    }
+
+    /// The branch to be on, and the new choice. That is the heaviest branch if the move drops
+    /// nothing that is binding, and otherwise our own. Half a backlog is never moved to.
+    fn pick(&self, comparison: &Comparison, candidates: &[Position], amid_backlog: bool) -> (Tips, Tips) {
+        let fill = |kept: Tips, branch: Tips| {
+            let mut near = candidates.to_vec();
+            near.retain(|&event| comparison.is_near(event, branch));
+            comparison.fill(kept, &near, MAX_CHOSEN)
+        };
+        if !amid_backlog || self.chosen.is_empty() {
+            let (heaviest, mut kept) = (comparison.heaviest(), self.chosen.clone());
+            kept.retain(|&event| comparison.is_near(event, heaviest));
+            let choice = fill(if kept.is_empty() { heaviest } else { comparison.set_of(&kept) }, heaviest);
+            if comparison.is_allowed(choice) {
+                return (heaviest, choice);
+            }
+        }
+        (comparison.parents, fill(comparison.parents, comparison.parents))
+    }
+
+    /// Makes `choice` the chosen parents. It returns whether they are far from the last ones.
+    fn move_to(&mut self, room: &impl Graph, comparison: &Comparison, choice: Tips) -> bool {
+        let is_far = comparison.branch(choice, comparison.parents) != Branch::Near;
+        if let Some(dropped) = comparison.oldest_added(comparison.parents, choice) {
+            self.merged.truncate(dropped);
+        }
+        self.chosen = comparison.events(choice);
+        self.merged.add(&self.chosen, |event| room.prev_events(event));
+        self.restricting.retain(|&event| !self.merged.contains(event));
+        is_far
+    }
+
+    /// Defers a forward extremity if it is far from `branch`, and returns whether it is.
+    fn defer_if_far(
+        &mut self,
+        now: Time,
+        room: &mut impl Graph,
+        comparison: &Comparison,
+        event: Position,
+        [branch, choice]: [Tips; 2],
+    ) -> bool {
+        let Some(tip) = comparison.tip(event) else { return false };
+        let reason = match comparison.branch(tip, branch) {
+            Branch::Near => return false,
+            Branch::OtherSide => Reason::OtherSide,
+            Branch::Lagging if room.is_ancient(event) => Reason::Costly,
+            Branch::Lagging => Reason::Lagging,
+        };
+        let oldest = comparison.oldest_added(tip, choice).unwrap_or(event);
+        self.deferred.insert(now, event, reason, oldest);
+        true
+    }
+}
+
+/// The parents of new events.
+impl Parents {
+    /// The `prev_events` for a new event of one of our users. It merges far branches when that
+    /// is due, so that no server has to send an event just to merge.
+    pub fn for_event(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
+        self.choose(now, room);
+        match self.is_merge_due(now, room, Duration::ZERO) {
+            true => self.for_merge(now, room),
+            false => self.extend(now, room, MAX_PREV_EVENTS, false),
+        }
+    }
+
+    /// The `prev_events` for a new event that merges the far branches, whether or not that is due.
+    pub fn for_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
+        self.choose(now, room);
+        self.deferred.note_merge(now);
+        self.extend(now, room, MAX_PREV_EVENTS, true)
+    }
+
+    /// The heads of a member's feed, which leave one slot for the member's own last event. They
+    /// merge far branches only when that is overdue, since witnesses must work out their state.
+    pub fn for_feed(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
+        self.choose(now, room);
+        let merges = self.is_merge_due(now, room, self.timers.merge_overdue);
+        self.extend(now, room, MAX_PREV_EVENTS - 1, merges)
+    }
+
+    /// Keeps new events off a stranger's costly merge, for which other servers may have had no
+    /// turn yet. It must be called before the next choice.
+    pub fn hold_back(&mut self, now: Time, merge: Position) {
+        if !self.merged.contains(merge) {
+            self.deferred.insert(now, merge, Reason::Costly, merge);
+        }
+    }
+
+    /// Says that many events are about to arrive at once.
+    pub fn expect_backlog(&mut self, now: crate::Now, room: &mut impl Graph) {
+        if !self.is_amid_backlog(now.time) {
+            self.keep_pre_heal_parents(now, room);
+        }
+        self.note_backlog(now.time, true);
+    }
+
+    /// Says that part of a backlog has arrived, and whether more will.
+    pub fn note_backlog(&mut self, now: Time, more: bool) {
+        self.deferred.note_backlog(now, more);
+        self.templates.note_backlog(now);
+    }
+
+    /// Whether more of a backlog is expected.
+    pub fn is_amid_backlog(&self, now: Time) -> bool {
+        self.deferred.is_amid_backlog(now)
+    }
+
+    fn is_merge_due(&self, now: Time, room: &mut impl Graph, since: Duration) -> bool {
+        let due_at = self.deferred.due_at(now, &self.arrivals, &self.restrictions(room));
+        due_at.is_some_and(|due_at| now >= due_at + since)
+    }
+
+    /// The last choice, with further events in the slots that it leaves free.
+    fn extend(&mut self, now: Time, room: &mut impl Graph, slots: usize, merges: bool) -> Vec<Position> {
+        let Some(choice) = &self.last_choice else { return Vec::new() };
+        match &choice.extended {
+            Some((purpose, parents)) if *purpose == (slots, merges) => return parents.clone(),
+            _ if !merges && !choice.is_crowded && self.restricting.is_empty() => {
+                return self.chosen.clone();
+            }
+            _ => {}
+        }
+        let (restrictions, waiting) = (self.restrictions(room), self.waiting(room, &room.forward_extremities()));
+        let mut far = Vec::new();
+        if merges {
+            let mut lagging: Vec<_> = self.deferred.mergeable(now).collect();
+            let own = self.last_own.filter(|it| lagging.contains(it) || *it >= self.arrivals.settled);
+            lagging = origins_in_turn(room, &lagging);
+            far = senders_in_turn(room, restrictions.clone());
+            far.extend(own.into_iter().chain(self.deferred.because(Reason::OtherSide).take(1)));
+            // Each further parent on our own branch would take the place of a far one.
+            far.extend(lagging.into_iter().take(MAX_PREV_EVENTS).chain(self.chosen.iter().copied()));
+        }
+        let mut near = self.in_order(room, restrictions, &waiting);
+        let comparison = self.compare(room, &[&far[..], &near].concat());
+        near.retain(|&event| comparison.is_near(event, comparison.parents));
+        let kept = if merges { comparison.fewest_parents() } else { comparison.parents };
+        let parents = comparison.events(comparison.fill(kept, &[far, near].concat(), slots));
+        if let Some(choice) = &mut self.last_choice {
+            choice.extended = Some(((slots, merges), parents.clone()));
+        }
+        parents
+    }
+}

@@ -1,0 +1,1 @@
+//! The rules of the choice, on a model of a room.
