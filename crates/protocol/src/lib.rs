@@ -22,6 +22,8 @@ pub mod replicas;
 
 pub mod sync;
 
+pub mod parents;
+
 mod time;
 
 mod timers;

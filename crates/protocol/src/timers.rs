@@ -44,6 +44,41 @@ timers! {
 
     // Choosing parents.
 
+    /// An event that has been here for this long is never dropped from the chosen parents again.
+    /// Until then we may leave it for another server's merge, and so save a large merge of our own.
+    settling: Duration = secs(30),
+    /// Lagging branches are merged once none has grown or been merged for this long, so that one
+    /// merge takes in many. Each server draws its own length from the range.
+    merge_quiet_period: RangeInclusive<Duration> = secs(3)..=secs(9),
+    /// A far branch or a restriction waits at most this long and one quiet period. With
+    /// `merge_overdue` that stays under the 30 seconds in which templates must descend from a ban.
+    longest_deferral: Duration = secs(15),
+    /// A merge that is due is left for this long to events whose state no witness has to sign.
+    merge_overdue: Duration = secs(3),
+    /// Branches that cost as much as the whole room to merge are left to gather for this long.
+    costly_deferral: Duration = secs(600),
+    /// A backlog of which nothing has come for this long has stalled, and is not waited for.
+    backlog_silence: Duration = secs(3),
+    /// Other residents may still be fetching their backlog for this long after we have ours.
+    others_backlog: Duration = secs(6),
+    /// Templates stay on the pre-heal parents for this long at most, and not twice in twice this.
+    longest_pre_heal: Duration = secs(24),
+    /// Gossip takes this long to reach nearly every resident.
+    propagation: Duration = secs(1),
+    /// All residents cut the propagated extremities at multiples of this, and so offer the same.
+    propagation_step: Duration = millis(250),
+    /// In a busy room, all joins within this time share one choice of parents.
+    shared_choice: Duration = millis(8),
+    /// The join rate is high if 32 joins are let in within this time, which is 320 a second.
+    high_join_rate: Duration = millis(100),
+    /// A forward extremity is left for this long to the join that was told to merge it.
+    dealt_extremity: Duration = millis(500),
+    /// In a busy room, permissions rest on one state for this long, unless a state event other
+    /// than a join arrives. Joins take nothing away from anybody.
+    shared_state: Duration = millis(250),
+    /// A busy room that nobody asks about chooses its parents this often, and stores them.
+    idle_choice: Duration = secs(1),
+
     // Syncing with other residents.
     /// A room syncs with a partner and one other contact this often, to find what gossip dropped.
     sync_round: Duration = millis(1500),

@@ -20,7 +20,7 @@ pub use history::{
     Change, Detached, Fork, History, HistoryError, Moment, Past, Resolution, Saved, Snapshot,
     StateId, begins_room, check_copy,
 };
-pub use merge::{SETTINGS, resolve};
+pub use merge::{SETTINGS, power_order, resolve};
 pub use seal::{Link, RULE_SET, Record};
 pub use step::{Edges, Outcome, Verdict, step};
 pub use trace::{Check, MergeTrace, Rank, Read, trace_merge, trace_verdict};

@@ -181,6 +181,16 @@ impl<L: Log> Room<L> {
         self.dag.history.edges(Event::from_index(position)).auth.into_iter().map(Event::index)
     }
 
+    /// The membership that the event at a position gives its target.
+    pub fn membership_at(&self, position: usize) -> Option<Membership> {
+        self.dag.history.gist_at(Event::from_index(position)).membership()
+    }
+
+    /// The position of the entry that the event at a position replaced, in the state before it.
+    pub fn replaced_at(&self, position: usize) -> Option<usize> {
+        self.dag.history.replaced_by(Event::from_index(position)).map(Event::index)
+    }
+
     /// The verdict of the event at a position below [`Self::len`].
     pub fn verdict_at(&self, position: usize) -> Verdict {
         self.dag.history.verdict(Event::from_index(position))
@@ -288,9 +298,7 @@ impl<L: Log> Room<L> {
     pub fn is_restriction_in(&mut self, state: StateId, position: usize) -> bool {
         let (event, history) = (Event::from_index(position), &self.dag.history);
         let Some(key) = history.key_at(event) else { return false };
-        let restricts = history.gist_at(event).is_power_event()
-            || history.names().name(key) == ("m.room.server_acl", "");
-        restricts && {
+        self.effect_at(position) == crate::Effect::Restricts && {
             let state = self.snapshot(state);
             self.dag.history.get(state, key) == Some(event)
         }
@@ -360,6 +368,13 @@ impl<L: Log> Room<L> {
         joins(&dag.history, state, users).map(|event| dag.history.id(event)).collect()
     }
 
+    /// The positions of the membership events of the users of `server`, whatever their membership.
+    pub fn memberships_of(&mut self, state: StateId, server: &str) -> Vec<usize> {
+        let (state, dag) = (self.snapshot(state), &mut self.dag);
+        let users = dag.servers.users(dag.history.names()).get(server).into_iter().flatten();
+        users.filter_map(|&user| dag.history.get(state, user)).map(Event::index).collect()
+    }
+
     /// Whether any event names a user of `server`.
     pub fn has_heard_of(&mut self, server: &str) -> bool {
         self.dag.servers.users(self.dag.history.names()).contains_key(server)
@@ -392,7 +407,7 @@ impl<L: Log> Room<L> {
         self.dag.history.check_against_auth_events(pdu)
     }
 
-    /// Whether the rules would allow `pdu` after `state`. For templates and soft failure.
+    /// Whether the rules would allow `pdu` after `state`.
     pub fn check_against(&mut self, state: StateId, pdu: &Pdu) -> Verdict {
         let (state, history) = (self.snapshot(state), &mut self.dag.history);
         history.with_gist(pdu, |history, gist| {

@@ -88,7 +88,8 @@ impl Deferred {
         let has_merged_costly = self.because(Reason::Costly).any(|tip| merged.contains(tip));
         self.tips.retain(|tip, _| !merged.contains(*tip) && extremities.binary_search(tip).is_ok());
         let since = self.costly_since.filter(|_| !has_merged_costly).unwrap_or(now);
-        self.costly_since = self.because(Reason::Costly).next().map(|_| since);
+        let has_costly = self.because(Reason::Costly).next().is_some();
+        self.costly_since = has_costly.then_some(since);
     }
 
     /// Begins a new quiet period. Each server draws its length anew, so that one of them goes

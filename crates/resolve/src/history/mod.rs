@@ -163,13 +163,19 @@ impl History {
     /// Looks at what the rules need of an event that may never be added. Its names are forgotten
     /// afterwards, or anybody could fill memory by asking for join templates.
     pub fn with_gist<T>(&mut self, pdu: &Pdu, look: impl FnOnce(&Self, &Gist) -> T) -> T {
-        // The gist that is kept of a third-party invite spares all its signature checks.
-        if let Some(event) = self.find(&pdu.id()) {
-            return look(self, &self.gist_at(event));
-        }
+        self.with_gists(&[pdu], |history, gists| look(history, &gists[0]))
+    }
+
+    /// Like [`with_gist`](Self::with_gist), for several events that may name each other.
+    pub fn with_gists<T>(&mut self, pdus: &[&Pdu], look: impl FnOnce(&Self, &[Gist]) -> T) -> T {
         let mark = self.names.mark();
-        let gist = self.gist_of(pdu);
-        let seen = look(self, &gist);
+        // The gist that is kept of a third-party invite spares all its signature checks.
+        let gist = |pdu: &&Pdu| match self.find(&pdu.id()) {
+            Some(event) => self.gist_at(event),
+            None => self.gist_of(pdu),
+        };
+        let gists: Vec<_> = pdus.iter().map(gist).collect();
+        let seen = look(self, &gists);
         self.names.rewind(mark);
         seen
     }
@@ -312,6 +318,12 @@ impl History {
     /// The state after an event.
     pub fn after(&self, event: Event) -> StateId {
         self.events.row(event).after
+    }
+
+    /// The entry that an accepted state event took the place of, in the state before it.
+    pub fn replaced_by(&self, event: Event) -> Option<Event> {
+        let changes = self.events.row(event).changes_state().then(|| self.states.changes(self.after(event)));
+        changes?.first()?[0]
     }
 
     /// The states that `state` was made from, the nearest first. Each differs little from the last.

@@ -38,7 +38,10 @@ impl PowerPhase {
         tracer: &mut impl Tracer,
     ) -> Result<Self, W::Error> {
         let mut phase = Self::default();
-        let graph = phase.graph(world, base)?;
+        let graph = graph(world, base.conflict.power_events(), |cited| {
+            phase.events_read.insert(cited);
+            base.conflict.contains(cited)
+        })?;
         let order = sort(world, graph, tracer)?;
         phase.written = replay(world, &order, tracer, |world, key| {
             phase.keys_read.extend(base.unconflicted.map(|_| key));
@@ -95,38 +98,44 @@ impl PowerPhase {
             a.events.iter().filter(move |(event, key)| differs(**event, **key)).map(|(_, key)| *key)
         })
     }
+}
 
-    /// Like Synapse, this follows `auth_events` only through the full conflicted set.
-    fn graph<W: World>(
-        &mut self,
-        world: &mut W,
-        base: &Base<W::State>,
-    ) -> Result<Vec<Vertex>, W::Error> {
-        let vertex = |event| Vertex {
-            event,
-            unsorted_auth_events: 0,
-            ready_after: 0,
-            citers: SmallVec::new(),
-        };
-        let mut graph: Vec<_> = base.conflict.power_events().map(vertex).collect();
-        let mut places: HashMap<_, _> = base.conflict.power_events().zip(0..).collect();
-        let mut next = 0;
-        while let Some(&Vertex { event, .. }) = graph.get(next) {
-            for cited in world.auth_events(event)? {
-                self.events_read.insert(cited);
-                if base.conflict.contains(cited) {
-                    let place = *places.entry(cited).or_insert_with(|| {
-                        graph.push(vertex(cited));
-                        graph.len() - 1
-                    });
-                    graph[place].citers.push(next);
-                    graph[next].unsorted_auth_events += 1;
-                }
+/// `events` in reverse topological power order, with those of their auth ancestors that can be
+/// reached through events for which `is_conflicted` holds.
+pub fn power_order<W: World>(
+    world: &mut W,
+    events: impl Iterator<Item = Event>,
+    is_conflicted: impl FnMut(Event) -> bool,
+) -> Result<Vec<Event>, W::Error> {
+    let graph = graph(world, events, is_conflicted)?;
+    sort(world, graph, &mut ())
+}
+
+/// Like Synapse, this follows `auth_events` only through the full conflicted set.
+fn graph<W: World>(
+    world: &mut W,
+    power_events: impl Iterator<Item = Event>,
+    mut is_conflicted: impl FnMut(Event) -> bool,
+) -> Result<Vec<Vertex>, W::Error> {
+    let vertex =
+        |event| Vertex { event, unsorted_auth_events: 0, ready_after: 0, citers: SmallVec::new() };
+    let mut graph: Vec<_> = power_events.map(vertex).collect();
+    let mut places: HashMap<_, _> = graph.iter().map(|vertex| vertex.event).zip(0..).collect();
+    let mut next = 0;
+    while let Some(&Vertex { event, .. }) = graph.get(next) {
+        for cited in world.auth_events(event)? {
+            if is_conflicted(cited) {
+                let place = *places.entry(cited).or_insert_with(|| {
+                    graph.push(vertex(cited));
+                    graph.len() - 1
+                });
+                graph[place].citers.push(next);
+                graph[next].unsorted_auth_events += 1;
             }
-            next += 1;
         }
-        Ok(graph)
+        next += 1;
     }
+    Ok(graph)
 }
 
 /// Kahn's algorithm, taking the most powerful sender, then the earliest event, then the least ID.

@@ -1,0 +1,141 @@
+//! What the events that a state has not merged would take away.
+//!
+//! Nothing here changes a verdict, a state or a seal. It lets a server obey a ban from the moment
+//! that it holds it, without paying for the merge of the branch that the ban is on.
+
+use hashbrown::HashMap;
+use roomstate_event::Pdu;
+use roomstate_resolve::{Event, History, Snapshot, StateId, Verdict, World, power_order};
+use roomstate_rules::{Gist, Key, Membership, check};
+
+use crate::{Log, Room};
+
+/// The type of the state event that lists the servers which may take part.
+pub const SERVER_ACL: &str = "m.room.server_acl";
+
+/// What an event does to the state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// Nothing, since it is rejected.
+    Rejected,
+    /// Nothing, since it is no state event.
+    Message,
+    /// A user joins, or changes their profile.
+    Joins,
+    /// It is a ban, a kick, an unban, an ACL, a join rule or power levels.
+    Restricts,
+    /// It is any other state event.
+    SetsState,
+}
+
+/// The outcome of replaying unmerged events over a state.
+#[derive(Debug, Default)]
+pub struct Restrictions {
+    passed: Vec<usize>,
+    /// Where the replayed state differs from the one that it started from.
+    entries: HashMap<Key, Event>,
+}
+
+impl Restrictions {
+    /// The positions of the events that passed, in the order of the replay.
+    pub fn events(&self) -> &[usize] {
+        &self.passed
+    }
+
+    fn entry(&self, history: &History, state: Snapshot, key: Key) -> Option<Event> {
+        self.entries.get(&key).copied().or_else(|| history.get(state, key))
+    }
+}
+
+impl<L: Log> Room<L> {
+    /// What the event at a position does to the state.
+    pub fn effect_at(&self, position: usize) -> Effect {
+        effect(&self.dag.history, Event::from_index(position))
+    }
+
+    /// Replays the events at the positions `candidates` over `state`, in Matrix's power order.
+    /// That a sender has left, or has not joined yet, does not count against an event: a moderator
+    /// may ban and then leave, and the state may have the leave without the ban.
+    pub fn replay(
+        &mut self,
+        state: StateId,
+        candidates: &[usize],
+        is_merged: impl Fn(usize) -> bool,
+    ) -> Restrictions {
+        let (state, history) = (self.snapshot(state), &mut self.dag.history);
+        let candidates = candidates.iter().map(|&position| Event::from_index(position));
+        let Ok(order) = power_order(history, candidates, |cited| !is_merged(cited.index()));
+        let mut replayed = Restrictions::default();
+        for event in order.into_iter().filter(|&it| effect(history, it) == Effect::Restricts) {
+            let gist = history.gist_at(event);
+            let mut lookup = |key| {
+                let entry = replayed.entry(history, state, key).map(|it| history.gist_at(it));
+                let is_banned = entry.as_ref().and_then(Gist::membership) == Some(Membership::Ban);
+                if key != gist.sender() || is_banned {
+                    return entry;
+                }
+                let mut cited = history.auth_of(event).iter();
+                cited.find(|&&it| history.key_at(it) == Some(key)).map(|&it| history.gist_at(it))
+            };
+            if let (Ok(()), Some(key)) = (check(history.version(), &gist, &mut lookup), gist.key()) {
+                replayed.entries.insert(key, event);
+                replayed.passed.push(event.index());
+            }
+        }
+        replayed
+    }
+
+    /// The position of the restriction that has taken the place of the state event at `position`.
+    pub fn restricted_by(&self, restrictions: &Restrictions, position: usize) -> Option<usize> {
+        let key = self.dag.history.key_at(Event::from_index(position))?;
+        restrictions.entries.get(&key).map(|event| event.index())
+    }
+
+    /// Whether the rules allow `pdu` both in `state` and with the restrictions replayed over it.
+    /// `behind` are invites and joins that it may rest on, ancestors first. Each counts where it
+    /// passes itself.
+    pub fn check_twice(
+        &mut self,
+        state: StateId,
+        restrictions: &Restrictions,
+        behind: &[Pdu],
+        pdu: &Pdu,
+    ) -> Verdict {
+        let (state, history) = (self.snapshot(state), &mut self.dag.history);
+        history.with_gists(&Vec::from_iter(behind.iter().chain([pdu])), |history, gists| {
+            check_last(history, gists, |key| history.get(state, key))?;
+            match restrictions.passed.is_empty() {
+                true => Ok(()),
+                false => check_last(history, gists, |key| restrictions.entry(history, state, key)),
+            }
+        })
+    }
+}
+
+fn effect(history: &History, event: Event) -> Effect {
+    if history.verdict(event).is_err() {
+        return Effect::Rejected;
+    }
+    let Some(key) = history.key_at(event) else { return Effect::Message };
+    let gist = history.gist_at(event);
+    match gist.membership() {
+        Some(Membership::Join) => Effect::Joins,
+        _ if gist.is_power_event() && key != Key::CREATE => Effect::Restricts,
+        None if history.names().name(key) == (SERVER_ACL, "") => Effect::Restricts,
+        _ => Effect::SetsState,
+    }
+}
+
+/// The verdict on the last of `events`, when each before it that passes is added to the state.
+fn check_last(history: &History, events: &[Gist], entry: impl Fn(Key) -> Option<Event>) -> Verdict {
+    let (mut added, mut verdict) = (Vec::<&Gist>::new(), Ok(()));
+    for event in events {
+        let mut lookup = |key| match added.iter().rfind(|gist| gist.key() == Some(key)) {
+            Some(&gist) => Some(gist.clone()),
+            None => entry(key).map(|it| history.gist_at(it)),
+        };
+        verdict = check(history.version(), event, &mut lookup);
+        added.extend(verdict.is_ok().then_some(event));
+    }
+    verdict
+}
