@@ -140,6 +140,19 @@ impl Report {
         list(f, "lacks the ancestor", &detail.missing, detail.missing.len())?;
         list(f, "lacks a whole copy of", &detail.missing_whole, detail.missing_whole.len())?;
         keys(f, &detail.missing_keys)?;
+        list(f, "obeys, but has yet to merge", &detail.restrictions, detail.restrictions.len())?;
+        for reset in &detail.state_resets {
+            write!(f, "\n    a state reset has undone {}:", Count(reset.entries, "state event"))?;
+            for entry in &reset.undone {
+                write!(
+                    f,
+                    "\n      {} {:?} {}",
+                    entry.event_type.escape_debug(),
+                    entry.state_key,
+                    entry.event_id
+                )?;
+            }
+        }
         if detail.postponed > 0 {
             let events = Count(detail.postponed, "event");
             write!(f, "\n    {events} on very old parents put off, since each is a huge merge")?;

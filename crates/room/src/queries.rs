@@ -103,6 +103,11 @@ impl<L: Log> Room<L> {
         heads
     }
 
+    /// The positions of the [heads](Self::heads), oldest first.
+    pub fn head_positions(&self) -> impl Iterator<Item = usize> {
+        self.dag.history.heads().map(Event::index)
+    }
+
     /// The verdict and state hash at an event, or why there are none yet.
     pub fn answer(&mut self, id: &EventId) -> Result<Answer, RoomError> {
         if let Some(place) = self.dag.waiting.place(id) {

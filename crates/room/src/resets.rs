@@ -19,12 +19,18 @@ pub struct StateChange {
     /// The joins that are gone although no descendant of theirs has replaced them, each with the
     /// ban or kick from another branch that has taken its place, if one has.
     pub removed: Vec<(usize, Option<usize>)>,
+    /// Whether the later state has any entry changed to something other than a join.
+    pub is_more_than_joins: bool,
 }
 
 impl<L: Log> Room<L> {
     /// Compares an earlier state with a later one. `is_merged` says for each of the two whether it
     /// has merged the event at a position. An entry that the later one has not merged is not lost.
-    pub fn losses(&mut self, states: [StateId; 2], is_merged: [&dyn Fn(usize) -> bool; 2]) -> StateChange {
+    pub fn losses(
+        &mut self,
+        states: [StateId; 2],
+        is_merged: [&dyn Fn(usize) -> bool; 2],
+    ) -> StateChange {
         let history = &mut self.dag.history;
         history.tidy();
         let states = states.map(|state| history.snapshot(state));
@@ -35,7 +41,9 @@ impl<L: Log> Room<L> {
             let is_new = new.is_some_and(|new| !is_merged[0](new.index()));
             let lost = old.filter(|&old| is_merged[1](old.index()) && !descends(history, new, old));
             let membership = |event: Option<Event>| history.gist_at(event?).membership();
-            let lifts_ban = membership(lost) == Some(Membership::Ban) && membership(new) != membership(lost);
+            change.is_more_than_joins |= membership(new) != Some(Membership::Join);
+            let lifts_ban =
+                membership(lost) == Some(Membership::Ban) && membership(new) != membership(lost);
             match lost {
                 Some(lost) if !is_new || lifts_ban => backwards.push((lost, key)),
                 _ => _ = news.insert(key, old),
@@ -65,7 +73,12 @@ fn descends(history: &History, newer: Option<Event>, older: Event) -> bool {
 }
 
 /// Whether the rules refuse an event in `state`, but would allow it without the news.
-fn is_overruled(history: &History, state: Snapshot, news: &HashMap<Key, Option<Event>>, event: Event) -> bool {
+fn is_overruled(
+    history: &History,
+    state: Snapshot,
+    news: &HashMap<Key, Option<Event>>,
+    event: Event,
+) -> bool {
     let gist = history.gist_at(event);
     let passes = |undone: &HashMap<Key, Option<Event>>| {
         let mut lookup = |key| {

@@ -77,7 +77,8 @@ impl<L: Log> Room<L> {
                 let mut cited = history.auth_of(event).iter();
                 cited.find(|&&it| history.key_at(it) == Some(key)).map(|&it| history.gist_at(it))
             };
-            if let (Ok(()), Some(key)) = (check(history.version(), &gist, &mut lookup), gist.key()) {
+            if let (Ok(()), Some(key)) = (check(history.version(), &gist, &mut lookup), gist.key())
+            {
                 replayed.entries.insert(key, event);
                 replayed.passed.push(event.index());
             }
@@ -89,6 +90,20 @@ impl<L: Log> Room<L> {
     pub fn restricted_by(&self, restrictions: &Restrictions, position: usize) -> Option<usize> {
         let key = self.dag.history.key_at(Event::from_index(position))?;
         restrictions.entries.get(&key).map(|event| event.index())
+    }
+
+    /// Whether a user of `server` is joined in `state`, and no restriction has removed that user.
+    pub fn keeps_joined_member(
+        &mut self,
+        state: StateId,
+        restrictions: &Restrictions,
+        server: &str,
+    ) -> bool {
+        let (state, dag) = (self.snapshot(state), &mut self.dag);
+        let users = dag.servers.users(dag.history.names()).get(server).into_iter().flatten();
+        let unrestricted = users.filter(|user| !restrictions.entries.contains_key(*user));
+        let mut entries = unrestricted.filter_map(|&user| dag.history.get(state, user));
+        entries.any(|event| dag.history.gist_at(event).membership() == Some(Membership::Join))
     }
 
     /// Whether the rules allow `pdu` both in `state` and with the restrictions replayed over it.

@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 
 use crate::join::JoinStatus;
 use crate::replicas::inventory;
+pub use crate::rooms::{StateReset, UndoneEntry};
 use crate::{LiveRoom, Priority, RoomHandle, Server, Standing, Summary};
 
 /// Of rooms, joins and convictions each.
@@ -119,6 +120,13 @@ pub struct RoomDetail {
     pub assumptions: usize,
     /// How many events are resolved from a redacted copy, which will do for them.
     pub redacted: usize,
+    /// The bans, kicks, ACLs, join rules and power levels that are in force, but not merged yet.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub restrictions: Vec<EventId>,
+    /// The last ten state resets of the present state, newest first.
+    #[serde(default)]
+    pub state_resets: Vec<StateReset>,
 }
 
 /// The parked events of one room.
@@ -227,6 +235,8 @@ impl Server {
             missing_keys.truncate(MOST_NAMED);
             let assumptions = room.assumed_subjects()?.len();
             let (postponed, redacted) = (room.postponed().len(), room.redacted().len());
+            let mut restrictions = room.present().restrictions()?;
+            restrictions.truncate(MOST_NAMED);
             Ok(RoomDetail {
                 head_count,
                 heads,
@@ -236,6 +246,8 @@ impl Server {
                 postponed,
                 assumptions,
                 redacted,
+                restrictions,
+                state_resets: room.present().state_resets()?,
             })
         };
         let detail = timeout(PATIENCE, room.run(Priority::Live, look)).await;

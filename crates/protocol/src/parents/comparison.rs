@@ -168,7 +168,13 @@ impl Comparison {
     }
 
     /// Walks back from the newest tip, until all that is left is below every tip.
-    fn count_groups(&mut self, room: &impl Graph, walk: &mut Walk, floor: Position, settled: Position) {
+    fn count_groups(
+        &mut self,
+        room: &impl Graph,
+        walk: &mut Walk,
+        floor: Position,
+        settled: Position,
+    ) {
         const EMPTY: Group = Group { events: 0, oldest: Position::MAX, is_binding: false };
         // Neighbours are mostly below the same tips, so a group is looked up once for all of them.
         let mut last = (0, EMPTY);

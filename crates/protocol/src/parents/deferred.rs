@@ -114,7 +114,12 @@ impl Deferred {
 
     /// When new events should begin to merge the far branches. A restriction that is in force
     /// counts as a lagging branch, whatever it is on.
-    pub fn due_at(&self, now: Time, arrivals: &Arrivals, restrictions: &[Position]) -> Option<Time> {
+    pub fn due_at(
+        &self,
+        now: Time,
+        arrivals: &Arrivals,
+        restrictions: &[Position],
+    ) -> Option<Time> {
         let restrictions = restrictions.iter().map(|&event| (event, (Reason::Lagging, event)));
         let (mut oldest, mut newest, mut has_other_side) = (None, 0, false);
         for (tip, (reason, first)) in self.mergeable_with_details(now).chain(restrictions) {
@@ -131,8 +136,12 @@ impl Deferred {
         Some(wanted.min(waiting_since + self.timers.longest_deferral + self.quiet_period))
     }
 
-    fn mergeable_with_details(&self, now: Time) -> impl Iterator<Item = (Position, (Reason, Position))> {
-        let takes_costly = self.costly_since.is_some_and(|it| now.since(it) >= self.timers.costly_deferral);
+    fn mergeable_with_details(
+        &self,
+        now: Time,
+    ) -> impl Iterator<Item = (Position, (Reason, Position))> {
+        let takes_costly =
+            self.costly_since.is_some_and(|it| now.since(it) >= self.timers.costly_deferral);
         let tips = self.tips.iter().map(|(tip, details)| (*tip, *details));
         tips.filter(move |(_, (reason, _))| takes_costly || *reason != Reason::Costly)
     }

@@ -56,6 +56,7 @@ pub struct Parents {
     changes: u64,
     /// The events that could be restrictions, and are not merged.
     restricting: Vec<Position>,
+    last_restricting: Option<Position>,
     last_own: Option<Position>,
     arrivals: Arrivals,
     deferred: Deferred,
@@ -101,6 +102,7 @@ impl Parents {
             observed: room.events(),
             changes: 0,
             restricting,
+            last_restricting: None,
             last_own: room.forward_extremities().into_iter().rfind(is_own),
             arrivals: Arrivals::new(now, room.events()),
             deferred: Deferred::new(timers, random),
@@ -120,6 +122,7 @@ impl Parents {
             self.changes += u64::from(matches!(effect, Effect::Restricts | Effect::SetsState));
             if effect == Effect::Restricts {
                 self.restricting.push(event);
+                self.last_restricting = Some(event);
                 self.templates.note_restriction();
             }
             if effect != Effect::Rejected && server_of(room.sender(event)) == Some(&self.own_name) {
@@ -138,7 +141,11 @@ impl Parents {
     pub fn choose(&mut self, now: Time, room: &mut impl Graph) -> &[Position] {
         self.observe(now, room);
         let circumstances = (room.events(), self.deferred.is_amid_backlog(now));
-        if self.last_choice.as_ref().is_none_or(|it| (it.events, it.was_amid_backlog) != circumstances) {
+        if self
+            .last_choice
+            .as_ref()
+            .is_none_or(|it| (it.events, it.was_amid_backlog) != circumstances)
+        {
             self.choose_anew(now, room);
         }
         &self.chosen
@@ -149,8 +156,9 @@ impl Parents {
     /// together then share one state resolution.
     pub fn choose_shared(&mut self, now: Time, room: &mut impl Graph) -> &[Position] {
         self.observe(now, room);
-        let still_serves =
-            |it: &Choice| it.changes == self.changes && now.since(it.at) < self.timers.shared_choice;
+        let still_serves = |it: &Choice| {
+            it.changes == self.changes && now.since(it.at) < self.timers.shared_choice
+        };
         match self.is_busy() && self.last_choice.as_ref().is_some_and(still_serves) {
             true => &self.chosen,
             false => self.choose(now, room),
@@ -171,6 +179,11 @@ impl Parents {
     /// not they are in force.
     pub fn unmerged_restricting(&self) -> &[Position] {
         &self.restricting
+    }
+
+    /// The last such event that has arrived in this run, merged or not.
+    pub fn last_restricting(&self) -> Option<Position> {
+        self.last_restricting
     }
 
     /// How many state events other than joins have arrived in this run.
@@ -232,7 +245,8 @@ impl Parents {
     /// parents, or anybody could hide the room's newest events below one.
     fn waiting(&self, room: &impl Graph, extremities: &[Position]) -> Vec<Position> {
         let hidden = self.deferred.because(Reason::Costly).flat_map(|it| room.prev_events(it));
-        let hidden = hidden.filter(|&it| it + NEAR > room.events() && room.effect(it) != Effect::Rejected);
+        let hidden =
+            hidden.filter(|&it| it + NEAR > room.events() && room.effect(it) != Effect::Rejected);
         let mut waiting: Vec<_> = extremities.iter().copied().chain(hidden).collect();
         waiting.retain(|&event| !self.merged.contains(event) && !self.deferred.contains(event));
         waiting.sort_unstable();
@@ -246,8 +260,10 @@ impl Parents {
         restrictions: Vec<Position>,
         others: &[Position],
     ) -> Vec<Position> {
-        let own = self.last_own.filter(|&it| !self.merged.contains(it) && !self.deferred.contains(it));
-        [senders_in_turn(room, restrictions), Vec::from_iter(own), origins_in_turn(room, others)].concat()
+        let own =
+            self.last_own.filter(|&it| !self.merged.contains(it) && !self.deferred.contains(it));
+        [senders_in_turn(room, restrictions), Vec::from_iter(own), origins_in_turn(room, others)]
+            .concat()
     }
 
     fn compare(&self, room: &impl Graph, candidates: &[Position]) -> Comparison {
@@ -256,7 +272,12 @@ impl Parents {
 
     /// The branch to be on, and the new choice. That is the heaviest branch if the move drops
     /// nothing that is binding, and otherwise our own. Half a backlog is never moved to.
-    fn pick(&self, comparison: &Comparison, candidates: &[Position], amid_backlog: bool) -> (Tips, Tips) {
+    fn pick(
+        &self,
+        comparison: &Comparison,
+        candidates: &[Position],
+        amid_backlog: bool,
+    ) -> (Tips, Tips) {
         let fill = |kept: Tips, branch: Tips| {
             let mut near = candidates.to_vec();
             near.retain(|&event| comparison.is_near(event, branch));
@@ -265,7 +286,8 @@ impl Parents {
         if !amid_backlog || self.chosen.is_empty() {
             let (heaviest, mut kept) = (comparison.heaviest(), self.chosen.clone());
             kept.retain(|&event| comparison.is_near(event, heaviest));
-            let choice = fill(if kept.is_empty() { heaviest } else { comparison.set_of(&kept) }, heaviest);
+            let choice =
+                fill(if kept.is_empty() { heaviest } else { comparison.set_of(&kept) }, heaviest);
             if comparison.is_allowed(choice) {
                 return (heaviest, choice);
             }
@@ -367,7 +389,13 @@ impl Parents {
     }
 
     /// The last choice, with further events in the slots that it leaves free.
-    fn extend(&mut self, now: Time, room: &mut impl Graph, slots: usize, merges: bool) -> Vec<Position> {
+    fn extend(
+        &mut self,
+        now: Time,
+        room: &mut impl Graph,
+        slots: usize,
+        merges: bool,
+    ) -> Vec<Position> {
         let Some(choice) = &self.last_choice else { return Vec::new() };
         match &choice.extended {
             Some((purpose, parents)) if *purpose == (slots, merges) => return parents.clone(),
@@ -376,16 +404,20 @@ impl Parents {
             }
             _ => {}
         }
-        let (restrictions, waiting) = (self.restrictions(room), self.waiting(room, &room.forward_extremities()));
+        let (restrictions, waiting) =
+            (self.restrictions(room), self.waiting(room, &room.forward_extremities()));
         let mut far = Vec::new();
         if merges {
             let mut lagging: Vec<_> = self.deferred.mergeable(now).collect();
-            let own = self.last_own.filter(|it| lagging.contains(it) || *it >= self.arrivals.settled);
+            let own =
+                self.last_own.filter(|it| lagging.contains(it) || *it >= self.arrivals.settled);
             lagging = origins_in_turn(room, &lagging);
             far = senders_in_turn(room, restrictions.clone());
             far.extend(own.into_iter().chain(self.deferred.because(Reason::OtherSide).take(1)));
             // Each further parent on our own branch would take the place of a far one.
-            far.extend(lagging.into_iter().take(MAX_PREV_EVENTS).chain(self.chosen.iter().copied()));
+            far.extend(
+                lagging.into_iter().take(MAX_PREV_EVENTS).chain(self.chosen.iter().copied()),
+            );
         }
         let mut near = self.in_order(room, restrictions, &waiting);
         let comparison = self.compare(room, &[&far[..], &near].concat());

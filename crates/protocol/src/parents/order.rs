@@ -29,7 +29,8 @@ pub(super) fn origins_in_turn(room: &impl Graph, oldest_first: &[Position]) -> V
 /// Everybody's first event, then everybody's second, and so on.
 fn in_turn<'a>(events: Vec<Position>, owner: impl Fn(Position) -> &'a str) -> Vec<Position> {
     let mut counts = HashMap::<_, usize>::new();
-    let with_round = |event| (*counts.entry(owner(event)).and_modify(|it| *it += 1).or_default(), event);
+    let with_round =
+        |event| (*counts.entry(owner(event)).and_modify(|it| *it += 1).or_default(), event);
     let mut rounds: Vec<_> = events.into_iter().map(with_round).collect();
     rounds.sort_by_key(|(round, _)| *round);
     rounds.into_iter().map(|(_, event)| event).collect()

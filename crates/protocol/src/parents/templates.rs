@@ -81,7 +81,12 @@ impl PreHeal {
 
 impl Parents {
     /// The `prev_events` for a join template.
-    pub fn for_template(&mut self, now: Now, room: &mut impl Graph, joiner: Joiner) -> Vec<Position> {
+    pub fn for_template(
+        &mut self,
+        now: Now,
+        room: &mut impl Graph,
+        joiner: Joiner,
+    ) -> Vec<Position> {
         self.observe(now.time, room);
         if let Joiner::Verifying { is_wide } = joiner {
             if let Some(pre_heal) = self.pre_heal(now.time, room) {
@@ -125,12 +130,14 @@ impl Parents {
     /// backlog after another could hold templates back for ever.
     pub(super) fn keep_pre_heal_parents(&mut self, now: Now, room: &mut impl Graph) {
         self.choose(now.time, room);
-        let is_recent =
-            |it: &PreHeal| now.since(it.since) < 2 * self.timers.longest_pre_heal && it.is_heal(room);
+        let is_recent = |it: &PreHeal| {
+            now.since(it.since) < 2 * self.timers.longest_pre_heal && it.is_heal(room)
+        };
         if self.templates.pre_heal.as_ref().is_some_and(is_recent) {
             return;
         }
-        let waiting_since = self.restrictions(room).into_iter().map(|it| self.arrivals.of(it)).min();
+        let waiting_since =
+            self.restrictions(room).into_iter().map(|it| self.arrivals.of(it)).min();
         self.templates.pre_heal = self.propagated(now, room).map(|parents| PreHeal {
             parents,
             events: room.events(),
@@ -177,7 +184,12 @@ impl Parents {
 
     /// Parents for one template that merge forward extremities for which `shared` has no slot.
     /// Joins that are under way together each leave one, and those would pile up for good.
-    fn deal_out(&mut self, now: Time, room: &impl Graph, shared: &[Position]) -> Option<Vec<Position>> {
+    fn deal_out(
+        &mut self,
+        now: Time,
+        room: &impl Graph,
+        shared: &[Position],
+    ) -> Option<Vec<Position>> {
         self.last_choice.as_ref().filter(|_| shared.len() == MAX_PREV_EVENTS)?;
         let known = self.last_choice.as_ref()?.events;
         let mut left_over = self.waiting(room, &room.forward_extremities());
@@ -240,7 +252,9 @@ mod tests {
         for parents in [&[0][..], &[1], &[0], &[2, 3], &[1], &[4, 5], &[3]] {
             room.chain(parents, 1);
         }
-        let without = |left_out: &[usize]| extremities_without(&room, vec![6, 7], |it| left_out.contains(&it));
+        let without = |left_out: &[usize]| {
+            extremities_without(&room, vec![6, 7], |it| left_out.contains(&it))
+        };
         assert_eq!(without(&[]), [7, 6]);
         assert_eq!(without(&[6]), [7, 5, 4]);
         assert_eq!(without(&[4, 5, 6, 7]), [3, 2]);

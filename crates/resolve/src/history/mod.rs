@@ -322,7 +322,8 @@ impl History {
 
     /// The entry that an accepted state event took the place of, in the state before it.
     pub fn replaced_by(&self, event: Event) -> Option<Event> {
-        let changes = self.events.row(event).changes_state().then(|| self.states.changes(self.after(event)));
+        let changes =
+            self.events.row(event).changes_state().then(|| self.states.changes(self.after(event)));
         changes?.first()?[0]
     }
 

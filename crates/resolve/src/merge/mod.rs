@@ -16,8 +16,8 @@ use hashbrown::{HashMap, HashSet};
 use roomstate_rules::Key;
 
 use self::conflict::{Conflict, Observed};
-pub use self::power::power_order;
 use self::power::PowerPhase;
+pub use self::power::power_order;
 use self::replay::{Base, Written, replay};
 use crate::trace::{Rank, Tracer};
 use crate::world::EXPECTED;

@@ -4,19 +4,17 @@ use std::io;
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
 
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Keys, Pdu, SigningKey};
 use roomstate_federation::MatrixError;
 use roomstate_room::{Room, StateId};
 use roomstate_store::Database;
 
-use super::crowd::Crowd;
 use super::door::Door;
-use super::parents::Parents;
-use super::present::Present;
-use super::ripe::Ripe;
+use super::present::{self, Draft, Present, PresentMemory};
 use super::slots::Slots;
-use super::{Context, Source, Standing, Summary};
+use super::{Context, Delivery, Source, Standing, Summary};
 use crate::JobError;
+use crate::keys::Verified;
 use crate::{assumed, errors, matrix, sync};
 
 /// The [`Room`], to which it dereferences, and what the server keeps beside it.
@@ -25,10 +23,8 @@ use crate::{assumed, errors, matrix, sync};
 pub struct LiveRoom {
     pub(super) room: Room<Database>,
     standing: Standing,
-    pub(super) parents: Parents,
-    pub(super) crowd: Crowd,
     pub(super) door: Door,
-    pub(super) ripe: Ripe,
+    present: PresentMemory,
     incarnation: u64,
     /// Who delivered the events that have resolved since the last commit.
     pub(super) deliveries: Vec<(Range<usize>, Source)>,
@@ -47,11 +43,9 @@ impl LiveRoom {
     ) -> io::Result<Self> {
         Ok(Self {
             door: Door::load(&mut room, &context)?,
+            present: PresentMemory::load(&mut room, &context.settings.name),
             room,
             standing,
-            parents: Parents::default(),
-            crowd: Crowd::default(),
-            ripe: Ripe::default(),
             incarnation: rand::random(),
             deliveries: Vec::new(),
             slots: Slots::default(),
@@ -146,12 +140,26 @@ impl LiveRoom {
 
     /// The room as it stands now: its parents, its restrictions, and who may read it.
     pub fn present(&mut self) -> Present<'_> {
-        Present(self)
+        let (standing, is_caught_up) = (self.standing, self.require_caught_up().is_ok());
+        let Self { room, present: memory, context, .. } = self;
+        Present { room, memory, context, standing, is_caught_up }
+    }
+
+    /// Makes, signs and inserts an event of one of this server's users.
+    pub(crate) fn author(&mut self, draft: Draft, key: &SigningKey) -> Result<Pdu, JobError> {
+        // Parsing it as others will catches an event that its signature made too large.
+        let json = self.present().draft(draft)?.sign(key).to_json();
+        let event = Pdu::parse(json.as_bytes(), self.version())?;
+        let mut own = Keys::default();
+        own.insert(key.server(), key.key_id(), key.verifying_key());
+        event.verify(&own).map_err(JobError::forbidden)?;
+        Delivery::new(Source::Operator).admit(self, Verified::own(event.clone()))??;
+        Ok(event)
     }
 
     /// An event that a resolved event or a state refers to, and that the room must therefore hold.
     pub fn held(&mut self, id: &EventId) -> Result<Pdu, JobError> {
-        Ok(self.event(id)?.ok_or_else(|| MatrixError::internal(format!("{id} is not held")))?)
+        present::held(&mut self.room, id)
     }
 
     /// The event of this type with an empty state key, in a state.

@@ -4,23 +4,16 @@
 //! sits behind a [`RoomHandle`], which queues jobs for it and borrows a thread only while there
 //! are some. An idle room costs no thread, and a busy one holds up nobody else.
 
-mod access;
-mod acl;
 mod commits;
-mod crowd;
 mod door;
-mod draft;
 mod freshness;
 mod handle;
 mod live;
-mod parents;
 mod preload;
 mod present;
 mod queue;
 mod redactions;
-mod ripe;
 mod slots;
-mod strands;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -39,12 +32,12 @@ use tokio::sync::mpsc;
 pub use self::commits::{Commit, Commits};
 pub use self::door::Delivery;
 pub(crate) use self::door::{Allowance, Claim, Gaps, keep_resuming};
-pub use self::draft::Draft;
 pub(crate) use self::freshness::freshness_of;
 pub use self::handle::{RoomHandle, Standing, Summary};
 pub use self::live::LiveRoom;
 pub use self::preload::preload;
-pub use self::present::{Access, Joiner, Present};
+pub(crate) use self::present::UNDECIDED;
+pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
 pub use self::queue::Priority;
 pub(crate) use self::redactions::{creators, keep_scrubbing};
 use crate::metrics::Metrics;

@@ -104,6 +104,8 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
         }
     }
     if room.log_mut().needs_commit() {
+        // Only the log can fail here, and the commit then does too.
+        let _ = room.present().prepare_commit();
         let start = Instant::now();
         room.log_mut().commit()?;
         metrics.commit_seconds.observe(start.elapsed().as_secs_f64());

@@ -31,8 +31,6 @@ pub(crate) use self::spread::resolved;
 use crate::rooms::Context;
 use crate::{AppState, RoomHandle, Server};
 
-/// The field of a 503 which says that the asker is not in the room, as far as we have caught up.
-pub(crate) const UNDECIDED: &str = "undecided";
 /// The number of syncs with remote servers at once, in all rooms together.
 const MAX_SYNCS: usize = 128;
 /// The number of large chunks that are packed at once. Past this, a reader is told to come back.

@@ -59,7 +59,7 @@ pub(super) async fn sync_with(server: &Arc<Server>, sync: &RoomSync, visit: &Req
         Err(ClientError::Refused(error)) if error.status == 403 => {
             return Report::new(visit, Outcome::Refused);
         }
-        Err(ClientError::Refused(error)) if error.has(super::UNDECIDED) => {
+        Err(ClientError::Refused(error)) if error.has(crate::rooms::UNDECIDED) => {
             return Report::new(visit, Outcome::Undecided);
         }
         Err(error) => {

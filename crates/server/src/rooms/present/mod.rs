@@ -1,214 +1,325 @@
 //! A room's present: what new events build on, who may act now, and who may read what.
-#![allow(dead_code)]
+//!
+//! [`roomstate_protocol::parents`] chooses the parents. This module runs it on a real room, stores
+//! its choice, and answers from the resulting state. `docs/present-state.md` has the rules.
 
-use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu};
-use roomstate_room::StateId;
+mod access;
+mod acl;
+mod draft;
+mod graph;
+mod losses;
+mod removal;
 
-use super::{Draft, LiveRoom};
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::{MatrixError, now};
+pub use roomstate_protocol::parents::Joiner;
+use roomstate_protocol::parents::{Ancestors, Parents, Position};
+use roomstate_protocol::{Random, Time, Timers};
+use roomstate_room::{Restrictions, Room, StateId};
+use roomstate_store::Database;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use self::access::Access;
+pub(crate) use self::access::UNDECIDED;
+pub use self::draft::Draft;
+use self::graph::{LastReplay, RoomGraph};
+pub use self::losses::{StateReset, UndoneEntry};
+use super::{Context, Standing};
 use crate::JobError;
 
-/// A room as it stands now. [`LiveRoom::present`] gives it.
-pub struct Present<'a>(pub(super) &'a mut LiveRoom);
+const TIMERS: &Timers = &Timers::DEFAULT;
+/// The table for the chosen parents and the last state resets.
+const TABLE: &str = "present";
+const PARENTS_KEY: &str = "parents";
 
-/// Who a join template is for, which decides how new its parents may be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Joiner {
-    /// A server that takes the state on trust, such as a Synapse.
-    Trusting,
-    /// A server that has witnesses sign the state, so they too must hold the parents.
-    Verifying {
-        /// Whether the room has so many residents that new events take a while to reach them all.
-        is_wide: bool,
-    },
+/// A room as it stands now. [`LiveRoom::present`](super::LiveRoom::present) gives it.
+pub struct Present<'a> {
+    pub(super) room: &'a mut Room<Database>,
+    pub(super) memory: &'a mut PresentMemory,
+    pub(super) context: &'a Context,
+    pub(super) standing: Standing,
+    pub(super) is_caught_up: bool,
 }
 
-/// How much of a room a remote server may read.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Access {
-    /// All of it.
-    Whole,
-    /// The server has been removed. It may read these events and their ancestors.
-    UpTo(Vec<EventId>),
-    /// Nothing.
-    None,
+/// What a room remembers of its present from one job to the next.
+pub(super) struct PresentMemory {
+    parents: Parents,
+    last_replay: LastReplay,
+    view: Option<View>,
+    /// When the parents were last stored, and how many events the room had then.
+    stored: Option<(Time, usize)>,
+    /// How often a new view has differed from the last in more than joins.
+    revisions: u64,
+    secrecy: access::Secrecy,
+    readers: removal::Readers,
 }
 
+/// The two states that permissions rest on: that of the chosen parents, and the replayed one.
+struct View {
+    /// When it was last found to be up to date, and [`Parents::changes`] at that time.
+    checked: (Time, u64),
+    parents: Vec<Position>,
+    merged: Ancestors,
+    state: StateId,
+    restrictions: Arc<Restrictions>,
+    /// The position and the content of each ACL that can refuse a server, once they are read.
+    acls: Option<Vec<(Position, String)>>,
+    /// The last server that asked, the room's length then, and what it may read.
+    last_access: Option<(String, usize, Access)>,
+    /// Whether the room was still fetching its history, so that this state was never its present.
+    is_past: bool,
+}
+
+impl PresentMemory {
+    /// Goes on from the parents that the room has stored. Parents that cannot be read count as
+    /// none: the database reports its own failures.
+    pub(super) fn load(room: &mut Room<Database>, own_name: &str) -> Self {
+        let stored: Vec<EventId> = read(room, TABLE, PARENTS_KEY).unwrap_or_default();
+        let stored = stored.iter().filter_map(|id| room.position(id)).collect();
+        let (now, mut last_replay) = (now().time, LastReplay::default());
+        let mut graph = RoomGraph { room, last_replay: &mut last_replay };
+        let random = Random::from_rng(&mut rand::rng());
+        let parents = Parents::new(now, &graph, stored, own_name, TIMERS, random);
+        let view = (!parents.chosen().is_empty()).then(|| View::of(now, &parents, &mut graph).ok());
+        Self {
+            parents,
+            last_replay,
+            view: view.flatten(),
+            stored: None,
+            revisions: 0,
+            secrecy: access::Secrecy::default(),
+            readers: removal::Readers::default(),
+        }
+    }
+}
+
+impl View {
+    fn of(now: Time, parents: &Parents, graph: &mut RoomGraph) -> Result<Self, JobError> {
+        Ok(Self {
+            checked: (now, parents.changes()),
+            parents: parents.chosen().to_vec(),
+            merged: parents.merged().clone(),
+            state: graph.state_after(parents.chosen())?,
+            restrictions: graph.restrictions_of(parents)?,
+            acls: None,
+            last_access: None,
+            is_past: false,
+        })
+    }
+}
+
+/// Parents and restrictions.
 impl Present<'_> {
-    /// The chosen parents.
+    /// The chosen parents. In a busy room they may lack the joins and messages of the last few
+    /// milliseconds.
     pub fn parents(&mut self) -> Result<Vec<EventId>, JobError> {
-        self.0.choose_parents()
+        let (parents, mut graph) = self.parts();
+        let chosen = parents.choose_shared(now().time, &mut graph).to_vec();
+        Ok(self.ids(&chosen))
     }
 
     /// The state after the chosen parents.
     pub fn state(&mut self) -> Result<StateId, JobError> {
-        self.0.present_state()
+        self.renew_view()?;
+        Ok(self.view()?.0.state)
     }
 
     /// The `prev_events` for a new event of one of our users.
     pub fn parents_for_event(&mut self) -> Result<Vec<EventId>, JobError> {
-        match self.0.parents.is_merge_due() {
-            true => self.0.choose_merging_parents(),
-            false => self.0.choose_parents(),
-        }
+        self.derive(|parents, graph| parents.for_event(now().time, graph))
     }
 
     /// The heads of a member's feed. They leave a slot for the member's own last event.
     pub fn parents_for_feed(&mut self) -> Result<Vec<EventId>, JobError> {
-        let mut parents = self.0.choose_parents()?;
-        parents.truncate(MAX_PREV_EVENTS - 1);
-        Ok(parents)
+        self.derive(|parents, graph| parents.for_feed(now().time, graph))
     }
 
     /// The `prev_events` for a join template.
     pub fn parents_for_template(&mut self, joiner: Joiner) -> Result<Vec<EventId>, JobError> {
-        let room = &mut *self.0;
-        room.require_caught_up()?;
-        if let Joiner::Verifying { is_wide } = joiner {
-            if let Some(parents) = room.frozen_parents() {
-                return Ok(parents);
-            }
-            if is_wide
-                && !room.is_thronged()
-                && let Some(parents) = room.ripe_parents()?.filter(|_| !room.is_merge_overdue())
-            {
-                return Ok(parents);
-            }
-        }
-        let parents = room.parents_for_join()?;
-        match room.deal_left_over(&parents)? {
-            Some(dealt) => Ok(dealt),
-            None if room.parents.is_merge_due() => room.choose_merging_parents(),
-            None => Ok(parents),
-        }
+        self.derive(|parents, graph| parents.for_template(now(), graph, joiner))
     }
 
     /// The bans, kicks, ACLs, join rules and power levels that are in force although they are no
     /// ancestors of the chosen parents.
     pub fn restrictions(&mut self) -> Result<Vec<EventId>, JobError> {
-        Ok(Vec::new())
+        let (parents, mut graph) = self.parts();
+        parents.choose_shared(now().time, &mut graph);
+        let restrictions = graph.restrictions_of(parents)?;
+        Ok(self.ids(restrictions.events()))
     }
 
     /// Whether an event is one of the chosen parents, or an ancestor of one.
     pub fn has_merged(&mut self, id: &EventId) -> Result<bool, JobError> {
-        Ok(self.0.position(id).is_some() && !self.0.is_left_out(id))
+        let (parents, mut graph) = self.parts();
+        parents.choose(now().time, &mut graph);
+        Ok(graph.room.position(id).is_some_and(|event| parents.merged().contains(event)))
     }
 
-    /// Whether a far branch is waiting to be merged.
+    /// Whether the last choice left a far branch for later.
     pub fn has_deferred(&self) -> bool {
-        self.0.parents.has_deferred()
-    }
-
-    /// Refuses with [`JobError::Forbidden`] if the rules would not allow the event now. For an
-    /// accepted event, that is soft failure.
-    pub fn check(&mut self, event: &Pdu) -> Result<(), JobError> {
-        self.check_given(event, &[])
-    }
-
-    /// Like [`check`](Self::check), for a membership event that may rest on invites and joins which
-    /// are not merged here. They are sought in the room, and in `supplied`, whose signatures the
-    /// caller has checked.
-    pub fn check_given(&mut self, event: &Pdu, _supplied: &[Pdu]) -> Result<(), JobError> {
-        let state = self.shared_state()?;
-        self.0.check_against(state, event).map_err(JobError::forbidden)
-    }
-
-    /// Refuses a server that an ACL denies.
-    pub fn check_acl(&mut self, server: &str) -> Result<(), JobError> {
-        let state = self.shared_state()?;
-        self.0.check_acl_in(state, server)
-    }
-
-    fn shared_state(&mut self) -> Result<StateId, JobError> {
-        match self.0.parents_for_join() {
-            Ok(parents) => Ok(self.0.state_after(&parents)?),
-            Err(_) => self.state(),
-        }
-    }
-
-    /// Whether a server has a joined user, or an unmerged join that would pass.
-    pub fn is_in_room(&mut self, server: &str) -> Result<bool, JobError> {
-        self.0.is_in_room(server)
-    }
-
-    /// Whether anyone may join.
-    pub fn is_public(&mut self) -> Result<bool, JobError> {
-        self.0.is_public()
-    }
-
-    /// Refuses a server unless it may read the whole room.
-    pub fn admit(&mut self, server: &str) -> Result<(), JobError> {
-        self.0.admit_reader(server)
-    }
-
-    /// How much of the room a server may read.
-    pub fn access(&mut self, server: &str) -> Result<Access, JobError> {
-        Ok(if self.admit(server).is_ok() { Access::Whole } else { Access::None })
-    }
-
-    /// Whether a server may read an event.
-    pub fn may_read(&mut self, server: &str, _id: &EventId) -> Result<bool, JobError> {
-        Ok(self.access(server)? == Access::Whole)
-    }
-
-    /// The copy of an event that a server gets, if it may read it.
-    pub fn event_for(&mut self, server: &str, id: &EventId) -> Result<Option<Pdu>, JobError> {
-        self.0.event_for(server, id)
-    }
-
-    /// A number that changes whenever a server may have lost its access.
-    pub fn access_version(&mut self) -> u64 {
-        self.0.len() as u64
-    }
-
-    /// The unsigned event for a draft, or 403 if it is not allowed.
-    pub fn draft(&mut self, draft: Draft) -> Result<Pdu, JobError> {
-        self.0.draft(draft)
-    }
-
-    /// Like [`draft`](Self::draft), on these parents.
-    pub fn draft_on(&mut self, parents: Vec<EventId>, draft: Draft) -> Result<Pdu, JobError> {
-        self.0.draft_on(parents, draft)
-    }
-
-    /// The unsigned join of a remote server's user, or 403 if it would not be let in.
-    pub fn template(&mut self, joiner: Joiner, draft: Draft) -> Result<Pdu, JobError> {
-        self.check_acl(roomstate_event::server_of(&draft.sender).unwrap_or_default())?;
-        let parents = self.parents_for_template(joiner)?;
-        self.draft_on(parents, draft.clone()).or_else(|_| self.draft(draft))
+        self.memory.parents.has_deferred()
     }
 
     /// Says that a remote server's join has just been let in here.
     pub fn note_join(&mut self) {
-        self.0.note_join();
+        self.memory.parents.note_join(now().time);
     }
 
     /// Whether hundreds of joins a second are being let in here.
     pub fn has_high_join_rate(&self) -> bool {
-        self.0.is_thronged()
+        self.memory.parents.has_high_join_rate(now().time)
     }
 
-    /// Keeps new events off a stranger's costly merge for a while.
+    /// Keeps new events off a stranger's costly merge for a while, since other servers may have
+    /// had no turn for it yet.
     pub fn hold_back(&mut self, merge: &Pdu) {
-        self.0.shun(merge);
+        if let Some(event) =
+            self.room.position(&merge.id()).filter(|_| merge.prev_events().len() > 1)
+        {
+            self.memory.parents.hold_back(now().time, event);
+        }
     }
 
     /// Says that many events are about to come at once.
     pub fn expect_backlog(&mut self) {
-        self.0.expect_backlog();
+        match (self.is_caught_up, self.parts()) {
+            (true, (parents, mut graph)) => parents.expect_backlog(now(), &mut graph),
+            (false, (parents, _)) => parents.note_backlog(now().time, true),
+        }
     }
 
     /// Says that part of a backlog has come, and whether more will.
     pub fn note_backlog(&mut self, more: bool) {
-        self.0.note_backlog(more);
+        self.memory.parents.note_backlog(now().time, more);
     }
 
     /// Whether more of a backlog is expected.
     pub fn is_amid_backlog(&self) -> bool {
-        self.0.is_amid_backlog()
+        self.memory.parents.is_amid_backlog(now().time)
     }
 
     /// About how many events templates are built on.
-    pub fn events_in_use(&self) -> usize {
-        self.0.events_in_use()
+    pub fn events_in_use(&mut self) -> usize {
+        let (parents, graph) = self.parts();
+        parents.events_in_use(now().time, &graph)
     }
+
+    /// Brings the present up to date before a commit, so that the parents are stored with the
+    /// events and a state reset is noticed although nobody asks. Where that is costly, it is done
+    /// once in a while.
+    pub(super) fn prepare_commit(&mut self) -> Result<(), JobError> {
+        let (now, is_caught_up, stored) = (now().time, self.is_caught_up, self.memory.stored);
+        let (parents, graph) = self.parts();
+        parents.observe(now, &graph);
+        let is_amid_backlog = parents.is_amid_backlog(now);
+        let is_urgent =
+            parents.last_restricting() >= stored.map(|(_, events)| events) && !is_amid_backlog;
+        let is_cheap = !(parents.is_busy() || parents.has_deferred() || is_amid_backlog);
+        let is_due = stored.is_none_or(|(at, _)| now.since(at) >= TIMERS.idle_choice);
+        if is_caught_up && (is_urgent || is_cheap || is_due) {
+            self.renew_view()?;
+        }
+        if is_caught_up && (is_urgent || is_due) {
+            self.store_parents()?;
+        }
+        Ok(())
+    }
+
+    fn store_parents(&mut self) -> Result<(), JobError> {
+        self.memory.stored = Some((now().time, self.room.len()));
+        let parents = self.ids(self.memory.parents.chosen());
+        write(self.room, TABLE, PARENTS_KEY, &parents)
+    }
+
+    /// Parents to build on, which only a room that is caught up can give.
+    fn derive(
+        &mut self,
+        derive: impl FnOnce(&mut Parents, &mut RoomGraph) -> Vec<Position>,
+    ) -> Result<Vec<EventId>, JobError> {
+        if !self.is_caught_up {
+            return Err(catching_up());
+        }
+        let (parents, mut graph) = self.parts();
+        let derived = derive(parents, &mut graph);
+        Ok(self.ids(&derived))
+    }
+
+    fn parts(&mut self) -> (&mut Parents, RoomGraph<'_>) {
+        let PresentMemory { parents, last_replay, .. } = &mut *self.memory;
+        if !self.is_caught_up {
+            parents.note_catching_up(now().time);
+        }
+        (parents, RoomGraph { room: self.room, last_replay })
+    }
+
+    /// The view that permissions rest on. It has every restriction that the room holds. In a busy
+    /// room it may lack the newest joins, which then count like any that are not merged.
+    fn view(&mut self) -> Result<(&mut View, &mut Room<Database>), JobError> {
+        let (now, (parents, graph)) = (now().time, self.parts());
+        parents.observe(now, &graph);
+        let (is_busy, changes) = (parents.is_busy(), parents.changes());
+        let still_serves = |view: &View| {
+            view.checked.1 == changes && now.since(view.checked.0) < TIMERS.shared_state
+        };
+        if !(is_busy && self.memory.view.as_ref().is_some_and(still_serves)) {
+            self.renew_view()?;
+        }
+        Ok((self.memory.view.as_mut().ok_or_else(catching_up)?, self.room))
+    }
+
+    fn renew_view(&mut self) -> Result<(), JobError> {
+        let (now, old, is_past) =
+            (now().time, self.memory.view.take(), self.standing == Standing::Joining);
+        let (parents, mut graph) = self.parts();
+        parents.choose(now, &mut graph);
+        match old {
+            Some(old) if old.parents == parents.chosen() && old.checked.1 == parents.changes() => {
+                self.memory.view = Some(View { checked: (now, old.checked.1), is_past, ..old });
+            }
+            old => {
+                let new = View { is_past, ..View::of(now, parents, &mut graph)? };
+                if let Some(old) = old.filter(|old| !old.is_past && old.state != new.state) {
+                    self.note_losses(&old, &new)?;
+                }
+                self.memory.view = Some(new);
+            }
+        }
+        Ok(())
+    }
+
+    fn ids(&self, events: &[Position]) -> Vec<EventId> {
+        events.iter().map(|&event| self.room.id_at(event)).collect()
+    }
+}
+
+fn catching_up() -> JobError {
+    JobError::unavailable("this server is catching up with the room")
+}
+
+fn read<T: DeserializeOwned + Default>(
+    room: &mut Room<Database>,
+    table: &str,
+    key: &str,
+) -> Result<T, JobError> {
+    let json = room.log_mut().get(table, key.as_bytes())?;
+    Ok(json.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default())
+}
+
+fn write(
+    room: &mut Room<Database>,
+    table: &str,
+    key: &str,
+    value: &impl Serialize,
+) -> Result<(), JobError> {
+    let json = serde_json::to_vec(value).map_err(JobError::invalid)?;
+    Ok(room.log_mut().put(table, key.as_bytes(), &json)?)
+}
+
+/// An event that a resolved event or a state refers to, and that the room must therefore hold.
+pub(super) fn held(room: &mut Room<Database>, id: &EventId) -> Result<Pdu, JobError> {
+    Ok(room.event(id)?.ok_or_else(|| MatrixError::internal(format!("{id} is not held")))?)
 }

@@ -1,0 +1,291 @@
+//! Who may act now, who is in the room, and how much of it a remote server may read.
+//!
+//! Each needs permission twice: from the state of the chosen parents, and from that state with the
+//! restrictions replayed over it.
+
+use std::collections::HashSet;
+
+use roomstate_event::{EventId, Pdu, json, server_of};
+use roomstate_federation::MatrixError;
+use roomstate_protocol::parents::{Effect, Position};
+use roomstate_room::{Room, SERVER_ACL, StateId};
+use roomstate_store::Database;
+
+use super::{Present, View, acl, catching_up, held};
+use crate::JobError;
+
+/// The field that marks a refusal by a server which is catching up, and may lack the asker's join.
+pub(crate) const UNDECIDED: &str = "undecided";
+const MEMBER: &str = "m.room.member";
+const VISIBILITY: &str = "m.room.history_visibility";
+/// How many unmerged invites and joins one event may rest on.
+const MAX_BEHIND: usize = 64;
+/// How many of a server's unmerged joins are tried, newest first.
+const MAX_JOINS_TRIED: usize = 8;
+
+/// How much of a room a remote server may read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// All of it.
+    Whole,
+    /// The server has been removed. It may read these events and their ancestors.
+    UpTo(Vec<EventId>),
+    /// Nothing.
+    None,
+}
+
+/// What the room's history-visibility events say, as far as its log has been searched for them.
+#[derive(Default)]
+pub(super) struct Secrecy {
+    searched: usize,
+    ever_hidden: bool,
+}
+
+/// Who may act.
+impl Present<'_> {
+    /// Refuses with [`JobError::Forbidden`] if the rules would not allow the event now. For an
+    /// accepted event, that is soft failure.
+    pub fn check(&mut self, event: &Pdu) -> Result<(), JobError> {
+        self.check_given(event, &[])
+    }
+
+    /// Like [`check`](Self::check). An event may rest on invites and joins that are not merged, if
+    /// those pass too. They are sought in the room and in `supplied`, whose signatures the caller
+    /// has checked.
+    pub fn check_given(&mut self, event: &Pdu, supplied: &[Pdu]) -> Result<(), JobError> {
+        let (view, room) = self.view()?;
+        let mut verdict = room.check_twice(view.state, &view.restrictions, &[], event);
+        if verdict.is_err() {
+            let mut behind =
+                Behind { view, room, supplied, seen: HashSet::new(), found: Vec::new() };
+            behind.search(event)?;
+            let found = behind.found;
+            verdict = room.check_twice(view.state, &view.restrictions, &found, event);
+        }
+        verdict.map_err(JobError::forbidden)
+    }
+
+    /// Refuses a server that the room's ACL denies, or any ACL among the restrictions.
+    pub fn check_acl(&mut self, server: &str) -> Result<(), JobError> {
+        match self.denying_acl(server)? {
+            Some(_) => Err(JobError::forbidden("your server is banned from this room")),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether a server has a joined user, or an unmerged join that would pass.
+    pub fn is_in_room(&mut self, server: &str) -> Result<bool, JobError> {
+        let (view, room) = self.view()?;
+        if room.keeps_joined_member(view.state, &view.restrictions, server) {
+            return Ok(true);
+        }
+        for join in unmerged_joins(view, room, server) {
+            let join = self.room.event_at(join)?;
+            match self.check(&join) {
+                Err(JobError::Forbidden(_)) => {}
+                outcome => return outcome.map(|()| true),
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether anyone may join.
+    pub fn is_public(&mut self) -> Result<bool, JobError> {
+        let (view, room) = self.view()?;
+        let rules = room.get(view.state, "m.room.join_rules", "");
+        let Some(rules) = rules.and_then(|id| room.position(&id)) else { return Ok(false) };
+        for rules in [rules].into_iter().chain(room.restricted_by(&view.restrictions, rules)) {
+            if json::get(room.event_at(rules)?.content(), "join_rule") != Some(r#""public""#) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// The position of an ACL in force that denies the server.
+    pub(super) fn denying_acl(&mut self, server: &str) -> Result<Option<Position>, JobError> {
+        let (view, room) = self.view()?;
+        if view.acls.is_none() {
+            let merged = room.get(view.state, SERVER_ACL, "").and_then(|id| room.position(&id));
+            let mut all: Vec<_> =
+                merged.into_iter().chain(view.restrictions.events().iter().copied()).collect();
+            all.retain(|&event| room.key_at(event) == Some((SERVER_ACL, "")));
+            let read = |event| Ok((event, held(room, &room.id_at(event))?.content().to_owned()));
+            view.acls = Some(all.into_iter().map(read).collect::<Result<_, JobError>>()?);
+        }
+        let denying = view.acls.iter().flatten().find(|(_, content)| !acl::allows(content, server));
+        Ok(denying.map(|(event, _)| *event))
+    }
+}
+
+/// Who may read.
+impl Present<'_> {
+    /// How much of the room a server may read. A replica may read all of it. So may a server that
+    /// no ACL denies, if it is in the room or the room is world-readable.
+    pub fn access(&mut self, server: &str) -> Result<Access, JobError> {
+        if self.context.replicas.contains(server) {
+            return Ok(Access::Whole);
+        }
+        let (view, room) = self.view()?;
+        let (state, events) = (view.state, room.len());
+        if let Some((_, _, access)) =
+            view.last_access.as_ref().filter(|it| (&*it.0, it.1) == (server, events))
+        {
+            return Ok(access.clone());
+        }
+        let denying_acl = self.denying_acl(server)?;
+        let is_admitted = denying_acl.is_none()
+            && (self.is_in_room(server)? || visibility(self.room, state)? == "world_readable");
+        let access = if is_admitted {
+            Access::Whole
+        } else {
+            self.access_after_removal(server, denying_acl)?
+        };
+        self.view()?.0.last_access = Some((server.to_owned(), events, access.clone()));
+        Ok(access)
+    }
+
+    /// Refuses a server unless it may read the whole room.
+    pub fn admit(&mut self, server: &str) -> Result<(), JobError> {
+        match self.access(server)? {
+            Access::Whole => Ok(()),
+            _ => Err(self.refusal(server)),
+        }
+    }
+
+    /// Refuses a server unless it may read some of the room, and otherwise says how much.
+    pub fn admit_reader(&mut self, server: &str) -> Result<Access, JobError> {
+        match self.access(server)? {
+            Access::None => Err(self.refusal(server)),
+            access => Ok(access),
+        }
+    }
+
+    /// Whether a server may read an event.
+    pub fn may_read(&mut self, server: &str, id: &EventId) -> Result<bool, JobError> {
+        Ok(match (self.access(server)?, self.room.position(id)) {
+            (Access::Whole, _) => true,
+            (Access::UpTo(tips), Some(event)) => {
+                self.memory.readers.is_below(self.room, tips, event)
+            }
+            _ => false,
+        })
+    }
+
+    /// The copy of an event that a server gets, if it may read it. A message from while it was not
+    /// in the room is redacted, if the room's history visibility says so. State is needed to resolve.
+    pub fn event_for(&mut self, server: &str, id: &EventId) -> Result<Option<Pdu>, JobError> {
+        if !self.may_read(server, id)? {
+            return Ok(None);
+        }
+        let Some(event) = self.room.event(id)? else { return Ok(None) };
+        if event.state_key().is_some()
+            || self.context.replicas.contains(server)
+            || !self.was_ever_hidden()?
+        {
+            return Ok(Some(event));
+        }
+        // Who may see a waiting message is not known yet, and a redacted copy would be kept.
+        let Ok(state) = self.room.state_before(id) else { return Ok(None) };
+        let is_visible =
+            self.room.has_joined_member(state, server) || !hides(&visibility(self.room, state)?);
+        Ok(Some(if is_visible { event } else { event.redacted() }))
+    }
+
+    /// A number that changes whenever a server may have lost its access.
+    pub fn access_version(&mut self) -> u64 {
+        // A view that cannot be had leaves the room failed, and nothing is sent from it.
+        let _ = self.view();
+        self.memory.parents.changes() + self.memory.revisions
+    }
+
+    fn refusal(&mut self, server: &str) -> JobError {
+        match self.check_acl(server) {
+            Err(refusal) => refusal,
+            Ok(()) if self.is_caught_up => JobError::forbidden("your server is not in this room"),
+            // Its join may be among the events that we still lack.
+            Ok(()) => MatrixError::from(catching_up()).with(UNDECIDED, true).into(),
+        }
+    }
+
+    /// Whether any event has tried to hide history. If none has, no old state needs to be recalled,
+    /// which costs far more than reading an event.
+    fn was_ever_hidden(&mut self) -> Result<bool, JobError> {
+        let secrecy = &mut self.memory.secrecy;
+        for position in self.room.positions_of(VISIBILITY, "", secrecy.searched) {
+            secrecy.ever_hidden |= hides(&visibility_in(Some(self.room.event_at(position)?)));
+        }
+        secrecy.searched = self.room.len();
+        Ok(secrecy.ever_hidden)
+    }
+}
+
+/// A search for the unmerged invites and joins that an event rests on.
+struct Behind<'a> {
+    view: &'a View,
+    room: &'a mut Room<Database>,
+    supplied: &'a [Pdu],
+    seen: HashSet<EventId>,
+    /// Ancestors first.
+    found: Vec<Pdu>,
+}
+
+impl Behind<'_> {
+    /// The recursion is at most [`MAX_BEHIND`] deep.
+    fn search(&mut self, event: &Pdu) -> Result<(), JobError> {
+        for id in event.auth_events() {
+            if self.seen.len() < MAX_BEHIND
+                && !self.seen.contains(id)
+                && let Some(cited) = self.unmerged_entry_into_room(id)?
+            {
+                self.seen.insert(*id);
+                self.search(&cited)?;
+                self.found.push(cited);
+            }
+        }
+        Ok(())
+    }
+
+    fn unmerged_entry_into_room(&mut self, id: &EventId) -> Result<Option<Pdu>, JobError> {
+        let event = match self.room.position(id) {
+            Some(at) if self.view.merged.contains(at) || self.room.verdict_at(at).is_err() => None,
+            Some(at) => Some(self.room.event_at(at)?),
+            None => self.supplied.iter().find(|event| event.id() == *id).cloned(),
+        };
+        Ok(event.filter(|event| {
+            let membership = json::get(event.content(), "membership");
+            event.event_type() == MEMBER && matches!(membership, Some(r#""join""# | r#""invite""#))
+        }))
+    }
+}
+
+/// The unmerged joins of a server's users that no later unmerged event has undone.
+fn unmerged_joins(view: &View, room: &mut Room<Database>, server: &str) -> Vec<Position> {
+    if !room.has_heard_of(server) {
+        return Vec::new();
+    }
+    let mut replaced = HashSet::new();
+    let is_join_in_force = |&event: &Position| {
+        let Some((MEMBER, user)) = room.key_at(event) else { return false };
+        if server_of(user) != Some(server) {
+            return false;
+        }
+        replaced.extend(room.replaced_at(event));
+        room.effect_at(event) == Effect::Joins && !replaced.contains(&event)
+    };
+    view.merged.others(room.len()).rev().filter(is_join_in_force).take(MAX_JOINS_TRIED).collect()
+}
+
+fn visibility(room: &mut Room<Database>, state: StateId) -> Result<String, JobError> {
+    let event = room.get(state, VISIBILITY, "").map(|id| held(room, &id)).transpose()?;
+    Ok(visibility_in(event))
+}
+
+fn visibility_in(event: Option<Pdu>) -> String {
+    let value = event.as_ref().and_then(|it| json::get(it.content(), "history_visibility"));
+    value.and_then(json::string).map_or("shared".into(), Into::into)
+}
+
+fn hides(visibility: &str) -> bool {
+    matches!(visibility, "invited" | "joined")
+}

@@ -1,0 +1,112 @@
+//! What Matrix's own resolution has taken from the present state: state resets, which are reported,
+//! and servers that a merge has removed, which may read enough to learn of it.
+
+use std::collections::BTreeMap;
+
+use roomstate_event::{EventId, server_of};
+use roomstate_federation::now;
+use roomstate_protocol::parents::Position;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::removal::REMOVED_TABLE;
+use super::{Present, TABLE, View, read, write};
+use crate::JobError;
+
+const RESETS_KEY: &str = "state_resets";
+const MAX_RESETS_KEPT: usize = 10;
+const MAX_ENTRIES_NAMED: usize = 10;
+
+/// A merge after which the present state went backwards, although nothing new forbade what it lost.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StateReset {
+    /// When it was noticed, in milliseconds since 1970.
+    pub noticed_ms: i64,
+    /// The events after which the state was first found to be reset.
+    #[schema(value_type = Vec<String>)]
+    pub parents: Vec<EventId>,
+    /// How many entries were undone.
+    pub entries: usize,
+    /// The ten oldest of them.
+    pub undone: Vec<UndoneEntry>,
+}
+
+/// A state entry that a reset has undone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct UndoneEntry {
+    /// Its type.
+    #[serde(rename = "type")]
+    pub event_type: String,
+    /// Its state key.
+    pub state_key: String,
+    /// The event that is no longer in force.
+    #[schema(value_type = String)]
+    pub event_id: EventId,
+}
+
+impl Present<'_> {
+    /// The last state resets of the present state, newest first.
+    pub fn state_resets(&mut self) -> Result<Vec<StateReset>, JobError> {
+        if self.is_caught_up {
+            self.renew_view()?;
+        }
+        read(self.room, TABLE, RESETS_KEY)
+    }
+
+    /// Reports and stores what was lost from one view to the next.
+    pub(super) fn note_losses(&mut self, old: &View, new: &View) -> Result<(), JobError> {
+        let (was_merged, is_merged) = (|it| old.merged.contains(it), |it| new.merged.contains(it));
+        let change = self.room.losses([old.state, new.state], [&was_merged, &is_merged]);
+        self.memory.revisions += u64::from(change.is_more_than_joins);
+        let mut removed = BTreeMap::<String, Vec<Position>>::new();
+        for (join, remover) in change.removed {
+            let server = server_of(self.room.sender_at(join)).unwrap_or_default();
+            let tips = removed.entry(server.to_owned()).or_default();
+            tips.extend(remover.map_or_else(|| new.parents.clone(), |remover| vec![remover]));
+            tips.sort_unstable();
+            tips.dedup();
+        }
+        for (server, tips) in removed {
+            if !self.room.has_joined_member(new.state, &server) {
+                let tips = self.ids(&tips);
+                write(self.room, REMOVED_TABLE, &server, &tips)?;
+            }
+        }
+        if change.reset.is_empty() {
+            Ok(())
+        } else {
+            self.report_reset(&change.reset, &new.parents)
+        }
+    }
+
+    fn report_reset(&mut self, lost: &[Position], parents: &[Position]) -> Result<(), JobError> {
+        let name = |&event: &Position| {
+            let (event_type, state_key) = self.room.key_at(event).unwrap_or_default();
+            let (event_type, state_key) = (event_type.to_owned(), state_key.to_owned());
+            UndoneEntry { event_type, state_key, event_id: self.room.id_at(event) }
+        };
+        let undone: Vec<_> = lost.iter().take(MAX_ENTRIES_NAMED).map(name).collect();
+        let mut resets: Vec<StateReset> = read(self.room, TABLE, RESETS_KEY)?;
+        // After a restart, the stored parents may be from just before a reset that was reported.
+        if resets.iter().any(|reset| reset.undone == undone) {
+            return Ok(());
+        }
+        let reset = StateReset {
+            noticed_ms: now().unix_ms,
+            parents: self.ids(parents),
+            entries: lost.len(),
+            undone,
+        };
+        tracing::warn!(
+            room = self.room.room_id(),
+            entries = reset.entries,
+            undone = serde_json::to_string(&reset.undone).unwrap_or_default(),
+            parents = serde_json::to_string(&reset.parents).unwrap_or_default(),
+            "state reset: Matrix's state resolution has undone entries of the present state"
+        );
+        self.context.metrics.state_resets.inc();
+        resets.insert(0, reset);
+        resets.truncate(MAX_RESETS_KEPT);
+        write(self.room, TABLE, RESETS_KEY, &resets)
+    }
+}

@@ -1,0 +1,116 @@
+//! What a server may still read once it has lost its place: the event that removed it, and that
+//! event's ancestors. It needs those to learn that it is out.
+
+use std::collections::VecDeque;
+
+use roomstate_event::EventId;
+use roomstate_protocol::parents::{Ancestors, Position};
+use roomstate_room::{Membership, Room};
+use roomstate_store::Database;
+
+use super::{Access, Present, acl, read};
+use crate::JobError;
+
+/// The table that has, by server name, what a server may read that a merge has removed.
+pub(super) const REMOVED_TABLE: &str = "removed_by_merge";
+/// How many earlier memberships of one user are looked through for the last join.
+const MAX_MEMBERSHIPS: usize = 256;
+/// A server with many users may read up to the last few of their removals.
+const MAX_TIPS: usize = 32;
+/// For how many removed servers the readable events are remembered, at one bit for each event.
+const MAX_READERS: usize = 4;
+
+/// The events that the last few removed servers may read, the latest reader first.
+#[derive(Default)]
+pub(super) struct Readers(VecDeque<(Vec<EventId>, Ancestors)>);
+
+impl Readers {
+    /// Whether an event is one of `tips`, or an ancestor of one.
+    pub fn is_below(&mut self, room: &Room<Database>, tips: Vec<EventId>, event: Position) -> bool {
+        let known = self.0.iter().position(|(known, _)| *known == tips);
+        let (tips, readable) = known.and_then(|index| self.0.remove(index)).unwrap_or_else(|| {
+            let mut readable = Ancestors::default();
+            let positions: Vec<_> = tips.iter().filter_map(|id| room.position(id)).collect();
+            readable.add(&positions, |event| room.parents_at(event));
+            (tips, readable)
+        });
+        let is_below = readable.contains(event);
+        self.0.push_front((tips, readable));
+        self.0.truncate(MAX_READERS);
+        is_below
+    }
+}
+
+impl Present<'_> {
+    /// What a server may read that is not in the room, or that `denying_acl` denies.
+    pub(super) fn access_after_removal(
+        &mut self,
+        server: &str,
+        denying_acl: Option<Position>,
+    ) -> Result<Access, JobError> {
+        if !self.room.has_heard_of(server) {
+            return Ok(Access::None);
+        }
+        let first_acl = denying_acl.map(|acl| self.first_denying_acl(server, acl)).transpose()?;
+        let (view, room) = self.view()?;
+        let by_merge: Vec<EventId> = read(room, REMOVED_TABLE, server)?;
+        let mut tips: Vec<_> = by_merge.iter().filter_map(|id| room.position(id)).collect();
+        // Whatever became of its users after the ACL does not let it read on.
+        let end = first_acl.unwrap_or(Position::MAX);
+        tips.retain(|&tip| tip < end);
+        for entry in room.memberships_of(view.state, server) {
+            let restriction = room.restricted_by(&view.restrictions, entry).filter(|&it| it < end);
+            tips.extend(match last_join(room, entry, end) {
+                Some((_, Some(removal))) => Some(removal),
+                Some((join, None)) => {
+                    restriction.map(|it| first_since(room, it, join)).or(first_acl)
+                }
+                None => None,
+            });
+        }
+        tips.sort_unstable_by(|a, b| b.cmp(a));
+        tips.dedup();
+        tips.truncate(MAX_TIPS);
+        Ok(if tips.is_empty() { Access::None } else { Access::UpTo(self.ids(&tips)) })
+    }
+
+    /// The first of an unbroken line of ACLs that deny the server, which ends in `acl`.
+    fn first_denying_acl(&mut self, server: &str, mut acl: Position) -> Result<Position, JobError> {
+        while let Some(earlier) = self.room.replaced_at(acl)
+            && !acl::allows(self.room.event_at(earlier)?.content(), server)
+        {
+            acl = earlier;
+        }
+        Ok(acl)
+    }
+}
+
+/// A membership event and the earlier ones of its user, each replaced by the one before it.
+fn memberships(room: &Room<Database>, newest: Position) -> impl Iterator<Item = Position> {
+    std::iter::successors(Some(newest), |&event| room.replaced_at(event)).take(MAX_MEMBERSHIPS)
+}
+
+/// A user's last join that arrived before `end`, and the event before `end` that replaced it.
+fn last_join(
+    room: &Room<Database>,
+    entry: Position,
+    end: Position,
+) -> Option<(Position, Option<Position>)> {
+    let mut successor = None;
+    for event in memberships(room, entry).filter(|&event| event < end) {
+        if room.membership_at(event) == Some(Membership::Join) {
+            return Some((event, successor));
+        }
+        successor = Some(event);
+    }
+    None
+}
+
+/// The first ban or kick of the line that ends in `restriction`, and comes after `join`.
+fn first_since(room: &Room<Database>, restriction: Position, join: Position) -> Position {
+    let is_removal = |&event: &Position| {
+        event > join
+            && matches!(room.membership_at(event), Some(Membership::Ban | Membership::Leave))
+    };
+    memberships(room, restriction).take_while(is_removal).last().unwrap_or(restriction)
+}
