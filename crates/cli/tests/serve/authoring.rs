@@ -39,7 +39,7 @@ fn users_act_within_the_rules_in_every_room_version() {
 }
 
 #[test]
-fn a_new_event_merges_forks_but_not_a_banned_users() {
+fn a_new_event_merges_all_forks_and_a_banned_user_s_does_not_undo_the_ban() {
     let version = RoomVersion::V12;
     let key = SigningKey::from_seed("far.invalid", "ed25519:1", [1; 32]);
     let mut keys = Keys::default();
@@ -73,12 +73,13 @@ fn a_new_event_merges_forks_but_not_a_banned_users() {
     let beneath = remote_join("@dave:far.invalid", "D", mallory, None);
     let backdated = remote_join("@mallory:far.invalid", "still here", beneath, Some(mallory));
     let merge = event_of(node.in_room(room, "send", topic(&alice, "one")), version);
-    assert_eq!(sorted(merge.prev_events()), sorted(&[ban, honest, beneath]));
+    assert_eq!(sorted(merge.prev_events()), sorted(&[ban, honest, backdated]));
 
     let next = event_of(node.in_room(room, "send", topic(&alice, "two")), version);
     assert_eq!(next.prev_events(), [merge.id()]);
-    // Soft failure chooses parents, and changes nothing that is reported.
-    assert_eq!(node.get(&room_path(room, "state")).ids("heads"), sorted(&[next.id(), backdated]));
+    assert_eq!(node.get(&room_path(room, "state")).ids("heads"), [next.id()]);
+    let entry = room_path(room, "entry?type=m.room.member&state_key=@mallory:far.invalid");
+    assert_eq!(node.get(&entry).json["entry"], json!(ban));
 }
 
 fn sorted(ids: &[EventId]) -> Vec<EventId> {

@@ -72,8 +72,8 @@ struct Choice {
     was_amid_backlog: bool,
     /// Whether a forward extremity found no slot.
     is_crowded: bool,
-    /// The parents that were last made from it, with their slots and whether they merge.
-    extended: Option<((usize, bool), Vec<Position>)>,
+    /// The parents without far branches that were last made from it, and for how many slots.
+    extended: Option<(usize, Vec<Position>)>,
 }
 
 /// The chosen parents.
@@ -398,7 +398,7 @@ impl Parents {
     ) -> Vec<Position> {
         let Some(choice) = &self.last_choice else { return Vec::new() };
         match &choice.extended {
-            Some((purpose, parents)) if *purpose == (slots, merges) => return parents.clone(),
+            Some((its_slots, parents)) if *its_slots == slots && !merges => return parents.clone(),
             _ if !merges && !choice.is_crowded && self.restricting.is_empty() => {
                 return self.chosen.clone();
             }
@@ -424,8 +424,8 @@ impl Parents {
         near.retain(|&event| comparison.is_near(event, comparison.parents));
         let kept = if merges { comparison.fewest_parents() } else { comparison.parents };
         let parents = comparison.events(comparison.fill(kept, &[far, near].concat(), slots));
-        if let Some(choice) = &mut self.last_choice {
-            choice.extended = Some(((slots, merges), parents.clone()));
+        if let Some(choice) = self.last_choice.as_mut().filter(|_| !merges) {
+            choice.extended = Some((slots, parents.clone()));
         }
         parents
     }

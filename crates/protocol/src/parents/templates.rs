@@ -178,6 +178,7 @@ impl Parents {
         }
         let comparison = Comparison::new(room, &newest, &events, self.arrivals.settled);
         events.retain(|&event| comparison.is_near(event, comparison.parents));
+        events.sort_unstable();
         let is_usable = !events.is_empty() && comparison.is_allowed(comparison.set_of(&events));
         self.templates.propagated.insert((cut_ms, is_usable.then_some(events))).1.clone()
     }

@@ -1,1 +1,330 @@
 //! The rules of the choice, on a model of a room.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::model::{Model, ModelEvent};
+use super::*;
+use crate::Now;
+
+const TIMERS: &Timers = &Timers::DEFAULT;
+const WIDE: Joiner = Joiner::Verifying { is_wide: true };
+const HONEST: &str = "@mod:honest.example";
+const OWN: &str = "@user:own.example";
+/// Events and templates must descend from a ban within this time.
+const PROMISE: Duration = Duration::from_secs(30);
+
+/// One server, its room and its clock.
+struct Server {
+    room: Model,
+    parents: Parents,
+    now: Now,
+}
+
+impl Server {
+    /// It holds a line of 100 events, and has chosen the last.
+    fn new(seed: u64) -> Self {
+        let (mut room, now) = (Model::default(), Now { time: Time::ZERO, unix_ms: 1_000_000 });
+        room.chain(&[0], 99);
+        let random = Random::seed_from_u64(seed);
+        let parents = Parents::new(now.time, &room, Vec::new(), "own.example", TIMERS, random);
+        let mut server = Self { room, parents, now };
+        assert_eq!(server.choose(), [99]);
+        server
+    }
+
+    fn restart(&mut self) {
+        let (stored, random) = (self.parents.chosen().to_vec(), Random::seed_from_u64(0));
+        self.parents =
+            Parents::new(self.now.time, &self.room, stored, "own.example", TIMERS, random);
+    }
+
+    fn push(&mut self, parents: &[Position], sender: &str, effect: Effect) -> Position {
+        let (sender, timestamp) = (sender.to_owned(), self.now.unix_ms);
+        self.room.push(ModelEvent { parents: parents.to_vec(), effect, sender, timestamp })
+    }
+
+    fn siblings(&mut self, parent: Position, count: usize) -> Vec<Position> {
+        (0..count).map(|_| self.room.chain(&[parent], 1)).collect()
+    }
+
+    fn wait(&mut self, span: Duration) {
+        self.parents.observe(self.now.time, &self.room);
+        self.now += span;
+    }
+
+    fn choose(&mut self) -> Vec<Position> {
+        self.parents.choose(self.now.time, &mut self.room).to_vec()
+    }
+
+    fn for_event(&mut self) -> Vec<Position> {
+        self.parents.for_event(self.now.time, &mut self.room)
+    }
+
+    fn for_feed(&mut self) -> Vec<Position> {
+        self.parents.for_feed(self.now.time, &mut self.room)
+    }
+
+    fn for_template(&mut self, joiner: Joiner) -> Vec<Position> {
+        self.parents.for_template(self.now, &mut self.room, joiner)
+    }
+
+    /// The parents for every purpose.
+    fn all_parents(&mut self) -> [Vec<Position>; 4] {
+        [
+            self.for_feed(),
+            self.for_template(WIDE),
+            self.for_template(Joiner::Trusting),
+            self.for_event(),
+        ]
+    }
+
+    fn ancestors(&self, tips: &[Position]) -> Ancestors {
+        let mut ancestors = Ancestors::default();
+        ancestors.add(tips, |event| self.room.prev_events(event));
+        ancestors
+    }
+
+    #[track_caller]
+    fn assert_all_descend_from(&mut self, event: Position) {
+        for (purpose, parents) in self.all_parents().iter().enumerate() {
+            assert!(self.ancestors(parents).contains(event), "{purpose}: {parents:?}");
+        }
+    }
+
+    /// Two sides of 5,000 and 6,000 events. Ours has settled, and the other has just been pulled.
+    fn heal(&mut self) -> [Position; 2] {
+        let ours = self.room.chain(&[99], 5000);
+        self.choose();
+        self.wait(TIMERS.settling);
+        self.parents.expect_backlog(self.now, &mut self.room);
+        let half = self.room.chain(&[99], 3000);
+        assert_eq!(self.all_parents(), [[ours]; 4], "half a backlog is not merged");
+        let theirs = self.room.chain(&[half], 3000);
+        self.parents.note_backlog(self.now.time, false);
+        [ours, theirs]
+    }
+}
+
+#[test]
+fn near_forks_are_all_chosen() {
+    let mut server = Server::new(1);
+    let [a, b] = [3, 200].map(|length| server.room.chain(&[90], length));
+    assert_eq!(server.choose(), [99, a, b]);
+    assert_eq!(server.all_parents(), [[99, a, b]; 4]);
+}
+
+#[test]
+fn a_heavier_fork_never_displaces_a_ban_and_is_merged_instead() {
+    for (length, restarts) in [(1100, false), (1100, true), (33_000, false), (33_000, true)] {
+        let mut server = Server::new(1);
+        let ban = server.push(&[99], HONEST, Effect::Restricts);
+        server.choose();
+        let fork = server.room.chain(&[99], length);
+        if restarts {
+            server.restart();
+        }
+        assert_eq!(server.choose(), [ban]);
+        server.assert_all_descend_from(ban);
+        assert_eq!(server.for_event(), [ban, fork]);
+    }
+}
+
+#[test]
+fn the_heaviest_branch_leads_only_while_what_it_lacks_is_recent() {
+    let chosen_after = |pause: Duration, restarts: bool| {
+        let mut server = Server::new(1);
+        let message = server.room.chain(&[99], 1);
+        server.choose();
+        server.wait(pause);
+        if restarts {
+            server.restart();
+        }
+        let fork = server.room.chain(&[99], 2000);
+        [[message], [fork]].iter().position(|it| *it == *server.choose())
+    };
+    assert_eq!(chosen_after(TIMERS.settling / 2, false), Some(1));
+    assert_eq!(chosen_after(TIMERS.settling, false), Some(0));
+    assert_eq!(chosen_after(Duration::ZERO, true), Some(0));
+}
+
+#[test]
+fn nothing_settles_while_the_room_catches_up() {
+    let mut server = Server::new(1);
+    server.room.chain(&[99], 1);
+    server.choose();
+    server.wait(2 * TIMERS.settling);
+    server.parents.note_catching_up(server.now.time);
+    let main = server.room.chain(&[99], 2000);
+    assert_eq!(server.choose(), [main]);
+}
+
+#[test]
+fn a_ban_among_siblings_is_in_all_parents_even_when_every_chosen_slot_has_settled() {
+    let mut server = Server::new(1);
+    server.siblings(99, 100);
+    assert_eq!(server.choose().len(), MAX_CHOSEN);
+    server.wait(TIMERS.settling);
+    let ban = server.push(&[99], HONEST, Effect::Restricts);
+    server.siblings(99, 100);
+    for _ in 0..50 {
+        server.assert_all_descend_from(ban);
+    }
+    assert_eq!(server.parents.unmerged_restricting(), [ban]);
+    assert_eq!((server.for_feed().len(), server.for_event().len()), (19, 20));
+}
+
+#[test]
+fn free_slots_go_to_restrictions_by_sender_then_to_our_own_event_then_to_origins_in_turn() {
+    let mut server = Server::new(1);
+    server.siblings(99, 50);
+    let ban = server.push(&[99], HONEST, Effect::Restricts);
+    let own = server.push(&[99], OWN, Effect::Message);
+    let other = server.push(&[99], "@user:other.example", Effect::Message);
+    server.siblings(99, 50);
+    let chosen = server.choose();
+    assert!([ban, own, other].iter().all(|it| chosen.contains(it)), "{chosen:?}");
+
+    let mut server = Server::new(1);
+    let ban = server.push(&[99], HONEST, Effect::Restricts);
+    (0..100).for_each(|_| _ = server.push(&[99], "@mod:hostile.example", Effect::Restricts));
+    assert!(server.choose().contains(&ban));
+}
+
+#[test]
+fn a_heal_is_merged_once_and_what_lags_behind_waits_for_a_quiet_period() {
+    let mut server = Server::new(1);
+    let [ours, theirs] = server.heal();
+    assert_eq!((server.choose(), server.for_event()), (vec![ours], vec![ours, theirs]));
+
+    // Another server's merge is moved to, although it lacks our newest event.
+    let recent = server.room.chain(&[ours], 1);
+    assert_eq!(server.choose(), [recent]);
+    let merge = server.room.chain(&[ours, theirs], 1);
+    let late = server.room.chain(&[theirs], 50);
+    assert_eq!((server.choose(), server.for_event()), (vec![merge], vec![merge]));
+    assert!(!server.parents.merged().contains(recent));
+    server.wait(*TIMERS.merge_quiet_period.start() / 2);
+    assert_eq!(server.for_event(), [merge]);
+    server.wait(*TIMERS.merge_quiet_period.end());
+    assert_eq!(server.for_event(), [recent, merge, late]);
+}
+
+#[test]
+fn members_and_newcomers_alone_merge_a_heal_within_seconds_of_the_backlog() {
+    let mut server = Server::new(1);
+    let [ours, theirs] = server.heal();
+    assert_eq!([server.for_feed(), server.for_template(WIDE)], [[ours]; 2]);
+    server.wait(Duration::from_secs(3));
+    assert_eq!((server.for_feed(), server.for_template(WIDE)), (vec![ours, theirs], vec![ours]));
+    server.wait(Duration::from_secs(3));
+    assert_eq!(server.for_template(WIDE), [ours, theirs]);
+}
+
+#[test]
+fn no_backlog_and_no_growing_branch_keeps_a_far_ban_out_for_30_seconds() {
+    for seed in 0..20 {
+        let mut server = Server::new(seed);
+        server.room.chain(&[99], 5000);
+        server.choose();
+        let ban = server.push(&[99], HONEST, Effect::Restricts);
+        let (mut far, step) = (ban, Duration::from_millis(500));
+        for round in 0..59 {
+            far = server.room.chain(&[far], 1);
+            if seed % 2 == 0 && round >= 2 * seed {
+                server.parents.expect_backlog(server.now, &mut server.room);
+            }
+            server.all_parents();
+            server.wait(step);
+        }
+        assert!(server.now.since(Time::ZERO) < PROMISE);
+        server.assert_all_descend_from(ban);
+    }
+}
+
+#[test]
+fn an_ancient_branch_waits_for_minutes_but_a_restriction_on_it_does_not() {
+    let mut server = Server::new(1);
+    let main = server.room.chain(&[99], 5000);
+    let [message, ban] =
+        [Effect::Message, Effect::Restricts].map(|it| server.push(&[5], HONEST, it));
+    server.room.ancient.extend([message, ban]);
+    assert_eq!(server.for_event(), [main]);
+    server.wait(*TIMERS.merge_quiet_period.end());
+    assert_eq!(server.for_event(), [main, ban]);
+    server.wait(TIMERS.costly_deferral);
+    assert_eq!(server.for_event(), [main, message, ban]);
+}
+
+#[test]
+fn a_merge_that_is_held_back_does_not_hide_its_recent_parents() {
+    let mut server = Server::new(1);
+    let recent = server.room.chain(&[99], 1);
+    let merge = server.room.chain(&[recent, 5], 1);
+    server.parents.hold_back(server.now.time, merge);
+    server.wait(PROMISE);
+    assert_eq!(server.all_parents(), [[recent]; 4]);
+}
+
+#[test]
+fn a_wide_room_s_templates_leave_out_the_last_second_but_not_a_ban() {
+    let mut server = Server::new(1);
+    let message = server.push(&[99], HONEST, Effect::Message);
+    assert_eq!(server.for_template(WIDE), [99]);
+    assert_eq!(server.for_template(Joiner::Verifying { is_wide: false }), [message]);
+    let ban = server.push(&[message], HONEST, Effect::Restricts);
+    let last = server.push(&[ban], HONEST, Effect::Message);
+    assert_eq!(server.for_template(WIDE), [ban]);
+    server.wait(TIMERS.propagation + TIMERS.propagation_step);
+    assert_eq!(server.for_template(WIDE), [last]);
+}
+
+#[test]
+fn templates_that_are_made_together_merge_all_that_a_burst_of_joins_has_left() {
+    let mut server = Server::new(1);
+    server.siblings(99, 200);
+    let templates: Vec<_> = (0..12).map(|_| server.for_template(Joiner::Trusting)).collect();
+    templates.iter().for_each(|parents| _ = server.room.chain(parents, 1));
+    assert_eq!(server.room.forward_extremities().len(), templates.len());
+}
+
+#[test]
+fn whatever_arrives_no_choice_drops_a_restriction_or_a_settled_event() {
+    for seed in 0..40 {
+        let (mut server, mut random) = (Server::new(seed), Random::seed_from_u64(seed));
+        let mut arrived = vec![None; server.room.events()];
+        for _ in 0..60 {
+            let before = server.parents.merged().clone();
+            let (events, extremities) = (server.room.events(), server.room.forward_extremities());
+            let mut parents: Vec<_> =
+                extremities.choose_multiple(&mut random, 3).copied().collect();
+            parents.truncate(random.random_range(0..4));
+            parents.push(random.random_range(0..events));
+            match random.random_range(0..8) {
+                0 => _ = server.room.chain(&parents, 1500),
+                1 => _ = server.siblings(parents[0], 40),
+                2 => _ = server.push(&parents, HONEST, Effect::Restricts),
+                3 => server.parents.expect_backlog(server.now, &mut server.room),
+                4 => {
+                    _ = server.for_event().first().map(|&it| server.push(&[it], OWN, Effect::Joins))
+                }
+                _ => _ = server.room.chain(&parents, 1),
+            }
+            arrived.resize(server.room.events(), Some(server.now.time));
+
+            let (chosen, for_event) = (server.choose(), server.for_event());
+            assert!((1..=MAX_CHOSEN).contains(&chosen.len()) && for_event.len() <= MAX_PREV_EVENTS);
+            let (merged, extended) = (server.ancestors(&chosen), server.ancestors(&for_event));
+            for (event, arrived) in arrived.iter().enumerate() {
+                let is_binding = server.room.effect(event) == Effect::Restricts
+                    || arrived.is_none_or(|at| server.now.since(at) >= TIMERS.settling);
+                assert_eq!(merged.contains(event), server.parents.merged().contains(event));
+                let is_kept = merged.contains(event) && extended.contains(event);
+                assert!(is_kept || !is_binding || !before.contains(event), "seed {seed}: {event}");
+            }
+            server.wait(Duration::from_secs(random.random_range(0..8)));
+        }
+    }
+}

@@ -123,7 +123,7 @@ impl Present<'_> {
     /// How much of the room a server may read. A replica may read all of it. So may a server that
     /// no ACL denies, if it is in the room or the room is world-readable.
     pub fn access(&mut self, server: &str) -> Result<Access, JobError> {
-        if self.context.replicas.contains(server) {
+        if self.context.settings.is_replica(server) {
             return Ok(Access::Whole);
         }
         let (view, room) = self.view()?;
@@ -180,7 +180,7 @@ impl Present<'_> {
         }
         let Some(event) = self.room.event(id)? else { return Ok(None) };
         if event.state_key().is_some()
-            || self.context.replicas.contains(server)
+            || self.context.settings.is_replica(server)
             || !self.was_ever_hidden()?
         {
             return Ok(Some(event));
