@@ -62,6 +62,7 @@ async function describe(room, event, signal) {
     ],
     h("p", "On the history basis, which trusts no server:"),
     h("pre", `${curl} ${quoted(base + answer.history)} | ${verify("-")}`),
+    h("p", "For an event that does not descend from the room's create event, add --create with that event's ID."),
     h("p", "If you have no keys.json of your own, this takes the server's word for the keys:"),
     h("pre", `${curl} ${quoted(`${base}/_roomstate/v1/keys`)} > keys.json`),
   ];

@@ -1,10 +1,12 @@
 //! Third-party invites against offers of very many keys cost nobody more than once.
 
-use roomstate_certificate::steps::{Anchor, MAX_INVITE_KEYS};
-use roomstate_certificate::{At, Kind};
+use roomstate_certificate::steps::{Anchor, Case, MAX_INVITE_KEYS, Plan};
+use roomstate_certificate::{At, Invalid, Kind, check_fraud};
 use roomstate_event::{EventId, RoomVersion, SigningKey, base64};
 use roomstate_room::{Room, RoomError};
+use roomstate_testkit::fixture::{WITNESSES, anchor};
 use roomstate_testkit::hostile::signing_key;
+use roomstate_testkit::tamper::Forgery;
 use serde_json::json;
 
 use roomstate_testkit::script::{ALICE, MEMBER, Script};
@@ -71,4 +73,21 @@ fn the_keys_of_offers_count_in_the_budget_of_the_steps() {
     prove(invites[0]).unwrap();
     let outcome = prove(*invites.last().unwrap());
     assert!(matches!(outcome, Err(RoomError::TooFar)));
+}
+
+#[test]
+fn a_fraud_proof_has_that_budget_too() {
+    let mut script = Script::new(RoomVersion::V11);
+    let (signer, fork) = (identity_server(0), offer(&mut script, 0..1));
+    let reissue = offer(&mut script, 1..=KEYS);
+    script.head = fork;
+    for user in 0..=MAX_INVITE_KEYS / KEYS {
+        invite(&mut script, user, &signer);
+    }
+    let Script { mut fixture, head } = script;
+    let merge = fixture.room.statement(&At::heads([reissue, head])).unwrap();
+    let plan = Plan { anchors: vec![anchor(&merge, &WITNESSES[..1])], ..Plan::default() };
+    let transcript = Forgery::of(&mut fixture.room).unwrap().store;
+    let case = Case { room: fixture.room.room_ref(), transcript, plan };
+    assert_eq!(check_fraud(&case.to_bytes(), &fixture.keys), Err(Invalid::TooCostly));
 }

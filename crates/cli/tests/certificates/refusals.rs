@@ -1,10 +1,11 @@
 //! Whatever is wrong with what the sender gave leads to exit code 1, and the user's mistakes to 2.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use roomstate_event::RoomVersion;
+use roomstate_event::{RoomVersion, Template};
 use serde_json::json;
 
 use crate::desk::{Desk, at};
+use crate::support::{ALICE, BOB, key};
 
 const TRUST: &str = "--policy policy.json --checkpoint held";
 
@@ -141,4 +142,30 @@ fn nothing_is_proven_or_signed_over_a_gap() {
     assert_eq!(desk.on_events("witness", &format!("{place} --signing-key w1.key --out c")).code, 3);
     assert_eq!(desk.on_events("checkpoint", &format!("{place} --out c")).code, 3);
     assert!(!desk.path("c").exists());
+}
+
+#[test]
+fn an_event_without_ancestors_is_not_verified_under_a_create_event_of_the_senders() {
+    let desk = Desk::new(RoomVersion::V11);
+    let create = |sender: &str, state_key: &str| {
+        let template = Template {
+            room_id: desk.story.create.room_id().into(),
+            sender: sender.into(),
+            event_type: "m.room.create".into(),
+            state_key: Some(state_key.into()),
+            content: json!({"room_version": "11"}).to_string(),
+            ..Template::default()
+        };
+        let event = template.build(RoomVersion::V11).unwrap();
+        event.sign(&key(event.origin()))
+    };
+    let (orphan, real) = (create(ALICE, "x"), &desk.story.create);
+    let place = at(&orphan);
+    for (name, create) in [("honest", real), ("forged", &create(BOB, ""))] {
+        desk.write("events.jsonl", create.to_json() + "\n" + &orphan.to_json());
+        desk.make("prove", &format!("{place} --create {} --out {name}", create.id()));
+        desk.assert_refused(&format!("{name} {place}"), "--create");
+    }
+    desk.verified(&format!("honest {place} --create {}", real.id()));
+    desk.assert_refused(&format!("forged {place} --create {}", real.id()), "another room");
 }

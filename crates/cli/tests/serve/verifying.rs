@@ -1,11 +1,15 @@
-//! `roomstate verify` believes no field of a saved answer that it has not checked.
+//! `roomstate verify` believes no field of a saved answer that it has not checked, and takes the
+//! fraud proofs that servers make.
 
 use std::process::Command;
 
-use roomstate_event::{Pdu, RoomVersion};
+use axum::Router;
+use roomstate_certificate::{Claim, Hash, Link, Statement};
+use roomstate_event::{EventId, Pdu, RoomVersion};
 use serde_json::{Value, json};
 
 use crate::harness::{BINARY, Node, resolve, room_path};
+use crate::strangers::Stranger;
 use crate::support::{BOB, SERVERS, Story, key};
 
 /// A server that holds the story of Bob's ban, and the files of a client that trusts its seals.
@@ -136,4 +140,26 @@ fn a_page_is_checked_by_its_proof_and_a_whole_state_by_its_hash() {
     answer["state"] = json!(room.state(room.state_before(&client.story.rejoin.id()).unwrap()));
     assert!(client.verify(&answer, INLINE).is_some());
     client.assert_refused(&answer, INLINE, &[("/state/0/2", json!(bob))]);
+}
+
+#[test]
+fn a_statement_under_an_invented_create_event_is_disputed_and_the_proof_holds_offline() {
+    let (mut node, liar) = (Node::new().started(), Stranger::serving(Router::new()));
+    let room_id = node.create_room(json!({"creator": node.user("alice")}));
+    let join = liar.make_join(&node, &room_id, &format!("@liar:{}", liar.name)).unwrap();
+    liar.send_join(&node, &join, true).unwrap();
+
+    let claim = Claim::Seal(Link { id: join.id(), seal: Hash::EMPTY });
+    let lie = Statement { create: EventId::from_bytes([7; 32]), claim };
+    let request = liar.client.post(&node.name, room_path(&room_id, "dispute"));
+    assert!(liar.is_answered(request.bytes(lie.sign(liar.client.signing_key()).to_bytes())));
+    node.kill();
+    node.start();
+    let proof = node.get(&format!("/_roomstate/v1/fraud/{}", liar.name));
+    std::fs::write(node.path("proof"), proof.bytes).unwrap();
+    std::fs::write(node.path("keys"), node.get("/_roomstate/v1/keys").bytes).unwrap();
+    let mut verify = Command::new(BINARY);
+    verify.args(["verify", "proof", "--keys", "keys", "--json"]).current_dir(node.path(""));
+    let verdict: Value = serde_json::from_slice(&verify.output().unwrap().stdout).unwrap();
+    assert_eq!(verdict, json!({"status": "fraud", "server": liar.name, "event_id": join.id()}));
 }

@@ -6,12 +6,17 @@
 use std::collections::BTreeSet;
 
 use hashbrown::{HashMap, HashSet};
+use roomstate_event::MAX_PREV_EVENTS;
 use roomstate_rules::Key;
 
 use super::subgraph::Subgraph;
 use super::{SETTINGS, sorted, spread};
 use crate::world::EXPECTED;
 use crate::{Event, Events, World};
+
+/// Beyond this many differences, repeats are removed on the way, so that memory follows the size of
+/// the conflict and not that times the number of parents.
+const TIDY_ABOVE: usize = 1 << 21;
 
 /// The full conflicted set, with who writes and who reads each key.
 #[derive(Debug, Default)]
@@ -68,26 +73,40 @@ impl Standing {
     }
 }
 
+/// The first difference that is found at an event tells whether the first parent has it.
+fn first_for_each_event(mut found: Vec<(Event, Presence)>) -> Vec<(Event, Presence)> {
+    found.sort_by_key(|(event, _)| *event);
+    found.dedup_by_key(|(event, _)| *event);
+    found
+}
+
 impl Observed {
     /// Everywhere that the parents differ.
     pub fn by_diff<W: World>(world: &mut W, parents: &[W::State]) -> Result<Self, W::Error> {
-        let (mut entries, mut presence) = (Vec::new(), Vec::new());
-        for &other in &parents[1..] {
-            for (key, sides) in world.differing_entries([parents[0], other])? {
+        let (mut entries, mut presence, mut tidy_above) = (Vec::new(), Vec::new(), TIDY_ABOVE);
+        for (previous, &other) in parents[1..].iter().enumerate() {
+            // Whatever is not the same in all differs between two neighbours too. Thousands of
+            // forward extremities along one branch are each near the next, and far from the first.
+            let pair = [parents[if parents.len() > MAX_PREV_EVENTS { previous } else { 0 }], other];
+            for (key, sides) in world.differing_entries(pair)? {
                 entries.extend(sides.into_iter().flatten().map(|event| (key, event)));
             }
-            for (event, counts) in world.differing_counts([parents[0], other])? {
+            for (event, counts) in world.differing_counts(pair)? {
                 match counts {
                     [_, 0] => presence.push((event, Presence::SomeWithFirst)),
                     [0, _] => presence.push((event, Presence::SomeWithoutFirst)),
                     _ => {}
                 }
             }
+            if entries.len() + presence.len() > tidy_above {
+                (entries, presence) = (sorted(entries), first_for_each_event(presence));
+                tidy_above = TIDY_ABOVE.max(2 * (entries.len() + presence.len()));
+            }
         }
         let entries = sorted(entries);
         let entries = entries.chunk_by(|a, b| a.0 == b.0);
         let entries = entries.map(|same| (same[0].0, same.iter().map(|e| e.1).collect()));
-        Ok(Self { entries: entries.collect(), presence: sorted(presence) })
+        Ok(Self { entries: entries.collect(), presence: first_for_each_event(presence) })
     }
 
     /// At these keys and events.

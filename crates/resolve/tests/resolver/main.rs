@@ -71,3 +71,37 @@ fn put_to_the_test(seed: u64, events: &[Pdu]) {
     assert_agrees(&mut room, events, &format!("seed {seed}"));
     arrival::assert_order_is_irrelevant(seed, events, &mut room);
 }
+
+/// A merge on a copy of the history gives what the reference gives, and so do old forward extremities.
+#[test]
+fn detached_merges_and_past_forward_extremities() {
+    seeds(100).for_each(|seed| {
+        let events = hostile::room_of(seed).pdus;
+        let reference = Reference::of(&events, Variant::Right);
+        let (mut room, mut growing) = (room_of(&events), room_of(&events[..1]));
+        for event in &events {
+            growing.insert(event).unwrap();
+            let heads = room.heads_among_first(growing.len());
+            assert_eq!(heads, growing.heads(), "seed {seed}");
+            let resolution = room.detach_merge(&heads).unwrap().resolve();
+            room.adopt_merge(resolution);
+            assert!(!room.is_merge_above(&heads, 0).unwrap());
+            let state = room.state_after(&heads).unwrap();
+            assert_eq!(compare::spelled_out(&mut room, state), reference.state_after(&heads));
+        }
+    });
+}
+
+/// More parents than an event can have are compared in another way.
+#[test]
+fn merges_of_very_many_states() {
+    let hostile = seeds(200).map(|seed| hostile::room_of(seed).pdus);
+    hostile.chain(seeds(6).map(|seed| partition::room(seed, 40, 60))).for_each(|events| {
+        let (reference, mut room) = (Reference::of(&events, Variant::Right), room_of(&events));
+        for skipped in [events.len() / 8, events.len() / 2] {
+            let heads = Vec::from_iter(events[skipped..].iter().map(Pdu::id));
+            let state = room.state_after(&heads).unwrap();
+            assert_eq!(compare::spelled_out(&mut room, state), reference.state_after(&heads));
+        }
+    });
+}

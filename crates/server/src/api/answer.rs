@@ -81,7 +81,7 @@ pub(super) struct NotYetResolvable {
 #[into_params(parameter_in = Query)]
 pub(super) struct Wishes {
     /// Events whose seals the client holds, separated by commas. The inline certificate is then on
-    /// the `checkpoint` basis, from those. If they are more than about 2,500 events or one large
+    /// the `checkpoint` basis, from those. If they are more than a few thousand events or one large
     /// merge away, the request is refused with 422, and the error has the `history` link.
     since: Option<String>,
     /// `false` leaves out the inline certificate, which is most of the work.

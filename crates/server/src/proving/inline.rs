@@ -9,8 +9,8 @@ use super::Proving;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// For a client that names its checkpoint. It holds up the room for about a second, and covers
-/// a merge of some 10,000 conflicting entries.
-const REQUESTED: Budget = Budget::of_steps(2500);
+/// a merge of some 25,000 conflicting entries.
+const REQUESTED: Budget = Budget::of_steps(5000);
 /// For a client that names none. It covers a merge of some 1,000 entries, so that polling a room
 /// just after a partition has healed does not keep the room busy.
 const UNREQUESTED: Budget = Budget::of_steps(300);

@@ -21,7 +21,7 @@ const LIAR: &str = "liar.example";
 
 /// One place in a hostile room, and a verifier who asks about it.
 pub struct Target {
-    /// What honest servers send, and two fraud proofs against a liar.
+    /// What honest servers send, and three fraud proofs against a liar.
     pub specimens: Vec<Vec<u8>>,
     truth: Finding,
     /// All that the witness has signed.
@@ -197,11 +197,13 @@ impl Target {
         Ok(())
     }
 
-    /// One fraud proof for a wrong step, and one for a change of story.
+    /// Fraud proofs for a wrong step, a change of story, and an invented create event.
     fn add_disputes(&mut self, room: &mut Room<MemoryLog>, merge: &Pdu) -> Result<()> {
         let (mut liar, key) = (Liar::new(room, &merge.id())?, signing_key(LIAR));
-        for persists in [true, false] {
-            let statement = liar.statement(room, &self.truth.at)?.sign(&key);
+        let (real, invented) = (room.create_id(), EventId::from_bytes([7; 32]));
+        for (persists, create) in [(true, real), (false, real), (true, invented)] {
+            let statement =
+                Statement { create, ..liar.statement(room, &self.truth.at)? }.sign(&key);
             let trial = dispute(room, statement, &self.keys, |room, asked| {
                 let answer = |id| match persists {
                     true => liar.testify(room, id, &key),
