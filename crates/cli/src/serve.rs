@@ -53,7 +53,8 @@ pub struct Args {
     /// A server that is trusted to vouch for other servers' keys. May be repeated.
     #[arg(long = "notary", value_name = "HOST:PORT")]
     notaries: Vec<String>,
-    /// For trying out several servers at home: accept self-signed certificates and private addresses.
+    /// For trying out several servers at home: accept self-signed certificates and private addresses,
+    /// and do not limit 127.0.0.1 as if it were one server.
     #[arg(long)]
     trial: bool,
     /// Any other setting, such as limits.rooms=10. May be repeated.
@@ -82,6 +83,7 @@ pub fn settings(args: Args) -> Result<Settings> {
         ("federation.notaries", list(args.notaries)),
         ("federation.accept_self_signed", trial.clone()),
         ("federation.allow_private_addresses", trial),
+        ("limits.proxies", args.trial.then(|| "127.0.0.1,::1".to_owned())),
     ];
     let flags = flags.into_iter().filter_map(|(key, value)| Some((key.to_owned(), value?)));
     let environment = std::env::vars_os()

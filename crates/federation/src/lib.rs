@@ -18,7 +18,7 @@ mod quic;
 mod signed;
 mod tls;
 
-pub use addresses::ClientAddress;
+pub use addresses::{BadProxy, ClientAddress, Proxies};
 pub use client::{
     Carrier, Carry, Client, ClientError, ClientSettings, Lane, Request, Response, escape,
 };

@@ -29,8 +29,8 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
-use crate::addresses::Addresses;
-use crate::{Identity, MatrixError};
+use crate::addresses::{Quota, Share};
+use crate::{Identity, MatrixError, Proxies};
 
 /// Connections that the kernel holds for us during a burst.
 const BACKLOG: u32 = 4096;
@@ -38,6 +38,11 @@ const MAX_HEADER_BYTES: usize = 32 << 10;
 const MAX_STREAMS: u32 = 256;
 /// Requests being handled at once, on all connections together.
 const MAX_HANDLERS: usize = 8192;
+/// The bytes of all request bodies that are in memory, and of those from one address.
+const MAX_BODY_BYTES: usize = 128 << 20;
+const MAX_BODY_BYTES_PER_ADDRESS: usize = 16 << 20;
+/// This much of each body is not counted, so that large bodies cannot keep joins out.
+const FREE_BODY_BYTES: usize = 8 << 10;
 /// A body earns time at this rate, so a large one may take long and a trickle may not.
 const MIN_BODY_BYTES_PER_SECOND: f64 = 16_384.0;
 /// When most places are taken, connections that were idle this long make room.
@@ -48,12 +53,17 @@ const QUIC_IDLE: Duration = Duration::from_millis(3500);
 const CLOSING: Duration = Duration::from_secs(3);
 
 /// What one listener puts up with.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Limits {
     /// Open connections. Further ones wait in the kernel while idle ones are closed.
     pub connections: usize,
-    /// Open connections from one public address. Further ones are closed. 0 is no limit.
+    /// Open connections from one address, over each of TCP and QUIC. Further ones are closed.
+    /// 0 is no limit.
     pub connections_per_address: usize,
+    /// Requests of one address that are handled at once. Further ones get 429. 0 is no limit.
+    pub requests_per_address: usize,
+    /// These addresses have no limits of their own, and say in `X-Forwarded-For` who has.
+    pub proxies: Proxies,
     /// For the TLS handshake, and again for the first request's headers.
     pub header_timeout: Duration,
     /// For a request's body, plus a second for every 16 KiB of it that has arrived.
@@ -67,6 +77,8 @@ impl Default for Limits {
         Self {
             connections: 512,
             connections_per_address: 128,
+            requests_per_address: 256,
+            proxies: Proxies::default(),
             header_timeout: Duration::from_secs(10),
             body_timeout: Duration::from_secs(15),
             idle_timeout: Duration::from_secs(60),
@@ -104,15 +116,18 @@ impl Listener {
     }
 
     /// Serves until `shutdown` completes, then gives open requests a moment to finish.
-    /// Handlers can extract `ConnectInfo<SocketAddr>`.
+    /// Handlers can extract `ConnectInfo<SocketAddr>`, and a [`ClientAddress`](crate::ClientAddress).
     pub async fn serve(self, router: Router, shutdown: impl Future<Output = ()>) {
-        let places = Arc::new(Semaphore::new(self.limits.connections));
+        let Limits { connections, connections_per_address, .. } = self.limits;
+        let places = Arc::new(Semaphore::new(connections));
         let shared = Arc::new(Shared {
             router: router.with_state(()),
             tls: self.tls.map(|identity| TlsAcceptor::from(identity.0)),
+            tcp_connections: Quota::new(connections, connections_per_address),
+            quic_connections: Quota::new(connections, connections_per_address),
+            handlers: Quota::new(MAX_HANDLERS, self.limits.requests_per_address),
+            bodies: Quota::new(MAX_BODY_BYTES, MAX_BODY_BYTES_PER_ADDRESS),
             limits: self.limits,
-            handlers: Arc::new(Semaphore::new(MAX_HANDLERS)),
-            addresses: Addresses::new(self.limits.connections_per_address),
             crowded: Notify::new(),
             made_room_at: Mutex::new(Instant::now()),
             stopping: CancellationToken::new(),
@@ -152,25 +167,28 @@ impl Listener {
         }
         drop(self.socket);
         shared.stopping.cancel();
-        let _ = timeout(CLOSING, places.acquire_many(self.limits.connections as u32)).await;
+        let _ = timeout(CLOSING, places.acquire_many(connections as u32)).await;
     }
 }
 
 /// Reads a request's whole body, of at most `max_bytes`.
 pub async fn read_body(mut body: Body, max_bytes: usize) -> Result<Bytes, MatrixError> {
     /// For all the bodies that this process is reading, beyond the first few KiB of each.
-    static BUDGET: Semaphore = Semaphore::const_new(128 << 20);
-    const FREE_BYTES: usize = 8 << 10;
+    static BUDGET: Semaphore = Semaphore::const_new(MAX_BODY_BYTES);
 
     let (mut bytes, mut charged) = (Vec::new(), None::<SemaphorePermit>);
     while (bytes.len() as u64).saturating_add(body.size_hint().lower()) <= max_bytes as u64 {
         let Some(frame) = body.frame().await else { return Ok(bytes.into()) };
         let frame = frame.map_err(|error| {
+            let cause = std::error::Error::source(&error).and_then(|it| it.downcast_ref());
+            if cause.map(io::Error::kind) == Some(io::ErrorKind::QuotaExceeded) {
+                return too_busy();
+            }
             let message = format!("the body did not arrive: {error}");
             MatrixError::new(StatusCode::REQUEST_TIMEOUT, "M_UNKNOWN", message)
         })?;
         let data = frame.into_data().unwrap_or_default();
-        if bytes.len() + data.len() > FREE_BYTES {
+        if bytes.len() + data.len() > FREE_BODY_BYTES {
             let charge = BUDGET.try_acquire_many(data.len() as u32).map_err(|_| too_busy())?;
             match &mut charged {
                 None => charged = Some(charge),
@@ -192,8 +210,10 @@ struct Shared {
     router: Router,
     tls: Option<TlsAcceptor>,
     limits: Limits,
-    handlers: Arc<Semaphore>,
-    addresses: Addresses,
+    tcp_connections: Quota,
+    quic_connections: Quota,
+    handlers: Quota,
+    bodies: Quota,
     crowded: Notify,
     made_room_at: Mutex<Instant>,
     stopping: CancellationToken,
@@ -223,11 +243,22 @@ impl Shared {
                 (Err(_), _) => caller.refuse(),
                 (_, Err(_)) if !caller.remote_address_validated() => drop(caller.retry()),
                 (Ok(place), unproven) => {
+                    // Counting an address before it is proven would let anybody use up another's.
+                    let owner = self.limits.proxies.owner(caller.remote_address().ip());
+                    let share =
+                        self.quic_connections.take(owner, caller.remote_address_validated().into());
+                    let Some(mut share) = share else {
+                        caller.refuse();
+                        continue;
+                    };
+                    let uncounted = usize::from(!caller.remote_address_validated());
                     let shared = self.clone();
                     tokio::spawn(async move {
                         let connected = timeout(shared.limits.header_timeout, caller).await;
                         drop(unproven);
-                        if let Ok(Ok(connection)) = connected {
+                        if let Ok(Ok(connection)) = connected
+                            && share.grow(uncounted)
+                        {
                             shared.greet_quic(connection).await;
                         }
                         drop(place);
@@ -238,8 +269,6 @@ impl Shared {
     }
 
     async fn greet_quic(&self, connection: quinn::Connection) {
-        // Only the handshake proves the address. Counting before would let anybody use up another's.
-        let Some(_share) = self.addresses.admit(connection.remote_address().ip()) else { return };
         let (mut exchanges, mut active_at) = (FuturesUnordered::new(), Instant::now());
         loop {
             let idle = exchanges.is_empty();
@@ -262,7 +291,8 @@ impl Shared {
     }
 
     async fn greet(&self, stream: TcpStream, peer: SocketAddr) {
-        let Some(_share) = self.addresses.admit(peer.ip()) else { return };
+        let owner = self.limits.proxies.owner(peer.ip());
+        let Some(_share) = self.tcp_connections.take(owner, 1) else { return };
         let _ = stream.set_nodelay(true);
         let Some(tls) = &self.tls else { return self.converse(stream, peer).await };
         if let Ok(Ok(stream)) = timeout(self.limits.header_timeout, tls.accept(stream)).await {
@@ -277,15 +307,21 @@ impl Shared {
         let activity = Arc::new(Activity::new());
         let service = hyper::service::service_fn(|request: Request<Incoming>| {
             let handling = Handling::begin(activity.clone());
-            let mut request = request.map(|body| Deadlined::new(body, self.limits.body_timeout));
+            let address = self.limits.proxies.client(peer.ip(), request.headers());
+            // The body counts against its address for as long as the handler runs.
+            let share = address.0.and_then(|_| self.bodies.take(address, 0));
+            let share = Arc::new(Mutex::new(share));
+            let timeout = self.limits.body_timeout;
+            let mut request = request.map(|body| Metered::new(body, timeout, share.clone()));
             request.extensions_mut().insert(ConnectInfo(peer));
-            let (mut router, turn) =
-                (self.router.clone(), self.handlers.clone().try_acquire_owned());
+            request.extensions_mut().insert(address);
+            let (mut router, turn) = (self.router.clone(), self.handlers.take(address, 1));
             async move {
                 let response = match turn {
-                    Ok(_turn) => router.call(request).await?,
-                    Err(_) => too_busy().into_response(),
+                    Some(_turn) => router.call(request).await?,
+                    None => too_busy().into_response(),
                 };
+                drop(share);
                 let activity = handling.0.clone();
                 drop(handling);
                 Ok::<_, Infallible>(response.map(|body| Watched { body, activity }))
@@ -396,19 +432,21 @@ impl hyper::body::Body for Watched {
     }
 }
 
-/// A request body that fails when it arrives too slowly.
-struct Deadlined {
+/// A request body that fails when it arrives too slowly, or its address has too much in memory.
+struct Metered {
     body: Incoming,
     deadline: Pin<Box<Sleep>>,
+    free_bytes: usize,
+    share: Arc<Mutex<Option<Share>>>,
 }
 
-impl Deadlined {
-    fn new(body: Incoming, timeout: Duration) -> Self {
-        Self { body, deadline: Box::pin(sleep(timeout)) }
+impl Metered {
+    fn new(body: Incoming, timeout: Duration, share: Arc<Mutex<Option<Share>>>) -> Self {
+        Self { body, deadline: Box::pin(sleep(timeout)), free_bytes: FREE_BODY_BYTES, share }
     }
 }
 
-impl hyper::body::Body for Deadlined {
+impl hyper::body::Body for Metered {
     type Data = Bytes;
     type Error = io::Error;
 
@@ -418,8 +456,13 @@ impl hyper::body::Body for Deadlined {
     ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
         match Pin::new(&mut self.body).poll_frame(context) {
             Poll::Ready(Some(Ok(frame))) => {
-                let bytes = frame.data_ref().map_or(0, Bytes::len) as f64;
-                let earned = Duration::from_secs_f64(bytes / MIN_BODY_BYTES_PER_SECOND);
+                let bytes = frame.data_ref().map_or(0, Bytes::len);
+                let counted = bytes.saturating_sub(self.free_bytes);
+                self.free_bytes -= bytes - counted;
+                if self.share.lock().as_mut().is_some_and(|share| !share.grow(counted)) {
+                    return Poll::Ready(Some(Err(io::ErrorKind::QuotaExceeded.into())));
+                }
+                let earned = Duration::from_secs_f64(bytes as f64 / MIN_BODY_BYTES_PER_SECOND);
                 let deadline = self.deadline.deadline() + earned;
                 self.deadline.as_mut().reset(deadline);
                 Poll::Ready(Some(Ok(frame)))

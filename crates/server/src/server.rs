@@ -7,7 +7,7 @@ use axum::Router;
 use axum::extract::FromRef;
 use roomstate_event::{Pdu, SigningKey};
 use roomstate_federation::{
-    Carrier, Client, ClientSettings, Identity, Keyring, Listener, MatrixError,
+    Carrier, Client, ClientSettings, Identity, Keyring, Listener, MatrixError, Proxies,
 };
 use roomstate_protocol::Timers;
 use roomstate_protocol::budget::Budget;
@@ -135,22 +135,25 @@ impl Server {
         listening: impl FnOnce(),
     ) -> Result<()> {
         let settings = self.settings();
-        let limits = roomstate_federation::Limits {
-            connections: settings.limits.connections,
-            connections_per_address: settings.limits.connections_per_address,
-            ..Default::default()
-        };
-        let bind = |address, tls| {
+        let bind = |address, tls, proxies| {
+            let limits = roomstate_federation::Limits {
+                connections: settings.limits.connections,
+                connections_per_address: settings.limits.connections_per_address,
+                requests_per_address: settings.limits.requests_per_address,
+                proxies,
+                ..Default::default()
+            };
             Listener::bind(address, tls, limits)
                 .with_context(|| format!("cannot listen on {address}"))
         };
-        let mut outside = bind(settings.listen, Some(tls_identity(settings)?))?;
+        let proxies = Proxies::parse(&settings.limits.proxies)?;
+        let mut outside = bind(settings.listen, Some(tls_identity(settings)?), proxies)?;
         if settings.federation.quic
             && let Err(error) = outside.add_quic()
         {
             tracing::warn!(%error, "cannot listen for QUIC; joins will come over TCP");
         }
-        let local = bind(settings.api_listen, None)?;
+        let local = bind(settings.api_listen, None, Proxies::everybody())?;
         let (listen, api_listen) = (outside.local_addr()?, local.local_addr()?);
         tracing::info!(name = settings.name, %listen, %api_listen, "listening");
         listening();

@@ -94,8 +94,13 @@ pub struct WitnessSettings {
 pub struct Limits {
     /// Open connections, on each of the two addresses.
     pub connections: usize,
-    /// Open connections from one public IPv4 address or IPv6 /64. 0 means no limit.
+    /// Open connections from one IPv4 address or IPv6 /64. 0 means no limit.
     pub connections_per_address: usize,
+    /// Requests from one such address that are handled at once. 0 means no limit.
+    pub requests_per_address: usize,
+    /// The addresses or networks of reverse proxies. They have no limits of their own, and only
+    /// their `X-Forwarded-For` is believed.
+    pub proxies: Vec<String>,
     /// Rooms that the server holds.
     pub rooms: usize,
     /// Rooms that get a gossip mesh, with connections of its own. The others only compare and pull.
@@ -188,6 +193,8 @@ impl Settings {
             "tls_certificate and tls_key go together"
         );
         self.witnesses.policy()?;
+        roomstate_federation::Proxies::parse(&self.limits.proxies)
+            .context("cannot use limits.proxies")?;
         ensure!(self.limits.intake_events > 0, "limits.intake_events must be at least 1");
         Ok(())
     }
@@ -311,6 +318,8 @@ impl Default for Limits {
         Self {
             connections: 2048,
             connections_per_address: 128,
+            requests_per_address: 256,
+            proxies: Vec::new(),
             rooms: 10_000,
             gossip_rooms: 128,
             room_queue: 4096,

@@ -115,7 +115,7 @@ impl Proxy {
 }
 
 /// Whether the address belongs to the open internet.
-pub(crate) fn is_public(address: IpAddr) -> bool {
+fn is_public(address: IpAddr) -> bool {
     match address.to_canonical() {
         IpAddr::V4(v4) => {
             let special = matches!(

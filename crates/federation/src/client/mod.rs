@@ -18,7 +18,6 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use roomstate_event::SigningKey;
 
 use self::connection::Connector;
-pub(crate) use self::dial::is_public;
 use self::pool::Pool;
 pub use self::request::{Request, Response};
 use crate::{KeyDocument, MatrixError};

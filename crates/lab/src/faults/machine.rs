@@ -104,6 +104,8 @@ impl Cast {
             "threads=2",
             "federation.accept_self_signed=true",
             "federation.allow_private_addresses=true",
+            // All servers reach each other through the same proxies.
+            "limits.proxies=127.0.0.1",
         ]
         .map(String::from)
         .to_vec();

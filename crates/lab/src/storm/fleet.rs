@@ -124,6 +124,8 @@ impl Yard<'_> {
         settings.push(format!("listen={}", cast.listen_address(server)));
         settings.push("federation.accept_self_signed=true".into());
         settings.push("federation.allow_private_addresses=true".into());
+        // Dozens of servers share each machine, and so its address.
+        settings.push("limits.proxies=0.0.0.0/0".into());
         settings.extend(list("peers", &schedule.servers[server].peers));
         settings.extend(list("federation.notaries", &schedule.notaries));
         if self.proxied {

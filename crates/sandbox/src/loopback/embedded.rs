@@ -33,6 +33,7 @@ impl Embedded {
             ("data", data.to_str().context("the folder's name is not Unicode")?),
             ("federation.accept_self_signed", "true"),
             ("federation.allow_private_addresses", "true"),
+            ("limits.proxies", "127.0.0.1,::1"),
         ];
         for setting in settings {
             pairs.push(setting.split_once('=').context("expected KEY=VALUE")?);
