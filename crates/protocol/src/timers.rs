@@ -38,6 +38,9 @@ timers! {
     /// A server that was found to be in a room may deliver for this long without another look,
     /// because each look at the present state may cost a merge.
     delivery_permit: Duration = secs(1),
+    /// A transaction from a server whose join is unknown here waits this long for that join, and as
+    /// long again for the join's ancestors. Then its sender is told to try again.
+    unknown_join: Duration = secs(3),
     /// A waiting event that was never acknowledged is forgotten after this long. Its ancestors have
     /// been asked for dozens of times by then.
     unacknowledged_waiting: Duration = secs(600),

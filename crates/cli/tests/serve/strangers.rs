@@ -172,7 +172,8 @@ fn only_servers_in_the_room_may_read_it() {
     ];
     let try_all =
         || reads.iter().map(|path| stranger.get(&node, path).map(drop)).collect::<Vec<_>>();
-    assert_eq!(try_all(), vec![forbidden(); 6]);
+    let refused = [vec![Err("404 M_NOT_FOUND".into())], vec![forbidden(); 5]].concat();
+    assert_eq!(try_all(), refused);
     for path in ["gossip", "log?from=0&to=9&step=1"] {
         assert_eq!(
             stranger.get(&node, &format!("/_roomstate/v1/rooms/{room}/{path}")),
@@ -190,7 +191,7 @@ fn only_servers_in_the_room_may_read_it() {
     let acl =
         json!({"sender": admin, "type": "m.room.server_acl", "state_key": "", "content": acl});
     assert_eq!(node.in_room(&room_id, "send", acl).status, 200);
-    eventually(|| try_all() == vec![forbidden(); 6]);
+    eventually(|| try_all() == refused);
     assert_eq!(stranger.make_join(&node, &room_id, &user).map(drop), forbidden());
 }
 

@@ -11,11 +11,13 @@ mod screen;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{MatrixError, now};
 use roomstate_protocol::Timers;
+use roomstate_protocol::budget::Cost;
 use roomstate_room::Inserted;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -26,6 +28,8 @@ use crate::keys::Verified;
 use crate::rooms::Claim;
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Server, Settings, Source, errors};
 
+/// About what it takes to parse a small event and check its signature, good or bad.
+const SCREENING_TIME: Duration = Duration::from_micros(80);
 const BULK_BATCHES_AT_ONCE: usize = 2;
 
 /// An event on its way in. Its signatures have yet to be checked.
@@ -122,7 +126,13 @@ impl Server {
         events: Vec<impl Into<Incoming>>,
     ) -> Result<Outcomes, MatrixError> {
         let events: Vec<Incoming> = events.into_iter().map(Into::into).collect();
-        let permit = self.admit(priority, events.iter().map(Incoming::weight).sum()).await?;
+        let weight = events.iter().map(Incoming::weight).sum();
+        if let Source::Pushed(sender) | Source::Gossiped(sender) = &source {
+            let (context, time) = (self.rooms.context(), SCREENING_TIME * weight as u32);
+            context.check_budget(sender)?;
+            context.charge(sender, Cost { time, bytes: 0 });
+        }
+        let permit = self.admit(priority, weight).await?;
         let server = self.clone();
         errors::detached(async move {
             let screened = server.screen(&source, priority, events.clone()).await?;
@@ -201,8 +211,9 @@ impl Server {
         event: &Pdu,
     ) -> Result<(), JobError> {
         let Some(room) = self.rooms.get(event.room_id()) else { return Ok(()) };
-        let event = event.clone();
-        room.run(priority, move |room| delivery.check_unverified(room, &event)).await
+        let (event, sender) = (event.clone(), delivery.sender().cloned());
+        let check = move |room: &mut LiveRoom| delivery.check_unverified(room, &event);
+        room.run_admitted_as(sender, priority, 1, check).await
     }
 
     fn stranger(&self, source: &Source) -> Option<Arc<str>> {
@@ -282,6 +293,7 @@ pub(crate) async fn deliver(
     let (mut events, mut outcomes) = (VecDeque::from(events), Vec::new());
     while !events.is_empty() {
         let weight = events.iter().map(|event| weight_of(event.content().len())).sum();
+        let sender = delivery.sender().cloned();
         let job = move |room: &mut LiveRoom| {
             let began = now().time;
             while let Some(event) = events.pop_front() {
@@ -292,7 +304,7 @@ pub(crate) async fn deliver(
             }
             Ok((delivery, events, outcomes))
         };
-        (delivery, events, outcomes) = room.run_admitted(priority, weight, job).await?;
+        (delivery, events, outcomes) = room.run_admitted_as(sender, priority, weight, job).await?;
     }
     Ok(outcomes)
 }

@@ -42,17 +42,17 @@ impl Server {
             && event.weight() == 1
             && let Ok(_turn) = self.intake.screening.try_acquire()
         {
-            return Ok((vec![self.screen_one(event, priority)?], opened));
+            return Ok((vec![self.screen_one(source, event, priority)?], opened));
         }
         let shares = events.chunks(share).map(|share| {
-            let (server, share) = (self.clone(), share.to_vec());
+            let (server, source, share) = (self.clone(), source.clone(), share.to_vec());
             async move {
                 let _turn = match priority {
                     Priority::Join => None,
                     _ => Some(self.intake.screening.acquire().await),
                 };
                 errors::blocking(move || {
-                    share.iter().map(|it| server.screen_one(it, priority)).collect()
+                    share.iter().map(|it| server.screen_one(&source, it, priority)).collect()
                 })
                 .await
             }
@@ -69,7 +69,7 @@ impl Server {
         let mut opened = false;
         for candidate in candidates {
             if let Screened::Wanting(Wanting { event, awaits: Awaits::Room(_) }) =
-                self.screen_one(candidate, Priority::Bulk)?
+                self.screen_one(source, candidate, Priority::Bulk)?
                 && crate::rooms::can_start_room(&event)
             {
                 let standing = match source {
@@ -86,7 +86,12 @@ impl Server {
 
     /// Fails only if the event's room has a full queue. That is found out before the signature is
     /// checked, which is most of the cost, so that overload wastes little.
-    fn screen_one(&self, incoming: &Incoming, priority: Priority) -> Result<Screened, MatrixError> {
+    fn screen_one(
+        &self,
+        source: &Source,
+        incoming: &Incoming,
+        priority: Priority,
+    ) -> Result<Screened, MatrixError> {
         let parsed = match incoming {
             Incoming::Parsed(event) => Ok(event.clone()),
             Incoming::Json(json) => self.parse(json),
@@ -98,7 +103,7 @@ impl Server {
         // If the room came while we parsed under a guess, the event is parked and released at once.
         let room = self.rooms.get(event.room_id()).filter(|room| room.version() == event.version());
         if let Some(room) = room.as_ref().filter(|_| priority != Priority::Bulk) {
-            room.check_queue(priority)?;
+            room.check_queue(priority, source.sender())?;
         }
         if event.needs_whole() && !event.is_whole() {
             self.redacted.note_among(std::slice::from_ref(&event));

@@ -19,23 +19,14 @@ pub(super) const MAX_EVENTS: usize = 100;
 pub(super) async fn event(
     State(server): State<Arc<Server>>,
     Path(id): Path<EventId>,
-    Signed { origin, .. }: Signed,
+    request: Signed,
 ) -> Result<Json<Transaction>, MatrixError> {
-    // The request names no room. A server that catches up asks about one room many times over.
-    let mut rooms = server.rooms();
-    let last = server.matrix.last_room_asked.lock().clone();
-    rooms.sort_by_key(|room| room.room_id() != last);
-    for room in rooms {
-        if room.run(Priority::Bulk, move |room| Ok(room.position(&id).is_some())).await? {
-            let pdus = copies(&room, &origin, Priority::Bulk, move |room| {
-                Ok(Vec::from_iter(room.position(&id)))
-            })
-            .await?;
-            *server.matrix.last_room_asked.lock() = room.room_id().into();
-            return Ok(Json(Transaction::new(&server, pdus)));
-        }
-    }
-    Err(MatrixError::not_found("no such event"))
+    // An event that the asker may not read gets the same answer as one that does not exist.
+    let room = server.matrix.event_finder.find(&server.rooms, &request.sender(), id).await?;
+    let room = room.ok_or_else(|| MatrixError::not_found("no such event"))?;
+    let choose = move |room: &mut LiveRoom| Ok(Vec::from_iter(room.position(&id)));
+    let pdus = copies(&room, &request.origin, Priority::Bulk, choose).await?;
+    Ok(Json(Transaction::new(&server, pdus)))
 }
 
 pub(super) async fn backfill(

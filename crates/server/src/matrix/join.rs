@@ -67,7 +67,7 @@ impl Server {
         require_user_of(&sender.name, join.sender())?;
         let join = room.keys().verify_seeking(join, None).await?;
 
-        let (server, handle) = (self.clone(), room.clone());
+        let (server, handle, payer) = (self.clone(), room.clone(), sender.clone());
         errors::detached(async move {
             let insert = move |room: &mut LiveRoom| {
                 let first = room.len();
@@ -85,7 +85,7 @@ impl Server {
                 };
                 Ok((join, outcome, first..room.len()))
             };
-            let (join, outcome, resolved) = handle.run(Priority::Join, insert).await?;
+            let (join, outcome, resolved) = handle.run_as(payer, Priority::Join, insert).await?;
             if !resolved.is_empty() {
                 server.sync.room(&handle).spread([join.id()]);
                 server.matrix.outbox.ring(&handle);
@@ -114,7 +114,7 @@ pub(super) async fn make_join(
     State(server): State<Arc<Server>>,
     Path((room_id, user)): Path<(String, String)>,
     Query(query): Query<Vec<(String, String)>>,
-    Signed { origin, is_roomstate, .. }: Signed,
+    Signed { origin, is_roomstate, address, .. }: Signed,
 ) -> Result<Json<Value>, MatrixError> {
     let room = server.room(&room_id)?;
     require_version(&room, &query)?;
@@ -129,7 +129,7 @@ pub(super) async fn make_join(
             room.present().events_in_use(),
         ))
     };
-    let (template, events) = match room.run(Priority::Join, make).await {
+    let (template, events) = match room.run_as(address.sender(&asker), Priority::Join, make).await {
         Ok(made) => made,
         Err(refused) => {
             require_user_of(&asker, &joiner)?;

@@ -1,6 +1,7 @@
 //! Matrix's server-server API, so that servers which know nothing of roomstate can take part.
 
 mod archive;
+mod event_finder;
 mod followers;
 mod handshake;
 mod history;
@@ -18,7 +19,6 @@ use std::sync::Arc;
 
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
-use parking_lot::Mutex;
 use roomstate_event::{EventId, Pdu, json};
 use roomstate_federation::{MatrixError, escape};
 use serde_json::value::RawValue;
@@ -44,8 +44,7 @@ pub(crate) struct Matrix {
     large_replies: Arc<Semaphore>,
     outbox: outbox::Outbox,
     pub invites: invites::Invites,
-    /// Where the last event that was asked for by its ID alone was found.
-    last_room_asked: Mutex<String>,
+    event_finder: event_finder::EventFinder,
 }
 
 impl Matrix {
@@ -54,7 +53,7 @@ impl Matrix {
             large_replies: Arc::new(Semaphore::new(MAX_LARGE_REPLIES)),
             outbox: outbox::Outbox::default(),
             invites: invites::Invites::load(records)?,
-            last_room_asked: Mutex::default(),
+            event_finder: Default::default(),
         })
     }
 

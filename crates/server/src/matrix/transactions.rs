@@ -1,20 +1,24 @@
 //! Events that other servers push in ordinary Matrix transactions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{MatrixError, Signed, now_ms};
+use roomstate_protocol::Timers;
 use roomstate_room::Inserted;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
-use crate::{LiveRoom, Priority, RoomHandle, Server, Source, errors};
+use super::{Archive, MEMBER};
+use crate::{LiveRoom, Priority, RoomHandle, Server, Source, errors, sync};
 
 pub(super) const MAX_PDUS: usize = 50;
+const MAX_CHAIN_REQUESTS: usize = 16;
 
 /// A transaction, without its ephemeral part: typing, receipts and the like are not room state.
 #[derive(Deserialize, Serialize)]
@@ -95,11 +99,15 @@ async fn take_in(
 ) -> Result<Results, MatrixError> {
     // The sender's own join may reach us after its first event, so only the ACL is asked.
     let sender = origin.clone();
-    let allowed =
-        room.run(Priority::Live, move |it: &mut LiveRoom| it.present().check_acl(&sender)).await;
+    let allowed = room
+        .run_as(request.sender(), Priority::Live, move |it: &mut LiveRoom| {
+            it.present().check_acl(&sender)
+        })
+        .await;
     if let Err(error) = final_outcome(allowed.map_err(Into::into))? {
         return Ok(events.iter().map(|event| (event.id(), Err(error.clone()))).collect());
     }
+    fetch_unknown_join(server, room, request, &events).await?;
     if !is_roomstate && !server.matrix.is_follower(room, origin) {
         server.enrol(room, origin).await?;
     }
@@ -120,6 +128,61 @@ async fn take_in(
     }
     server.replicas().save_copies(&to_copy).await?;
     Ok(results)
+}
+
+/// A server may have joined where we could not see it, as on the far side of a partition. Its events
+/// then cite a join that is unknown here, and it would be refused as a stranger for good. So that
+/// join is fetched from it, and the room is given a moment to fetch the join's ancestors.
+async fn fetch_unknown_join(
+    server: &Arc<Server>,
+    room: &RoomHandle,
+    request: &Signed,
+    events: &[Pdu],
+) -> Result<(), MatrixError> {
+    let (origin, wait) = (&request.origin, Timers::DEFAULT.unknown_join);
+    let Some(own) = events.iter().find(|event| event.origin() == origin) else { return Ok(()) };
+    let (name, mut wanted) = (origin.clone(), own.auth_events().to_vec());
+    let keep_unknown = move |room: &mut LiveRoom| {
+        wanted.retain(|id| room.position(id).is_none() && !room.is_waiting(id));
+        let is_stranger = !wanted.is_empty()
+            && room.require_caught_up().is_ok()
+            && !room.present().is_in_room(&name)?;
+        Ok(if is_stranger { wanted } else { Vec::new() })
+    };
+    let wanted = room.run_as(request.sender(), Priority::Live, keep_unknown).await?;
+    let archive = Archive { server, room, holder: origin };
+    let chain = timeout(wait, membership_chain(archive, wanted)).await.unwrap_or_default();
+    if chain.is_empty() {
+        return Ok(());
+    }
+    let chain = server.keep_signed(chain, origin).await;
+    let outcomes = server.submit(Source::Fetched(request.sender()), Priority::Live, chain).await?;
+    let waiting = outcomes.iter().flatten().filter(|it| it.inserted == Some(Inserted::Waiting));
+    let mut waiting: Vec<_> = waiting.map(|saved| saved.id).collect();
+    if !waiting.is_empty() {
+        server.sync().room(room).ask_for_ancestors(origin);
+    }
+    let resolved = timeout(wait, sync::resolved(room, &mut waiting)).await;
+    resolved.map_err(|_| errors::unavailable("your server's join is still being fetched"))?
+}
+
+/// The membership events among these events and their auth chain, the oldest first, as far as a few
+/// requests bring them.
+async fn membership_chain(archive: Archive<'_>, wanted: Vec<EventId>) -> Vec<Pdu> {
+    let (mut wanted, mut asked, mut chain) = (VecDeque::from(wanted), HashSet::new(), Vec::new());
+    while let Some(id) = wanted.pop_front().filter(|_| asked.len() < MAX_CHAIN_REQUESTS) {
+        if asked.insert(id) {
+            let copies = archive.event(id).await.unwrap_or_default().into_iter();
+            if let Some(event) =
+                copies.filter(|it| it.event_type() == MEMBER).find(|it| it.id() == id)
+            {
+                wanted.extend(event.auth_events());
+                chain.push(event);
+            }
+        }
+    }
+    chain.sort_by_key(Pdu::depth);
+    chain
 }
 
 /// Tells a refusal for good, the inner error, from one that is worth another try.

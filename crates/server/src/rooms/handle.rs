@@ -6,13 +6,16 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use roomstate_event::{Pdu, RoomVersion};
+use roomstate_federation::now;
 use roomstate_protocol::Time;
+use roomstate_protocol::admission::Sender;
+use roomstate_protocol::budget::Cost;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
 
 use tokio_util::sync::CancellationToken;
 
 use super::commits::{CommitLog, Commits};
-use super::queue::Queue;
+use super::queue::{Queue, Ticket};
 use super::{Context, LiveRoom, Priority, worker};
 use crate::JobError;
 use crate::keys::RoomKeys;
@@ -251,8 +254,21 @@ impl RoomHandle {
         priority: Priority,
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
     ) -> Result<T, JobError> {
-        self.check_queue(priority)?;
+        self.check_queue(priority, None)?;
         self.run_admitted(priority, 1, job).await
+    }
+
+    /// Like [`run`](Self::run), at a remote server's expense. The job waits behind those of senders
+    /// that have used less, and is refused with 429 while the sender is over its budget.
+    pub async fn run_as<T: Send + 'static>(
+        &self,
+        sender: Sender,
+        priority: Priority,
+        job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
+    ) -> Result<T, JobError> {
+        self.0.context.check_budget(&sender)?;
+        self.check_queue(priority, Some(&sender))?;
+        self.run_admitted_as(Some(sender), priority, 1, job).await
     }
 
     /// Like [`run`](Self::run), on behalf of a remote server, which must be allowed to read the
@@ -275,8 +291,14 @@ impl RoomHandle {
     }
 
     /// Refuses with 429 if the queue is full.
-    pub(crate) fn check_queue(&self, priority: Priority) -> Result<(), JobError> {
-        if self.0.inbox.lock().queue.weight(priority) >= self.0.context.settings.limits.room_queue {
+    pub(crate) fn check_queue(
+        &self,
+        priority: Priority,
+        sender: Option<&Sender>,
+    ) -> Result<(), JobError> {
+        let Shared { context, inbox, .. } = &*self.0;
+        let sender = sender.filter(|it| !context.is_replica(&it.name));
+        if inbox.lock().queue.is_full(priority, sender, context.settings.limits.room_queue) {
             return Err(JobError::overloaded("too much is waiting for this room"));
         }
         Ok(())
@@ -290,18 +312,37 @@ impl RoomHandle {
         weight: usize,
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
     ) -> Result<T, JobError> {
-        let (sender, receiver) = oneshot::channel();
+        self.run_admitted_as(None, priority, weight, job).await
+    }
+
+    /// Like [`run_admitted`](Self::run_admitted), and at the expense of `sender`, if there is one.
+    pub(crate) async fn run_admitted_as<T: Send + 'static>(
+        &self,
+        sender: Option<Sender>,
+        priority: Priority,
+        weight: usize,
+        job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
+    ) -> Result<T, JobError> {
+        let sender = sender.filter(|it| !self.0.context.is_replica(&it.name));
+        let ticket = Ticket { priority, weight, sender: sender.clone(), arrived: now().time };
+        let (caller, receiver) = oneshot::channel();
         let name = std::any::type_name_of_val(&job);
         let work = Box::new(move |room: &mut LiveRoom| -> Reply {
-            if sender.is_closed() {
+            if caller.is_closed() {
                 return Box::new(|| ());
             }
+            let (began, at_the_door) = (now().time, room.door.time_spent);
             let result = job(room);
-            Box::new(move || drop(sender.send(result)))
+            if let Some(sender) = sender {
+                // The door has its own rules for who pays for the time that events take.
+                let time = now().since(began).saturating_sub(room.door.time_spent - at_the_door);
+                room.context.charge(&sender, Cost { time, bytes: 0 });
+            }
+            Box::new(move || drop(caller.send(result)))
         });
         let had_worker = {
             let mut inbox = self.0.inbox.lock();
-            inbox.queue.push(priority, weight, Job { queued_at: Instant::now(), name, work });
+            inbox.queue.push(ticket, Job { queued_at: Instant::now(), name, work });
             std::mem::replace(&mut inbox.has_worker, true)
         };
         if had_worker {

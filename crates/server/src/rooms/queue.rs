@@ -1,16 +1,24 @@
 //! The bounded queue in front of a room.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, HashMap};
+use std::net::IpAddr;
+
+use roomstate_event::ServerName;
+use roomstate_protocol::Time;
+use roomstate_protocol::admission::Sender;
+use roomstate_protocol::budget::Budget;
 
 /// Every so often the oldest job goes first whatever its priority, so that none starves.
 const TURNS_BETWEEN_OLDEST: u64 = 16;
+/// One remote server or address may fill this fraction of the queue.
+const SHARE_DIVISOR: usize = 4;
 
-/// Who goes first when a room is busy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// What kind of work a job is. Each kind has its own bound in a room's queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Priority {
     /// Someone is waiting to be let into the room.
     Join,
-    /// New events, and questions with short answers.
+    /// New events, and questions with short answers. They take turns with joins.
     Live,
     /// The events that a heal or a restart has left a resident to catch up on.
     Backlog,
@@ -18,86 +26,165 @@ pub enum Priority {
     Bulk,
 }
 
-/// One lane for each priority, each with its own bound, so that bulk work cannot crowd out joins.
+/// What decides a job's place in the queue.
+pub(super) struct Ticket {
+    pub priority: Priority,
+    pub weight: usize,
+    /// The remote server that the job is for.
+    pub sender: Option<Sender>,
+    pub arrived: Time,
+}
+
+/// Joins and live jobs share the first lane. Within a lane, jobs go in the order of their arrival,
+/// except that a sender's jobs count as arriving only when its costs so far are paid off.
 pub(super) struct Queue<T> {
-    lanes: [Lane<T>; 4],
+    /// By turn, and then by number. A turn may have become later since it was worked out.
+    lanes: [BTreeMap<(Time, u64), (Ticket, T)>; 3],
+    weights: HashMap<(Priority, Holder), usize>,
     pushed: u64,
     popped: u64,
 }
 
-struct Lane<T> {
-    entries: VecDeque<Entry<T>>,
-    weight: usize,
-}
-
-struct Entry<T> {
-    job: T,
-    weight: usize,
-    ticket: u64,
+/// Whom a job's weight counts against.
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Holder {
+    ThisServer,
+    AllRemoteServers,
+    Address(IpAddr),
+    Name(ServerName),
 }
 
 impl<T> Queue<T> {
     pub fn new() -> Self {
-        let lanes = std::array::from_fn(|_| Lane { entries: VecDeque::new(), weight: 0 });
-        Self { lanes, pushed: 0, popped: 0 }
+        Self { lanes: Default::default(), weights: HashMap::new(), pushed: 0, popped: 0 }
     }
 
-    /// The weight of all that waits at one priority.
-    pub fn weight(&self, priority: Priority) -> usize {
-        self.lanes[priority as usize].weight
+    /// Whether another job of this sender should be refused. Remote servers cannot fill the queue
+    /// for our own users, and those that have filled it cannot keep out one that has nothing in it.
+    pub fn is_full(&self, priority: Priority, sender: Option<&Sender>, limit: usize) -> bool {
+        let weight = |holder| self.weights.get(&(priority, holder)).copied().unwrap_or(0);
+        let Some(sender) = sender else { return weight(Holder::ThisServer) >= limit };
+        match (weight(holder_of(sender)), weight(Holder::AllRemoteServers)) {
+            (0, together) => together >= 2 * limit,
+            (own, together) => own >= limit / SHARE_DIVISOR || together >= limit,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.next().is_none()
+        self.lanes.iter().all(BTreeMap::is_empty)
     }
 
-    pub fn push(&mut self, priority: Priority, weight: usize, job: T) {
-        let lane = &mut self.lanes[priority as usize];
-        lane.entries.push_back(Entry { job, weight, ticket: self.pushed });
-        lane.weight += weight;
+    pub fn push(&mut self, ticket: Ticket, job: T) {
+        for holder in holders(&ticket) {
+            *self.weights.entry((ticket.priority, holder)).or_default() += ticket.weight;
+        }
+        let lane = (ticket.priority as usize).saturating_sub(1);
+        self.lanes[lane].insert((ticket.arrived, self.pushed), (ticket, job));
         self.pushed += 1;
     }
 
-    pub fn pop(&mut self) -> Option<T> {
-        self.take(self.next()?)
+    pub fn pop(&mut self, budget: &Budget) -> Option<T> {
+        let lane = self.next_lane(budget)?;
+        self.take(lane)
     }
 
-    /// Like [`pop`](Self::pop), but nothing if it is the turn of this priority or a lower one.
-    pub fn pop_above(&mut self, priority: Priority) -> Option<T> {
-        self.take(self.next().filter(|next| *next < priority)?)
+    /// Like [`pop`](Self::pop), but nothing if it is the turn of a backlog or a bulk transfer.
+    pub fn pop_short(&mut self, budget: &Budget) -> Option<T> {
+        let lane = self.next_lane(budget).filter(|lane| *lane == 0)?;
+        self.take(lane)
     }
 
-    fn next(&self) -> Option<Priority> {
-        let mut fronts = [Priority::Join, Priority::Live, Priority::Backlog, Priority::Bulk]
-            .into_iter()
-            .filter_map(|it| Some((self.lanes[it as usize].entries.front()?.ticket, it)));
+    fn next_lane(&mut self, budget: &Budget) -> Option<usize> {
+        for lane in &mut self.lanes {
+            while let Some(first) = lane.first_entry()
+                && let (Ticket { sender: Some(sender), arrived, .. }, _) = first.get()
+                && let (turn, (listed, number)) = (budget.turn(*arrived, sender), *first.key())
+                && turn > listed
+            {
+                let entry = first.remove();
+                lane.insert((turn, number), entry);
+            }
+        }
+        let lanes = self.lanes.iter().enumerate();
+        let mut fronts = lanes.filter_map(|(index, lane)| Some((lane.keys().next()?, index)));
         let oldest_first = (self.popped + 1).is_multiple_of(TURNS_BETWEEN_OLDEST);
-        if oldest_first { fronts.min() } else { fronts.next() }.map(|(_, priority)| priority)
+        if oldest_first { fronts.min() } else { fronts.next() }.map(|(_, index)| index)
     }
 
-    fn take(&mut self, priority: Priority) -> Option<T> {
-        let lane = &mut self.lanes[priority as usize];
-        let entry = lane.entries.pop_front()?;
-        lane.weight -= entry.weight;
+    fn take(&mut self, lane: usize) -> Option<T> {
+        let (_, (ticket, job)) = self.lanes[lane].pop_first()?;
+        for key in holders(&ticket).map(|holder| (ticket.priority, holder)) {
+            let left = self.weights.remove(&key).unwrap_or(0).saturating_sub(ticket.weight);
+            self.weights.extend((left > 0).then_some((key, left)));
+        }
         self.popped += 1;
-        Some(entry.job)
+        Some(job)
     }
+}
+
+fn holder_of(sender: &Sender) -> Holder {
+    sender.address.map_or_else(|| Holder::Name(sender.name.clone()), Holder::Address)
+}
+
+fn holders(ticket: &Ticket) -> impl Iterator<Item = Holder> + use<> {
+    let own = ticket.sender.as_ref().map(holder_of);
+    let all = if own.is_some() { Holder::AllRemoteServers } else { Holder::ThisServer };
+    own.into_iter().chain([all])
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use roomstate_protocol::Timers;
+    use roomstate_protocol::budget::{Cost, Rates};
+
     use super::*;
 
+    fn budget() -> Budget {
+        Budget::new(Rates { cpu_percent: 20, bytes_per_second: 0 }, &Timers::DEFAULT)
+    }
+
+    fn ticket(priority: Priority, sender: Option<&str>) -> Ticket {
+        Ticket { priority, weight: 1, sender: sender.map(Sender::from), arrived: Time::ZERO }
+    }
+
     #[test]
-    fn joins_go_first_but_bulk_is_not_starved() {
-        let mut queue = Queue::new();
-        queue.push(Priority::Bulk, 500, "bulk");
-        queue.push(Priority::Live, 1, "live");
-        (0..100).for_each(|_| queue.push(Priority::Join, 1, "join"));
-        assert_eq!(queue.weight(Priority::Bulk), 500);
-        let order: Vec<_> = std::iter::from_fn(|| queue.pop()).collect();
+    fn short_jobs_go_first_but_bulk_is_not_starved() {
+        let (mut queue, budget) = (Queue::new(), budget());
+        queue.push(ticket(Priority::Bulk, None), "bulk");
+        queue.push(ticket(Priority::Backlog, None), "backlog");
+        (0..100).for_each(|_| queue.push(ticket(Priority::Join, None), "join"));
+        let order: Vec<_> = std::iter::from_fn(|| queue.pop(&budget)).collect();
         let place = |name| order.iter().position(|job| *job == name);
-        assert_eq!((place("join"), place("bulk"), place("live")), (Some(0), Some(15), Some(31)));
-        assert_eq!((order.len(), queue.weight(Priority::Bulk)), (102, 0));
+        assert_eq!((place("join"), place("bulk"), place("backlog")), (Some(0), Some(15), Some(31)));
+        assert_eq!((order.len(), queue.weights.len()), (102, 0));
+    }
+
+    #[test]
+    fn a_flood_that_is_queued_already_falls_behind_as_soon_as_it_has_cost_something() {
+        let (mut queue, mut budget) = (Queue::new(), budget());
+        (0..100).for_each(|_| queue.push(ticket(Priority::Join, Some("flood")), "flood"));
+        queue.push(ticket(Priority::Join, Some("newcomer")), "newcomer");
+        queue.push(ticket(Priority::Live, None), "user");
+        assert_eq!(queue.pop(&budget), Some("flood"));
+        let cost = Cost { time: Duration::from_millis(1), bytes: 0 };
+        budget.charge(Time::ZERO, &"flood".into(), cost);
+        assert_eq!([(); 3].map(|()| queue.pop(&budget).unwrap()), ["newcomer", "user", "flood"]);
+    }
+
+    #[test]
+    fn remote_servers_fill_the_queue_only_for_themselves() {
+        let mut queue = Queue::new();
+        let is_full = |queue: &Queue<()>, name: Option<&str>| {
+            queue.is_full(Priority::Live, name.map(Sender::from).as_ref(), 100)
+        };
+        for name in ["a", "b", "c", "d", "e"] {
+            while !is_full(&queue, Some(name)) {
+                queue.push(ticket(Priority::Live, Some(name)), ());
+            }
+        }
+        assert_eq!(queue.lanes[0].len(), 101);
+        assert!(!is_full(&queue, None) && !is_full(&queue, Some("newcomer")));
     }
 }

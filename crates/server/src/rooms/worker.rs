@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use roomstate_store::is_damage;
 
 use super::handle::{Job, Reply, Shared};
-use super::{LiveRoom, Priority, Standing, Summary};
+use super::{LiveRoom, Standing, Summary};
 use crate::unhurried::Pace;
 
 /// How long a finished job may be kept waiting so that later ones can share its fsync.
@@ -69,10 +69,10 @@ fn let_jobs_gather(shared: &Shared) {
 fn next_or_retire(shared: &Shared) -> Option<Job> {
     let lingers = shared.summary.borrow().is_large();
     let mut inbox = shared.inbox.lock();
-    let mut next = inbox.queue.pop();
+    let mut next = inbox.queue.pop(&shared.context.budget.lock());
     if next.is_none() && lingers {
         shared.has_job.wait_for(&mut inbox, LINGERING);
-        next = inbox.queue.pop();
+        next = inbox.queue.pop(&shared.context.budget.lock());
     }
     inbox.has_worker = next.is_some();
     next
@@ -100,7 +100,7 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
             break;
         }
         if room.log_mut().needs_commit() && began.elapsed() < GROUPING {
-            next = shared.inbox.lock().queue.pop_above(Priority::Backlog);
+            next = shared.inbox.lock().queue.pop_short(&shared.context.budget.lock());
         }
     }
     if room.log_mut().needs_commit() {

@@ -50,6 +50,8 @@ pub(super) struct Door {
     queued: usize,
     /// When a postponed event may next get its turn, or a waiting one expires.
     pub due: Option<Time>,
+    /// The time that all deliveries together have taken.
+    pub time_spent: Duration,
 }
 
 impl Door {
@@ -63,7 +65,7 @@ impl Door {
         let (merges, permits, queued) =
             (MergeBudget::default(), Default::default(), room.postponed().len());
         let due = if queued > 0 { Some(now().time) } else { ledger.expiry() };
-        Ok(Self { ledger, merges, permits, join_contacts, queued, due })
+        Ok(Self { ledger, merges, permits, join_contacts, queued, due, time_spent: Duration::ZERO })
     }
 
     /// Whether a waiting event came from a remote server, and so counts against its allowance.
@@ -132,7 +134,13 @@ impl Delivery {
         };
         resume_new(room, began)?;
         room.note_delivery(first, &self.source);
+        room.door.time_spent += now().since(began);
         Ok(outcome)
+    }
+
+    /// The remote server that delivers, unless it is the operator.
+    pub fn sender(&self) -> Option<&Sender> {
+        self.source.sender()
     }
 
     /// An event that `event` cites, which has neither resolved nor been part of this delivery.
