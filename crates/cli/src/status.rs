@@ -141,6 +141,12 @@ impl Report {
         list(f, "lacks a whole copy of", &detail.missing_whole, detail.missing_whole.len())?;
         keys(f, &detail.missing_keys)?;
         list(f, "obeys, but has yet to merge", &detail.restrictions, detail.restrictions.len())?;
+        list(
+            f,
+            "this server is out of the room since",
+            &detail.removed_by,
+            detail.removed_by.len(),
+        )?;
         for reset in &detail.state_resets {
             write!(f, "\n    a state reset has undone {}:", Count(reset.entries, "state event"))?;
             for entry in &reset.undone {

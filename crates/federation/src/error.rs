@@ -87,6 +87,11 @@ impl MatrixError {
         self.fields.contains_key(name)
     }
 
+    /// A further field of the body.
+    pub fn field(&self, name: &str) -> Option<&Value> {
+        self.fields.get(name)
+    }
+
     /// How long the sender asks us to wait before we try again.
     pub fn retry_after(&self) -> Option<Duration> {
         self.fields.get("retry_after_ms")?.as_u64().map(Duration::from_millis)

@@ -24,7 +24,7 @@ pub use client::{
 };
 pub use clock::{now, now_ms, sleep_until};
 pub use error::MatrixError;
-pub use gossip::{Gossip, MAX_MESSAGE_BYTES, Rumour, Validation};
+pub use gossip::{Gossip, MAX_MESSAGE_BYTES, Permit, Rumour, Validation};
 pub use keyring::{KeyDocument, KeyName, Keyring, Lenders, RetiredKey, SaveDocument};
 pub use listener::{Limits, Listener, read_body};
 pub use name::HostPort;

@@ -68,7 +68,9 @@ fn node(seed: u8, notaries: &[&Node], settings: ClientSettings) -> Node {
         )
         .route(
             "/gossip",
-            get(async move |signed: Signed| mesh.accept(signed.origin, signed.upgrade)),
+            get(async move |signed: Signed| {
+                mesh.accept(mesh.permit(&signed.origin), signed.upgrade)
+            }),
         )
         .merge(keyring.routes().layer(from_fn(move |request: Request, next: Next| {
             counter.fetch_add(1, SeqCst);
@@ -253,8 +255,8 @@ async fn gossip_goes_through_the_proxy_and_relays_only_what_is_valid() {
     let (url, mut targets) = proxy().await;
     let a = node(1, &[], ClientSettings { proxy: Some(url), ..trial() });
     let (b, mut c) = (node(2, &[], trial()), node(3, &[], trial()));
-    a.gossip.dial(&b.name);
-    c.gossip.dial(&b.name);
+    a.gossip.dial(a.gossip.permit(&b.name));
+    c.gossip.dial(c.gossip.permit(&b.name));
     assert_eq!(targets.recv().await.unwrap(), b.name);
 
     // Gossip forgets what is said before the mesh stands, so repeat until something arrives.

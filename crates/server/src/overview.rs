@@ -124,6 +124,10 @@ pub struct RoomDetail {
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub restrictions: Vec<EventId>,
+    /// If this server has left or was removed: the events that ended its membership.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub removed_by: Vec<EventId>,
     /// The last ten state resets of the present state, newest first.
     #[serde(default)]
     pub state_resets: Vec<StateReset>,
@@ -247,6 +251,7 @@ impl Server {
                 assumptions,
                 redacted,
                 restrictions,
+                removed_by: room.present().own_removal()?,
                 state_resets: room.present().state_resets()?,
             })
         };

@@ -11,6 +11,8 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, BufWriter, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::permits::Permit;
+
 /// The least time between two flushes. On a quiet link nothing waits.
 const SPACING: Duration = Duration::from_millis(40);
 /// What is written meanwhile leaves at once past this size.
@@ -18,15 +20,16 @@ const BUFFER_BYTES: usize = 16 << 10;
 
 pub(super) struct Corked<S> {
     stream: BufWriter<S>,
+    permit: Permit,
     /// Whether something was written that is not yet on its way.
     has_held_back: bool,
     rest: Pin<Box<Sleep>>,
 }
 
 impl<S: AsyncWrite> Corked<S> {
-    pub fn new(stream: S) -> Self {
+    pub fn new(stream: S, permit: Permit) -> Self {
         let stream = BufWriter::with_capacity(BUFFER_BYTES, stream);
-        Self { stream, has_held_back: false, rest: Box::pin(sleep(Duration::ZERO)) }
+        Self { stream, permit, has_held_back: false, rest: Box::pin(sleep(Duration::ZERO)) }
     }
 }
 
@@ -46,6 +49,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Corked<S> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        if self.permit.is_revoked() {
+            return Poll::Ready(Err(io::ErrorKind::PermissionDenied.into()));
+        }
         self.has_held_back = true;
         Pin::new(&mut self.stream).poll_write(context, bytes)
     }
@@ -71,11 +77,23 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+    use crate::gossip::permits::Permits;
+
+    #[tokio::test]
+    async fn nothing_is_written_once_the_permit_is_revoked_whatever_is_issued_later() {
+        let ((near, _far), permits) = (tokio::io::duplex(64), Permits::default());
+        let mut link = Corked::new(near, permits.issue("far"));
+        link.write_all(b"a").await.unwrap();
+        assert_eq!(permits.holders(), ["far"]);
+        permits.revoke("far");
+        let _later = permits.issue("far");
+        assert!(link.write_all(b"b").await.is_err());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn what_follows_closely_leaves_together() {
         let (near, mut far) = tokio::io::duplex(64);
-        let (mut link, mut received) = (Corked::new(near), [0; 8]);
+        let (mut link, mut received) = (Corked::new(near, Permits::default().issue("far")), [0; 8]);
         link.write_all(b"a").await.unwrap();
         link.flush().await.unwrap();
         for message in [b"b", b"c"] {

@@ -5,6 +5,7 @@
 //! again, is the caller's choice as well, since it knows who answers.
 
 mod corked;
+mod permits;
 mod transport;
 
 use std::collections::HashMap;
@@ -26,6 +27,8 @@ use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tokio::sync::mpsc;
 
+pub use self::permits::Permit;
+use self::permits::Permits;
 use self::transport::{PROTOCOL, Upgrades, address_of, peer_id, server_at};
 use crate::{Client, MatrixError};
 
@@ -63,8 +66,9 @@ pub enum Validation {
 #[derive(Clone)]
 pub struct Gossip {
     commands: mpsc::Sender<Command>,
-    accepted: mpsc::Sender<(String, Upgraded)>,
+    accepted: mpsc::Sender<(Permit, Upgraded)>,
     links: Links,
+    permits: Permits,
 }
 
 type Links = Arc<Mutex<HashMap<ConnectionId, Link>>>;
@@ -77,7 +81,7 @@ struct Link {
 
 enum Command {
     Publish(Vec<u8>),
-    Dial(String),
+    Dial(Permit),
     HangUp(String),
     Expel(String),
 }
@@ -92,7 +96,9 @@ impl Gossip {
         let (commands, orders) = mpsc::channel(MAX_QUEUED);
         let (accepted, arrivals) = mpsc::channel(MAX_INBOUND_LINKS);
         let own_id = peer_id(client.signing_key().server());
-        let transport = Upgrades { client, path, accepted: arrivals, listener: ListenerId::next() };
+        let (permits, listener) = (Permits::default(), ListenerId::next());
+        let transport =
+            Upgrades { client, path, accepted: arrivals, permits: permits.clone(), listener };
         // A link stays, in or out of the mesh, until one side hangs up.
         let config = libp2p_swarm::Config::with_tokio_executor()
             .with_idle_connection_timeout(Duration::from_secs(u32::MAX.into()));
@@ -104,7 +110,7 @@ impl Gossip {
             validating: FuturesUnordered::new(),
         };
         tokio::spawn(mesh.run(orders));
-        Self { commands, accepted, links }
+        Self { commands, accepted, links, permits }
     }
 
     /// Sends a message of at most [`MAX_MESSAGE_BYTES`] to the mesh, if it can.
@@ -112,9 +118,15 @@ impl Gossip {
         let _ = self.commands.try_send(Command::Publish(data));
     }
 
+    /// What a link with this server needs. Take it before checking that the server may listen, so
+    /// that it is among the [`listeners`](Self::listeners) if that changes before the link is open.
+    pub fn permit(&self, server: &str) -> Permit {
+        self.permits.issue(server)
+    }
+
     /// Opens a link, unless there is one already.
-    pub fn dial(&self, server: &str) {
-        let _ = self.commands.try_send(Command::Dial(server.to_owned()));
+    pub fn dial(&self, permit: Permit) {
+        let _ = self.commands.try_send(Command::Dial(permit));
     }
 
     /// Closes the link that we opened.
@@ -122,8 +134,9 @@ impl Gossip {
         let _ = self.commands.try_send(Command::HangUp(server.to_owned()));
     }
 
-    /// Closes every link with this server, whoever opened it.
+    /// Closes every link with this server, whoever opened it. Nothing more is written to them.
     pub fn expel(&self, server: &str) {
+        self.permits.revoke(server);
         let _ = self.commands.try_send(Command::Expel(server.to_owned()));
     }
 
@@ -132,12 +145,17 @@ impl Gossip {
         self.links.lock().values().map(|link| link.server.clone()).collect()
     }
 
-    /// Answers a peer's dial. The caller has checked that `origin` may listen to this room.
-    pub fn accept(&self, origin: String, upgrade: Option<OnUpgrade>) -> Response {
+    /// The servers that have a link, or are about to.
+    pub fn listeners(&self) -> Vec<String> {
+        self.permits.holders()
+    }
+
+    /// Answers a peer's dial. The caller has checked that it may listen to this room.
+    pub fn accept(&self, permit: Permit, upgrade: Option<OnUpgrade>) -> Response {
         let Some(upgrade) = upgrade else {
             return MatrixError::invalid_param("a link needs an HTTP/1.1 upgrade").into_response();
         };
-        let others = |link: &&Link| link.inbound && link.server != origin;
+        let others = |link: &&Link| link.inbound && link.server != permit.server;
         if self.links.lock().values().filter(others).count() >= MAX_INBOUND_LINKS {
             let retry_after = Duration::from_secs(30);
             return MatrixError::overloaded("no free link", retry_after).into_response();
@@ -145,7 +163,7 @@ impl Gossip {
         let accepted = self.accepted.clone();
         tokio::spawn(async move {
             if let Ok(stream) = upgrade.await {
-                let _ = accepted.try_send((origin, stream));
+                let _ = accepted.try_send((permit, stream));
             }
         });
         let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, PROTOCOL)];
@@ -205,10 +223,11 @@ impl Mesh {
                     tracing::debug!(%error, "not gossiped");
                 }
             }
-            Command::Dial(server) => {
-                let options = DialOpts::peer_id(peer_id(&server))
+            Command::Dial(permit) if permit.is_revoked() => {}
+            Command::Dial(permit) => {
+                let options = DialOpts::peer_id(peer_id(&permit.server))
                     .condition(PeerCondition::DisconnectedAndNotDialing)
-                    .addresses(vec![address_of(&server)]);
+                    .addresses(vec![address_of(&permit.server)]);
                 // This fails only if there is a link already, or one on its way.
                 let _ = self.swarm.dial(options.build());
             }

@@ -22,6 +22,7 @@ use tokio::sync::mpsc;
 use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
 
 use super::corked::Corked;
+use super::permits::{Permit, Permits};
 use crate::Client;
 
 /// The value of the `Upgrade` header.
@@ -53,7 +54,8 @@ pub(super) struct Upgrades {
     pub client: Client,
     /// Where peers accept links for this room.
     pub path: String,
-    pub accepted: mpsc::Receiver<(String, Upgraded)>,
+    pub accepted: mpsc::Receiver<(Permit, Upgraded)>,
+    pub permits: Permits,
     pub listener: ListenerId,
 }
 
@@ -77,11 +79,13 @@ impl Transport for Upgrades {
         at: Multiaddr,
         _: DialOpts,
     ) -> Result<Self::Dial, TransportError<io::Error>> {
-        let server = server_at(&at).ok_or(TransportError::MultiaddrNotSupported(at))?;
+        let permit = server_at(&at).and_then(|server| self.permits.find(&server));
+        let permit = permit.ok_or(TransportError::MultiaddrNotSupported(at))?;
+        let server = permit.server.clone();
         let request = self.client.get(&server, &self.path);
         let dialling = async move {
             let stream = request.upgrade(PROTOCOL).await.map_err(io::Error::other)?;
-            let muxer = yamux().upgrade_outbound(wrap(stream), PROTOCOL).await?;
+            let muxer = yamux().upgrade_outbound(wrap(stream, permit), PROTOCOL).await?;
             Ok((peer_id(&server), StreamMuxerBox::new(muxer)))
         };
         Ok(dialling.boxed())
@@ -91,10 +95,11 @@ impl Transport for Upgrades {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<TransportEvent<Self::ListenerUpgrade, io::Error>> {
-        let Poll::Ready(Some((server, stream))) = self.accepted.poll_recv(context) else {
+        let Poll::Ready(Some((permit, stream))) = self.accepted.poll_recv(context) else {
             return Poll::Pending;
         };
-        let muxer = yamux().upgrade_inbound(wrap(stream), PROTOCOL).into_inner();
+        let server = permit.server.clone();
+        let muxer = yamux().upgrade_inbound(wrap(stream, permit), PROTOCOL).into_inner();
         Poll::Ready(TransportEvent::Incoming {
             listener_id: self.listener,
             upgrade: ready(muxer.map(|muxer| (peer_id(&server), StreamMuxerBox::new(muxer)))),
@@ -104,8 +109,8 @@ impl Transport for Upgrades {
     }
 }
 
-fn wrap(stream: Upgraded) -> Compat<Corked<TokioIo<Upgraded>>> {
-    Corked::new(TokioIo::new(stream)).compat()
+fn wrap(stream: Upgraded, permit: Permit) -> Compat<Corked<TokioIo<Upgraded>>> {
+    Corked::new(TokioIo::new(stream), permit).compat()
 }
 
 fn yamux() -> libp2p_yamux::Config {

@@ -105,6 +105,7 @@ async fn copies(
 ) -> Result<Vec<Box<RawValue>>, MatrixError> {
     let name = reader.to_owned();
     let read = move |room: &mut LiveRoom| {
+        room.present().admit_reader(&name)?;
         let mut copies = Vec::new();
         for position in choose(room)? {
             let id = room.id_at(position);
@@ -113,5 +114,5 @@ async fn copies(
         }
         Ok(copies)
     };
-    room.run_for(reader, priority, read).await
+    Ok(room.run(priority, read).await?)
 }

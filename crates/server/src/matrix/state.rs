@@ -52,8 +52,12 @@ async fn list(
     form: fn(Ids) -> Piece,
 ) -> Result<Response, MatrixError> {
     let (room, turn) = (server.room(room_id)?, large_turn(server)?);
-    let (Listing { state, chain, hash }, is_new) =
-        room.run_for(reader, Priority::Bulk, move |it| Listing::before(it, &event_id)).await?;
+    let reader = reader.to_owned();
+    let list = move |room: &mut LiveRoom| {
+        room.present().admit_to(&reader, &event_id)?;
+        Listing::before(room, &event_id)
+    };
+    let (Listing { state, chain, hash }, is_new) = room.run(Priority::Bulk, list).await?;
     if is_new {
         server.spawn(Listing::forget_later(room.clone(), hash));
     }
@@ -74,10 +78,11 @@ pub(super) async fn event_auth(
 ) -> Result<Response, MatrixError> {
     let (room, turn) = (server.room(&room_id)?, large_turn(&server)?);
     let walk = move |room: &mut LiveRoom| {
+        room.present().admit_to(&origin, &event_id)?;
         state_before(room, &event_id)?;
         Ok(room.auth_chain_of(&[event_id], |_| false))
     };
-    let chain = room.run_for(&origin, Priority::Bulk, walk).await?;
+    let chain = room.run(Priority::Bulk, walk).await?;
     let pieces =
         vec![Piece::text(r#"{"auth_chain":["#), Piece::Events(chain.into()), Piece::text("]}")];
     Ok(reply::stream(room, pieces, Some(turn)))

@@ -9,6 +9,7 @@ mod missing;
 mod protocol;
 mod pull;
 mod readers;
+mod removal;
 mod room;
 mod sources;
 mod spread;

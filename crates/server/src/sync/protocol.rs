@@ -362,8 +362,8 @@ async fn serve_gossip(
     Signed { origin, upgrade, .. }: Signed,
 ) -> Result<Response, MatrixError> {
     let room = server.room(&room_id)?;
+    let mesh = server.sync.room(&room).mesh().map(|mesh| (mesh.permit(&origin), mesh));
     room.run_for(&origin, Priority::Live, |_| Ok(())).await?;
-    let sync = server.sync.room(&room);
-    let gossip = sync.mesh().ok_or(MatrixError::not_found("no mesh for this room"))?;
-    Ok(gossip.accept(origin, upgrade))
+    let (permit, mesh) = mesh.ok_or(MatrixError::not_found("no mesh for this room"))?;
+    Ok(mesh.accept(permit, upgrade))
 }

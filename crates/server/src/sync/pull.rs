@@ -57,6 +57,8 @@ pub(super) async fn sync_with(server: &Arc<Server>, sync: &RoomSync, visit: &Req
             return Report::new(visit, Outcome::Absent);
         }
         Err(ClientError::Refused(error)) if error.status == 403 => {
+            // The next refusal is another chance.
+            let _ = super::removal::fetch_own_removal(server, sync, &visit.name, &error).await;
             return Report::new(visit, Outcome::Refused);
         }
         Err(ClientError::Refused(error)) if error.has(crate::rooms::UNDECIDED) => {

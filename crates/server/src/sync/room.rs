@@ -239,22 +239,21 @@ impl Driver {
             Action::DeclareCaughtUp => self.declare_caught_up().await,
             Action::Dial(name) => drop(self.tasks.spawn(async move {
                 // A contact may be there on hearsay, or banned since, and a link shows every event.
+                let mesh = sync.mesh()?;
+                let permit = mesh.permit(&name);
                 sync.room.run_for(&name, Priority::Live, |_| Ok(())).await.ok()?;
-                sync.mesh()?.dial(&name);
+                mesh.dial(permit);
                 None
             })),
             Action::HangUp(name) => sync.mesh().iter().for_each(|mesh| mesh.hang_up(&name)),
             Action::Disconnect(name) => sync.mesh().iter().for_each(|mesh| mesh.expel(&name)),
             Action::CheckNeighbours => drop(self.tasks.spawn(async move {
                 let mesh = sync.mesh().filter(|mesh| !mesh.neighbours().is_empty())?;
-                let mut neighbours = mesh.neighbours();
-                let keep_unwelcome = move |room: &mut LiveRoom| {
-                    neighbours.retain(|name| room.present().admit(name).is_err());
-                    Ok(neighbours)
+                let expel = move |room: &mut LiveRoom| {
+                    super::removal::expel_unwelcome(room, &mesh);
+                    Ok(None)
                 };
-                let unwelcome = sync.room.run(Priority::Live, keep_unwelcome).await.ok()?;
-                unwelcome.iter().for_each(|name| mesh.expel(name));
-                None
+                sync.room.run(Priority::Live, expel).await.ok()?
             })),
         }
     }

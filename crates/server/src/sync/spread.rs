@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use super::chunk::{self, Packer};
 use super::protocol::path;
+use super::removal::expel_unwelcome;
 use super::room::RoomSync;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
 
@@ -76,8 +77,11 @@ pub(super) async fn keep_publishing(keyring: Keyring, sync: Arc<RoomSync>) {
             sync.tell(Input::HaveNews);
             continue;
         };
-        let keyring = keyring.clone();
-        let pack = move |room: &mut LiveRoom| write_messages(room, &keyring, &ids);
+        let (keyring, mesh) = (keyring.clone(), gossip.clone());
+        let pack = move |room: &mut LiveRoom| {
+            expel_unwelcome(room, &mesh);
+            write_messages(room, &keyring, &ids)
+        };
         let messages = sync.room.run(Priority::Live, pack).await;
         messages.into_iter().flatten().for_each(|message| gossip.publish(message));
         sleep(BATCH_INTERVAL).await;
@@ -192,7 +196,12 @@ async fn validate(
     // Relaying what only waits would let one server fill everybody's room for waiting events.
     for _ in 0..2 {
         if timeout(OVERTAKEN, resolved(&room, &mut unresolved)).await.is_ok_and(|it| it.is_ok()) {
-            return Ok(Validation::Relay);
+            let Some(mesh) = sync.mesh() else { break };
+            let expel = move |room: &mut LiveRoom| {
+                expel_unwelcome(room, &mesh);
+                Ok(Validation::Relay)
+            };
+            return Ok(room.run(Priority::Live, expel).await?);
         }
         sync.heard_from(&from, true);
     }

@@ -16,6 +16,8 @@ use crate::JobError;
 
 /// The field that marks a refusal by a server which is catching up, and may lack the asker's join.
 pub(crate) const UNDECIDED: &str = "undecided";
+/// The field of a refusal that names the events up to which a removed server may still read.
+pub(crate) const UP_TO: &str = "up_to";
 const MEMBER: &str = "m.room.member";
 const VISIBILITY: &str = "m.room.history_visibility";
 /// How many unmerged invites and joins one event may rest on.
@@ -149,7 +151,10 @@ impl Present<'_> {
     pub fn admit(&mut self, server: &str) -> Result<(), JobError> {
         match self.access(server)? {
             Access::Whole => Ok(()),
-            _ => Err(self.refusal(server)),
+            Access::UpTo(tips) => Err(MatrixError::from(self.refusal(server))
+                .with(UP_TO, serde_json::json!(tips))
+                .into()),
+            Access::None => Err(self.refusal(server)),
         }
     }
 
@@ -159,6 +164,12 @@ impl Present<'_> {
             Access::None => Err(self.refusal(server)),
             access => Ok(access),
         }
+    }
+
+    /// Refuses a server unless it may read the whole room, or at least this event. The state
+    /// before an event and its auth chain are among its ancestors.
+    pub fn admit_to(&mut self, server: &str, id: &EventId) -> Result<(), JobError> {
+        if self.may_read(server, id)? { Ok(()) } else { self.admit(server) }
     }
 
     /// Whether a server may read an event.

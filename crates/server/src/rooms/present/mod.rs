@@ -24,7 +24,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::access::Access;
-pub(crate) use self::access::UNDECIDED;
+pub(crate) use self::access::{UNDECIDED, UP_TO};
 pub use self::draft::Draft;
 use self::graph::{LastReplay, RoomGraph};
 pub use self::losses::{StateReset, UndoneEntry};

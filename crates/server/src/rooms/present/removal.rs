@@ -42,6 +42,19 @@ impl Readers {
 }
 
 impl Present<'_> {
+    /// The events by which this server has lost its place in the room, if it has.
+    pub fn own_removal(&mut self) -> Result<Vec<EventId>, JobError> {
+        let name = &self.context.settings.name;
+        let denying_acl = self.denying_acl(name)?;
+        if denying_acl.is_none() && self.is_in_room(name)? {
+            return Ok(Vec::new());
+        }
+        Ok(match self.access_after_removal(name, denying_acl)? {
+            Access::UpTo(events) => events,
+            Access::Whole | Access::None => Vec::new(),
+        })
+    }
+
     /// What a server may read that is not in the room, or that `denying_acl` denies.
     pub(super) fn access_after_removal(
         &mut self,
