@@ -2,6 +2,8 @@
 //!
 //! Each subcommand of `roomstate-lab` is one module, with its `Args` and a `run` function.
 
+pub mod api;
+pub mod attacker;
 pub mod bench;
 #[cfg(target_os = "linux")]
 pub mod faults;
@@ -17,6 +19,8 @@ pub mod simulation;
 pub mod spread;
 pub mod storm;
 pub mod tamper;
+#[cfg(target_os = "linux")]
+pub mod testbed;
 
 pub use roomstate_sandbox::loopback;
 pub use roomstate_testkit::{hostile, liar, reference};

@@ -31,6 +31,8 @@ enum Command {
     Storm(Box<roomstate_lab::storm::Args>),
     /// Run a server that lies, stalls or refuses.
     Misbehave(roomstate_lab::misbehave::Args),
+    /// Run a hostile server, which draws its moves from a seed.
+    Attack(roomstate_lab::attacker::command::Args),
 }
 
 fn main() -> ExitCode {
@@ -48,6 +50,7 @@ fn main() -> ExitCode {
         Command::Spread(args) => roomstate_lab::spread::run(args),
         Command::Storm(args) => roomstate_lab::storm::run(*args),
         Command::Misbehave(args) => roomstate_lab::misbehave::run(args),
+        Command::Attack(args) => roomstate_lab::attacker::command::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

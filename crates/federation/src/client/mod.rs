@@ -129,6 +129,12 @@ impl Client {
         Ok(Self(Arc::new(Inner { key, pool, carrier, stapled: RwLock::default() })))
     }
 
+    /// A client that signs with another key, and shares this one's connections.
+    pub fn with_key(&self, key: SigningKey) -> Self {
+        let (pool, carrier) = (self.0.pool.clone(), self.0.carrier.clone());
+        Self(Arc::new(Inner { key, pool, carrier, stapled: RwLock::default() }))
+    }
+
     /// The key that requests are signed with.
     pub fn signing_key(&self) -> &SigningKey {
         &self.0.key

@@ -29,6 +29,7 @@ pub struct Request {
     path: String,
     /// The content type and the body.
     body: Result<Option<(&'static str, Bytes)>, ClientError>,
+    user_agent: &'static str,
     lane: Lane,
     timeout: Duration,
     max_response_bytes: usize,
@@ -42,6 +43,7 @@ impl Request {
             server: server.to_owned(),
             path,
             body: Ok(None),
+            user_agent: USER_AGENT,
             lane: Lane::Interactive,
             timeout: DEFAULT_TIMEOUT,
             max_response_bytes: DEFAULT_MAX_RESPONSE_BYTES,
@@ -58,6 +60,12 @@ impl Request {
     /// Sets a binary body, which only roomstate's own endpoints take.
     pub fn bytes(mut self, body: impl Into<Bytes>) -> Self {
         self.body = Ok(Some((BINARY, body.into())));
+        self
+    }
+
+    /// Names other software as the sender, so that the request is treated as a Synapse's is.
+    pub fn user_agent(mut self, user_agent: &'static str) -> Self {
+        self.user_agent = user_agent;
         self
     }
 
@@ -154,7 +162,7 @@ impl Request {
         let mut request = hyper::Request::builder()
             .method(self.method.clone())
             .uri(&self.path)
-            .header(header::USER_AGENT, USER_AGENT)
+            .header(header::USER_AGENT, self.user_agent)
             .header(header::AUTHORIZATION, authorization);
         if let Some(content_type) = content_type {
             request = request.header(header::CONTENT_TYPE, content_type);

@@ -112,7 +112,7 @@ impl Site {
         command.envs([("CERTIFICATE", "site.pem"), ("ROOMS", "rooms.map")]);
         command.args(["-f", "threads.cfg", "-f", "haproxy.cfg"]).current_dir(folder);
         let (log, url) = (folder.join("log"), format!("http://{api}"));
-        let mut haproxy = Process::start(&mut command, &log)?;
+        let mut haproxy = Process::start(command, &log)?;
         eventually("HAProxy listens", || match haproxy.has_ended() {
             true => Ok(Err(anyhow::anyhow!("HAProxy has exited: {}", fs::read_to_string(&log)?))),
             false => get(&format!("{url}/ready")).map(Ok),

@@ -6,8 +6,8 @@ use roomstate_event::{EventId, Keys};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::api::nonsense;
 use super::record::{Got, Place, Proof, State};
+use super::reply::nonsense;
 
 /// The fields that an answer and a join's status have in common, or that only one has.
 #[derive(Deserialize)]

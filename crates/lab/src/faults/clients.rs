@@ -1,35 +1,38 @@
 //! The requests that clients make. Each goes into the record with its outcome.
 
-use std::io::{BufRead, BufReader};
-use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
+use parking_lot::{Mutex, MutexGuard};
 use roomstate_certificate::Policy;
-use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey};
+use roomstate_event::{EventId, Keys, Pdu, RoomVersion};
 use serde_json::{Value, json};
+use tokio::time::{Instant, timeout};
 
 use super::answer::{Answer, Verifier};
-use super::api::{Api, nonsense, room_path};
+use super::cast::Cast;
 use super::record::{Asked, Call, Got, Micros, Proof, Record};
-use super::rooms::{Rooms, TestRoom};
-use crate::loopback::eventually;
+use super::reply::{acknowledgement, nonsense, parse, require_ok};
+use super::rooms::TestRoom;
+use super::waiting::within;
+use crate::api::{Api, Reply, room_path};
+use crate::testbed::blocking;
 
 /// How long a client waits for an answer. It is longer than a server waits for a copy.
 pub const PATIENCE: Duration = Duration::from_secs(8);
-/// How many witnesses a verifier wants. At most one server lies.
-pub const THRESHOLD: usize = 2;
+/// How long servers may take to start for the first time, on a busy machine.
+const FIRST_START: Duration = Duration::from_secs(120);
+const HEALTH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The servers as their clients see them.
 pub struct Clients {
-    /// The residents, and then the newcomers.
+    pub cast: Cast,
+    /// Liars are asked nothing, but newcomers name them as contacts.
     pub servers: Vec<Api>,
-    pub residents: usize,
-    /// Servers that are asked nothing, but that newcomers name as contacts.
-    pub liars: Vec<String>,
     pub rooms: Vec<TestRoom>,
     pub keys: Keys,
-    pub founder: SigningKey,
+    /// Servers whose events clients cannot check, since they show every party another key.
+    pub hostile: Vec<String>,
     policy: Policy,
     began: Instant,
     record: Mutex<Record>,
@@ -46,132 +49,220 @@ pub enum Wanted {
 }
 
 impl Clients {
-    /// Waits for the servers, learns their keys, and has them create a room of each version.
-    pub fn new(servers: Vec<Api>, residents: usize, liars: Vec<Api>, rooms: Rooms) -> Result<Self> {
-        let Rooms { mut rooms, mut keys, founder } = rooms;
-        let ask = |api: &Api, path: &str, body: Option<&str>| {
-            let json = || api.json(path, body, PATIENCE).map_err(|got| anyhow!("{got:?}"));
-            eventually(&format!("{} answers {path}", api.name), json)
+    /// Waits until the servers are ready, and adds their keys to those of the rooms.
+    pub async fn new(
+        cast: Cast,
+        servers: Vec<Api>,
+        rooms: Vec<TestRoom>,
+        keys: Keys,
+    ) -> Result<Self> {
+        let witnesses = cast.replicas().map(|server| servers[server].name.clone());
+        let mut clients = Self {
+            policy: Policy::new(witnesses, cast.threshold()).map_err(|error| anyhow!(error))?,
+            record: Mutex::new(Record { residents: cast.residents, ..Record::default() }),
+            began: Instant::now(),
+            made: Mutex::default(),
+            hostile: Vec::new(),
+            cast,
+            servers,
+            rooms,
+            keys,
         };
-        for api in servers.iter().chain(&liars) {
-            let known =
-                Keys::from_json(ask(api, "/_roomstate/v1/keys", None)?.to_string().as_bytes())?;
-            for (server, key_id, key) in known.iter().filter(|(server, ..)| *server == api.name) {
-                keys.insert(server, key_id, *key);
+        for server in 0..cast.all() {
+            within(FIRST_START, || clients.says_yes(server, "/ready")).await;
+            let known = clients.fetch(server, "/_roomstate/v1/keys", None).await;
+            let known = known.map_err(|got| anyhow!("server {server} gives no keys: {got:?}"))?;
+            for (name, key_id, key) in Keys::from_json(&known)?.iter() {
+                if name == clients.servers[server].name {
+                    clients.keys.insert(name, key_id, *key);
+                }
             }
         }
-        for (number, version) in RoomVersion::ALL.into_iter().enumerate() {
-            let home = number % residents;
-            let creator = format!("@admin:{}", servers[home].name);
-            let request = json!({"creator": creator, "room_version": version}).to_string();
-            let created = ask(&servers[home], "/_roomstate/v1/rooms", Some(&request))?;
-            let id = serde_json::from_value(created["room_id"].clone())?;
-            rooms.push(TestRoom { id, version, events: Vec::new(), home: Some(home) });
+        Ok(clients)
+    }
+
+    /// Has a server create a room, before anything fails.
+    pub async fn create_room(
+        &mut self,
+        home: usize,
+        version: RoomVersion,
+        join_rule: &str,
+    ) -> Result<()> {
+        let creator = self.user("admin", home);
+        let request = json!({"creator": creator, "room_version": version, "join_rule": join_rule});
+        let mut created = Err(Got::Silence);
+        let began = Instant::now();
+        while matches!(created, Err(Got::Silence | Got::Busy { .. }))
+            && began.elapsed() < FIRST_START
+        {
+            created = self.post(home, "/_roomstate/v1/rooms", &request).await;
         }
-        let liars: Vec<String> = liars.into_iter().map(|api| api.name).collect();
-        let witnesses =
-            servers[..residents].iter().map(|api| api.name.clone()).chain(liars.clone());
-        let threshold = THRESHOLD.max(liars.len() + 1);
-        let policy =
-            Policy::new(witnesses, threshold.min(residents)).map_err(|error| anyhow!(error))?;
-        let record = Mutex::new(Record { residents, ..Record::default() });
-        let (began, made) = (Instant::now(), Mutex::default());
-        Ok(Self { servers, residents, liars, rooms, keys, founder, policy, began, record, made })
+        let created =
+            created.map_err(|got| anyhow!("no room, though nothing fails yet: {got:?}"))?;
+        let id = created["room_id"].as_str().context("the new room has no ID")?.into();
+        self.rooms.push(TestRoom { id, version, events: Vec::new(), home: Some(home) });
+        Ok(())
     }
 
     pub fn now(&self) -> Micros {
-        self.began.elapsed().as_micros() as Micros
+        self.time_of(Instant::now())
+    }
+
+    pub fn time_of(&self, instant: Instant) -> Micros {
+        instant.saturating_duration_since(self.began).as_micros() as Micros
     }
 
     pub fn record(&self) -> MutexGuard<'_, Record> {
-        locked(&self.record)
+        self.record.lock()
     }
 
     pub fn made(&self) -> MutexGuard<'_, Vec<(usize, Pdu)>> {
-        locked(&self.made)
+        self.made.lock()
+    }
+
+    /// The ID of one of a server's users.
+    pub fn user(&self, localpart: &str, server: usize) -> String {
+        format!("@{localpart}:{}", self.servers[server].name)
     }
 
     /// Posts events, and tells whether that was acknowledged.
-    pub fn save(&self, server: usize, room: usize, events: &[&Pdu]) -> bool {
-        let body: String = events.iter().map(|event| event.to_json() + "\n").collect();
+    pub async fn save(&self, server: usize, room: usize, events: &[&Pdu]) -> bool {
+        let lines = events.iter().map(|event| event.to_json() + "\n").collect();
         let asked = Asked::Save(events.iter().map(|event| event.id()).collect());
-        let got = self.call(server, room, asked, |api| {
-            acknowledgement(&api.json("/_roomstate/v1/events", Some(&body), PATIENCE)?)
-        });
-        matches!(got, Got::Saved { .. })
+        let saving = async {
+            acknowledgement(&parse(
+                &self.fetch(server, "/_roomstate/v1/events", Some(lines)).await?,
+            )?)
+        };
+        matches!(self.call(server, room, asked, saving).await, Got::Saved { .. })
     }
 
     /// Has a server make an event.
-    pub fn send(&self, server: usize, room: usize, event: &Value) {
+    pub async fn send(&self, server: usize, room: usize, event: &Value) -> Got {
+        self.make_event(server, room, "send", event).await
+    }
+
+    /// Has a server change a membership, and tell the user's server of an invite.
+    pub async fn change_membership(&self, server: usize, room: usize, change: &Value) -> Got {
+        self.make_event(server, room, "membership", change).await
+    }
+
+    async fn make_event(&self, server: usize, room: usize, endpoint: &str, body: &Value) -> Got {
         let TestRoom { id, version, .. } = &self.rooms[room];
-        self.call(server, room, Asked::Send, |api| {
-            let json = api.json(&room_path(id, "send"), Some(&event.to_string()), PATIENCE)?;
-            let pdu =
+        let sending = async {
+            let json = self.post(server, &room_path(id, endpoint), body).await?;
+            let event =
                 Pdu::parse(json["event"].to_string().as_bytes(), *version).map_err(nonsense)?;
-            pdu.verify(&self.keys).map_err(nonsense)?;
-            let saved = vec![pdu.id()];
-            self.made().push((room, pdu));
+            event.verify(&self.keys).map_err(nonsense)?;
+            let saved = vec![event.id()];
+            self.made().push((room, event));
             Ok(Got::Saved { saved, refused: Vec::new() })
-        });
+        };
+        self.call(server, room, Asked::Send, sending).await
     }
 
     /// Asks for the state before an event, or for the current state.
-    pub fn ask(&self, server: usize, room: usize, at: Option<EventId>, wanted: Wanted) -> Got {
+    pub async fn ask(
+        &self,
+        server: usize,
+        room: usize,
+        at: Option<EventId>,
+        wanted: Wanted,
+    ) -> Got {
         let place = at.map(|event| format!("/{event}")).unwrap_or_default();
         let query = format!("state{place}?inline={}", wanted == Wanted::Inline);
         let path = room_path(&self.rooms[room].id, &query);
-        self.call(server, room, at.map_or(Asked::Current, Asked::StateAt), |api| {
-            let answer = Answer::read(&api.json(&path, None, PATIENCE)?)?;
+        let asking = async {
+            let answer = Answer::read(&parse(&self.fetch(server, &path, None).await?)?)?;
             let link = answer.history.as_ref().ok_or_else(|| nonsense("no history link"))?;
-            let history = || match api.open(link, None, PATIENCE).and_then(|it| it.ok()?.bytes()) {
-                Ok(certificate) => answer.check(certificate, self.verifier()),
-                Err(Got::Nonsense(what)) => Proof::Failed(what),
-                Err(_) => Proof::Unseen,
-            };
             let proof = match wanted {
-                Wanted::None => Proof::Unseen,
-                Wanted::Inline => answer.check_inline(self.verifier()).unwrap_or_else(history),
-                Wanted::History => history(),
+                Wanted::None => Some(Proof::Unseen),
+                Wanted::Inline => answer.check_inline(self.verifier()),
+                Wanted::History => None,
+            };
+            let proof = match proof {
+                Some(proof) => proof,
+                None => self.check_history(server, &answer, link).await,
             };
             Ok(Got::State(Box::new(answer.state(proof))))
-        })
+        };
+        self.call(server, room, at.map_or(Asked::Current, Asked::StateAt), asking).await
     }
 
-    /// Has a newcomer join a room. Its outcome is a state only if it has become a resident.
-    pub fn join(&self, server: usize, room: usize, via: &[&str], patience: Duration) -> Got {
-        let request = json!({"user": format!("@new:{}", self.servers[server].name), "via": via});
+    async fn check_history(&self, server: usize, answer: &Answer, link: &str) -> Proof {
+        match self.fetch(server, link, None).await {
+            Ok(_) if !self.hostile.is_empty() => Proof::Unseen,
+            Ok(certificate) => blocking(|| answer.check(certificate, self.verifier())),
+            Err(Got::Nonsense(what)) => Proof::Failed(what),
+            Err(_) => Proof::Unseen,
+        }
+    }
+
+    /// Has a server's user `@new` join a room. Each stage is a call of its own in the record, and
+    /// the outcome is a state only if the server has become a resident.
+    pub async fn join(&self, server: usize, room: usize, via: &[&str], patience: Duration) -> Got {
+        let request = json!({"user": self.user("new", server), "via": via}).to_string();
         let (path, began) = (room_path(&self.rooms[room].id, "join"), self.now());
-        self.call(server, room, Asked::Join, |api| {
-            let reply = api.open(&path, Some(&request.to_string()), patience)?.ok()?;
-            for line in BufReader::new(reply.body).lines() {
-                let line = line.map_err(|_| Got::Silence)?;
-                let json: Value = serde_json::from_str(&line).map_err(nonsense)?;
-                let answer = Answer::read(&json)?;
+        let joining = async {
+            let mut reply = self.open(server, &path, Some(request)).await?;
+            while let Some(line) = reply.line().await? {
+                let status = parse(&line)?;
+                status["error"].as_str().map_or(Ok(()), |error| Err(nonsense(error)))?;
+                let answer = Answer::read(&status)?;
                 let proof = answer.check_inline(self.verifier()).unwrap_or(Proof::Unseen);
                 let got = Got::State(Box::new(answer.state(proof)));
-                match (&json["error"], &json["stage"]) {
-                    (Value::String(error), _) => return Err(nonsense(error)),
-                    (_, stage) if stage == "resident" => return Ok(got),
-                    _ => self.note(server, room, began, Asked::Join, got),
+                if status["stage"] == "resident" {
+                    return Ok(got);
                 }
+                self.note(server, room, began, Asked::Join, got);
             }
             Err(Got::Silence)
-        })
+        };
+        self.call(server, room, Asked::Join, in_time(patience, joining)).await
+    }
+
+    /// Whether a path, such as `/ready`, gives 200 just now.
+    pub async fn says_yes(&self, server: usize, path: &str) -> bool {
+        in_time(HEALTH_PATIENCE, self.open(server, path, None)).await.is_ok()
+    }
+
+    /// The body of a 200, or else what came in its place. It is not recorded.
+    pub async fn fetch(
+        &self,
+        server: usize,
+        path: &str,
+        body: Option<String>,
+    ) -> Result<Vec<u8>, Got> {
+        in_time(PATIENCE, async { Ok(self.open(server, path, body).await?.bytes().await?) }).await
+    }
+
+    /// The beginning of a 200, however long that takes.
+    pub async fn open(
+        &self,
+        server: usize,
+        path: &str,
+        body: Option<String>,
+    ) -> Result<Reply, Got> {
+        require_ok(self.servers[server].open(path, body).await?).await
+    }
+
+    async fn post(&self, server: usize, path: &str, body: &Value) -> Result<Value, Got> {
+        parse(&self.fetch(server, path, Some(body.to_string())).await?)
     }
 
     fn verifier(&self) -> Verifier<'_> {
         Verifier { keys: &self.keys, policy: &self.policy }
     }
 
-    fn call(
+    async fn call(
         &self,
         server: usize,
         room: usize,
         asked: Asked,
-        request: impl FnOnce(&Api) -> Result<Got, Got>,
+        request: impl Future<Output = Result<Got, Got>>,
     ) -> Got {
         let began = self.now();
-        let (Ok(got) | Err(got)) = request(&self.servers[server]);
+        let (Ok(got) | Err(got)) = request.await;
         self.note(server, room, began, asked, got.clone());
         got
     }
@@ -183,16 +274,10 @@ impl Clients {
     }
 }
 
-/// Reads the answer to a post of events.
-pub fn acknowledgement(json: &Value) -> Result<Got, Got> {
-    let refused = json["refused"].as_array().ok_or_else(|| nonsense(json))?;
-    Ok(Got::Saved {
-        saved: serde_json::from_value(json["saved"].clone()).map_err(nonsense)?,
-        refused: refused.iter().map(Value::to_string).collect(),
-    })
-}
-
-/// A thread that panics fails the run anyway, so a poisoned lock needs no care.
-pub fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+/// A request that takes longer than this has met with silence.
+pub async fn in_time<T>(
+    patience: Duration,
+    request: impl Future<Output = Result<T, Got>>,
+) -> Result<T, Got> {
+    timeout(patience, request).await.unwrap_or(Err(Got::Silence))
 }

@@ -1,118 +1,160 @@
 //! When the faults are over: waits until the servers agree, and takes down what each holds.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::io::{BufRead, BufReader};
-use std::thread::sleep;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 use std::time::Duration;
 
+use anyhow::Result;
 use rayon::prelude::*;
 use roomstate_event::{EventId, Pdu};
+use tokio::time::{Instant, sleep_until};
 
-use super::api::room_path;
-use super::clients::{Clients, Wanted};
-use super::record::{Got, Holding, Micros};
+use super::clients::{Clients, Wanted, in_time};
+use super::record::{Call, Got, Holding, Micros};
+use crate::api::room_path;
+use crate::testbed::blocking;
 
-const EXPORT_PATIENCE: Duration = Duration::from_secs(600);
+const FIRST_PAUSE: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3);
+const LINES_AT_ONCE: usize = 1 << 14;
 
-/// Gives the time at which the servers agreed and had all that was acknowledged, or else says
-/// what was amiss at the deadline.
-pub fn converge(clients: &Clients, deadline: Micros) -> Result<Micros, String> {
-    loop {
-        let is_late = clients.now() > deadline;
-        let agreed = agreement(clients).map(|heads| (heads, clients.now()));
-        let outcome = if agreed.is_ok() || is_late {
-            let taken = take_holdings(clients);
-            agreed.and_then(|(heads, time)| {
-                taken?;
-                (agreement(clients)? == heads).then_some(time).ok_or("the heads still move".into())
-            })
-        } else {
-            agreed.map(|(_, time)| time)
-        };
-        if outcome.is_ok() || is_late {
-            return outcome;
+/// The end of a run.
+pub struct Ending<'a> {
+    pub clients: &'a Clients,
+    pub export_patience: Duration,
+    /// Whether rejected events must get everywhere too, as they do among replicas.
+    pub shares_rejected_events: bool,
+}
+
+impl Ending<'_> {
+    /// Gives the time at which the servers agreed and had all that was acknowledged, or else says
+    /// what was amiss at the deadline.
+    pub async fn converge(&self, deadline: Instant) -> Result<Micros, String> {
+        let mut pause = FIRST_PAUSE;
+        loop {
+            let is_late = Instant::now() >= deadline;
+            match self.look(is_late).await {
+                Err(_) if !is_late => sleep_until(deadline.min(Instant::now() + pause)).await,
+                outcome => return outcome,
+            }
+            pause = pause.mul_f64(1.2).min(LONGEST_PAUSE);
         }
-        sleep(Duration::from_millis(200));
     }
-}
 
-/// Residents hold every room, and newcomers are sure to have been let into those that servers made.
-fn holders(clients: &Clients, room: usize) -> std::ops::Range<usize> {
-    0..if clients.rooms[room].home.is_some() { clients.servers.len() } else { clients.residents }
-}
-
-fn agreement(clients: &Clients) -> Result<Vec<String>, String> {
-    if let Some(late) = clients.servers.iter().position(|api| !api.says_yes("/ready")) {
-        return Err(format!("server {late} is not ready"));
+    async fn look(&self, is_last: bool) -> Result<Micros, String> {
+        let (extremities, time) = (self.agreement().await, self.clients.now());
+        if extremities.is_ok() || is_last {
+            let taken = self.take_holdings().await;
+            extremities.clone().and(taken)?;
+        }
+        let is_steady = extremities? == self.agreement().await?;
+        is_steady.then_some(time).ok_or("the forward extremities still move".into())
     }
-    let in_room = |room: usize| {
-        let mut views: BTreeMap<String, Vec<usize>> = BTreeMap::new();
-        for server in holders(clients, room) {
-            match clients.ask(server, room, None, Wanted::None) {
-                Got::State(state) => {
-                    views.entry(format!("{:?}", state.at)).or_default().push(server)
-                }
-                other => return Err(format!("in room {room}, server {server} gives {other:?}")),
+
+    /// Residents hold every room, and newcomers are sure to be let into those that servers made.
+    fn holders(&self, room: usize) -> Range<usize> {
+        let Clients { rooms, cast, .. } = self.clients;
+        0..if rooms[room].home.is_some() { cast.honest() } else { cast.residents }
+    }
+
+    /// Each room's forward extremities, if all servers are ready and give the same.
+    async fn agreement(&self) -> Result<Vec<String>, String> {
+        for server in 0..self.clients.cast.honest() {
+            if !self.clients.says_yes(server, "/ready").await {
+                return Err(format!("server {server} is not ready"));
             }
         }
-        match views.len() {
-            1 => Ok(views.into_keys().collect()),
-            _ => Err(format!("in room {room} these have different heads: {:?}", views.values())),
+        let mut agreed = Vec::new();
+        for room in 0..self.clients.rooms.len() {
+            let mut views: BTreeMap<String, Vec<usize>> = BTreeMap::new();
+            for server in self.holders(room) {
+                match self.clients.ask(server, room, None, Wanted::None).await {
+                    Got::State(it) => views.entry(format!("{:?}", it.at)).or_default().push(server),
+                    other => {
+                        return Err(format!("in room {room}, server {server} gives {other:?}"));
+                    }
+                }
+            }
+            if views.len() > 1 {
+                let groups = views.values();
+                return Err(format!("in room {room} these have different extremities: {groups:?}"));
+            }
+            agreed.extend(views.into_keys());
         }
-    };
-    (0..clients.rooms.len()).map(in_room).collect()
-}
+        Ok(agreed)
+    }
 
-/// Exports every room from every holder. Events that the servers made themselves are kept.
-fn take_holdings(clients: &Clients) -> Result<(), String> {
-    let mut holdings = Vec::new();
-    for (room, test_room) in clients.rooms.iter().enumerate() {
+    /// Exports every room from every holder.
+    async fn take_holdings(&self) -> Result<(), String> {
+        let (mut holdings, mut outcome) = (Vec::new(), Ok(()));
+        for room in 0..self.clients.rooms.len() {
+            let mut exports = Vec::new();
+            for server in self.holders(room) {
+                match in_time(self.export_patience, self.export(server, room)).await {
+                    Ok(holding) => exports.push(holding),
+                    Err(got) => outcome = Err(format!("server {server} exports {got:?}")),
+                }
+            }
+            outcome = outcome.and(self.compare(room, &exports));
+            holdings.extend(exports);
+        }
+        self.clients.record().holdings = holdings;
+        outcome
+    }
+
+    /// Each export must have every acknowledged event, and none twice.
+    fn compare(&self, room: usize, exports: &[Holding]) -> Result<(), String> {
+        let record = self.clients.record();
+        let saved = record.calls.iter().filter(|call| call.room == room).flat_map(Call::saved);
+        let held = exports.iter().filter(|_| self.shares_rejected_events).flat_map(|it| &it.events);
+        let wanted: BTreeSet<&EventId> = saved.chain(held).collect();
+        for Holding { server, events, .. } in exports {
+            let has = BTreeSet::from_iter(events);
+            if let Some(lacking) = wanted.difference(&has).next() {
+                return Err(format!("in room {room}, server {server} has not resolved {lacking}"));
+            } else if has.len() < events.len() {
+                return Err(format!("in room {room}, server {server} exports an event twice"));
+            }
+        }
+        Ok(())
+    }
+
+    /// Events that the clients did not know of are kept, for the offline resolution.
+    async fn export(&self, server: usize, room: usize) -> Result<Holding, Got> {
+        let (clients, test_room) = (self.clients, &self.clients.rooms[room]);
+        let mut reply = clients.open(server, &room_path(&test_room.id, "export"), None).await?;
         let made = clients.made().clone();
         let made = made.iter().filter(|(number, _)| *number == room).map(|(_, event)| event);
-        let known = test_room.events.iter().chain(made).map(|event| (event.id(), event)).collect();
-        holdings.extend(holders(clients, room).filter_map(|it| export(clients, it, room, &known)));
-    }
-    let held: HashSet<&EventId> = holdings.iter().flat_map(|holding| &holding.events).collect();
-    // Rejected events are in nobody's heads, and must get everywhere too.
-    let expected: usize = (0..clients.rooms.len()).map(|room| holders(clients, room).len()).sum();
-    let set = |holding: &Holding| holding.events.iter().copied().collect::<HashSet<_>>();
-    let differ = |pair: &[Holding]| {
-        let [a, b] = [&pair[0], &pair[1]];
-        a.room == b.room && (a.events.len() != b.events.len() || set(a) != set(b))
-    };
-    let is_uneven = holdings.len() < expected || holdings.windows(2).any(differ);
-    let mut record = clients.record();
-    let lacking = record.calls.iter().flat_map(|call| call.saved()).filter(|id| !held.contains(id));
-    let outcome = match lacking.count() {
-        0 if is_uneven => Err("the servers' exports differ".into()),
-        0 => Ok(()),
-        count => Err(format!("{count} acknowledged events are resolved nowhere")),
-    };
-    record.holdings = holdings;
-    outcome
-}
-
-fn export(
-    clients: &Clients,
-    server: usize,
-    room: usize,
-    known: &HashMap<EventId, &Pdu>,
-) -> Option<Holding> {
-    let path = room_path(&clients.rooms[room].id, "export");
-    let reply = clients.servers[server].open(&path, None, EXPORT_PATIENCE).ok()?.ok().ok()?;
-    let read = |line: &String| -> anyhow::Result<Pdu> {
-        let event = Pdu::parse(line.as_bytes(), clients.rooms[room].version)?;
-        if known.get(&event.id()).is_none_or(|sent| sent.to_json() != *line) {
-            event.verify(&clients.keys)?;
+        let known: HashMap<_, _> =
+            test_room.events.iter().chain(made).map(|it| (it.id(), it)).collect();
+        let mut holding = Holding { server, room, events: Vec::new(), damaged: Vec::new() };
+        let (mut lines, mut has_ended) = (Vec::new(), false);
+        while !has_ended {
+            let line = reply.line().await?;
+            has_ended = line.is_none();
+            lines.extend(line.map(|line| String::from_utf8_lossy(&line).trim_end().to_owned()));
+            if has_ended || lines.len() == LINES_AT_ONCE {
+                blocking(|| self.read(&std::mem::take(&mut lines), &known, &mut holding));
+            }
         }
-        Ok(event)
-    };
-    let mut holding = Holding { server, room, events: Vec::new(), damaged: Vec::new() };
-    let mut lines = BufReader::new(reply.body).lines();
-    while let batch @ [_, ..] =
-        &lines.by_ref().take(1 << 14).collect::<Result<Vec<_>, _>>().ok()?[..]
-    {
-        for (event, line) in batch.par_iter().map(read).collect::<Vec<_>>().into_iter().zip(batch) {
+        Ok(holding)
+    }
+
+    fn read(&self, lines: &[String], known: &HashMap<EventId, &Pdu>, holding: &mut Holding) {
+        let (clients, room) = (self.clients, holding.room);
+        let check = |line: &String| -> Result<Pdu> {
+            let event = Pdu::parse(line.as_bytes(), clients.rooms[room].version)?;
+            let is_as_sent = known.get(&event.id()).is_some_and(|sent| sent.to_json() == *line);
+            if !is_as_sent && !clients.hostile.iter().any(|name| name == event.origin()) {
+                event.verify_signer(event.origin(), &clients.keys)?;
+                if clients.hostile.is_empty() {
+                    event.verify(&clients.keys)?;
+                }
+            }
+            Ok(event)
+        };
+        for (event, line) in lines.par_iter().map(check).collect::<Vec<_>>().into_iter().zip(lines)
+        {
             match event {
                 Ok(event) if known.contains_key(&event.id()) => holding.events.push(event.id()),
                 Ok(event) => {
@@ -123,5 +165,4 @@ fn export(
             }
         }
     }
-    Some(holding)
 }

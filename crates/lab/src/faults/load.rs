@@ -1,224 +1,249 @@
-//! The clients' behaviour: posters, authors, readers and joiners, each a thread.
+//! The clients' behaviour: posters, authors, readers and joiners, each a task.
 
 use std::collections::VecDeque;
-use std::sync::Mutex;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::{Scope, ScopedJoinHandle, sleep};
 use std::time::Duration;
 
-use rand::seq::{IndexedRandom, SliceRandom};
+use parking_lot::Mutex;
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use roomstate_event::EventId;
+use rand_chacha::ChaCha8Rng as Random;
+use roomstate_event::{EventId, Pdu};
 use serde_json::{Value, json};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, Sleep, sleep};
 
-use super::clients::{Clients, PATIENCE, Wanted, locked};
+use super::abuse::Abuse;
+use super::clients::{Clients, PATIENCE, Wanted};
+use super::profile::Profile;
 use super::record::{Asked, Call, Got, Record};
-use super::rooms::{Due, MAIN, schedule};
+use super::rooms::{Due, MAIN};
+use super::waiting::think;
 
-const POSTERS: usize = 6;
-const READERS: usize = 4;
-/// Up to this size the main room is also written to by the servers, joined, and proven by history.
+/// Up to this size the main room is joined, and proven by its history.
 const SMALL_ROOM: usize = 200_000;
-const USERS_PER_SERVER: usize = 40;
+/// After a post of this many events, the poster does not pause.
+const LARGE_POST: usize = 64;
+const THINK_BETWEEN_MERGES_MS: f64 = 1000.0;
+/// How often a client that waits for its time looks whether it need wait no longer.
+const LOOK_AGAIN: Duration = Duration::from_millis(200);
 
-pub struct Load<'a> {
-    clients: &'a Clients,
+pub struct Load {
+    clients: Arc<Clients>,
+    abuse: Arc<Abuse>,
+    profile: &'static Profile,
+    began: Instant,
     length: Duration,
-    /// How many times slower than usual the authors and readers are, so that a long run stays small.
+    /// How many times slower than usual the clients are, so that a long run stays small.
     slowness: f64,
     unposted: Mutex<VecDeque<Due>>,
     /// The newcomers and rooms whose joins are still to begin.
     unjoined: Mutex<Vec<(usize, usize)>>,
-    healed: AtomicBool,
-    abandoned: AtomicBool,
+    is_healed: AtomicBool,
 }
 
-impl<'a> Load<'a> {
-    pub fn new(clients: &'a Clients, length: Duration, random: &mut impl Rng) -> Self {
-        let newcomers = clients.residents..clients.servers.len();
-        let mut unjoined: Vec<_> = newcomers
-            .flat_map(|server| open_rooms(clients).into_iter().map(move |room| (server, room)))
-            .collect();
+impl Load {
+    pub fn new(
+        abuse: &Arc<Abuse>,
+        length: Duration,
+        schedule: VecDeque<Due>,
+        random: &mut Random,
+    ) -> Arc<Self> {
+        let clients = abuse.clients.clone();
+        let rooms = rooms_where(&clients, true);
+        let joins = clients.cast.newcomer_numbers();
+        let mut unjoined: Vec<_> =
+            joins.flat_map(|it| rooms.iter().map(move |room| (it, *room))).collect();
         unjoined.shuffle(random);
-        Self {
+        Arc::new(Self {
             clients,
+            abuse: abuse.clone(),
+            profile: abuse.profile,
+            began: Instant::now(),
             length,
             slowness: (length.as_secs_f64() / 180.0).max(1.0),
-            unposted: Mutex::new(schedule(&clients.rooms, length, random)),
+            unposted: Mutex::new(schedule),
             unjoined: Mutex::new(unjoined),
-            healed: false.into(),
-            abandoned: false.into(),
-        }
+            is_healed: false.into(),
+        })
     }
 
     /// Starts the clients. After [`Load::heal`] they end as soon as all is posted and joined.
-    pub fn start<'scope>(
-        &'scope self,
-        scope: &'scope Scope<'scope, '_>,
-        random: &mut impl Rng,
-    ) -> Vec<ScopedJoinHandle<'scope, ()>> {
-        let mut running = Vec::new();
-        let mut spawn = |client: Box<dyn FnOnce(&mut ChaCha8Rng) + Send + 'scope>| {
-            let mut random = ChaCha8Rng::from_rng(random);
-            running.push(scope.spawn(move || client(&mut random)));
-        };
-        (0..POSTERS).for_each(|_| spawn(Box::new(|random| self.post(random))));
-        (0..READERS).for_each(|_| spawn(Box::new(|random| self.read(random))));
-        for server in 0..self.clients.residents {
-            spawn(Box::new(move |random| self.author(server, random)));
+    pub fn start(self: &Arc<Self>, random: &mut Random) -> JoinSet<()> {
+        let (mut running, mut fork) = (JoinSet::new(), || Random::from_rng(random));
+        for _ in 0..self.profile.posters {
+            running.spawn(self.clone().post(fork()));
         }
-        for (server, room) in locked(&self.unjoined).clone() {
-            spawn(Box::new(move |random| self.join(server, room, random)));
+        for _ in 0..self.profile.readers {
+            running.spawn(self.clone().read(fork()));
+        }
+        for server in 0..self.clients.cast.honest() {
+            running.spawn(self.clone().author(server, fork()));
+        }
+        for (server, room) in self.unjoined.lock().clone() {
+            running.spawn(self.clone().join(server, room, fork()));
         }
         running
     }
 
     /// The faults are over.
     pub fn heal(&self) {
-        self.healed.store(true, Ordering::Relaxed);
-    }
-
-    pub fn is_healed(&self) -> bool {
-        self.healed.load(Ordering::Relaxed)
-    }
-
-    /// Gives up on what is still to be posted or joined.
-    pub fn abandon(&self) {
-        self.abandoned.store(true, Ordering::Relaxed);
-    }
-
-    /// Leaves the posting of the main room to the caller.
-    pub fn take_main_room(&self) {
-        locked(&self.unposted).retain(|due| due.room != MAIN);
+        self.is_healed.store(true, Ordering::Relaxed);
     }
 
     /// Takes a join that has not begun, so that a fault can begin it and strike.
     pub fn take_join(&self) -> Option<(usize, usize)> {
-        locked(&self.unjoined).pop()
+        self.unjoined.lock().pop()
     }
 
-    fn goes_on(&self) -> bool {
-        !self.abandoned.load(Ordering::Relaxed)
+    /// Posts until that is acknowledged, and never afterwards, which would hide a loss.
+    pub async fn insist(&self, room: usize, events: &[&Pdu], random: &mut Random) {
+        while !self.clients.save(self.resident(random), room, events).await {
+            self.think(self.profile.think_before_retry, random).await;
+        }
     }
 
-    fn elapsed(&self) -> Duration {
-        Duration::from_micros(self.clients.now())
+    fn is_healed(&self) -> bool {
+        self.is_healed.load(Ordering::Relaxed)
     }
 
-    /// Mostly short, and now and then long.
-    fn think(&self, mean_ms: f64, random: &mut impl Rng) {
-        let factor = -(1.0 - random.random::<f64>()).ln();
-        sleep(Duration::from_secs_f64(self.slowness * mean_ms * factor / 1000.0));
+    fn think(&self, mean_ms: f64, random: &mut Random) -> Sleep {
+        think(self.slowness * mean_ms, random)
     }
 
-    /// The first resident gets the most.
-    fn resident(&self, random: &mut impl Rng) -> usize {
-        (random.random::<f64>().powf(1.5) * self.clients.residents as f64) as usize
+    fn resident(&self, random: &mut Random) -> usize {
+        let share = random.random::<f64>().powf(self.profile.popularity);
+        (share * self.clients.cast.residents as f64) as usize
     }
 
-    /// What has been acknowledged is never posted again, which would hide its loss.
-    fn post(&self, random: &mut impl Rng) {
-        while self.goes_on() {
-            let Some(mut batch) = self.take_due(1 << random.random_range(0..11)) else { return };
+    async fn post(self: Arc<Self>, mut random: Random) {
+        let (random, profile) = (&mut random, self.profile);
+        while let Some(wait) = self.until_next_post() {
+            sleep(wait.min(LOOK_AGAIN)).await;
+            let mut batch = self.take_due(1 << random.random_range(0..=profile.largest_post_log2));
             batch.shuffle(random);
             batch.sort_by_key(|due| due.room);
-            for batch in batch.chunk_by(|a, b| a.room == b.room) {
-                let room = batch[0].room;
-                let events: Vec<_> =
-                    batch.iter().map(|due| &self.clients.rooms[room].events[due.event]).collect();
-                while self.goes_on() && !self.clients.save(self.resident(random), room, &events) {
-                    self.think(30.0, random);
-                }
+            let by_room: Vec<&[Due]> = batch.chunk_by(|a, b| a.room == b.room).collect();
+            for batch in by_room {
+                let events = &self.clients.rooms[batch[0].room].events;
+                let events: Vec<_> = batch.iter().map(|due| &events[due.event]).collect();
+                self.insist(batch[0].room, &events, random).await;
             }
-            if batch.len() < 64 {
-                sleep(Duration::from_millis(random.random_range(1..20)));
+            if (1..LARGE_POST).contains(&batch.len()) {
+                think(profile.think_between_posts, random).await;
             }
+        }
+        while profile.merges_are_cheap && !self.is_healed() {
+            self.insist(MAIN, &[&self.abuse.ancient_merge(random)], random).await;
+            self.think(THINK_BETWEEN_MERGES_MS, random).await;
         }
     }
 
-    fn take_due(&self, most: usize) -> Option<Vec<Due>> {
-        let (mut unposted, now) = (locked(&self.unposted), self.elapsed());
-        let due = unposted.partition_point(|due| due.at <= now || self.is_healed());
-        (!unposted.is_empty()).then(|| unposted.drain(..due.min(most)).collect())
+    fn until_next_post(&self) -> Option<Duration> {
+        let due = self.unposted.lock().front()?.at;
+        Some(if self.is_healed() {
+            Duration::ZERO
+        } else {
+            due.saturating_sub(self.began.elapsed())
+        })
     }
 
-    fn author(&self, server: usize, random: &mut impl Rng) {
-        let rooms = open_rooms(self.clients);
-        let next = (server + 1) % self.clients.residents;
-        let names = [server, next].map(|it| &*self.clients.servers[it].name);
+    fn take_due(&self, most: usize) -> Vec<Due> {
+        let (mut unposted, now) = (self.unposted.lock(), self.began.elapsed());
+        let due = unposted.partition_point(|due| due.at <= now || self.is_healed());
+        unposted.drain(..due.min(most)).collect()
+    }
+
+    async fn author(self: Arc<Self>, server: usize, mut random: Random) {
+        let (clients, profile, random) = (&self.clients, self.profile, &mut random);
+        let rooms = rooms_where(clients, profile.main_room_is_open);
+        let next = (server + 1) % clients.cast.residents;
+        let names = [server, next].map(|it| &*clients.servers[it].name);
+        let leisure = if server < clients.cast.residents { 1.0 } else { 3.0 };
         while !self.is_healed() {
             let room = rooms[random.random_range(0..rooms.len())];
-            let at_home = self.clients.rooms[room].home == Some(server);
-            self.clients.send(
-                server,
-                room,
-                &invent_event(names, USERS_PER_SERVER, at_home, random),
-            );
-            self.think(50.0, random);
+            let at_home = clients.rooms[room].home == Some(server);
+            let event = invent_event(names, profile.users_per_server, at_home, random);
+            clients.send(server, room, &event).await;
+            self.think(leisure * profile.think_between_sends, random).await;
         }
     }
 
-    fn read(&self, random: &mut impl Rng) {
+    async fn read(self: Arc<Self>, mut random: Random) {
+        let (clients, random) = (&self.clients, &mut random);
         while !self.is_healed() {
-            let (mut server, room, event) = pick_event(&self.clients.record(), random);
+            let (mut server, room, event) = pick_event(&clients.record(), random);
             match random.random_range(0..10) {
                 0..3 => {}
                 3..9 => server = self.resident(random),
-                _ => server = random.random_range(0..self.clients.servers.len()),
+                _ => server = random.random_range(0..clients.cast.honest()),
             }
-            let at = event.filter(|_| random.random_bool(0.8));
+            let at = event.filter(|_| random.random_bool(self.profile.share_at_events));
             // Where the history is long, a current state is left without its certificate, which
             // may be nothing but that history.
-            let wanted = match self.clients.rooms[room].events.len() > SMALL_ROOM {
+            let wanted = match clients.rooms[room].events.len() > SMALL_ROOM {
                 true if at.is_none() => Wanted::None,
                 false if random.random_bool(0.02) => Wanted::History,
                 _ => Wanted::Inline,
             };
-            self.clients.ask(server, room, at, wanted);
-            self.think(10.0, random);
+            clients.ask(server, room, at, wanted).await;
+            self.think(self.profile.think_between_reads, random).await;
         }
     }
 
-    fn join(&self, server: usize, room: usize, random: &mut impl Rng) {
+    async fn join(self: Arc<Self>, server: usize, room: usize, mut random: Random) {
+        let (clients, profile, random) = (&self.clients, self.profile, &mut random);
         // Beside an honest contact a liar is seldom chosen, and once convicted it never is. So
-        // each newcomer's first join goes to the liar alone.
-        let is_first = room == self.clients.rooms.len() - 1;
-        let share = if is_first { 0.05 } else { random.random_range(0.1..1.0) };
+        // half of the joins go to a liar alone at first. With many rooms, an early one always does.
+        let is_early = clients.rooms.len() > 2 && room == clients.rooms.len() - 1;
+        let share = if is_early { 0.05 } else { random.random_range(profile.joins_begin.clone()) };
         let (due, pair) = (self.length.mul_f64(share), (server, room));
-        while self.elapsed() < due && !self.is_healed() && locked(&self.unjoined).contains(&pair) {
-            sleep(Duration::from_millis(200));
+        while self.began.elapsed() < due
+            && !self.is_healed()
+            && self.unjoined.lock().contains(&pair)
+        {
+            sleep(due.saturating_sub(self.began.elapsed()).min(LOOK_AGAIN)).await;
         }
-        locked(&self.unjoined).retain(|other| *other != pair);
-        if let Some(liar) = self.clients.liars.first().filter(|_| is_first) {
-            self.clients.join(server, room, &[liar], PATIENCE);
-        }
-        while self.goes_on() {
-            let residents = &self.clients.servers[..self.clients.residents];
-            let mut via: Vec<&str> =
-                residents.choose_multiple(random, 2).map(|api| &*api.name).collect();
-            via.splice(
-                0..0,
-                self.clients.liars.iter().map(String::as_str).filter(|_| random.random()),
-            );
-            match self.clients.join(server, room, &via, 3 * PATIENCE) {
+        self.unjoined.lock().retain(|other| *other != pair);
+        let mut via = Vec::from_iter(clients.cast.liar_numbers().take(1));
+        via.retain(|_| is_early || random.random());
+        while room != MAIN || profile.main_room_is_open || !self.is_healed() {
+            if via.is_empty() {
+                via = self.contacts(random);
+            }
+            let names: Vec<&str> = via.drain(..).map(|it| &*clients.servers[it].name).collect();
+            match clients.join(server, room, &names, 3 * PATIENCE).await {
                 // The main room's own story may close it.
                 Got::Forbidden if room == MAIN => return,
                 Got::State(_) => return,
-                _ => self.think(300.0, random),
+                _ => self.think(profile.think_between_joins, random).await,
             }
         }
     }
+
+    /// Any two of the replicas, and half the time each liar before them.
+    fn contacts(&self, random: &mut Random) -> Vec<usize> {
+        let mut two = self.clients.cast.replicas().choose_multiple(random, 2);
+        two.shuffle(random);
+        let liars =
+            self.clients.cast.liar_numbers().filter(|it| !two.contains(it) && random.random());
+        liars.chain(two.clone()).collect()
+    }
+}
+
+/// The rooms that servers have made, and the main room if it is wanted and small.
+fn rooms_where(clients: &Clients, main_is_wanted: bool) -> Vec<usize> {
+    let is_wanted = |&number: &usize| {
+        let room = &clients.rooms[number];
+        room.home.is_some() || main_is_wanted && number == MAIN && room.events.len() <= SMALL_ROOM
+    };
+    (0..clients.rooms.len()).filter(is_wanted).collect()
 }
 
 /// Users come and go, and the room's creator bans them, which conflicts across a partition.
 /// The event is for the first of the two servers to make, and `at_home` if that created the room.
-pub fn invent_event(
-    servers: [&str; 2],
-    users: usize,
-    at_home: bool,
-    random: &mut impl Rng,
-) -> Value {
+fn invent_event(servers: [&str; 2], users: usize, at_home: bool, random: &mut impl Rng) -> Value {
     let [own, other] =
         servers.map(|server| format!("@u{}:{server}", random.random_range(0..users)));
     let (admin, text) = (format!("@admin:{}", servers[0]), random.random::<u32>().to_string());
@@ -239,7 +264,7 @@ pub fn invent_event(
 }
 
 /// An event of an earlier call, most often a recent one, with its server and room.
-pub fn pick_event(record: &Record, random: &mut impl Rng) -> (usize, usize, Option<EventId>) {
+fn pick_event(record: &Record, random: &mut impl Rng) -> (usize, usize, Option<EventId>) {
     let age = (record.calls.len() as f64).powf(random.random()) as usize;
     let earlier = record.calls.iter().rev().skip(age);
     let mut sources = earlier.filter_map(|call| match (&call.asked, call.state()) {
@@ -252,13 +277,4 @@ pub fn pick_event(record: &Record, random: &mut impl Rng) -> (usize, usize, Opti
         (call.server, call.room, events.choose(random).copied())
     };
     sources.next().map_or((0, MAIN, None), picked)
-}
-
-/// The rooms that servers write to and that newcomers join.
-fn open_rooms(clients: &Clients) -> Vec<usize> {
-    let is_open = |&number: &usize| {
-        let room = &clients.rooms[number];
-        room.home.is_some() || number == MAIN && room.events.len() <= SMALL_ROOM
-    };
-    (0..clients.rooms.len()).filter(is_open).collect()
 }

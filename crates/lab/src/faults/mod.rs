@@ -1,55 +1,65 @@
 //! `roomstate-lab faults`: real servers fail under load, and every promise is checked.
 //!
-//! `load` keeps `clients` busy, which write all that they send and get into a `record`. Meanwhile
-//! the `nemesis` strikes the servers' `machine`s, `hardware` and network (`weather`), and sends
-//! `abuse`. After the `ending`, `check` holds the record against `docs/promises.md`.
+//! The `scenario` is the same here and in `roomstate-lab simulate`, but for the numbers in its
+//! `profile`. `load` keeps `clients` busy, which write all that they send and get into a `record`.
+//! Meanwhile the `nemesis` disturbs the network, `strikes` the machines of the `cast`, and sends
+//! `abuse`. After the `ending`, `check` holds the record against `docs/promises.md`. `attack` is a
+//! second scenario, with a hostile server in the place of the faults.
 //!
 //! A seed fixes the rooms and the draws of each client and lane of faults. It cannot fix the timing
 //! of real processes, so a failure keeps its record, the servers' logs and their disks.
 
 mod abuse;
-pub(crate) mod answer;
-pub(crate) mod api;
-pub(crate) mod check;
-pub(crate) mod clients;
+mod answer;
+pub(crate) mod attack;
+pub(crate) mod cast;
+mod check;
+mod clients;
 mod ending;
-pub(crate) mod hardware;
-pub(crate) mod load;
-mod machine;
+mod load;
 pub(crate) mod nemesis;
 mod overload;
-pub(crate) mod record;
+pub(crate) mod profile;
+mod record;
+mod reply;
 pub(crate) mod report;
 pub(crate) mod rooms;
-pub(crate) mod weather;
+pub(crate) mod scenario;
+mod strikes;
+mod supervisor;
+mod waiting;
 
-use std::collections::HashSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::{self, sleep};
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
-use clap::ValueEnum;
+use anyhow::{Result, ensure};
 use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
-use roomstate_event::Pdu;
+use rand_chacha::ChaCha8Rng as Random;
+use roomstate_event::RoomVersion;
+use tokio::runtime::Runtime;
 
+use crate::api::Api;
 use crate::loopback::roomstate_binary;
-use abuse::Abuse;
-use api::Api;
-use check::Oracle;
-use clients::{Clients, locked};
-use hardware::Switch;
-use load::Load;
-use machine::{Cast, Federation};
-use nemesis::{Fault, Lane, Nemesis, within};
-use record::{Call, DiskLoss, Micros, Record};
+use crate::misbehave::Conduct;
+use crate::testbed::Testbed;
+use crate::testbed::processes::Processes;
+use attack::Plot;
+use cast::{Cast, Servers};
+use check::Findings;
+use clients::Clients;
+use nemesis::{Dealing, Fault};
+use profile::PROCESSES;
+use record::{DiskLoss, Micros};
 use report::Report;
-use rooms::{MAIN, Rooms, TestRoom};
+use rooms::{MAIN, Rooms, schedule};
+use scenario::{Plan, Run};
+use supervisor::Supervisor;
+
+/// The clients spend most of their time waiting, but check certificates in between.
+const CLIENT_THREADS: usize = 16;
 
 /// The options of `roomstate-lab faults`.
 #[derive(clap::Args)]
@@ -88,6 +98,9 @@ pub struct Args {
     /// No fault but ten times the load that one server can take. Give it a --scale of 0.1.
     #[arg(long, conflicts_with_all = ["only", "long_partition"])]
     overload: bool,
+    /// No fault but a hostile server, among servers on default settings. The seed decides the rest.
+    #[arg(long, conflicts_with_all = ["only", "long_partition", "overload", "resident"])]
+    hostile: bool,
     /// The `roomstate` program [default: the one beside this program].
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
@@ -140,16 +153,23 @@ fn trial(args: &Args) -> Result<Report> {
         tempfile::Builder::new().prefix(&format!("roomstate-faults-{seed}-")).tempdir()?;
     eprintln!("seed {seed}, in {}", folder.path().display());
     folder.disable_cleanup(true);
-    let rooms = Rooms::new(seed, args.scale, args.room.as_deref())?;
-    let (clients, federation) = assemble(args, &folder.path().canonicalize()?, rooms)?;
-    drive(args, &clients, federation.as_ref(), &mut ChaCha8Rng::seed_from_u64(seed))?;
-    for machine in federation.into_iter().flat_map(|federation| federation.machines) {
-        clients.record().crashes.extend(locked(&machine).panics()?);
-    }
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(CLIENT_THREADS)
+        .enable_all()
+        .build()?;
+    let trial = Trial { args, seed, folder: &folder.path().canonicalize()?, runtime: &runtime };
+    let (clients, findings) = match args.hostile {
+        true => trial.attack()?,
+        false => {
+            let is_here = args.elsewhere.resident.is_empty();
+            let clients = if is_here { trial.fail_here()? } else { trial.fail_elsewhere()? };
+            let findings = scenario::judge(&clients)?;
+            (clients, findings)
+        }
+    };
 
     let (record, made) = (clients.record(), clients.made());
-    let mut oracles = oracles(&record, &clients.rooms, &made)?;
-    let mut report = Report::new(seed, &record, check::check(&record, &mut oracles));
+    let mut report = Report::new(seed, &record, findings);
     folder.disable_cleanup(args.keep || !report.passed());
     if args.keep || !report.passed() {
         record.write(&folder.path().join("record.jsonl"))?;
@@ -160,135 +180,97 @@ fn trial(args: &Args) -> Result<Report> {
     Ok(report)
 }
 
-/// The offline resolution of each room, with the events that were `made` during the run.
-pub(crate) fn oracles(
-    record: &Record,
-    rooms: &[TestRoom],
-    made: &[(usize, Pdu)],
-) -> Result<Vec<Oracle>> {
-    let held = record.holdings.iter().flat_map(|holding| &holding.events);
-    let real: HashSet<_> = held.chain(record.calls.iter().flat_map(Call::saved)).collect();
-    let oracle = |(number, room): (usize, &TestRoom)| {
-        // What was never acknowledged may have been lost, and is no part of the room then.
-        let made = made.iter().filter(|(room, _)| *room == number).map(|(_, event)| event);
-        let made = made.filter(|event| real.contains(&event.id()));
-        Oracle::new(room.events.iter().chain(made))
-    };
-    rooms.iter().enumerate().map(oracle).collect()
+/// One run on real processes.
+struct Trial<'a> {
+    args: &'a Args,
+    seed: u64,
+    folder: &'a Path,
+    runtime: &'a Runtime,
 }
 
-/// Starts the servers, unless they run elsewhere.
-fn assemble(args: &Args, folder: &Path, rooms: Rooms) -> Result<(Clients, Option<Federation>)> {
-    let Elsewhere { resident, newcomer, token, may_lose_disk, .. } = &args.elsewhere;
-    if resident.is_empty() {
-        let cast = Cast {
-            residents: args.residents.into(),
-            newcomers: args.newcomers.into(),
-            liars: args.liars.into(),
-        };
-        let (federation, mut apis) = Federation::start(
-            [&roomstate_binary(&args.binary)?, &std::env::current_exe()?],
-            folder,
-            cast,
-            &rooms.keys,
-        )?;
-        let liars = apis.split_off(cast.residents + cast.newcomers);
-        return Ok((Clients::new(apis, cast.residents, liars, rooms)?, Some(federation)));
+impl Trial<'_> {
+    fn attack(&self) -> Result<(Arc<Clients>, Findings)> {
+        let mut random = Random::seed_from_u64(self.seed);
+        let plot = Plot::draw(&mut random);
+        let testbed = self.testbed(plot.names())?;
+        self.runtime.block_on(plot.run(testbed.clone(), random))
     }
-    ensure!(resident.len() >= 2, "it takes at least two residents");
-    let apis =
-        resident.iter().chain(newcomer).map(|(name, url)| Api::new(name, url, token.clone()));
-    let clients = Clients::new(apis.collect(), resident.len(), Vec::new(), rooms)?;
-    let losses = may_lose_disk.iter().map(|&server| DiskLoss { server, time: 0..Micros::MAX });
-    clients.record().disk_losses.extend(losses);
-    Ok((clients, None))
-}
 
-/// Load and faults, and then the wait for agreement.
-fn drive(
-    args: &Args,
-    clients: &Clients,
-    federation: Option<&Federation>,
-    random: &mut ChaCha8Rng,
-) -> Result<()> {
-    let (length, patience) =
-        (Duration::from_secs(args.seconds), Duration::from_secs(args.patience));
-    let (load, abuse) = (&Load::new(clients, length, random), &Abuse::new(clients));
-    let nemesis = federation.map(|federation| Nemesis {
-        clients,
-        load,
-        federation,
-        abuse,
-        rebuilding: Mutex::default(),
-    });
-    let is_over = AtomicBool::new(false);
-    thread::scope(|scope| {
-        let supervisor = scope.spawn(|| {
-            while let Some(nemesis) = nemesis.as_ref().filter(|_| !is_over.load(Ordering::Relaxed))
-            {
-                nemesis.supervise()?;
-                sleep(Duration::from_millis(100));
-            }
-            Ok(())
-        });
-        if args.overload {
-            load.take_main_room();
-        }
-        let running = load.start(scope, random);
-        let outcome = match &nemesis {
-            _ if args.overload => {
-                overload::run(clients).map(|it| clients.record().overload = Some(it))
-            }
-            Some(nemesis) => inject(args, nemesis, random),
-            None => {
-                sleep(length);
-                Ok(())
+    fn fail_here(&self) -> Result<Arc<Clients>> {
+        let Args { residents, newcomers, liars, ref only, .. } = *self.args;
+        let cast =
+            Cast { residents: residents.into(), newcomers: newcomers.into(), liars: liars.into() };
+        let ((plan, random), testbed) = (self.plan(cast)?, self.testbed(cast.all())?);
+        let setup = |server| cast.setup(server, testbed.names(), server % 2 == 1, Conduct::Forge);
+        let setups = (0..cast.all()).map(setup).collect();
+        let servers = Servers::start(&*testbed, setups, Some(&plan.rooms.keys))?;
+        let dealing = match self.args.long_partition {
+            true => Dealing::LongPartition,
+            false => {
+                Dealing::InTurn(if only.is_empty() { PROCESSES.faults } else { only }.to_vec())
             }
         };
-        load.heal();
-        let healed = clients.now();
-        eprintln!("the faults are over");
-        let mut withheld = abuse.take_withheld();
-        let all_is_in = within(patience, || {
-            withheld.retain(|event| !clients.save(0, MAIN, &[event]));
-            withheld.is_empty() && running.iter().all(|client| client.is_finished())
-        });
-        load.abandon();
-        running.into_iter().try_for_each(joined)?;
-        let converged = ending::converge(clients, healed + patience.as_micros() as Micros);
-        let unfinished = || "some posts or joins never succeeded".to_owned();
-        let mut record = clients.record();
-        record.healed = healed;
-        record.converged =
-            Some(converged.and_then(|time| all_is_in.then_some(time).ok_or_else(unfinished)));
-        drop(record);
-        is_over.store(true, Ordering::Relaxed);
-        outcome.and(joined(supervisor)?)
-    })
-}
-
-fn inject(args: &Args, nemesis: &Nemesis, random: &mut ChaCha8Rng) -> Result<()> {
-    if args.long_partition {
-        sleep(Duration::from_secs(5));
-        nemesis.partition(Duration::from_secs(args.seconds));
-        return Ok(());
+        self.runtime.block_on(async {
+            let run = Run::begin(plan, &servers, random).await?;
+            let clients = run.clients.clone();
+            if self.args.overload {
+                Supervisor::new(&clients, &testbed, servers.machines).during(overload(run)).await?;
+            } else {
+                run.suffer(testbed.clone(), servers.machines, dealing).await?;
+            }
+            Ok(clients)
+        })
     }
-    let faults = if args.only.is_empty() { Fault::value_variants() } else { &args.only };
-    thread::scope(|scope| {
-        let lanes = [Lane::Process, Lane::Disk, Lane::Network, Lane::Abuse].map(|lane| {
-            let deck: Vec<_> =
-                faults.iter().copied().filter(|fault| fault.lane() == lane).collect();
-            let mut random = ChaCha8Rng::from_rng(random);
-            scope.spawn(move || nemesis.play(&deck, args.seconds * 1_000_000, &mut random))
-        });
-        lanes.into_iter().try_for_each(|lane| joined(lane)?)
-    })?;
-    let mut machines = nemesis.federation.machines.iter();
-    machines.try_for_each(|machine| locked(machine).hardware.set(Switch::SkewSeconds, 0))
+
+    /// Something else injects the faults meanwhile.
+    fn fail_elsewhere(&self) -> Result<Arc<Clients>> {
+        let Elsewhere { resident, newcomer, token, may_lose_disk, .. } = &self.args.elsewhere;
+        ensure!(resident.len() >= 2, "it takes at least two residents");
+        let cast = Cast { residents: resident.len(), newcomers: newcomer.len(), ..Cast::default() };
+        let api =
+            |(name, url): &(String, String)| Api::over_http(name, url, token.clone(), usize::MAX);
+        let apis = resident.iter().chain(newcomer).map(api).collect::<Result<_>>()?;
+        let (plan, random) = self.plan(cast)?;
+        self.runtime.block_on(async {
+            let run = Run::begin(plan, &Servers { apis, machines: Vec::new() }, random).await?;
+            let clients = run.clients.clone();
+            let losses =
+                may_lose_disk.iter().map(|&server| DiskLoss { server, time: 0..Micros::MAX });
+            clients.record().disk_losses.extend(losses);
+            if self.args.overload {
+                overload(run).await?;
+            } else {
+                tokio::time::sleep(Duration::from_secs(self.args.seconds)).await;
+                run.end().await?;
+            }
+            Ok(clients)
+        })
+    }
+
+    fn plan(&self, cast: Cast) -> Result<(Plan, Random)> {
+        let (args, mut random) = (self.args, Random::seed_from_u64(self.seed));
+        let (length, patience) =
+            (Duration::from_secs(args.seconds), Duration::from_secs(args.patience));
+        let rooms = Rooms::new(self.seed, args.scale, args.room.as_deref())?;
+        let mut schedule = schedule(&rooms.rooms, length, &mut random);
+        // The overload posts the main room by itself.
+        schedule.retain(|due| !args.overload || due.room != MAIN);
+        let versions = RoomVersion::ALL.to_vec();
+        Ok((
+            Plan { profile: &PROCESSES, cast, rooms, schedule, versions, length, patience },
+            random,
+        ))
+    }
+
+    fn testbed(&self, names: usize) -> Result<Arc<dyn Testbed>> {
+        Ok(Arc::new(Processes::new(names, self.folder, roomstate_binary(&self.args.binary)?)?))
+    }
 }
 
-fn joined<T>(thread: thread::ScopedJoinHandle<T>) -> Result<T> {
-    thread.join().map_err(|_| anyhow!("a thread of the harness panicked"))
+async fn overload(run: Run) -> Result<()> {
+    let figures = overload::run(&run.clients).await?;
+    run.clients.record().overload = Some(figures);
+    run.end().await
 }
 
 fn name_and_url(text: &str) -> Result<(String, String), &'static str> {

@@ -5,14 +5,14 @@
 
 use std::collections::VecDeque;
 use std::fmt::{self, Display};
-use std::io::{self, Cursor};
+use std::io;
 use std::ops::Range;
-use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use roomstate_event::Pdu;
 use serde::Serialize;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -20,11 +20,12 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, interval, timeout};
 
 use super::answer::Answer;
-use super::api::{Reply, room_path};
-use super::clients::{Clients, PATIENCE, acknowledgement, locked};
-use super::nemesis::within;
+use super::clients::{Clients, PATIENCE};
 use super::record::{Asked, Got, Proof};
+use super::reply::{acknowledgement, parse, require_ok};
 use super::rooms::MAIN;
+use super::waiting::within;
+use crate::api::{Reply, room_path};
 
 const SERVER: usize = 0;
 const HANG_UP_AFTER: Duration = Duration::from_secs(2);
@@ -58,14 +59,17 @@ struct Overload<'a> {
 }
 
 /// Loads half of the main room, and offers the rest and queries faster and faster.
-pub fn run(clients: &Clients) -> Result<Figures> {
+pub async fn run(clients: &Clients) -> Result<Figures> {
     let events = &clients.rooms[MAIN].events;
-    let post_all = |events: Vec<&Pdu>| {
-        let saved = |batch| within(10 * PATIENCE, || clients.save(SERVER, MAIN, batch));
-        events.chunks(1000).all(saved).then_some(()).context("the server takes no events")
+    let post_all = async |events: Vec<&Pdu>| {
+        for batch in events.chunks(1000) {
+            let is_saved = within(10 * PATIENCE, || clients.save(SERVER, MAIN, batch)).await;
+            ensure!(is_saved, "the server takes no events");
+        }
+        Ok(())
     };
     let half = events.len() / 2;
-    post_all(events[..half].iter().collect())?;
+    post_all(events[..half].iter().collect()).await?;
     let batches = (half..events.len()).step_by(EVENTS_PER_POST);
     let unposted = batches.map(|start| start..events.len().min(start + EVENTS_PER_POST)).collect();
     let overload =
@@ -73,9 +77,9 @@ pub fn run(clients: &Clients) -> Result<Figures> {
     let mut descriptors = rustix::process::getrlimit(rustix::process::Resource::Nofile);
     descriptors.current = descriptors.maximum;
     rustix::process::setrlimit(rustix::process::Resource::Nofile, descriptors)?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let figures = runtime.block_on(overload.measure());
-    post_all(locked(&overload.unposted).drain(..).flat_map(|batch| &events[batch]).collect())?;
+    let figures = overload.measure().await;
+    post_all(overload.unposted.into_inner().into_iter().flat_map(|it| &events[it]).collect())
+        .await?;
     figures
 }
 
@@ -86,13 +90,20 @@ impl Overload<'_> {
             peak = peak.max(self.offer(f64::INFINITY, at_once, PHASE).await.1);
         }
         ensure!(peak > 0.0, "the server answers nothing");
-        let mib_before = self.peak_mib()?;
+        let mib_before = self.peak_mib().await?;
         let (offered, useful) = self.offer(10.0 * peak, MOST_OPEN, 4 * PHASE).await;
-        locked(&self.idle).clear();
+        self.idle.lock().clear();
         self.offer(peak / 4.0, MOST_OPEN, PHASE).await;
         let (light, answered) = self.offer(peak / 4.0, MOST_OPEN, PHASE).await;
         let afterwards = answered / light;
-        Ok(Figures { peak, offered, useful, afterwards, mib_before, mib_after: self.peak_mib()? })
+        Ok(Figures {
+            peak,
+            offered,
+            useful,
+            afterwards,
+            mib_before,
+            mib_after: self.peak_mib().await?,
+        })
     }
 
     /// Gives the rates at which requests were offered, and answered in time.
@@ -117,18 +128,21 @@ impl Overload<'_> {
     async fn request(&self, number: usize) -> bool {
         let began = self.clients.now();
         let batch =
-            number.is_multiple_of(POST_EVERY).then(|| locked(&self.unposted).pop_front()).flatten();
+            number.is_multiple_of(POST_EVERY).then(|| self.unposted.lock().pop_front()).flatten();
         let (asked, request) = self.compose(number, batch.clone());
         let reply = timeout(HANG_UP_AFTER, self.exchange(request)).await;
-        let json =
-            reply.ok().and_then(Result::ok).ok_or(Got::Silence).and_then(|it| it.ok()?.json());
+        let json = async {
+            let reply = reply.ok().and_then(Result::ok).ok_or(Got::Silence)?;
+            parse(&require_ok(reply).await?.bytes().await?)
+        }
+        .await;
         let (Ok(got) | Err(got)) = json.and_then(|json| match asked {
             Asked::Save(_) => acknowledgement(&json),
             _ => Ok(Got::State(Box::new(Answer::read(&json)?.state(Proof::Unseen)))),
         });
         let answered = matches!(got, Got::Saved { .. } | Got::State(_));
         if let Some(batch) = batch.filter(|_| !answered) {
-            locked(&self.unposted).push_front(batch);
+            self.unposted.lock().push_front(batch);
         }
         self.clients.note(SERVER, MAIN, began, asked, got);
         answered
@@ -154,8 +168,9 @@ impl Overload<'_> {
     }
 
     async fn exchange(&self, request: String) -> io::Result<Reply> {
-        let address = self.clients.servers[SERVER].url.trim_start_matches("http://");
-        let idle = locked(&self.idle).pop();
+        let address =
+            self.clients.servers[SERVER].address.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        let idle = self.idle.lock().pop();
         let mut stream = match idle {
             Some(stream) => stream,
             None => BufReader::with_capacity(1024, TcpStream::connect(address).await?),
@@ -177,15 +192,15 @@ impl Overload<'_> {
         let mut body = vec![0; length];
         stream.read_exact(&mut body).await?;
         if !head.contains("connection: close") {
-            locked(&self.idle).push(stream);
+            self.idle.lock().push(stream);
         }
         let retry_hint = head.contains("retry-after:");
-        Ok(Reply { status: status as u16, retry_hint, body: Box::new(Cursor::new(body)) })
+        Ok(Reply::new(status as u16, retry_hint, body.into()))
     }
 
-    fn peak_mib(&self) -> Result<f64> {
-        let reply = self.clients.servers[SERVER].open("/metrics", None, PATIENCE);
-        let text = String::from_utf8(reply.and_then(Reply::bytes).ok().context("no metrics")?)?;
+    async fn peak_mib(&self) -> Result<f64> {
+        let metrics = self.clients.fetch(SERVER, "/metrics", None).await;
+        let text = String::from_utf8(metrics.ok().context("no metrics")?)?;
         let bytes =
             text.lines().find_map(|line| line.strip_prefix("roomstate_peak_resident_bytes "));
         Ok(bytes.context("no metric of memory")?.parse::<f64>()? / f64::from(1 << 20))

@@ -2,6 +2,7 @@
 //!
 //! Servers and rooms go by their numbers. Times are microseconds since the run began.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::ops::Range;
@@ -22,6 +23,8 @@ pub struct Record {
     pub residents: usize,
     pub calls: Vec<Call>,
     pub faults: Vec<Injected>,
+    /// How often an attacker made each kind of move.
+    pub moves: BTreeMap<String, usize>,
     pub disk_losses: Vec<DiskLoss>,
     /// Panics, and ends of a process that no fault explains.
     pub crashes: Vec<String>,
@@ -156,16 +159,23 @@ fn write_lines(file: &mut impl Write, items: &[impl Serialize]) -> anyhow::Resul
 impl Call {
     /// The events that this call had acknowledged.
     pub fn saved(&self) -> &[EventId] {
-        match &self.got {
-            Got::Saved { saved, .. } => saved,
-            _ => &[],
-        }
+        self.got.saved()
     }
 
     pub fn state(&self) -> Option<&State> {
         match &self.got {
             Got::State(state) => Some(state),
             _ => None,
+        }
+    }
+}
+
+impl Got {
+    /// The events that this acknowledges.
+    pub fn saved(&self) -> &[EventId] {
+        match self {
+            Self::Saved { saved, .. } => saved,
+            _ => &[],
         }
     }
 }

@@ -21,6 +21,8 @@ pub struct Report {
     seed: u64,
     seconds: f64,
     faults: BTreeMap<Fault, usize>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    moves: BTreeMap<String, usize>,
     calls: usize,
     refused: usize,
     unanswered: usize,
@@ -65,6 +67,7 @@ impl Report {
             seed,
             seconds: seconds(record.healed),
             faults,
+            moves: record.moves.clone(),
             calls: record.calls.len(),
             refused: count(|got| matches!(got, Got::Busy { .. } | Got::NoContact(_))),
             unanswered: count(|got| matches!(got, Got::Silence)),
@@ -108,6 +111,9 @@ impl Display for Report {
         if !self.faults.is_empty() {
             writeln!(f, "  {}", kinds.collect::<Vec<_>>().join(", "))?;
         }
+        if !self.moves.is_empty() {
+            writeln!(f, "  the attacker's moves: {:?}", self.moves)?;
+        }
         writeln!(
             f,
             "  {} calls, {} refused, {} unanswered; {} of the {} that no fault excuses",
@@ -121,7 +127,7 @@ impl Display for Report {
             writeln!(f, "  the servers agreed {time:.1} s after the last fault")?;
         }
         for (promise, Breaches { count, examples }) in &self.broken {
-            writeln!(f, "BROKEN {count} times: promise {}, {promise:?}", *promise as u8)?;
+            writeln!(f, "BROKEN {count} times: {promise:?}")?;
             examples.iter().try_for_each(|example| writeln!(f, "  {example}"))?;
         }
         self.kept.iter().try_for_each(|path| writeln!(f, "the record is in {}", path.display()))?;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rayon::prelude::*;
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey, Template};
 
@@ -19,6 +20,8 @@ pub const MAIN: usize = 0;
 /// How many events of a room are held back, each for up to `LONGEST_WITHHELD`.
 const WITHHELD: usize = 12;
 const LONGEST_WITHHELD: Duration = Duration::from_secs(4);
+/// How many auth events a jumbled schedule holds back.
+const WITHHELD_WHEN_JUMBLED: usize = 3;
 
 pub struct TestRoom {
     pub id: String,
@@ -69,6 +72,13 @@ impl Rooms {
             rooms.push(TestRoom::of(room.pdus));
         }
         Ok(Self { rooms, keys, founder })
+    }
+
+    /// Nothing but one small hostile room.
+    pub fn hostile(seed: u64) -> Self {
+        let room = hostile::room_of(seed);
+        let founder = hostile::signing_key(room.pdus[0].origin());
+        Self { rooms: vec![TestRoom::of(room.pdus)], keys: room.keys, founder }
     }
 }
 
@@ -124,6 +134,24 @@ pub fn schedule(rooms: &[TestRoom], length: Duration, random: &mut impl Rng) -> 
             event,
         }));
     }
+    all.sort_by_key(|due| due.at);
+    all.into()
+}
+
+/// The same for a small main room alone, which can be jumbled much more.
+pub fn jumbled_schedule(events: &[Pdu], length: Duration, random: &mut impl Rng) -> VecDeque<Due> {
+    let disorder = *[0.02, 0.1, 0.5].choose(random).unwrap_or(&0.0);
+    let due = |event| 0.7 * event as f64 / events.len() as f64 + disorder * random.random::<f64>();
+    let mut shares: Vec<f64> = (0..events.len()).map(due).collect();
+    // Until the create event has come, all else is parked. That is worth only a part of a run.
+    shares[0] = shares[0].min(0.2);
+    let is_cited =
+        |late: &usize| events.iter().any(|it| it.auth_events().contains(&events[*late].id()));
+    for late in (4..events.len()).filter(is_cited).choose_multiple(random, WITHHELD_WHEN_JUMBLED) {
+        shares[late] += 0.4 * random.random::<f64>();
+    }
+    let due = |(event, share)| Due { at: length.mul_f64(share), room: MAIN, event };
+    let mut all: Vec<_> = shares.into_iter().enumerate().map(due).collect();
     all.sort_by_key(|due| due.at);
     all.into()
 }

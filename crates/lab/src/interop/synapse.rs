@@ -75,7 +75,7 @@ impl Synapse {
         let python = std::path::absolute(python)?;
         let mut command = Command::new(&python);
         command.args(["-m", "synapse.app.homeserver", "-c", "homeserver.yaml"]).current_dir(folder);
-        let mut process = Process::start(&mut command, &folder.join("log"))?;
+        let mut process = Process::start(command, &folder.join("log"))?;
         let client_url = format!("http://127.0.0.1:{client_port}/_matrix/client/v3");
         let is_up = eventually("Synapse starts", || match process.has_ended() {
             true => Ok(false),
@@ -92,7 +92,7 @@ impl Synapse {
 
     /// The ID of its process.
     pub fn process_id(&self) -> u32 {
-        self.process.id()
+        self.process.id().unwrap_or(0)
     }
 
     /// Makes a new user.

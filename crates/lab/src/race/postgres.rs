@@ -41,13 +41,13 @@ impl Postgres {
         // The only socket is in a private folder, since it lets anybody in without a password.
         let mut server = this.command("postgres");
         server.args(["-D.", "-h", "", "-p", &this.port.to_string(), "-k"]).arg(this.data.path());
-        this.process = Some(Process::start(&mut server, log)?);
+        this.process = Some(Process::start(server, log)?);
         eventually("PostgreSQL starts", || this.rows("SELECT 1"))?;
         Ok(this)
     }
 
     pub fn process_id(&self) -> u32 {
-        self.process.as_ref().map_or(0, Process::id)
+        self.process.as_ref().and_then(Process::id).unwrap_or(0)
     }
 
     /// The `database` section of Synapse's settings.

@@ -1,22 +1,10 @@
 //! `roomstate-lab simulate`: real servers on one thread, with a simulated network, clock and disk,
 //! so that a seed replays a run exactly. `docs/simulation.md` has the whole picture.
 //!
-//! Each seed is a `trial` in a process of its own, on a `platform` whose clock and entropy are
-//! ours. Each `machine` of the `cast` is a `host` that runs in its turn, and they talk over the
-//! `network`. The `load` keeps `clients` busy while the `nemesis` strikes. After the `ending`, the
-//! checker of `roomstate-lab faults` judges the record. The `trace` tells what happened.
+//! Each seed is a `trial` in a process of its own. It runs a scenario of `roomstate-lab faults` on
+//! the simulated testbed, and the same checker judges it. The `summary` adds the seeds up.
 
-mod cast;
-mod clients;
-mod ending;
-mod host;
-mod load;
-mod machine;
-mod nemesis;
-mod network;
-mod platform;
 mod summary;
-mod trace;
 mod trial;
 
 use std::fs;
@@ -26,6 +14,7 @@ use std::process::{Command, ExitCode};
 use anyhow::Result;
 use rayon::prelude::*;
 
+use crate::testbed::simulated::platform;
 use summary::Summary;
 use trial::{Outcome, TRACE_FILE};
 
@@ -38,6 +27,9 @@ pub struct Args {
     /// How many seeds to run, from that one on.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     seeds: u64,
+    /// No faults but a hostile server, among servers on default settings.
+    #[arg(long)]
+    hostile: bool,
     /// Run each seed a second time, and fail unless the two traces are the same.
     #[arg(long)]
     twice: bool,
@@ -58,7 +50,7 @@ pub struct Args {
 /// Runs the command.
 pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(seed) = args.inside {
-        println!("{}", serde_json::to_string(&trial::run(seed)?)?);
+        println!("{}", serde_json::to_string(&trial::run(seed, args.hostile)?)?);
         return Ok(ExitCode::SUCCESS);
     }
     let first = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
@@ -88,8 +80,8 @@ fn judge(args: &Args, program: &Path, library: &Path, seed: u64) -> Result<Outco
     let prefix = format!("roomstate-simulation-{seed}-");
     let mut folder = tempfile::Builder::new().prefix(&prefix).tempdir()?;
     let (home, again) = (folder.path().join("run"), folder.path().join("replay"));
-    let mut outcome = launch(program, library, seed, &home)?;
-    if args.twice && launch(program, library, seed, &again)?.digest != outcome.digest {
+    let mut outcome = launch(args, program, library, seed, &home)?;
+    if args.twice && launch(args, program, library, seed, &again)?.digest != outcome.digest {
         outcome.passed = false;
         outcome.text += &format!("\nseed {seed} FAILED to replay: compare {}", again.display());
     }
@@ -110,10 +102,17 @@ fn judge(args: &Args, program: &Path, library: &Path, seed: u64) -> Result<Outco
     Ok(outcome)
 }
 
-fn launch(program: &Path, library: &Path, seed: u64, folder: &Path) -> Result<Outcome> {
+fn launch(
+    args: &Args,
+    program: &Path,
+    library: &Path,
+    seed: u64,
+    folder: &Path,
+) -> Result<Outcome> {
     fs::create_dir(folder)?;
     let mut command = Command::new(program);
     command.args(["simulate", "--inside", &seed.to_string()]).current_dir(folder);
+    command.args(args.hostile.then_some("--hostile"));
     platform::install(&mut command, library, seed);
     let output = command.output()?;
     Ok(serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {

@@ -5,8 +5,8 @@ use std::fmt::{self, Display};
 
 use serde::Serialize;
 
-use super::trace::digest;
 use super::trial::Outcome;
+use crate::testbed::simulated::trace::digest;
 
 /// The figures of a seed's report that add up.
 const COUNTS: [&str; 12] = [
@@ -43,6 +43,7 @@ pub struct Summary {
     prolonged: usize,
     /// How many seeds broke each promise. For `too-many-refused`, how many calls.
     broken: BTreeMap<String, u64>,
+    /// How many faults or hostile moves there were of each kind.
     faults: BTreeMap<String, u64>,
     #[serde(flatten)]
     counts: BTreeMap<&'static str, u64>,
@@ -63,7 +64,9 @@ impl Summary {
             for name in COUNTS {
                 *summary.counts.entry(name).or_default() += figures[name].as_u64().unwrap_or(0);
             }
-            for (kind, count) in figures["faults"].as_object().into_iter().flatten() {
+            for (kind, count) in
+                ["faults", "moves"].iter().filter_map(|it| figures[it].as_object()).flatten()
+            {
                 *summary.faults.entry(kind.clone()).or_default() += count.as_u64().unwrap_or(0);
             }
             for (promise, _) in figures["broken"].as_object().into_iter().flatten() {

@@ -9,3 +9,4 @@ pub use embedded::Embedded;
 pub use network::{Fate, Hop, Network, Traffic};
 pub use process::{Process, call, copy_folder, eventually, free_port};
 pub use resident::{Resident, roomstate_binary};
+pub use rustix::process::Signal;

@@ -91,15 +91,20 @@ impl Network {
 
     /// Opens a proxy for a server, and returns the `key=value` setting that makes it use that.
     pub fn connect(&self, server: &str) -> io::Result<String> {
+        Ok(format!("federation.proxy={}", self.open_proxy(server)?))
+    }
+
+    /// Opens a proxy for a server, and returns its URL.
+    pub fn open_proxy(&self, server: &str) -> io::Result<String> {
         let listener = self.runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
-        let setting = format!("federation.proxy=http://{}", listener.local_addr()?);
+        let url = format!("http://{}", listener.local_addr()?);
         let (shared, from) = (self.shared.clone(), server.to_owned());
         self.runtime.spawn(async move {
             while let Ok((caller, _)) = listener.accept().await {
                 tokio::spawn(shared.clone().put_through(caller, from.clone()));
             }
         });
-        Ok(setting)
+        Ok(url)
     }
 
     /// Cuts these servers off from the others. None at all heals the network. A connection that

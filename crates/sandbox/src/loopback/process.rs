@@ -3,44 +3,88 @@
 use std::fs::{self, File};
 use std::net::TcpListener;
 use std::ops::Range;
-use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 /// Only so that a broken step fails and does not hang.
 pub(super) const PATIENCE: Duration = Duration::from_secs(120);
 
-/// A child that is killed when this is dropped.
-pub struct Process(Child);
+/// A program that can be started again and again. It is killed when this is dropped.
+pub struct Process {
+    command: Command,
+    log: PathBuf,
+    child: Option<Child>,
+}
 
 impl Process {
-    /// Runs a command with its output in a file.
-    pub fn start(command: &mut Command, log: &Path) -> Result<Self> {
-        let log = File::options().create(true).append(true).open(log)?;
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let program = command.get_program().display().to_string();
-        Ok(Self(command.spawn().with_context(|| format!("cannot run {program}"))?))
+    /// A command that is not running yet. All of its output is appended to `log`.
+    pub fn new(command: Command, log: &Path) -> Self {
+        Self { command, log: log.into(), child: None }
     }
 
-    /// Its ID.
-    pub fn id(&self) -> u32 {
-        self.0.id()
+    /// Runs a command with its output in a file.
+    pub fn start(command: Command, log: &Path) -> Result<Self> {
+        let mut process = Self::new(command, log);
+        process.restart().map(|()| process)
+    }
+
+    /// Starts the program, after killing it if it runs.
+    pub fn restart(&mut self) -> Result<()> {
+        self.kill();
+        let log = File::options().create(true).append(true).open(&self.log)?;
+        self.command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let program = self.command.get_program().display().to_string();
+        self.child = Some(self.command.spawn().with_context(|| format!("cannot run {program}"))?);
+        Ok(())
+    }
+
+    /// Kills the program, and waits until it is gone.
+    pub fn kill(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            // Both fail only if it is gone already.
+            let _ = child.kill();
+            let _ = child.wait();
+        }
+    }
+
+    /// Sends a signal, unless the program has ended.
+    pub fn signal(&mut self, signal: Signal) -> Result<()> {
+        match (self.exit_status(), &self.child) {
+            (None, Some(child)) => Ok(kill_process(Pid::from_child(child), signal)?),
+            _ => Ok(()),
+        }
+    }
+
+    /// Its ID, from its start until it is killed.
+    pub fn id(&self) -> Option<u32> {
+        self.child.as_ref().map(Child::id)
+    }
+
+    /// How it has ended, if it has done so by itself.
+    pub fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.child.as_mut()?.try_wait().ok()?
     }
 
     /// Whether it has ended by itself.
     pub fn has_ended(&mut self) -> bool {
-        !matches!(self.0.try_wait(), Ok(None))
+        self.exit_status().is_some()
+    }
+
+    /// The file with its output.
+    pub fn log(&self) -> &Path {
+        &self.log
     }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
+        self.kill();
     }
 }
 

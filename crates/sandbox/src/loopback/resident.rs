@@ -26,7 +26,6 @@ pub struct Resident {
     pub key: SigningKey,
     api: String,
     folder: PathBuf,
-    command: Command,
     process: Option<Process>,
 }
 
@@ -46,8 +45,8 @@ impl Resident {
         command.args(["serve", "--trial", "--name", name, "--listen", name, "--api-listen", &api]);
         command.arg("--data").arg(&folder).arg("--signing-key").arg(key_file);
         command.args(settings.iter().flat_map(|setting| ["--set", setting]));
-        let mut resident =
-            Self { key, api: format!("http://{api}"), folder, command, process: None };
+        let process = Some(Process::new(command, &folder.with_added_extension("log")));
+        let mut resident = Self { key, api: format!("http://{api}"), folder, process };
         resident.launch()?;
         Ok(resident)
     }
@@ -59,19 +58,23 @@ impl Resident {
 
     /// Kills the server, and starts it again with nothing but its signing key.
     pub fn restart_empty(&mut self) -> Result<()> {
-        self.process = None;
+        self.process.iter_mut().for_each(Process::kill);
         fs::remove_dir_all(&self.folder)?;
         self.launch()
     }
 
     fn launch(&mut self) -> Result<()> {
-        let log = self.folder.with_added_extension("log");
-        let mut process = Process::start(&mut self.command, &log)?;
+        let mut process = self.process.take().context("the process was handed over")?;
+        process.restart()?;
         let is_up = eventually("roomstate starts", || match process.has_ended() {
             true => Ok(false),
             false => self.text("GET", "/health", "").map(|_| true),
         })?;
-        ensure!(is_up, "the server has ended at once: {}", fs::read_to_string(log)?.trim());
+        ensure!(
+            is_up,
+            "the server has ended at once: {}",
+            fs::read_to_string(process.log())?.trim()
+        );
         self.process = Some(process);
         Ok(())
     }
@@ -83,7 +86,7 @@ impl Resident {
 
     /// The ID of its process, unless that was handed over.
     pub fn process_id(&self) -> Option<u32> {
-        self.process.as_ref().map(Process::id)
+        self.process.as_ref()?.id()
     }
 
     /// The URL of its local API.

@@ -35,6 +35,12 @@ pub enum Promise {
     /// No promise to users: a run in which little was answered has shown nothing, and a server that
     /// refuses without need would keep all the others.
     EnoughAnswered,
+    /// This and the following hold under attack. `SECURITY.md` has them.
+    TakesEvents,
+    JoinsInTime,
+    BecomesReady,
+    BansHold,
+    CostsAreLimited,
 }
 
 /// What the checks have found.
@@ -50,8 +56,23 @@ pub struct Findings {
     pub owed_but_refused: usize,
 }
 
-/// Checks a record. Its calls are in the order in which they ended.
+/// Checks the record of a run of faults. Its calls are in the order in which they ended.
 pub fn check(record: &Record, oracles: &mut [Oracle]) -> Findings {
+    let mut findings = check_answers(record, oracles);
+    // Faults that come from elsewhere are not in the record, and might excuse anything.
+    if !record.faults.is_empty() {
+        refusals::have_a_reason(record, &mut findings);
+    }
+    match &record.overload {
+        Some(figures) if figures.are_good() => {}
+        Some(figures) => findings.add(Promise::ClearRefusal, figures),
+        None => enough_was_answered(record, &mut findings),
+    }
+    findings
+}
+
+/// Checks all but how many calls were answered.
+pub fn check_answers(record: &Record, oracles: &mut [Oracle]) -> Findings {
     let mut findings = Findings::default();
     for (room, oracle) in oracles.iter_mut().enumerate() {
         let calls: Vec<&Call> = record.calls.iter().filter(|call| call.room == room).collect();
@@ -66,15 +87,6 @@ pub fn check(record: &Record, oracles: &mut [Oracle]) -> Findings {
         findings.add(Promise::Converges, difference);
     }
     record.crashes.iter().for_each(|crash| findings.add(Promise::StaysUp, crash));
-    // Faults that come from elsewhere are not in the record, and might excuse anything.
-    if !record.faults.is_empty() {
-        refusals::have_a_reason(record, &mut findings);
-    }
-    match &record.overload {
-        Some(figures) if figures.are_good() => {}
-        Some(figures) => findings.add(Promise::ClearRefusal, figures),
-        None => enough_was_answered(record, &mut findings),
-    }
     findings
 }
 
@@ -102,7 +114,7 @@ impl Findings {
         self.broken.push((promise, what.to_string()));
     }
 
-    fn blame(&mut self, promise: Promise, call: &Call, what: impl Display) {
+    pub fn blame(&mut self, promise: Promise, call: &Call, what: impl Display) {
         let Call { server, room, time, .. } = call;
         let (from, to) = (seconds(time.start), seconds(time.end));
         self.add(promise, format!("server {server}, room {room}, {from:.3} to {to:.3} s: {what}"));

@@ -57,6 +57,23 @@ impl Oracle {
         }
     }
 
+    /// An entry of the state that all the events resolve to.
+    pub fn current_entry(&mut self, event_type: &str, state_key: &str) -> Option<EventId> {
+        let state = self.room.state_after(&self.room.heads()).ok()?;
+        self.room.get(state, event_type, state_key)
+    }
+
+    pub fn is_accepted(&self, event: &EventId) -> bool {
+        self.position(event).is_some_and(|position| self.room.verdict_at(position).is_ok())
+    }
+
+    /// Whether any event cites this one.
+    pub fn has_children(&self, event: &EventId) -> bool {
+        let Some(position) = self.position(event) else { return false };
+        (position..self.room.len())
+            .any(|later| self.room.parents_at(later).any(|it| it == position))
+    }
+
     pub fn heads(&self) -> Place {
         let mut heads = self.room.heads();
         heads.sort_unstable();

@@ -13,15 +13,13 @@ use sha2::{Digest, Sha256};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
-use crate::faults::record::Micros;
-
 static BEGAN: LazyLock<Instant> = LazyLock::new(Instant::now);
 static TRACE: Mutex<Trace> =
     Mutex::new(Trace { text: String::new(), running: None, panics: Vec::new() });
 
-pub struct Trace {
-    pub text: String,
-    pub panics: Vec<String>,
+struct Trace {
+    text: String,
+    panics: Vec<String>,
     /// The server whose tasks are running.
     running: Option<usize>,
 }
@@ -41,14 +39,9 @@ pub fn begin() {
     }));
 }
 
-/// The simulated time.
-pub fn now() -> Micros {
-    BEGAN.elapsed().as_micros() as Micros
-}
-
 /// Adds a line.
 pub fn note(what: impl Display) {
-    let (now, mut trace) = (now(), TRACE.lock());
+    let (now, mut trace) = (BEGAN.elapsed().as_micros(), TRACE.lock());
     let Trace { text, running, .. } = &mut *trace;
     let _ = write!(text, "{:3}.{:06} ", now / 1_000_000, now % 1_000_000);
     let _ = match running {
@@ -62,10 +55,14 @@ pub fn set_running(server: Option<usize>) {
     TRACE.lock().running = server;
 }
 
-/// Takes all that there is.
-pub fn take() -> Trace {
-    let Trace { text, panics, .. } = &mut *TRACE.lock();
-    Trace { text: std::mem::take(text), panics: std::mem::take(panics), running: None }
+/// Takes the lines so far.
+pub fn take_text() -> String {
+    std::mem::take(&mut TRACE.lock().text)
+}
+
+/// Takes the panics so far.
+pub fn take_panics() -> Vec<String> {
+    std::mem::take(&mut TRACE.lock().panics)
 }
 
 /// Sixteen hexadecimal digits that stand for the bytes.

@@ -11,19 +11,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::faults::hardware::compile_library;
+use crate::testbed::Defects;
+use crate::testbed::processes::hardware::compile_library;
 
 const SWITCHES: u64 = i64::MAX as u64;
-
-/// What is wrong with one machine's hardware. The default is nothing.
-#[derive(Clone, Copy, Default)]
-pub struct Defects {
-    pub skew_seconds: i64,
-    /// One write in so many is cut short, and fails.
-    pub writes_fail: i64,
-    /// One fsync in so many fails, though what was written stays.
-    pub fsyncs_fail: i64,
-}
 
 /// The handle on the library, within the process that has preloaded it.
 pub struct Platform {
@@ -60,7 +51,7 @@ impl Platform {
 
     /// All that runs from now on has this hardware.
     pub fn enter(&self, defects: Defects) -> Result<()> {
-        let Defects { skew_seconds, writes_fail, fsyncs_fail } = defects;
+        let Defects { skew_seconds, writes_fail, fsyncs_fail, .. } = defects;
         let switches = [self.now.as_nanos() as i64, skew_seconds, writes_fail, fsyncs_fail];
         Ok(self.switches.write_all_at(switches.map(i64::to_ne_bytes).as_flattened(), SWITCHES)?)
     }

@@ -7,21 +7,13 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
-use rand::seq::IndexedRandom;
 
-/// The fields of `struct switches`, in order.
-#[derive(Clone, Copy)]
-pub enum Switch {
-    SkewSeconds,
-    DiskFull,
-    FsyncFails,
-    FsyncMs,
-}
+use crate::testbed::Defects;
+use crate::testbed::disk::files;
 
 pub struct Hardware {
     pub data: PathBuf,
     control: PathBuf,
-    backup: PathBuf,
     switches: File,
 }
 
@@ -46,7 +38,7 @@ impl Hardware {
         fs::create_dir_all(&control)?;
         let switches = File::create(control.join("switches"))?;
         switches.set_len(32)?;
-        Ok(Self { data: folder.join("data"), backup: folder.join("backup"), control, switches })
+        Ok(Self { data: folder.join("data"), control, switches })
     }
 
     /// Makes a command run on this hardware.
@@ -56,8 +48,10 @@ impl Hardware {
     }
 
     /// Takes effect at once, in the running process.
-    pub fn set(&self, switch: Switch, value: i64) -> Result<()> {
-        Ok(self.switches.write_all_at(&value.to_ne_bytes(), 8 * switch as u64)?)
+    pub fn set(&self, defects: Defects) -> Result<()> {
+        let Defects { skew_seconds, writes_fail, fsyncs_fail, fsync_ms } = defects;
+        let switches = [skew_seconds, writes_fail, fsyncs_fail, fsync_ms];
+        Ok(self.switches.write_all_at(switches.map(i64::to_ne_bytes).as_flattened(), 0)?)
     }
 
     /// Takes back each write that no fsync has followed, with this probability.
@@ -81,34 +75,8 @@ impl Hardware {
         self.forget_writes()
     }
 
-    pub fn wipe(&self) -> Result<()> {
-        fs::remove_dir_all(&self.data)?;
-        fs::create_dir(&self.data)?;
-        self.forget_writes()
-    }
-
-    /// Copies the data aside, for [`Hardware::go_back`].
-    pub fn back_up(&self) -> Result<()> {
-        for path in files(&self.data)? {
-            let copy = self.backup.join(path.strip_prefix(&self.data)?);
-            fs::create_dir_all(copy.parent().unwrap_or(&self.backup))?;
-            fs::copy(path, copy)?;
-        }
-        Ok(())
-    }
-
-    pub fn go_back(&self) -> Result<()> {
-        self.wipe()?;
-        Ok(fs::rename(&self.backup, &self.data)?)
-    }
-
-    /// Flips a few bits in one file, and perhaps cuts off its end.
-    pub fn damage(&self, random: &mut impl Rng) -> Result<()> {
-        damage_a_file(&self.data, random)?;
-        self.forget_writes()
-    }
-
-    fn forget_writes(&self) -> Result<()> {
+    /// No later power cut takes back what has been written so far.
+    pub fn forget_writes(&self) -> Result<()> {
         let logs = files(&self.control)?.into_iter().filter(|path| !path.ends_with("switches"));
         Ok(logs.into_iter().try_for_each(fs::remove_file)?)
     }
@@ -133,35 +101,4 @@ impl<'a> Undo<'a> {
         };
         std::iter::from_fn(next).collect()
     }
-}
-
-/// See [`Hardware::damage`].
-pub fn damage_a_file(folder: &Path, random: &mut impl Rng) -> Result<()> {
-    let mut files = files(folder)?;
-    files.retain(|path| path.metadata().is_ok_and(|file| file.len() > 0));
-    let Some(path) = files.choose(random) else { return Ok(()) };
-    let file = File::options().read(true).write(true).open(path)?;
-    let length = file.metadata()?.len();
-    for _ in 0..random.random_range(1..=16) {
-        let (offset, mut byte) = (random.random_range(0..length), [0]);
-        file.read_exact_at(&mut byte, offset)?;
-        file.write_all_at(&[byte[0] ^ 1 << random.random_range(0..8)], offset)?;
-    }
-    if random.random_bool(0.2) {
-        file.set_len(random.random_range(0..length))?;
-    }
-    Ok(())
-}
-
-fn files(folder: &Path) -> Result<Vec<PathBuf>> {
-    let (mut files, mut paths) = (Vec::new(), vec![folder.to_owned()]);
-    while let Some(path) = paths.pop() {
-        if path.is_dir() {
-            paths.extend(fs::read_dir(path)?.flatten().map(|entry| entry.path()));
-        } else if path.exists() {
-            files.push(path);
-        }
-    }
-    files.sort();
-    Ok(files)
 }

@@ -22,8 +22,8 @@ use tokio_util::task::AbortOnDropHandle;
 use tower_service::Service;
 
 use super::trace;
-use crate::faults::weather::{Conditions, Trouble};
 use crate::loopback::Fate;
+use crate::testbed::weather::{Conditions, Trouble};
 
 /// What cannot get through is sent again for this long, and then its connection breaks.
 const RESENDING: Duration = Duration::from_secs(10);

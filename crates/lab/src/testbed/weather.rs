@@ -1,20 +1,14 @@
 //! What the network does to traffic between the servers. Clients always get through.
 
 use std::collections::HashSet;
-use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use super::clients::locked;
-use crate::loopback::{Fate, Hop, Network};
+use crate::loopback::Fate;
 
-pub struct Weather {
-    network: Network,
-    conditions: Arc<Mutex<Conditions>>,
-}
-
+/// The weather of the moment. Servers go by their numbers.
 #[derive(Default)]
 pub struct Conditions {
+    /// What is wrong between `side` and the other servers.
     pub trouble: Option<Trouble>,
     /// The servers that `trouble` sets against the others.
     pub side: Vec<usize>,
@@ -22,6 +16,7 @@ pub struct Conditions {
     pub isolated: HashSet<usize>,
 }
 
+/// What can be wrong between two sides.
 #[derive(Clone, Copy)]
 pub enum Trouble {
     /// Nothing crosses.
@@ -34,30 +29,6 @@ pub enum Trouble {
     Slow(Duration),
     /// This share of all reads ends its connection, and senders must repeat themselves.
     Lossy(f64),
-}
-
-impl Weather {
-    pub fn new(names: &[String]) -> io::Result<Self> {
-        let network = Network::new(|_, _| Duration::from_millis(2))?;
-        let conditions = Arc::<Mutex<Conditions>>::default();
-        let (names, shared) = (names.to_vec(), conditions.clone());
-        network.impair(move |Hop { caller, from, to }| {
-            match [caller, from, to].map(|end| names.iter().position(|name| name == end)) {
-                [Some(caller), Some(from), Some(to)] => locked(&shared).fate(caller, from, to),
-                _ => Fate::Reset,
-            }
-        });
-        Ok(Self { network, conditions })
-    }
-
-    /// The setting that puts a server's connections under this weather.
-    pub fn connect(&self, server: &str) -> io::Result<String> {
-        self.network.connect(server)
-    }
-
-    pub fn conditions(&self) -> MutexGuard<'_, Conditions> {
-        locked(&self.conditions)
-    }
 }
 
 impl Conditions {

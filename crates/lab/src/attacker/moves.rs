@@ -1,0 +1,217 @@
+//! What the attacker does next.
+//!
+//! Each seed first draws a [`Style`], which leaves out about half of every list of choices. An
+//! attack that needs one kind of move ten times, and another not at all, would otherwise be rare.
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use roomstate_event::EventId;
+
+use super::deliver::Path;
+use super::forge::{Clock, Content, Forge, Parents, Recipe, Shape};
+use super::identity::{KeyPolicy, Presence};
+use super::{Attacker, Channel, Random};
+
+/// How many events the attacker makes at most, so that a run stays cheap.
+const MOST_EVENTS: usize = 3000;
+const MOST_LARGE_MESSAGES: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Move {
+    Join,
+    Forge,
+    Read,
+    ChangeKeys,
+    ChangePresence,
+    ClaimToBeAhead,
+    PoseAsSynapse,
+}
+
+/// The choices of one seed. A choice that is listed twice is twice as likely.
+#[derive(Debug)]
+pub struct Style {
+    moves: Vec<Move>,
+    keys: Vec<KeyPolicy>,
+    parents: Vec<Parents>,
+    shapes: Vec<Shape>,
+    contents: Vec<Content>,
+    clocks: Vec<Clock>,
+    paths: Vec<Path>,
+    /// The size of the largest batch.
+    flood: usize,
+}
+
+impl Style {
+    pub fn draw(random: &mut Random) -> Self {
+        use {Content::*, KeyPolicy::*, Parents::*, Path::*};
+        let moods = [Move::ChangeKeys, Move::ChangePresence, Move::ClaimToBeAhead];
+        let steady = [Move::Join, Move::Forge, Move::Forge, Move::Forge, Move::Read, Move::Read];
+        let odd_keys = [OnePerParty, OnePerRequest, OneIdPerParty, OnlyOnce, Withdrawn, Expired];
+        let odd_parents =
+            [Old, OwnJoin, OwnLast, NewestAndAncient, NewestAndForged, Scattered, Missing, Absent];
+        let memberships = [Join, SecondUserJoin, Leave, Invite];
+        let forbidden = [PowerGrab, Ban, Redaction, Unauthorised, Impersonation];
+        Self {
+            moves: some_of(&[&moods, &[Move::PoseAsSynapse]], &steady, random),
+            keys: some_of(&[&odd_keys], &[Shared], random),
+            parents: some_of(&[&odd_parents], &[Newest], random),
+            shapes: some_of(&[&[Shape::Chain, Shape::Siblings, Shape::Tangle]], &[], random),
+            contents: some_of(&[&memberships, &forbidden, &[LargeMessage]], &[Message; 4], random),
+            clocks: some_of(
+                &[&[Clock::Backdated, Clock::Epoch, Clock::Future]],
+                &[Clock::Present],
+                random,
+            ),
+            paths: some_of(
+                &[&[Copies, Gossip, Backfill, Pull, SendJoin, VerifiedJoin]],
+                &[Send],
+                random,
+            ),
+            flood: pick(&[1, 4, 4, 30, 30, 200, 200, 1500], random),
+        }
+    }
+
+    fn recipe(&self, events_left: usize, random: &mut Random) -> Recipe {
+        let content = pick(&self.contents, random);
+        let size = match random.random_range(0..6) {
+            0 => self.flood,
+            1 | 2 => (self.flood as f64).powf(random.random()) as usize,
+            _ => 1,
+        };
+        let most = if content == Content::LargeMessage { MOST_LARGE_MESSAGES } else { usize::MAX };
+        Recipe {
+            parents: pick(&self.parents, random),
+            shape: pick(&self.shapes, random),
+            size: size.min(most).min(events_left).max(1),
+            content,
+            clock: pick(&self.clocks, random),
+        }
+    }
+}
+
+impl Attacker {
+    /// Has one of the attacker's names join the room, under whatever keys its style likes.
+    pub async fn enter(&self, identity: usize, announce: impl Fn(String)) {
+        let random = &mut self.fork_random();
+        let victim = &self.target.victims[random.random_range(0..self.target.victims.len())];
+        let channel = Channel { attacker: self, identity: &self.identities[identity], victim };
+        if self.style.moves.contains(&Move::ChangeKeys) && random.random() {
+            channel.play(Move::ChangeKeys, random, &announce).await;
+        }
+        channel.play(Move::Join, random, &announce).await;
+    }
+
+    /// Makes one move, and says beforehand what it is. Several can be under way at once.
+    pub async fn make_a_move(&self, announce: impl Fn(String)) {
+        let random = &mut self.fork_random();
+        self.any_channel(random).play(pick(&self.style.moves, random), random, &announce).await;
+    }
+
+    /// Makes a move that only reads, so that it can go on while the honest servers settle.
+    pub async fn eavesdrop(&self) {
+        let random = &mut self.fork_random();
+        self.any_channel(random).play(Move::Read, random, &drop).await;
+    }
+
+    /// All of the attacker's names stop answering, for good.
+    pub fn vanish(&self) {
+        self.identities.iter().for_each(|it| it.conduct.lock().presence = Presence::Gone);
+    }
+
+    fn any_channel(&self, random: &mut Random) -> Channel<'_> {
+        let identity = &self.identities[random.random_range(0..self.identities.len())];
+        let victim = &self.target.victims[random.random_range(0..self.target.victims.len())];
+        Channel { attacker: self, identity, victim }
+    }
+}
+
+impl Channel<'_> {
+    async fn play(&self, kind: Move, random: &mut Random, announce: &impl Fn(String)) {
+        let Self { attacker, identity, victim } = *self;
+        let say = |what: String| announce(format!("{} at {victim}: {what}", identity.name));
+        attacker.diary().count(kind);
+        match kind {
+            Move::Join => {
+                let path = pick(&[Path::SendJoin, Path::VerifiedJoin], random);
+                let party = self.party_to_sign_for(random);
+                say(format!("joins by {path:?}, with the key for {party}"));
+                self.join(party, path).await;
+            }
+            Move::Forge => self.forge(random, &say).await,
+            Move::Read => match random.random_range(0..7) {
+                0 | 1 => drop(self.catch_up().await),
+                2 | 3 => drop(self.pull().await),
+                4 if identity.can_gossip => self.gossip(&[]).await,
+                _ => self.probe(random).await,
+            },
+            Move::ChangeKeys => {
+                let policy = pick(&attacker.style.keys, random);
+                say(format!("its keys are {policy:?}"));
+                identity.change_keys(policy);
+            }
+            Move::ChangePresence => {
+                use Presence::*;
+                let presence = pick(&[Answers, Answers, Answers, Silent, Gone], random);
+                say(format!("is {presence:?}"));
+                identity.conduct.lock().presence = presence;
+            }
+            Move::ClaimToBeAhead => {
+                say("claims to be ahead".into());
+                identity.conduct.lock().claims_to_be_ahead = true;
+                self.announce(EventId::from_bytes(random.random())).await;
+            }
+            Move::PoseAsSynapse => {
+                let poses = random.random();
+                say(format!("poses as Synapse: {poses}"));
+                identity.conduct.lock().poses_as_synapse = poses;
+            }
+        }
+    }
+
+    /// Makes a batch, and delivers it: now and then under another name, or to every victim.
+    async fn forge(&self, random: &mut Random, say: &impl Fn(String)) {
+        let (attacker, style) = (self.attacker, &self.attacker.style);
+        let party = self.party_to_sign_for(random);
+        let (recipe, events) = {
+            let (memory, key) = (&mut *attacker.memory.lock(), &self.identity.key_for(party));
+            let recipe = style.recipe(MOST_EVENTS.saturating_sub(memory.forged.len()), random);
+            (recipe, Forge { attacker, memory, key, random }.batch(recipe))
+        };
+        let other = attacker.any_channel(random).identity;
+        let courier = if random.random_bool(0.3) { other } else { self.identity };
+        let path = match pick(&style.paths, random) {
+            Path::Gossip if !courier.can_gossip => Path::Pull,
+            path => path,
+        };
+        let to_all = random.random_bool(0.2);
+        let last = events.last().map(|event| event.id().to_string()).unwrap_or_default();
+        say(format!(
+            "{recipe:?} up to {last}, with the key for {party}; {} delivers by {path:?}{}",
+            courier.name,
+            if to_all { " to all" } else { "" }
+        ));
+        attacker.diary().count(path);
+        let victims = attacker.target.victims.iter().filter(|it| to_all || *it == self.victim);
+        for victim in victims {
+            Channel { attacker, identity: courier, victim }.deliver(&events, path, random).await;
+        }
+    }
+
+    /// Mostly the victim. Otherwise it is any honest server, which may be the room's notary.
+    fn party_to_sign_for(&self, random: &mut Random) -> &str {
+        let other = self.attacker.any_channel(random).victim;
+        if random.random_bool(0.6) { self.victim } else { other }
+    }
+}
+
+/// All of `always`, and about half of `optional`. The list is never empty.
+fn some_of<T: Copy>(optional: &[&[T]], always: &[T], random: &mut Random) -> Vec<T> {
+    let optional = optional.concat();
+    let mut chosen: Vec<T> = optional.iter().copied().filter(|_| random.random()).collect();
+    chosen.extend(always);
+    if chosen.is_empty() { optional } else { chosen }
+}
+
+pub fn pick<T: Copy>(choices: &[T], random: &mut Random) -> T {
+    *choices.choose(random).expect("no list of choices is empty")
+}

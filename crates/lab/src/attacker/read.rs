@@ -1,0 +1,86 @@
+//! Every endpoint from which the attacker might learn something, or which might cost the victim.
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use roomstate_event::EventId;
+use roomstate_federation::{Request, escape};
+use serde_json::{Value, json};
+
+use super::{Channel, MATRIX, ROOMSTATE, Random};
+
+const PAGE: usize = 100;
+const ID_BYTES: usize = size_of::<EventId>();
+
+impl Channel<'_> {
+    /// Learns the victim's forward extremities, the events before them and their auth events.
+    pub(super) async fn catch_up(&self) -> Option<()> {
+        let answer = self.ask(self.get(self.room_path("heads"))).await?;
+        let answer: Value = serde_json::from_slice(&answer).ok()?;
+        let extremities: Vec<EventId> = serde_json::from_value(answer["heads"].clone()).ok()?;
+        let newest = *extremities.first()?;
+        {
+            let mut memory = self.attacker.memory.lock();
+            (memory.extremities, memory.heads_answer) = (extremities, Some(answer));
+        }
+        self.ask(self.backfill(newest)).await?;
+        if self.attacker.memory.lock().entry("m.room.join_rules", "", 0).is_none() {
+            self.ask(self.event_auth(newest)).await?;
+        }
+        Some(())
+    }
+
+    /// Pulls the end of the victim's log, as a resident does.
+    pub(super) async fn pull(&self) -> Option<()> {
+        let log = self.ask(self.get(self.room_path("log?from=0&to=32768&step=1"))).await?;
+        let newest = log.slice(log.len().saturating_sub(PAGE * ID_BYTES)..);
+        self.ask(self.post(self.room_path("packed")).bytes(newest)).await.map(drop)
+    }
+
+    /// Asks a few endpoints about events that any of the attacker's names has heard of.
+    pub(super) async fn probe(&self, random: &mut Random) {
+        let mut ids: Vec<EventId> = {
+            let memory = self.attacker.memory.lock();
+            let recent = memory.learnt.iter().rev().take(PAGE).chain(memory.forged.last());
+            memory.extremities.iter().chain(recent).copied().collect()
+        };
+        ids.push(EventId::from_bytes(random.random()));
+        for _ in 0..4 {
+            let newest_first = random.random::<f64>().powi(3) * ids.len() as f64;
+            self.ask(self.question(ids[newest_first as usize], &ids, random)).await;
+        }
+    }
+
+    fn question(&self, id: EventId, others: &[EventId], random: &mut Random) -> Request {
+        let (room, event) = (self.room(), escape(&id.to_string()).to_string());
+        let others: Vec<EventId> = others.choose_multiple(random, PAGE).copied().collect();
+        match random.random_range(0..14) {
+            0 => self.get(format!("{MATRIX}/event/{event}")),
+            1 => self.backfill(id),
+            2 => self.event_auth(id),
+            3 => self.get(format!("{MATRIX}/state/{room}?event_id={event}")),
+            4 => self.get(format!("{MATRIX}/state_ids/{room}?event_id={event}")),
+            5 => self
+                .post(format!("{MATRIX}/get_missing_events/{room}"))
+                .json(&json!({"earliest_events": [], "latest_events": [id], "limit": PAGE})),
+            6 => self
+                .post(self.room_path("packed"))
+                .bytes(Vec::from_iter(others.iter().flat_map(|id| *id.as_bytes()))),
+            7 => self.get(self.room_path(&format!("state/{event}/history"))),
+            8 => self.get(self.room_path(&format!("state/{event}/chunk?range="))),
+            9 => self.get(self.room_path("signers")),
+            10 => self.post(self.room_path("statement")).json(&json!({"heads": others})),
+            11 => self.post(self.room_path("testimony")).json(&others),
+            12 => self.get(format!("{ROOMSTATE}/copies?after=")),
+            _ => self.get(format!("{ROOMSTATE}/rooms")),
+        }
+    }
+
+    fn backfill(&self, from: EventId) -> Request {
+        let query = format!("v={}&limit={PAGE}", escape(&from.to_string()));
+        self.get(format!("{MATRIX}/backfill/{}?{query}", self.room()))
+    }
+
+    fn event_auth(&self, id: EventId) -> Request {
+        self.get(format!("{MATRIX}/event_auth/{}/{}", self.room(), escape(&id.to_string())))
+    }
+}
