@@ -25,6 +25,8 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [history-basis.md](history-basis.md): the check that trusts nobody, and why it misses its target for time.
 - [checkpoint-size.md](checkpoint-size.md): keeping `checkpoint` certificates from growing with the room's age.
 - [attacking-the-certificates.md](attacking-the-certificates.md): what an adversary's reading, lying provers and fuzzing found.
+- [pinning-and-gaps.md](pinning-and-gaps.md): events that pin no room, fields that nobody checked, gaps, and a million signature checks.
+- [many-extremities.md](many-extremities.md): the current state of 16,400 forward extremities, and refusing a certificate before making it.
 
 ## Servers
 
