@@ -35,6 +35,7 @@ also keeps the heal of a large room, whose merges reuse each other's work, from 
 | sibling power levels | 1.13 s | 14 ms | 20 ms | 2.9 MB | 99 MiB |
 | a comb, at 806234c | 2.0 s from the chosen parents, and 9.6 s more for all | 16 ms | 15 ms | 4.3 MB | **2,158 MiB** |
 | the same comb now | 1.12 s | 16 ms | 24 ms | 4.3 MB | 111 MiB |
+| two combs that grow in turn | 2.0 s from the chosen parents, and 11 s more for all | 43 ms | 35 ms | 4.3 MB | 365 MiB |
 
 The comb is a chain of joins with one message hanging off each. It was tried only for completeness, and showed that moving
 work off the room's thread does not bound it. The resolver compared every parent with the first, and kept every
@@ -42,8 +43,8 @@ difference, so memory grew with the square of the heads. Whatever is not the sam
 neighbours, so beyond 20 parents it now compares neighbours, and removes repeats as it goes. Merges of an event's own
 parents read what they always did, so no certificate changed.
 
-Two combs that grow in turn should still take quadratic *time*, though not memory. That was not measured. The answer is
-then the chosen parents' for longer, and it says so.
+Two combs that grow in turn still take quadratic *time*, since no parent is near its neighbour. The answer is then the
+chosen parents' for longer, and says so. A server makes one such merge at a time, so other rooms' costly merges wait for it.
 
 A request waits two seconds for the copy before it falls back. Answering at once from the chosen parents was the first
 plan. In a room where the state keeps changing, no finished merge would then ever be the one that a request needs.

@@ -78,3 +78,20 @@ development build, one run).
 Keeping the key in memory would not do. A restored room does not repeat its checks, so the same merge
 after a restart would cost the million again. The key is therefore in the event's record, 32 bytes for each such
 invite. `roomstate-lab judge --rooms 300` found no difference from Synapse, and all 51 rules rejected something.
+
+## Tests at home
+
+The tests of `certificate` and `resolve` lived in `lab`, because the hostile rooms and the reference resolver did. So
+`cargo test -p roomstate-certificate` passed with the witness threshold off. Those tools are now the `testkit` crate, which
+knows no server, and each crate's tests are its own. Each of these changes was then made by hand, and caught:
+
+| Change | Failing tests |
+|---|---|
+| Senders' power in reverse order | `resolve`: `hostile_rooms` |
+| Mainline and timestamps in reverse order | the same |
+| No check against the state before an event | the same |
+| No witness threshold | `certificate`: four in `witnesses` |
+| No check that the room is pinned | one in `rooms` |
+| No budget for invites' keys; the signer not restored | three in `invites` |
+
+`cargo-mutants` has not been run.

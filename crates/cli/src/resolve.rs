@@ -81,6 +81,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(if all_resolved { ExitCode::SUCCESS } else { NOT_YET_RESOLVABLE.into() })
 }
 
+/// If the file has no usable create event, prints that nothing is resolvable, and gives the exit code.
+pub fn report_if_unresolvable(
+    imported: &mut Imported<FileLog>,
+    json: bool,
+) -> Result<Option<ExitCode>> {
+    if imported.room.is_some() {
+        return Ok(None);
+    }
+    let mut printer = Printer::new(json);
+    printer.print(&current(imported, &mut Assumptions::default(), false)?)?;
+    printer.finish()?;
+    Ok(Some(NOT_YET_RESOLVABLE.into()))
+}
+
 /// The status of any event, whether the file has it or not.
 pub fn status(imported: &mut Imported<FileLog>, id: &EventId, with_state: bool) -> Result<Status> {
     let missing = match imported.answer(id)? {

@@ -320,6 +320,7 @@ fn an_assumed_copy_counts_only_if_it_is_signed() {
 fn no_answer_about_the_present_hides_that_events_wait() {
     let story = Story::new(RoomVersion::V11, "!room:a.example", 0);
     let (whole, stump) = (story.lines(), story.lines_without(&story.rules));
+    let without_create = story.lines_without(&story.create);
     let explain = ["explain", "events", "--type", "m.room.member", "--state-key", support::BOB];
     for command in [&["resolve", "events"][..], &explain, &["diff", "events", "events"]] {
         let run = |lines, flags: &[&str]| {
@@ -329,6 +330,8 @@ fn no_answer_about_the_present_hides_that_events_wait() {
         assert_eq!((complete.code, &complete.answers()[0]["waiting"]), (0, &json!(0)));
         let waiting = if command[0] == "diff" { 10 } else { 5 };
         assert_eq!((incomplete.code, &incomplete.answers()[0]["waiting"]), (3, &json!(waiting)));
+        let headless = run(&without_create, &["--json"]);
+        assert_eq!((headless.code, &headless.answers()[0]["waiting"]), (3, &json!(8)));
         let text = run(&stump, &[]).stdout;
         assert!(text.contains(&format!("leaves out {waiting} events")), "{text}");
         for misleading in ["not in the state", "current state", "The same events"] {

@@ -14,7 +14,8 @@ use roomstate_event::EventId;
 use self::report::{DifferingEntry, Finding, Report};
 use crate::api::Api;
 use crate::output::Printer;
-use crate::source::Access;
+use crate::resolve::report_if_unresolvable;
+use crate::source::{Access, Source};
 use crate::{NOT_YET_RESOLVABLE, REFUSED};
 
 const EXAMPLES: &str = "\
@@ -55,7 +56,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         [Some(_), Some(_)] => bail!("one side must be an export or a roomstate server"),
         [None, Some(other)] => matrix::compare(&args, names, other)?,
         [Some(other), None] => matrix::compare(&args, [names[1], names[0]], other)?.swapped(),
-        [None, None] => between_our_own(&args, names)?,
+        [None, None] => match between_our_own(&args, names)? {
+            Ok(report) => report,
+            Err(code) => return Ok(code),
+        },
     };
     report.entries.truncate(args.limit);
     let code = match report.status {
@@ -69,16 +73,26 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(code)
 }
 
-/// Two sides that have seals.
-fn between_our_own(args: &Args, names: [&str; 2]) -> Result<Report> {
+/// Two sides that have seals. An export of which nothing is resolvable gives only an exit code.
+fn between_our_own(args: &Args, names: [&str; 2]) -> Result<Result<Report, ExitCode>> {
     // An export tells which of a server's rooms is meant, so it is opened first.
     if Api::is_url(names[0]) && !Api::is_url(names[1]) {
-        return between_our_own(args, [names[1], names[0]]).map(Report::swapped);
+        return Ok(between_our_own(args, [names[1], names[0]])?.map(Report::swapped));
     }
+    let unresolvable = |source: &mut Source| match source {
+        Source::File(imported) => report_if_unresolvable(imported, args.json),
+        Source::Server(..) => Ok(None),
+    };
     let mut a = args.access.open(names[0], 0, None)?;
+    if let Some(code) = unresolvable(&mut a)? {
+        return Ok(Err(code));
+    }
     let room_id = a.holding()?.room_id;
-    let b = args.access.open(names[1], Api::is_url(names[0]).into(), Some(&room_id))?;
-    seals::compare(names, [a, b])
+    let mut b = args.access.open(names[1], Api::is_url(names[0]).into(), Some(&room_id))?;
+    match unresolvable(&mut b)? {
+        Some(code) => Ok(Err(code)),
+        None => seals::compare(names, [a, b]).map(Ok),
+    }
 }
 
 /// Where two states differ, in the order of type and state key. `keys` gives those of some of one

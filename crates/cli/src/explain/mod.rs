@@ -11,7 +11,8 @@ use roomstate_explain::Question;
 use self::report::Report;
 use crate::output::{EventAnswer, Printer, Status};
 use crate::place::Place;
-use crate::source::Access;
+use crate::resolve::report_if_unresolvable;
+use crate::source::{Access, Source};
 use crate::{NOT_YET_RESOLVABLE, REFUSED};
 
 const EXAMPLES: &str = "\
@@ -50,6 +51,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut source = args.access.open(&args.source, 0, None)?;
+    if let (Source::File(imported), None) = (&mut source, args.place.get())
+        && let Some(code) = report_if_unresolvable(imported, args.json)?
+    {
+        return Ok(code);
+    }
     let key = args.event_type.map(|event_type| (event_type, args.state_key.unwrap_or_default()));
     let (mut printer, mut code) = (Printer::new(args.json), ExitCode::SUCCESS);
     match source.explain(args.place.get(), key.clone(), args.limit)? {

@@ -8,7 +8,7 @@ use roomstate_certificate::{At, Trust, verify};
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion, Template};
 use serde_json::{Value, json};
 
-use crate::harness::{Node, lines, resolve, room_path};
+use crate::harness::{Node, eventually, lines, resolve, room_path};
 use crate::support::{ALICE, BOB, SERVERS, Story, key};
 
 const VERSION: RoomVersion = RoomVersion::V11;
@@ -148,8 +148,13 @@ fn readers_that_read_nothing_do_not_take_all_history_streams() {
 fn every_answer_about_the_present_counts_waiting_and_parked_events() {
     let story = Story::new(VERSION, ROOM_ID, 0);
     let node = Node::new().with_keys(&keys_of(&["a.example"])).started();
+    node.save(std::slice::from_ref(&story.alice));
+    assert_eq!(node.get(&room_path(ROOM_ID, "state")).json["waiting"], 1, "without a create event");
     // Bob's three events are parked for want of his key, and the ban and the merge wait for them.
     node.save(&story.events().map(Pdu::clone));
+    eventually(|| node.state_at(&story.rules).status == 200);
+    let listed = node.get("/_roomstate/v1/rooms").json["rooms"][0].take();
+    assert_eq!((&listed["waiting"], &listed["parked"]), (&json!(2), &json!(3)));
     let bob = format!("type=m.room.member&state_key={BOB}");
     for question in ["state?", "entries?", "search?", &format!("entry?{bob}"), "explain?"] {
         let ask =

@@ -64,7 +64,10 @@ impl Place {
     pub async fn locate(self, server: &Server, room_id: &str) -> Result<Located, MatrixError> {
         // Parked events first: one leaves there only after it has entered its room.
         let parked = self.is_present().then(|| parked_in(server, room_id));
-        let handle = server.room(room_id)?;
+        let handle = server.room(room_id).map_err(|error| match parked {
+            Some(waiting @ 1..) => error.with("waiting", waiting),
+            _ => error,
+        })?;
         let job = move |room: &mut LiveRoom| {
             let (at, moment) = self.find(room)?;
             let is_costly = match &at {

@@ -1,5 +1,6 @@
 //! Rooms, and what this server's users do in them.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::Json;
@@ -37,6 +38,8 @@ struct RoomSummary {
     resolved: usize,
     /// Events that wait for ancestors.
     waiting: usize,
+    /// Saved events that cannot enter the room yet, for want of a key.
+    parked: usize,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -98,6 +101,8 @@ pub(super) struct Sent {
 /// The rooms that this server holds
 #[utoipa::path(get, path = "/_roomstate/v1/rooms", responses((status = 200, body = RoomList)))]
 pub(super) async fn list(State(server): State<Arc<Server>>) -> Json<RoomList> {
+    let parked = server.parked.overview(|_| true, usize::MAX, 0).into_iter();
+    let parked: HashMap<_, _> = parked.map(|room| (room.room_id, room.events)).collect();
     let describe = |room: &RoomHandle| {
         let crate::Summary { loaded, standing, resolved, waiting, .. } = room.summary();
         let (room_id, room_version) = (room.room_id().into(), room.version());
@@ -111,6 +116,7 @@ pub(super) async fn list(State(server): State<Arc<Server>>) -> Json<RoomList> {
             caught_up: standing == Standing::Current,
             resolved,
             waiting,
+            parked: parked.get(room.room_id()).copied().unwrap_or(0),
         }
     };
     Json(RoomList { rooms: server.rooms().iter().map(describe).collect() })
