@@ -11,7 +11,7 @@ use roomstate_fuzz::servers::{Federation, ROOM, assumptions, room_path, runtime}
 use roomstate_fuzz::{ROOMS, TARGETS};
 use roomstate_lab::hostile;
 use roomstate_room::{Log, MemoryLog, Room};
-use roomstate_server::join::protocol::{Welcome, write_statements};
+use roomstate_protocol::join::{Welcome, write_statements};
 use roomstate_server::sync::chunk::Packer;
 use roomstate_protocol::witness::WitnessReply;
 

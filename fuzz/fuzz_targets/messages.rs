@@ -3,7 +3,7 @@
 #![no_main]
 
 use roomstate_event::Pdu;
-use roomstate_server::join::protocol::{Welcome, read_statements, write_statements};
+use roomstate_protocol::join::{Welcome, read_statements, write_statements};
 use roomstate_server::sync::chunk::{Packer, unpack};
 use roomstate_server::sync::{Heads, read_message};
 use roomstate_protocol::witness::{Question, WitnessReply, read_testimonies, write_testimonies};

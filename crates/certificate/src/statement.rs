@@ -119,7 +119,7 @@ impl Statement {
         Hash::of(&[&out.out])
     }
 
-    fn write(&self, out: &mut Encoder) {
+    pub(crate) fn write(&self, out: &mut Encoder) {
         out.hash(self.create.as_bytes());
         self.claim.write(out);
     }

@@ -186,6 +186,12 @@ impl fmt::Display for Report {
                         it.witnesses.join(", ")
                     )?;
                 }
+                if it.stale {
+                    writeln!(
+                        f,
+                        "   stale       its parents lack a ban or a change of rules, by the witnesses' word"
+                    )?;
+                }
                 write!(
                     f,
                     "   basis       {}, in {} bytes: right if {}",

@@ -12,6 +12,7 @@ mod diff;
 mod entries;
 mod explain;
 mod files;
+mod forget_join;
 mod import;
 mod input;
 mod join;
@@ -59,6 +60,8 @@ enum Command {
     Status(status::Args),
     /// Join a room as a new server, and verify its state.
     Join(join::Args),
+    /// Have a running server forget a join, so that the next one starts afresh.
+    ForgetJoin(forget_join::Args),
     /// Put a room into a server's data folder, offline.
     Import(import::Args),
     /// Have a running server assume a state after a gap, or a redacted copy.
@@ -97,6 +100,7 @@ fn main() -> ExitCode {
         Command::Serve(args) => serve::run(args),
         Command::Status(args) => status::run(args),
         Command::Join(args) => join::run(args),
+        Command::ForgetJoin(args) => forget_join::run(args),
         Command::Assume(args) => assume::run(args),
         Command::Import(args) => import::run(args),
         Command::AcceptLoss(args) => accept_loss::run(args),

@@ -2,11 +2,14 @@
 
 use std::borrow::Cow;
 use std::fmt::Display;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::Json;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use roomstate_protocol::Timers;
+use roomstate_protocol::join::Referral;
+use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
 /// An HTTP error with the body `{"errcode", "error"}`.
@@ -92,13 +95,19 @@ impl MatrixError {
         self.fields.get(name)
     }
 
+    /// The further fields of the body, if they have this form.
+    pub fn fields<T: DeserializeOwned>(&self) -> Option<T> {
+        T::deserialize(&self.fields).ok()
+    }
+
     /// How long the sender asks us to wait before we try again.
     pub fn retry_after(&self) -> Option<Duration> {
         self.fields.get("retry_after_ms")?.as_u64().map(Duration::from_millis)
     }
 
-    /// Reads another server's error, which need not be well formed.
-    pub(crate) fn received(status: StatusCode, body: &[u8]) -> Self {
+    /// Reads another server's error, which need not be well formed. It may come from a proxy, which
+    /// gives its hint in the `Retry-After` header or not at all.
+    pub(crate) fn received(status: StatusCode, header: Option<&HeaderValue>, body: &[u8]) -> Self {
         let mut fields: Map<String, Value> = serde_json::from_slice(body).unwrap_or_default();
         let mut take = |name: &str, default: &str| match fields.remove(name) {
             Some(Value::String(text)) => text,
@@ -106,7 +115,29 @@ impl MatrixError {
         };
         let errcode = take("errcode", "M_UNKNOWN").into();
         let message = take("error", status.canonical_reason().unwrap_or_default());
-        Self { status, errcode, message, fields }
+        let error = Self { status, errcode, message, fields };
+        let is_passing = matches!(status.as_u16(), 429 | 502..=504);
+        let hint = header.and_then(read_retry_after);
+        // The body is the more exact, since the header has whole seconds.
+        match error.retry_after().or(hint).or(is_passing.then_some(Timers::DEFAULT.retry_hint)) {
+            Some(hint) => error.with("retry_after_ms", hint.as_millis() as u64),
+            None => error,
+        }
+    }
+}
+
+/// `Retry-After` has a number of seconds, or a date.
+fn read_retry_after(header: &HeaderValue) -> Option<Duration> {
+    let text = header.to_str().ok()?.trim();
+    let until = |date: SystemTime| date.duration_since(SystemTime::now()).unwrap_or_default();
+    let seconds = text.parse().ok().map(|seconds: u32| Duration::from_secs(seconds.into()));
+    seconds.or_else(|| httpdate::parse_http_date(text).ok().map(until))
+}
+
+impl From<Referral> for MatrixError {
+    fn from(Referral { residents }: Referral) -> Self {
+        let residents = Vec::from_iter(residents.iter().map(ToString::to_string));
+        Self::not_found("this server is only a member of that room").with("residents", residents)
     }
 }
 

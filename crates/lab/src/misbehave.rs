@@ -17,8 +17,8 @@ use roomstate_certificate::Freshness;
 use roomstate_certificate::{At, Kind};
 use roomstate_event::{EventId, Pdu, SigningKey};
 use roomstate_federation::{MatrixError, escape};
+use roomstate_protocol::join::{Welcome, first_entries};
 use roomstate_protocol::witness::{Question, WitnessReply, write_testimonies};
-use roomstate_server::join::protocol::{Welcome, first_entries};
 use roomstate_server::{AppState, LiveRoom, Priority, Server, Settings};
 use serde::{Deserialize, Serialize};
 

@@ -22,6 +22,7 @@ pub mod replicas;
 
 pub mod sync;
 
+pub mod join;
 pub mod parents;
 
 mod time;

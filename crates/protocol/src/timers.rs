@@ -127,6 +127,39 @@ timers! {
     consult_residents: Duration = secs(30),
 
     // The verified join.
+    /// A newcomer's failed request is repeated after these pauses, on top of any retry hint. The
+    /// first is short, because a contact that lacks the join's parents is about to get them.
+    join_retry: RangeInclusive<Duration> = millis(150)..=secs(2),
+    /// One request of a join may take this long.
+    join_request: Duration = secs(8),
+    /// A join fails if it is not verified after this long, unless a history is being checked.
+    join_deadline: Duration = secs(30),
+    /// Once most contacts have said that the user may not join, the others get this long.
+    wait_after_refusal: Duration = secs(2),
+    /// By now even the furthest contact has had its two round trips, so other residents may help.
+    contact_overdue: Duration = millis(550),
+    /// A join event that the witnesses or the contacts have not confirmed by now may be on parents
+    /// that they lack, so a second template is sought.
+    join_doubt: Duration = millis(300),
+    /// The pauses between two rounds of asking for a second template.
+    template_rounds: RangeInclusive<Duration> = millis(300)..=secs(4),
+    /// A silent server is waited for this long before a second join event is made without it.
+    template_patience: Duration = secs(1),
+    /// A join is stale if its parents have lacked a restriction for this long. A witness's
+    /// signature that a resident has kept counts for as long.
+    stale_join: Duration = secs(30),
+    /// A verified join that is stale is held back this long at most, while a fresher one is sought.
+    wait_for_fresher: Duration = secs(2),
+    /// If too few witnesses have vouched by now, the whole history is checked instead.
+    history_after: Duration = secs(15),
+    /// The first history is checked alone for this long, and `history_per_event` for each event.
+    history_head_start: Duration = secs(1),
+    /// Fetching and checking a history takes a little less than this for each of its events.
+    history_per_event: Duration = Duration::from_micros(15),
+    /// A newcomer offers its join to further residents after these pauses, until two have it.
+    join_spreading: RangeInclusive<Duration> = secs(2)..=secs(600),
+    /// A server that has joined looks this often, at most, whether its user is still in the room.
+    membership_check: Duration = secs(1),
 
     // Answers and their certificates.
 
@@ -145,6 +178,21 @@ timers! {
     freshness_step: Duration = millis(100),
     /// A witness remembers its parents this often. That bounds the walk which finds those times.
     parents_snapshot: Duration = secs(1),
+    /// A question waits this long for events that are still on their way to the witness.
+    witness_patience: Duration = secs(3),
+    /// The least pauses between two looks for those events. In a heal the room changes all the time.
+    witness_looks: RangeInclusive<Duration> = millis(10)..=millis(160),
+    /// Events that gossip has not brought by now are pulled from the server that the asker names.
+    witness_pull: Duration = millis(300),
+    /// After a question that costs a large merge, a witness takes no other such for this long.
+    rest_after_ancient_question: Duration = secs(20),
+    /// An answer of the local API waits this long for witnesses' signatures.
+    vouching: Duration = secs(1),
+    /// A newcomer waits this long before it has disagreements disputed. By then the slower witnesses
+    /// have answered, and the residents that it asks have got its join and let it in.
+    dispute_delay: Duration = secs(3),
+    /// In a large room, a server that has not answered in a dispute is left alone for this long.
+    rest_after_silence: Duration = secs(120),
 
     // The feed to members.
     /// A resident asks its members' witnesses about new heads no more often than this.

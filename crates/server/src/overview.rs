@@ -197,7 +197,10 @@ impl Server {
             round_trip_ms: peer.round_trip.as_millis() as u64,
             name: peer.name.to_string(),
         });
-        let joins = self.joins.all().into_iter().map(|join| join.overview());
+        let joins = self.joins.all().into_iter().map(|join| JoinOverview {
+            room_id: join.room_id.to_string(),
+            status: join.status().map(JoinStatus::without_evidence),
+        });
         let mut joins = Vec::from_iter(joins.filter(|join| wanted(&join.room_id)));
         joins.sort_by_key(|join| join.status.as_ref().map(|it| (it.error.is_none(), it.stage)));
         joins.truncate(MOST_LISTED);
@@ -220,7 +223,7 @@ impl Server {
 
     /// The servers that are proven to have lied.
     pub(crate) fn convicted(&self) -> Vec<Convicted> {
-        let convictions = self.witnessing.convictions.all();
+        let convictions = self.witnessing.convictions().all();
         let convictions = convictions.iter();
         convictions
             .map(|it| Convicted { server: it.server().into(), event_id: it.event() })

@@ -40,7 +40,8 @@ pub struct Server {
     pub(crate) matrix: matrix::Matrix,
     pub(crate) redacted: crate::assumed::Redacted,
     pub(crate) joins: join::Joins,
-    pub(crate) witnessing: witness::Witnessing,
+    pub(crate) witnessing: witness::Witness,
+    pub(crate) disputes: witness::Disputes,
     pub(crate) witness_client: witness::WitnessClient,
     listening: SetOnce<()>,
 }
@@ -89,16 +90,32 @@ impl Server {
         let (context, client) = open_context(settings, carrier)
             .with_context(|| format!("cannot use {}", data.display()))?;
         let (settings, keyring) = (&context.settings, context.keys.keyring().clone());
-        let convictions = witness::Convictions::load(&context.records, &keyring.keys())?;
+        let convictions =
+            witness::Convictions::load(context.records.clone(), &settings.witnesses.servers)?;
+        let witnessing = witness::Witness::new(client.signing_key().clone(), convictions.clone());
+        let witness_client =
+            witness::WitnessClient::new(client.clone(), keyring.clone(), convictions);
         let rooms = Rooms::find(context.clone())?;
+        let disputes = witness::Disputes::new(client.clone(), rooms.clone(), witnessing.clone());
+        let join_parts = join::Parts {
+            client: client.clone(),
+            keys: context.keys.clone(),
+            witnesses: witness_client.clone(),
+            policy: settings.witnesses.policy()?,
+            disputes: disputes.clone(),
+            records: context.records.clone(),
+            stop: context.stop.clone(),
+        };
         Ok(Arc::new(Self {
             keys_snapshot: keys::Snapshot::new(&keyring),
             missing_keys: keys::Missing::default(),
             proving: proving::Proving::new(rooms.clone(), client.clone(), keyring.clone()),
             backups: Arc::new(Semaphore::new(1)),
             explanations: Arc::new(Semaphore::new(api::explain::MAX_AT_ONCE)),
-            witnessing: witness::Witnessing::new(client.signing_key().clone(), convictions),
-            witness_client: witness::WitnessClient::new(client.clone(), keyring.clone()),
+            witnessing,
+            witness_client,
+            disputes,
+            joins: join::Joins::new(join_parts, rooms.clone()),
             keyring,
             replicas: Replicas::new(context.clone(), client.clone()),
             client,
@@ -108,7 +125,6 @@ impl Server {
             sync: sync::Syncing::new(context.clone()),
             matrix: matrix::Matrix::load(&context.records)?,
             redacted: Default::default(),
-            joins: join::Joins::default(),
             listening: SetOnce::new(),
             context,
         }))
@@ -124,6 +140,7 @@ impl Server {
             .merge(matrix::routes())
             .merge(sync::routes())
             .merge(witness::routes())
+            .merge(self.disputes.routes())
             .merge(join::resident::routes())
     }
 
@@ -173,7 +190,7 @@ impl Server {
 
     /// Sets the server to work without any socket. [`serve`](Self::serve) does this by itself.
     pub fn start(self: &Arc<Self>, federation: Router<AppState>) -> Result<Routers> {
-        self.resume_joins()?;
+        self.joins.resume(self)?;
         self.start_tasks();
         let _ = self.listening.set(());
         Ok(Routers {
@@ -242,6 +259,24 @@ impl Server {
         self.parked.bell.notify_one();
         room.run_admitted(Priority::Live, 1, |_| Ok(())).await?;
         Ok(room)
+    }
+
+    /// Joins a room. Returns once stage 1 has passed or failed; the rest goes on by itself, also
+    /// after a restart. The stream gives each new status until the join has gone as far as asked.
+    ///
+    /// Asking again for a room gives the join that is there, and takes it further if need be. A
+    /// withdrawn join is made anew, and so is an unverified one whose contact is no longer named.
+    pub async fn join(
+        self: &Arc<Self>,
+        room_id: &str,
+        request: join::JoinRequest,
+    ) -> Result<impl futures::Stream<Item = join::JoinStatus> + use<>, MatrixError> {
+        Ok(self.joins.join(self, room_id, request).await?)
+    }
+
+    /// For a server that is about to leave for good. Nobody can check its join without its key.
+    pub async fn leave_key_behind(&self, room_id: &str) {
+        self.joins.leave_key_behind(room_id).await;
     }
 
     /// Whether every room is loaded and caught up, but for those that are still being joined.

@@ -3,7 +3,7 @@
 //! An honest server's statements are all true, and nothing that follows from true statements by
 //! hashes and steps can contradict them. So no honest server can be convicted.
 
-use roomstate_event::codec::DecodeError;
+use roomstate_event::codec::{DecodeError, Write};
 use roomstate_event::{EventId, Keys, Pdu};
 
 use super::contents::{Case, within_limits};
@@ -11,6 +11,7 @@ use super::partial::Partial;
 use super::transcript::{Recorder, Source, Transcript};
 use super::{Anchor, Plan, wrong_room};
 use crate::invalid::require;
+use crate::wire::{Decoder, Encoder};
 use crate::{Claim, Invalid, Kind, RoomRef, Signed, Statement, authorship};
 
 /// The case against one server.
@@ -89,7 +90,31 @@ pub fn check_fraud(proof: &[u8], keys: &Keys) -> Result<Conviction, Invalid> {
     Ok(Conviction { server, event, statements })
 }
 
+/// The room that a fraud proof is about. Nothing is checked, and no step is taken.
+pub fn room_of_fraud(proof: &[u8]) -> Result<RoomRef, Invalid> {
+    let kind = if Kind::of(proof)? == Kind::WrongRoom { Kind::WrongRoom } else { Kind::Fraud };
+    Ok(RoomRef::read(&mut super::contents::decoder(proof, kind)?)?)
+}
+
 impl Conviction {
+    /// A record for the verifier's own disk, which spares it checking the proof again.
+    pub fn to_own_record(&self) -> Vec<u8> {
+        let mut out = Encoder::after(Kind::Fraud.prefix());
+        out.out.put_str(&self.server);
+        out.hash(self.event.as_bytes());
+        out.list(&self.statements, |out, statement| statement.write(out));
+        out.out
+    }
+
+    /// Reads such a record. It proves nothing, so it must never come from anybody else.
+    pub fn from_own_record(record: &[u8]) -> Result<Self, Invalid> {
+        let input = &mut Decoder::of_kind(record, Kind::Fraud)?;
+        let (server, event) = (input.input.str()?.into(), input.id()?);
+        let statement =
+            |input: &mut Decoder| Ok(Statement { create: input.id()?, claim: Claim::read(input)? });
+        Ok(Self { server, event, statements: input.list(2, statement)? })
+    }
+
     /// The server that lied.
     pub fn server(&self) -> &str {
         &self.server

@@ -14,9 +14,9 @@ use axum::response::{IntoResponse, Response};
 use roomstate_certificate::Hash;
 use roomstate_certificate::steps::{Draft, MAX_BYTES};
 use roomstate_event::SigningKey;
+use roomstate_protocol::join::Welcome;
 use roomstate_sandbox::loopback::{Embedded, eventually};
 use roomstate_server::Server;
-use roomstate_server::join::protocol::Welcome;
 
 use super::stage::{Stage, free_name};
 

@@ -163,7 +163,8 @@ impl Demo {
             error.context("the join has failed otherwise")
         );
         scene.refusal(&reason);
-        Ok(())
+        // The forger has saved the join, so asking again would carry on with its old template.
+        newcomer.text("DELETE", &self.path("join"), "").map(drop)
     }
 
     fn join(&self, newcomer: &Resident) -> Result<JoinStatus> {

@@ -11,7 +11,7 @@ use roomstate_event::{Pdu, RoomVersion};
 use roomstate_lab::liar::Liar;
 use roomstate_lab::misbehave::Conduct::{Lie, Refuse, Stall};
 use roomstate_lab::tamper::Forgery;
-use roomstate_server::join::protocol::Welcome;
+use roomstate_protocol::join::Welcome;
 use roomstate_server::{LiveRoom, Priority};
 use serde_json::{Value, json};
 use tokio::sync::watch;

@@ -177,6 +177,7 @@ impl Request {
 /// A successful response whose body is still to be read.
 pub struct Response {
     status: StatusCode,
+    retry_after: Option<header::HeaderValue>,
     body: Body,
     bytes_left: usize,
     patience: Duration,
@@ -189,8 +190,16 @@ impl Response {
         max_bytes: usize,
         patience: Duration,
     ) -> Self {
+        let retry_after = response.headers().get(header::RETRY_AFTER).cloned();
         let (status, body) = (response.status(), response.into_body());
-        Self { status, body, bytes_left: max_bytes, patience, deadline: Instant::now() + patience }
+        Self {
+            status,
+            retry_after,
+            body,
+            bytes_left: max_bytes,
+            patience,
+            deadline: Instant::now() + patience,
+        }
     }
 
     /// The whole body as JSON.
@@ -219,9 +228,9 @@ impl Response {
     }
 
     async fn refusal(mut self) -> ClientError {
-        let status = self.status;
+        let (status, retry_after) = (self.status, self.retry_after.take());
         self.bytes_left = MAX_ERROR_BYTES;
         let body = self.bytes().await.unwrap_or_default();
-        ClientError::Refused(MatrixError::received(status, &body))
+        ClientError::Refused(MatrixError::received(status, retry_after.as_ref(), &body))
     }
 }

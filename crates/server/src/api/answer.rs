@@ -153,7 +153,14 @@ impl Resolved {
             Some(since) => Start::Checkpoint(since),
             // Witnesses take no question about so many heads.
             None if self.at.events().len() > MAX_HEADS_IN_LINK => Start::Parents,
-            None => server.vouch(room, &self.at).await.map_or(Start::Parents, Start::Witnesses),
+            None => match server.settings().witnesses.policy().ok().flatten() {
+                Some(policy) => {
+                    let parts = (&server.witness_client, &server.disputes);
+                    let anchor = crate::witness::vouched_anchor(parts, &policy, room, &self.at);
+                    anchor.await.map_or(Start::Parents, Start::Witnesses)
+                }
+                None => Start::Parents,
+            },
         };
         match server.proving.certify(room, self.at.clone(), start).await {
             Ok(inline) => {

@@ -68,6 +68,28 @@ pub(super) async fn status(
         .ok_or_else(|| errors::unavailable("the join is not verified yet"))
 }
 
+/// Forget a join
+///
+/// It stops the join and deletes what is stored of it, the join events of failed requests included,
+/// so that the next request starts afresh. The user does not leave the room by this, and events
+/// that were fetched stay until the room is deleted.
+#[utoipa::path(
+    delete,
+    path = "/_roomstate/v1/rooms/{room_id}/join",
+    params(("room_id" = String, Path)),
+    responses(
+        (status = 200, description = "The join is forgotten", body = Object),
+        (status = 404, description = "Nothing is stored of a join of that room", body = Error)
+    )
+)]
+pub(super) async fn forget_join(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+) -> Result<Json<serde_json::Value>, MatrixError> {
+    server.joins.forget(&room_id).await?;
+    Ok(Json(serde_json::json!({})))
+}
+
 #[derive(Deserialize, IntoParams)]
 pub(super) struct Wanted {
     /// With `state_key`, asks for one entry.
@@ -159,7 +181,9 @@ pub(super) async fn fraud_proof(
     Path(liar): Path<String>,
 ) -> Result<Vec<u8>, MatrixError> {
     server
-        .fraud_proof(&liar)
+        .disputes
+        .convictions()
+        .proof_against(&liar)
         .await?
         .ok_or_else(|| MatrixError::not_found("no proof against that server is kept"))
 }

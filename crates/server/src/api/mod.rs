@@ -95,7 +95,7 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(compare::state_keys))
         .routes(routes!(overview::overview))
         .routes(routes!(overview::peers))
-        .routes(routes!(joins::join, joins::status))
+        .routes(routes!(joins::join, joins::status, joins::forget_join))
         .routes(routes!(joins::state))
         .routes(routes!(joins::convicted))
         .routes(routes!(joins::fraud_proof))

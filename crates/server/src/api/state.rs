@@ -46,6 +46,9 @@ pub(super) async fn current(
     Query(place): Query<Place>,
     Query(wishes): Query<Wishes>,
 ) -> Result<Json<Resolved>, MatrixError> {
+    if place.is_present() {
+        server.joins.require_not_resolved_away(&room_id).await?;
+    }
     if place.is_present()
         && let Some(followed) = server.follow(&room_id).await?
     {

@@ -59,7 +59,7 @@ pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoRespo
     metrics.waiting_events.set(rooms.iter().map(|room| room.waiting as i64).sum());
     metrics.parked_events.set(server.parked.len() as i64);
     metrics.peers.set(server.replicas().all().len() as i64);
-    metrics.convicted_servers.set(server.witnessing.convictions.all().len() as i64);
+    metrics.convicted_servers.set(server.witnessing.convictions().all().len() as i64);
     metrics.awaited_peers.set(inventory::awaited(&server).len() as i64);
     metrics.missing_keys.set(server.missing_keys(None).len() as i64);
     let losses = server.losses().all();

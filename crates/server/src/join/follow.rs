@@ -9,14 +9,17 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{At, Finding, Policy, Trust, verify};
-use roomstate_event::EventId;
+use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{MatrixError, escape};
 use tokio::time::{Instant, timeout_at};
 
-use super::attempt::Failure;
-use super::{Saved, Stage, Trail, protocol};
+use roomstate_protocol::join::{Failure, write_statements};
+
+use super::client::failure;
+use super::verified::invalid;
+use super::{Saved, Stage, Trail};
 use crate::sync::{Heads, room_path};
-use crate::witness::Panel;
+use crate::witness::Inquiry;
 use crate::{Server, errors};
 
 const RESIDENTS_AT_ONCE: usize = 3;
@@ -63,7 +66,7 @@ impl Server {
         }
         let mut residents = saved.residents.clone();
         residents.reverse();
-        residents.retain(|name| !self.witnessing.convictions.names(name));
+        residents.retain(|name| !self.witnessing.convictions().names(name));
         let followed = Follower::new(self, room_id, &saved, &trail)?.freshest(residents).await;
         let failure = || errors::unavailable("no resident's heads could be verified just now");
         let followed = followed.ok_or_else(failure)?;
@@ -86,15 +89,16 @@ impl<'a> Follower<'a> {
         }
         let policy = server.settings().witnesses.policy().map_err(MatrixError::internal)?;
         let policy = policy.ok_or_else(|| not_yet("and has no witnesses to ask"))?;
-        let verified = saved.parse().ok_or_else(|| not_yet("and its saved join is unusable"))?;
+        let verified =
+            saved.verified_join().map_err(|_| not_yet("and its saved join is unusable"))?;
         Ok(Self { server, room_id, create: verified.create.id(), policy, trail })
     }
 
-    async fn freshest(&self, residents: Vec<String>) -> Option<Followed> {
-        let ask = |resident: String| async move {
+    async fn freshest(&self, residents: Vec<ServerName>) -> Option<Followed> {
+        let ask = |resident: ServerName| async move {
             let deadline = Instant::now() + PATIENCE_WITH_EACH;
             let outcome = timeout_at(deadline, self.through(&resident, deadline)).await.ok()?;
-            outcome.inspect_err(|failure| tracing::debug!(resident, %failure, "not followed")).ok()
+            outcome.inspect_err(|failure| tracing::debug!(%resident, %failure, "not followed")).ok()
         };
         let mut answers = stream::iter(residents).map(ask).buffer_unordered(RESIDENTS_AT_ONCE);
         let (mut best, mut cutoff) = (None::<Followed>, Instant::now() + DEADLINE);
@@ -114,39 +118,45 @@ impl<'a> Follower<'a> {
         let after = Vec::from_iter(self.trail.heads.iter().map(EventId::to_string)).join(",");
         let endpoint = format!("heads?after={}", escape(&after));
         let request = server.client().get(resident, room_path(room_id, &endpoint));
-        let heads: Heads = request.max_response_bytes(MAX_HEADS_BYTES).send().await?.json().await?;
+        let heads: Heads = request
+            .max_response_bytes(MAX_HEADS_BYTES)
+            .send()
+            .await
+            .map_err(failure)?
+            .json()
+            .await
+            .map_err(failure)?;
         if !heads.caught_up || heads.heads.is_empty() {
-            return Err(Failure::Wrong("it is catching up itself"));
+            return Err(invalid("it is catching up itself"));
         }
         let at = At::heads(heads.heads);
-        let mut panel =
-            Panel::ask(server, policy, room_id, &at, resident, deadline).without(resident);
-        let statement = loop {
-            if !panel.hear_another().await {
-                return Err(Failure::Unvouched);
-            }
-            let mut statements = panel.heard.iter().map(|word| &word.signed.statement);
-            if let Some(upheld) = statements.find(|statement| panel.upholds(statement)) {
-                break upheld.clone();
-            }
-        };
-        let body = protocol::write_statements(panel.agreeing(&statement).map(|word| &word.signed));
+        let inquiry =
+            Inquiry { room_id, at: &at, via: resident, timeout: deadline - Instant::now() };
+        let (replies, _) = server.witness_client.until_upheld(policy, inquiry, |_| true).await;
+        let replies = replies.ok_or(Failure::Unvouched)?;
+        let body = write_statements(replies.iter().map(|reply| &reply.signed));
         let request = server.client().post(resident, room_path(room_id, "certificate")).bytes(body);
-        let certificate =
-            request.max_response_bytes(MAX_CERTIFICATE_BYTES).send().await?.bytes().await?;
+        let certificate = request
+            .max_response_bytes(MAX_CERTIFICATE_BYTES)
+            .send()
+            .await
+            .map_err(failure)?
+            .bytes()
+            .await
+            .map_err(failure)?;
         server.keyring().get_acquainted(resident).await;
         let finding = self.check(&certificate, &at)?;
         // The largest, so that too few liars to fake a state cannot hide how stale it is either.
-        let behind = panel.agreeing(&statement).map(|word| word.behind).max().unwrap_or_default();
+        let behind = replies.iter().map(|reply| reply.behind).max().unwrap_or_default();
         Ok(Followed { finding, certificate: certificate.into(), behind })
     }
 
     fn check(&self, certificate: &[u8], at: &At) -> Result<Finding, Failure> {
         if !Draft::from_bytes(certificate)?.0.plan.steps.is_empty() {
-            return Err(Failure::Wrong("the certificate takes steps, and needs none"));
+            return Err(invalid("the certificate takes steps, and needs none"));
         }
         let (keys, convictions) =
-            (self.server.keyring().keys(), self.server.witnessing.convictions.all());
+            (self.server.keyring().keys(), self.server.witnessing.convictions().all());
         let trust = Trust {
             create: Some(self.create),
             policy: Some(&self.policy),

@@ -14,10 +14,10 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{KeyName, MatrixError, Signed, Unchecked};
 use serde::Deserialize;
 
-use super::protocol::{MAX_RESIDENTS, Welcome, first_entries, read_statements};
 use crate::matrix::Change;
 use crate::proving::Reader;
 use crate::{AppState, JobError, LiveRoom, Priority, Server, errors};
+use roomstate_protocol::join::{MAX_RESIDENTS, Welcome, first_entries, read_statements};
 
 pub(crate) fn routes() -> Router<AppState> {
     Router::new()

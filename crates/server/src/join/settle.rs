@@ -10,7 +10,7 @@ use roomstate_event::{Pdu, SignatureError};
 use roomstate_federation::MatrixError;
 use tokio::time::sleep;
 
-use super::{Join, Verified, attempt};
+use super::{Join, VerifiedJoin, Withdrawal, client};
 use crate::{LiveRoom, Priority, Server, Source, Standing};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
@@ -22,14 +22,14 @@ const LARGE_STATE: u64 = 20_000;
 pub(super) async fn run(
     server: &Arc<Server>,
     join: &Join,
-    verified: &Verified,
+    verified: &VerifiedJoin,
 ) -> Result<bool, MatrixError> {
     let room =
         server.hold_room(signed_create(server, join, verified).await, Standing::Joining).await?;
     let is_behind = room.summary().standing == Standing::Joining;
     room.set_unhurried(is_behind && verified.finding.entries >= LARGE_STATE);
     let residents =
-        verified.residents.iter().filter(|name| !server.witnessing.convictions.names(name));
+        verified.residents.iter().filter(|name| !server.witnessing.convictions().names(name));
     residents.for_each(|name| server.sync.room(&room).add_contact(name));
 
     let at = verified.finding.at.clone();
@@ -55,14 +55,9 @@ pub(super) async fn run(
     };
     if recomputed != verified.finding {
         let verdict = if recomputed.accepted { "accepted" } else { "rejected" };
-        join.contradict(
-            server,
-            format!(
-                "recomputed, the join is {verdict} and the state before it is {}",
-                recomputed.state_hash
-            ),
-        )
-        .await;
+        let hash = recomputed.state_hash;
+        let reason = format!("recomputed, the join is {verdict} and the state before it is {hash}");
+        join.withdraw(Withdrawal::Refuted, reason).await;
         return Ok(false);
     }
     join.update(|saved| saved.status.missing_keys.clear());
@@ -70,10 +65,10 @@ pub(super) async fn run(
 }
 
 /// A copy of the create event with a good signature. Stage 1 has checked only its ID.
-async fn signed_create(server: &Arc<Server>, join: &Join, verified: &Verified) -> Pdu {
+async fn signed_create(server: &Arc<Server>, join: &Join, verified: &VerifiedJoin) -> Pdu {
     let (mut copy, mut residents) = (verified.create.clone(), verified.residents.iter().cycle());
     loop {
-        let resident = residents.next().map(String::as_str);
+        let resident = residents.next().map(|name| name.as_str());
         let checked = copy.verify(&server.keyring().keys());
         if let Err(SignatureError::UnknownKey { server: origin, key_id }) = checked {
             server.seek_keys(copy.room_id(), vec![(origin, key_id)], resident).await;
@@ -86,7 +81,7 @@ async fn signed_create(server: &Arc<Server>, join: &Join, verified: &Verified) -
         join.update(|saved| saved.status.missing_keys = server.missing_keys(Some(copy.room_id())));
         sleep(PAUSE).await;
         if let Ok(welcome) =
-            attempt::send(server, resident.unwrap_or_default(), &verified.join).await
+            client::send_join(server.client(), resident.unwrap_or_default(), &verified.join).await
         {
             let other = Pdu::parse(welcome.create.as_bytes(), copy.version());
             copy = other.ok().filter(|other| other.id() == copy.id()).unwrap_or(copy);

@@ -1,14 +1,10 @@
 //! What is asked of a join, and what it reports.
 
-use futures::{Stream, StreamExt, stream};
 use roomstate_event::{EventId, Pdu};
-use roomstate_federation::{KeyName, MatrixError};
+use roomstate_federation::KeyName;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use tokio::sync::watch;
 use utoipa::ToSchema;
-
-use super::Saved;
 
 /// A join to make. The witnesses and notaries come from the server's own settings.
 #[derive(Clone, Debug, Deserialize, ToSchema)]
@@ -40,6 +36,20 @@ pub enum Stage {
     /// All history, recomputed. Now it serves joins and acts as a witness.
     #[default]
     Resident,
+}
+
+/// Why a join no longer holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Withdrawal {
+    /// A fraud proof or stage 3 has shown that stage 1 was wrong.
+    Refuted,
+    /// A concurrent event, such as a ban, has won over the join in state resolution.
+    ResolvedAway,
+    /// The user has been kicked or banned since.
+    Removed,
+    /// The user has left. This alone is no `error`.
+    Left,
 }
 
 /// Where a join stands.
@@ -79,6 +89,19 @@ pub struct JoinStatus {
     pub sender: String,
     /// How many of the witnesses' newest 1,024 events the join does not descend from.
     pub behind: Option<usize>,
+    /// Whether the witnesses say that the join's parents have lacked a ban, a kick, an ACL, a join
+    /// rule or power levels for 30 seconds or more. No fresher template could be had.
+    #[serde(default)]
+    pub stale: bool,
+    /// How many replicas had saved the join event when stage 1 passed.
+    #[serde(default)]
+    pub copies: usize,
+    /// The residents that have saved the join. It is offered to others until there are two.
+    #[serde(default)]
+    pub held_by: Vec<String>,
+    /// The residents that were offered the join since and have refused it, each with its words.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub refused_by: Vec<String>,
     /// Why other contacts were passed over.
     pub passed_over: Vec<String>,
     /// How many bytes the certificate has.
@@ -104,7 +127,10 @@ pub struct JoinStatus {
     pub missing_keys: Vec<KeyName>,
     /// Since the join began, or since the restart that took it up again.
     pub elapsed_ms: u64,
-    /// Why the join cannot go on, or what has shown stage 1 to be wrong.
+    /// Present if the join no longer holds. Asking for the room again then makes a new join.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub withdrawn: Option<Withdrawal>,
+    /// Why the join cannot go on, or why it is withdrawn.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
 }
@@ -127,6 +153,10 @@ impl JoinStatus {
             witnesses: Vec::new(),
             sender: sender.into(),
             behind: None,
+            stale: false,
+            copies: 0,
+            held_by: Vec::new(),
+            refused_by: Vec::new(),
             passed_over: Vec::new(),
             certificate_bytes: 0,
             certificate: None,
@@ -136,6 +166,7 @@ impl JoinStatus {
             events_fetched: 0,
             missing_keys: Vec::new(),
             elapsed_ms: 0,
+            withdrawn: None,
             error: None,
         }
     }
@@ -145,7 +176,16 @@ impl JoinStatus {
         self.stage == Stage::Unverified && self.error.is_none()
     }
 
-    pub(super) fn without_evidence(self) -> Self {
+    /// Whether a request makes a new join in this one's place. Any contact can pose as a Matrix
+    /// server, take the join and never deliver its history, so leaving that contact out does too.
+    pub(super) fn gives_way_to(&self, request: &JoinRequest) -> bool {
+        let is_left_out = self.stage == Stage::Unverified && !request.via.contains(&self.sender);
+        !request.via.is_empty()
+            && (is_left_out || self.withdrawn.is_some() || self.status == "rejected")
+    }
+
+    /// The same without the certificate, the statements and the events.
+    pub(crate) fn without_evidence(self) -> Self {
         Self { certificate: None, statements: Vec::new(), events: Vec::new(), ..self }
     }
 }
@@ -156,21 +196,4 @@ impl std::str::FromStr for Stage {
     fn from_str(name: &str) -> Result<Self, Self::Err> {
         serde_json::from_value(name.replace('-', "_").into())
     }
-}
-
-/// `first`, and then each change without the evidence, until the stage `until` or an error.
-pub(super) fn follow(
-    first: JoinStatus,
-    progress: watch::Receiver<Option<Result<Saved, MatrixError>>>,
-    until: Stage,
-) -> impl Stream<Item = JoinStatus> {
-    let goes_on = move |status: &JoinStatus| status.stage < until && status.error.is_none();
-    let later = stream::unfold(goes_on(&first).then_some(progress), move |progress| async move {
-        let mut progress = progress?;
-        progress.changed().await.ok()?;
-        let status = progress.borrow_and_update().clone()?.ok()?.status.without_evidence();
-        let progress = goes_on(&status).then_some(progress);
-        Some((status, progress))
-    });
-    stream::once(async { first }).chain(later)
 }

@@ -59,6 +59,10 @@ impl Trail {
         Ok(may_end)
     }
 
+    pub fn delete(records: &mut Database, room_id: &str) -> io::Result<()> {
+        records.delete(SHELF, room_id.as_bytes())
+    }
+
     fn store(&self, records: &mut Database, room_id: &str) -> io::Result<()> {
         records.put(SHELF, room_id.as_bytes(), &serde_json::to_vec(self)?)
     }

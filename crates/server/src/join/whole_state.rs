@@ -3,6 +3,7 @@
 //! Each chunk is checked alone against the verified hash, so a bad one costs only its source.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,10 +15,10 @@ use roomstate_certificate::chunk::{self, Range};
 use roomstate_federation::{ClientError, Lane, MatrixError, escape};
 use tokio::time::{Instant, sleep};
 
-use super::{Join, StateFile, Verified, attempt};
+use super::{Join, Parts, StateFile, VerifiedJoin, client};
+use crate::errors;
 use crate::sync::room_path;
 use crate::unhurried::{Pace, PacedThread};
-use crate::{Server, errors};
 
 /// The more sources, the nearer each one's ranges are to those that it has packed already.
 const SOURCES_AT_ONCE: usize = 16;
@@ -41,8 +42,8 @@ enum Miss {
 }
 
 struct Download<'a> {
-    server: &'a Arc<Server>,
-    verified: &'a Verified,
+    parts: &'a Parts,
+    verified: &'a VerifiedJoin,
     file: Arc<StateFile>,
     checker: PacedThread,
     began: Instant,
@@ -50,16 +51,17 @@ struct Download<'a> {
 
 /// Fetches what the file lacks, until it has all. Only a failing disk ends it otherwise.
 pub(super) async fn fetch(
-    server: &Arc<Server>,
+    parts: &Parts,
+    path: PathBuf,
     join: &Join,
-    verified: &Verified,
+    verified: &VerifiedJoin,
 ) -> Result<Arc<StateFile>, MatrixError> {
-    let (path, finding) = (server.folder().state_file(&join.room_id), verified.finding.clone());
+    let finding = verified.finding.clone();
     let checker = PacedThread::start(Pace::Polite).map_err(errors::unavailable)?;
     let open = move || StateFile::open(&path, finding).map_err(errors::unavailable);
     let (file, fetched) = checker.run(open).await?;
     let download =
-        Download { server, verified, file: Arc::new(file), checker, began: Instant::now() };
+        Download { parts, verified, file: Arc::new(file), checker, began: Instant::now() };
     tokio::select! {
         done = complete(&download, join, fetched) => done,
         failed = download.keep_syncing() => failed,
@@ -72,18 +74,21 @@ async fn complete(
     join: &Join,
     mut fetched: u64,
 ) -> Result<(), MatrixError> {
-    let (Download { server, verified, .. }, mut wanted) = (download, download.file.lacking());
+    let (Download { parts, verified, .. }, mut wanted) = (download, download.file.lacking());
     // One slot is one request in flight. Spare slots wait their turn behind those that work.
     let all_slots = || {
         let groups = verified.residents.chunks(SOURCES_AT_ONCE);
-        groups.flat_map(|group| [group; MAX_REQUESTS_PER_SOURCE]).flatten().map(String::as_str)
+        groups
+            .flat_map(|group| [group; MAX_REQUESTS_PER_SOURCE])
+            .flatten()
+            .map(|name| name.as_str())
     };
     let (mut slots, mut running, mut reported) =
         (VecDeque::new(), FuturesUnordered::new(), Instant::now());
     while !wanted.is_empty() || !running.is_empty() {
         if slots.is_empty() && running.is_empty() {
             sleep(download.began.elapsed().min(8 * PAUSE)).await;
-            slots.extend(all_slots().filter(|name| !server.witnessing.convictions.names(name)));
+            slots.extend(all_slots().filter(|name| !parts.disputes.convictions().names(name)));
         }
         while running.len() < REQUESTS_IN_FLIGHT
             && let Some(source) = slots.front()
@@ -140,7 +145,7 @@ impl<'a> Download<'a> {
     ) -> (&'a str, Range, Result<Result<u64, Miss>, MatrixError>) {
         let join = &self.verified.join;
         let endpoint = format!("state/{}/chunk?range={range}", escape(&join.id().to_string()));
-        let request = self.server.client().get(source, room_path(join.room_id(), &endpoint));
+        let request = self.parts.client.get(source, room_path(join.room_id(), &endpoint));
         let request =
             request.lane(Lane::Bulk).timeout(CHUNK_TIMEOUT).max_response_bytes(chunk::MAX_BYTES);
         let outcome = match async { request.send().await?.bytes().await }.await {
@@ -164,7 +169,7 @@ impl<'a> Download<'a> {
         let lacks_join = matches!(error.status, StatusCode::FORBIDDEN | StatusCode::NOT_FOUND);
         if lacks_join
             && self.began.elapsed() > WITHHELD
-            && attempt::send(self.server, source, &self.verified.join).await.is_err()
+            && client::send_join(&self.parts.client, source, &self.verified.join).await.is_err()
         {
             return Miss::Useless;
         }

@@ -35,7 +35,7 @@ async fn evict(server: &Arc<Server>, chosen: BTreeSet<String>) -> Result<(), Mat
     spare.retain(|name| {
         !pinned.knows(name)
             && !trusted.iter().any(|names| names.contains(name))
-            && !server.witnessing.convictions.names(name)
+            && !server.witnessing.convictions().names(name)
     });
     for room in server.rooms() {
         spare = unknown_to(&room, spare).await?;

@@ -4,19 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use roomstate_event::{EventId, Pdu, RoomVersion, Template, server_of};
+use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
+use roomstate_protocol::join::TemplateQuery;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
 use super::invites::{Stripped, stripped};
-use super::{AUTHORISER, MEMBER, V1, V2, escaped, raw};
+use super::{MEMBER, V1, V2, escaped, raw};
+use crate::join::client::ask_for_template;
 use crate::sync::Backfill;
 use crate::{Draft, Priority, RoomHandle, Server, Source};
 
 const MAX_RESIDENTS: usize = 16;
-const MAX_TEMPLATE_BYTES: usize = 128 << 10;
 /// A state without its members, and its auth chain.
 const MAX_RECEIPT_BYTES: usize = 64 << 20;
 const SEND_TIMEOUT: Duration = Duration::from_secs(120);
@@ -76,23 +77,6 @@ pub(crate) struct Receipt {
     #[serde(default, alias = "knock_room_state")]
     pub state: Vec<Box<RawValue>>,
     pub servers_in_room: Option<Vec<String>>,
-}
-
-#[derive(Deserialize)]
-struct Made {
-    room_version: RoomVersion,
-    event: Place,
-    /// Only roomstate says how many it has.
-    events: Option<usize>,
-}
-
-/// All that is taken from a template. The rest we write ourselves.
-#[derive(Deserialize)]
-struct Place {
-    prev_events: Vec<EventId>,
-    auth_events: Vec<EventId>,
-    depth: u64,
-    content: Map<String, Value>,
 }
 
 impl Server {
@@ -167,30 +151,13 @@ impl Handshake<'_> {
     /// Asks for a template, and signs the change with this further content, such as a `reason`.
     pub async fn propose(&self, mut content: Map<String, Value>) -> Result<Proposal, ClientError> {
         let Self { server, resident, room_id, user, change } = *self;
-        let (verb, room) = (change.as_str(), escape(room_id));
-        let path = format!("{V1}/make_{verb}/{room}/{}?ver=10&ver=11&ver=12", escape(user));
-        let request = server.client().get(resident, path).max_response_bytes(MAX_TEMPLATE_BYTES);
-        let Made { room_version, event: place, events } = request.send().await?.json().await?;
-
-        content.insert("membership".into(), verb.into());
-        let authoriser = place.content.get(AUTHORISER).and_then(Value::as_str);
-        if let Some(user) = authoriser.filter(|user| server_of(user) == Some(resident)) {
-            content.insert(AUTHORISER.into(), user.into());
-        }
-        let template = Template {
-            room_id: room_id.into(),
-            sender: user.into(),
-            event_type: MEMBER.into(),
-            state_key: Some(user.into()),
-            content: Value::Object(content).to_string(),
-            prev_events: place.prev_events,
-            auth_events: place.auth_events,
-            depth: place.depth,
-            origin_server_ts: now_ms(),
-        };
-        let event = template.build(room_version);
-        let event = event.map_err(|error| ClientError::BadResponse(error.to_string()))?;
-        Ok(Proposal { event: event.sign(server.signing_key()), by_roomstate: events.is_some() })
+        let (subject, query) = ((change.as_str(), room_id, user), TemplateQuery::default());
+        let response = ask_for_template(server.client(), resident, subject, &query).await?;
+        content.insert("membership".into(), change.as_str().into());
+        let template = response.template_for(resident, (room_id, user), content);
+        let event = template.and_then(|template| template.sign(now_ms(), server.signing_key()));
+        let event = event.map_err(|failure| ClientError::BadResponse(failure.to_string()))?;
+        Ok(Proposal { event, by_roomstate: response.events.is_some() })
     }
 
     /// Hands the signed change over, and returns it with all the signatures that it needs.

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use roomstate_event::{EventId, Pdu, SignatureError, server_of};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_protocol::admission::Sender;
+use roomstate_protocol::join::MAX_REFERRALS;
 use roomstate_room::Inserted;
 use serde::Deserialize;
 use serde_json::Value;
@@ -19,7 +20,7 @@ use super::membership::read_event;
 use super::reply::{self, Piece, events_json, large_turn};
 use super::state::{self, PartialState};
 use super::{Change, MEMBER, membership_of, repeated};
-use crate::join::offer::REFERRALS;
+use crate::join::client::MISSING;
 use crate::{Delivery, JobError, Joiner, LiveRoom, Priority, RoomHandle, Server, errors};
 
 impl LiveRoom {
@@ -36,7 +37,8 @@ impl LiveRoom {
         self.present().check_acl(join.origin())?;
         let mut cited = join.prev_events().iter().chain(join.auth_events());
         if let Some(unknown) = cited.find(|id| self.position(id).is_none()) {
-            return Err(errors::unavailable(format!("{unknown} is not resolved here")).into());
+            let error = errors::unavailable(format!("{unknown} is not resolved here"));
+            return Err(error.with(MISSING, unknown.to_string()).into());
         }
         self.present().check(join)
     }
@@ -145,7 +147,7 @@ pub(super) async fn make_join(
         serde_json::json!({"room_version": room.version(), "event": unhashed(&template)?});
     if is_roomstate {
         answer["events"] = events.into();
-        answer["residents"] = server.sync.room(&room).near_residents(REFERRALS).into();
+        answer["residents"] = server.sync.room(&room).near_residents(MAX_REFERRALS).into();
     }
     Ok(Json(answer))
 }

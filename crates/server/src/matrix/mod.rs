@@ -9,33 +9,34 @@ mod invites;
 mod join;
 mod membership;
 mod outbox;
+mod plain_join;
 mod reply;
 mod restricted;
 mod state;
 mod transactions;
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
-use roomstate_event::{EventId, Pdu, json};
+use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{MatrixError, escape};
+use roomstate_protocol::join::AUTHORISER;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::archive::Archive;
-pub(crate) use self::handshake::{Change, Handshake, Proposal, Receipt, all_failed};
+pub(crate) use self::handshake::Change;
+use self::handshake::all_failed;
 pub(crate) use self::invites::{Invite, Stripped, invited_server};
+use crate::rooms::membership_of;
 use crate::{AppState, JobError, LiveRoom, Records, RoomHandle, Server};
 use roomstate_room::StateId;
 
 const V1: &str = "/_matrix/federation/v1";
 const V2: &str = "/_matrix/federation/v2";
 pub(crate) const MEMBER: &str = "m.room.member";
-/// The field in which a join of a restricted room names the member who vouches for it.
-pub(crate) const AUTHORISER: &str = "join_authorised_via_users_server";
 /// Responses that list a whole state or auth chain, which can be hundreds of megabytes.
 const MAX_LARGE_REPLIES: usize = 4;
 
@@ -102,13 +103,6 @@ pub(crate) fn start(server: &Arc<Server>) {
 
 async fn version() -> Json<Value> {
     Json(json!({"server": {"name": "roomstate", "version": env!("CARGO_PKG_VERSION")}}))
-}
-
-/// The `membership` of a member event.
-fn membership_of(event: &Pdu) -> Option<Cow<'_, str>> {
-    json::get(event.content(), "membership")
-        .filter(|_| event.event_type() == MEMBER)
-        .and_then(json::string)
 }
 
 /// A user's membership in a state, if there is any.

@@ -4,7 +4,7 @@ use roomstate_certificate::Freshness;
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
 use roomstate_protocol::witness::{Dag, RecentParents, present};
-use roomstate_room::{Room, StateId};
+use roomstate_room::Room;
 use roomstate_store::Database;
 
 use super::LiveRoom;
@@ -33,7 +33,7 @@ pub(super) fn note_arrivals(room: &mut LiveRoom) {
 pub(crate) fn freshness_of(room: &mut LiveRoom, heads: &[usize]) -> Result<Freshness, JobError> {
     note_arrivals(room);
     let own = OwnView::of(room)?;
-    if has_lost_its_place(room, own.state) {
+    if has_lost_its_place(room)? {
         return Ok(Freshness::UNKNOWN);
     }
     let (own, present_ms) =
@@ -49,7 +49,6 @@ fn recent_parents(room: &mut LiveRoom) -> &mut RecentParents {
 /// The present, as this server sees it.
 struct OwnView {
     parents: Vec<usize>,
-    state: StateId,
     /// The restrictions in force that are not merged, or that came after the last snapshot.
     restrictions: Vec<usize>,
 }
@@ -62,14 +61,14 @@ impl OwnView {
         let new = recent_parents(room).first_new()..room.len();
         let mut restrictions = room.positions(&unmerged);
         restrictions.extend(new.filter(|&it| room.is_restriction_in(state, it)));
-        Ok(Self { parents: room.positions(&parents), state, restrictions })
+        Ok(Self { parents: room.positions(&parents), restrictions })
     }
 }
 
 /// A server that was removed from a room hears nothing more of it, unless a replica is still in.
-fn has_lost_its_place(room: &mut LiveRoom, state: StateId) -> bool {
-    let context = room.context.clone();
+pub(crate) fn has_lost_its_place(room: &mut LiveRoom) -> Result<bool, JobError> {
+    let (context, state) = (room.context.clone(), room.present().state()?);
     let names = || context.settings.replicas.iter().chain([&context.settings.name]);
-    names().any(|name| room.has_heard_of(name))
-        && !names().any(|name| room.has_joined_member(state, name))
+    Ok(names().any(|name| room.has_heard_of(name))
+        && !names().any(|name| room.has_joined_member(state, name)))
 }

@@ -32,7 +32,7 @@ use tokio::sync::mpsc;
 pub use self::commits::{Commit, Commits};
 pub use self::door::Delivery;
 pub(crate) use self::door::{Allowance, Claim, Gaps, keep_resuming};
-pub(crate) use self::freshness::freshness_of;
+pub(crate) use self::freshness::{freshness_of, has_lost_its_place};
 pub use self::handle::{RoomHandle, Standing, Summary};
 pub use self::live::LiveRoom;
 pub use self::preload::preload;
@@ -188,6 +188,14 @@ impl Rooms {
         registry.listeners.retain(|listener| listener.send(handle.clone()).is_ok());
         handle
     }
+}
+
+/// The `membership` of a member event.
+pub(crate) fn membership_of(event: &Pdu) -> Option<std::borrow::Cow<'_, str>> {
+    let membership = roomstate_event::json::get(event.content(), "membership");
+    membership
+        .filter(|_| event.event_type() == "m.room.member")
+        .and_then(roomstate_event::json::string)
 }
 
 /// Whether the event is a create event that the rules accept.

@@ -3,19 +3,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::Stream;
 use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
 use parking_lot::RwLock;
-use roomstate_certificate::At;
+use roomstate_certificate::{At, Policy, Statement};
 use roomstate_event::ServerName;
 use roomstate_federation::{Client, ClientError, Keyring, Lane, escape, now};
 use roomstate_protocol::witness::{Clocks, MAX_REPLY_BYTES, Question, WitnessReply};
+
+use super::Convictions;
 
 /// Asks other servers what they sign about a room. It is cheap to clone.
 #[derive(Clone)]
 pub struct WitnessClient {
     client: Client,
     keyring: Keyring,
+    convictions: Convictions,
     clocks: Arc<RwLock<Clocks>>,
 }
 
@@ -33,8 +36,8 @@ pub struct Inquiry<'a> {
 }
 
 impl WitnessClient {
-    pub(crate) fn new(client: Client, keyring: Keyring) -> Self {
-        Self { client, keyring, clocks: Arc::default() }
+    pub(crate) fn new(client: Client, keyring: Keyring, convictions: Convictions) -> Self {
+        Self { client, keyring, convictions, clocks: Arc::default() }
     }
 
     /// Asks one witness, once. The reply is about the right events and bears that witness's good
@@ -73,6 +76,41 @@ impl WitnessClient {
             (witness, reply)
         };
         witnesses.into_iter().map(ask).collect::<FuturesUnordered<_>>()
+    }
+
+    /// Asks the witnesses of a policy, but for `inquiry.via` and any that are convicted, until
+    /// enough have signed one statement that `is_wanted`. Returns their replies, if there are
+    /// enough, and all other replies that have come by then.
+    pub async fn until_upheld(
+        &self,
+        policy: &Policy,
+        inquiry: Inquiry<'_>,
+        is_wanted: impl Fn(&Statement) -> bool,
+    ) -> (Option<Vec<WitnessReply>>, Vec<WitnessReply>) {
+        let counts = |name: &&String| {
+            *name != inquiry.via && *name != self.own_name() && !self.convictions.names(name)
+        };
+        let witnesses = policy.witnesses().iter().filter(counts).map(|it| it.as_str().into());
+        let (mut asking, mut replies) =
+            (self.ask_all(Vec::from_iter(witnesses), inquiry), Vec::new());
+        while let Some((_, reply)) = asking.next().await {
+            let Ok(reply) = reply else { continue };
+            let statement = reply.signed.statement.clone();
+            replies.push(reply);
+            let agrees = |reply: &WitnessReply| reply.signed.statement == statement;
+            if is_wanted(&statement)
+                && replies.iter().filter(|it| agrees(it)).count() >= policy.threshold()
+            {
+                let (agreeing, others) = replies.into_iter().partition(agrees);
+                return (Some(agreeing), others);
+            }
+        }
+        replies.retain(|reply| !is_wanted(&reply.signed.statement));
+        (None, replies)
+    }
+
+    pub(super) fn own_name(&self) -> &str {
+        self.client.signing_key().server()
     }
 
     /// The clocks of the witnesses that this server has asked, for reading the times they sign.

@@ -5,9 +5,9 @@ use roomstate_certificate::chunk::check_entry;
 use roomstate_certificate::{At, Conditional, Finding, RoomRef, Statement, Trust};
 use roomstate_event::{EventId, Keys, Pdu, SigningKey, Template};
 use roomstate_federation::{Client, KeyDocument, Lane, escape, now_ms};
+use roomstate_protocol::join::{Welcome, first_entries};
 use roomstate_protocol::witness::{Question, WitnessReply};
 use roomstate_room::{Log, Room};
-use roomstate_server::join::protocol::{Welcome, first_entries};
 use serde::Deserialize;
 
 use crate::bench::rooms::fill;

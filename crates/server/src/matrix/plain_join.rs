@@ -7,17 +7,17 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::StatusCode;
-use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use roomstate_certificate::At;
-use roomstate_event::{Pdu, RoomVersion};
+use roomstate_event::{Pdu, ServerName};
 use roomstate_federation::{ClientError, HostPort, MatrixError};
+use roomstate_protocol::join::MAX_RESIDENTS;
 use tokio::time::{sleep, timeout};
 
-use super::protocol::MAX_RESIDENTS;
-use super::{Join, JoinRequest, JoinStatus, Saved, Stage};
-use crate::matrix::{self, Change, Handshake, Proposal, Receipt};
+use super::handshake::{Change, Handshake, Proposal, Receipt, all_failed};
+use crate::join::{Join, PlainJoins, Saved, Stage};
 use crate::rooms::can_start_room;
 use crate::sync::Backfill;
 use crate::{LiveRoom, Priority, RoomHandle, Server, Source, Standing};
@@ -28,19 +28,45 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// How many missing events the status names.
 const MOST_NAMED: usize = 16;
 
-/// Has the first contact that speaks only Matrix, and will, take our join.
-pub(super) async fn begin(
+impl PlainJoins for Arc<Server> {
+    fn begin<'a>(
+        &'a self,
+        room_id: &'a str,
+        user: &'a str,
+        contacts: &'a [String],
+    ) -> BoxFuture<'a, Result<Saved, MatrixError>> {
+        begin(self, room_id, user, contacts).boxed()
+    }
+
+    fn finish<'a>(
+        &'a self,
+        join: &'a Join,
+        saved: &'a Saved,
+    ) -> BoxFuture<'a, Result<(), MatrixError>> {
+        finish(self, join, saved).boxed()
+    }
+
+    fn note_joined<'a>(
+        &'a self,
+        room_id: &'a str,
+        user: &'a str,
+    ) -> BoxFuture<'a, Result<(), MatrixError>> {
+        self.close_invites(room_id, user).boxed()
+    }
+}
+
+async fn begin(
     server: &Arc<Server>,
     room_id: &str,
     user: &str,
-    request: &JoinRequest,
+    contacts: &[String],
 ) -> Result<Saved, MatrixError> {
     let propose = async |resident| {
         let handshake = Handshake { server, resident, room_id, user, change: Change::Join };
         (handshake.propose(Default::default()).await, handshake)
     };
     let mut proposals = FuturesUnordered::new();
-    for resident in request.via.iter().filter(|it| !server.witnessing.convictions.names(it)) {
+    for resident in contacts.iter().filter(|it| !server.witnessing.convictions().names(it)) {
         proposals.push(propose(resident));
     }
     let mut failures = Vec::new();
@@ -55,7 +81,7 @@ pub(super) async fn begin(
             Err(error) => failures.push((handshake.resident, error)),
         }
     }
-    Err(matrix::all_failed("the join", &failures))
+    Err(all_failed("the join", &failures))
 }
 
 async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<Saved, ClientError> {
@@ -71,15 +97,8 @@ async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<Saved, Cli
         HostPort::parse(name).is_some() && name != server.name() && name != resident
     };
     let others = servers_in_room.into_iter().flatten().filter(is_other).take(MAX_RESIDENTS);
-    Ok(Saved {
-        status: JoinStatus::unverified(&join, resident),
-        until: Stage::Resident,
-        room_version: join.version().number(),
-        join: join.to_json(),
-        create: create.to_json(),
-        anchor: None,
-        residents: others.chain([resident.into()]).collect(),
-    })
+    let residents = others.chain([resident.into()]).map(ServerName::from).collect();
+    Ok(Saved::unverified(&join, &create, resident, residents))
 }
 
 /// Whether this is the create event that the join builds on.
@@ -90,18 +109,9 @@ fn begins(create: &Pdu, join: &Pdu) -> bool {
 }
 
 /// Fetches the history, from whoever has it and for as long as it takes.
-pub(super) async fn finish(
-    server: &Arc<Server>,
-    join: &Join,
-    saved: &Saved,
-) -> Result<(), MatrixError> {
-    let parse = |json: &str| {
-        let version = RoomVersion::from_number(saved.room_version);
-        let event = version.and_then(|version| Pdu::parse(json.as_bytes(), version).ok());
-        event.ok_or_else(|| MatrixError::internal("the saved join is unusable"))
-    };
-    let event = parse(&saved.join)?;
-    let room = server.hold_room(parse(&saved.create)?, Standing::Joining).await?;
+async fn finish(server: &Arc<Server>, join: &Join, saved: &Saved) -> Result<(), MatrixError> {
+    let (event, create) = saved.events()?;
+    let room = server.hold_room(create, Standing::Joining).await?;
     server.submit(Source::Operator, Priority::Bulk, vec![event.clone()]).await?;
     server.sync.room(&room).ask_for_ancestors(&saved.status.sender);
 
@@ -119,7 +129,7 @@ pub(super) async fn finish(
                 Ok::<_, ClientError>(())
             };
             if let Err(error) = fetching.await {
-                tracing::info!(room = room.room_id(), holder, %error, "cannot fetch history");
+                tracing::info!(room = room.room_id(), %holder, %error, "cannot fetch history");
             }
             if conclude(server, join, &room, &event, &saved.status.sender).await? {
                 return Ok(());
@@ -182,12 +192,5 @@ async fn conclude(
             status.error = Some(format!("{contact} took the join, but the rules reject it"));
         }
     };
-    join.save(server, record).await.map(|()| true)
-}
-
-/// Whether the verified join has failed for a contact that lacks roomstate's endpoints.
-pub(super) fn is_called_for(error: &MatrixError) -> bool {
-    let lacks_endpoint = [StatusCode::NOT_FOUND, StatusCode::METHOD_NOT_ALLOWED];
-    error.errcode == "M_UNRECOGNIZED"
-        || lacks_endpoint.contains(&error.status) && error.errcode == "M_UNKNOWN"
+    join.save(record).await.map(|()| true)
 }

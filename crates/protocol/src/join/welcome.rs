@@ -5,6 +5,8 @@ use roomstate_event::codec::{Reader, Write};
 
 /// How many other residents a welcome names at most.
 pub const MAX_RESIDENTS: usize = 16;
+/// The size of the largest [`Welcome`].
+pub const MAX_WELCOME_BYTES: usize = 2 << 20;
 const MAX_STATEMENTS: usize = 256;
 
 /// The answer to `PUT …/join`: all that stage 1 needs from the resident, in one round trip.

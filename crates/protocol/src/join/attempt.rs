@@ -1,0 +1,111 @@
+//! One signed join event, and how far each resident has got with it.
+
+use std::collections::BTreeMap;
+
+use roomstate_certificate::{At, Statement};
+use roomstate_event::{Pdu, ServerName};
+
+use super::request::Request;
+use super::template::parents_of;
+use super::{Delivery, Failure};
+use crate::{Time, Timers};
+
+/// One signed join event.
+#[derive(Debug)]
+pub(super) struct Attempt {
+    pub join: Pdu,
+    pub parents: At,
+    /// Whose template it was made of, unless an earlier request has signed it.
+    pub proposer: Option<ServerName>,
+    pub began: Time,
+    /// Residents that the proposer has named, and that have not been sent the join.
+    pub helpers: Vec<ServerName>,
+    pub senders: BTreeMap<ServerName, Sender>,
+}
+
+/// A resident that is sent the join.
+#[derive(Debug)]
+pub(super) struct Sender {
+    /// `PUT …/join`. A welcome that does not hold counts as this request's failure.
+    pub request: Request,
+    /// What it has signed about the join's parents, once it has saved the join.
+    pub statement: Option<Statement>,
+    /// How many statements its welcome was last checked under.
+    pub checked_under: usize,
+    pub is_being_checked: bool,
+    /// The check of its history, once that has begun.
+    pub history: Option<Request>,
+    pub verified_on: Option<Basis>,
+    /// Whether a request may have reached it without being turned down.
+    pub may_have_saved: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Basis {
+    Witnesses,
+    History,
+}
+
+impl Attempt {
+    pub fn new(join: Pdu, proposer: Option<ServerName>, began: Time) -> Self {
+        let parents = parents_of(&join);
+        Self { join, parents, proposer, began, helpers: Vec::new(), senders: BTreeMap::new() }
+    }
+
+    pub fn add_sender(&mut self, name: &ServerName, timers: &Timers) {
+        self.senders.entry(name.clone()).or_insert_with(|| Sender {
+            request: Request::new(timers),
+            statement: None,
+            checked_under: 0,
+            is_being_checked: false,
+            history: None,
+            verified_on: None,
+            may_have_saved: false,
+        });
+    }
+
+    pub fn delivery(&self, sender: &ServerName) -> Delivery {
+        Delivery { join: self.join.id(), sender: sender.clone() }
+    }
+
+    /// The residents whose welcomes have come and have not been refused, with their statements.
+    pub fn welcomes(&self) -> impl Iterator<Item = (&ServerName, &Statement)> {
+        self.senders.iter().filter_map(|(name, sender)| Some((name, sender.statement.as_ref()?)))
+    }
+
+    pub fn is_welcomed(&self) -> bool {
+        self.welcomes().next().is_some()
+    }
+
+    pub fn has_failure(&self, matches: impl Fn(&Failure) -> bool) -> bool {
+        self.senders.values().filter_map(|sender| sender.request.failure.as_ref()).any(matches)
+    }
+
+    pub fn is_lacked(&self) -> bool {
+        self.has_failure(|failure| matches!(failure, Failure::LacksParents(_)))
+    }
+
+    pub fn is_turned_down_by(&self, name: &str) -> bool {
+        let failure = self.senders.get(name).and_then(|sender| sender.request.failure.as_ref());
+        failure.is_some_and(Failure::turns_down)
+    }
+
+    /// Whether some resident has yet to give any answer.
+    pub fn is_awaited(&self) -> bool {
+        self.senders.values().any(|sender| sender.request.is_unanswered())
+    }
+
+    pub fn may_be_saved(&self) -> bool {
+        self.senders.values().any(|it| it.may_have_saved || it.is_silent())
+    }
+}
+
+impl Sender {
+    fn is_silent(&self) -> bool {
+        self.request.is_in_flight() && self.request.is_unanswered()
+    }
+
+    pub fn is_checking_history(&self) -> bool {
+        self.history.as_ref().is_some_and(Request::is_in_flight)
+    }
+}

@@ -1,0 +1,86 @@
+//! Why a request to a contact or a witness has come to nothing.
+
+use std::time::Duration;
+
+use roomstate_certificate::Invalid;
+
+use super::Referral;
+
+/// Why a request or a check has failed. Each text continues "the server …: ".
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// No connection could be made, or it broke.
+    #[error("unreachable: {0}")]
+    Unreachable(String),
+    /// No answer came in time.
+    #[error("timed out")]
+    TimedOut,
+    /// The server may do better later, and says when to ask again.
+    #[error("{0}")]
+    Busy(String, Duration),
+    /// The server lacks an event that the join cites, and has not saved the join.
+    #[error("{0}")]
+    LacksParents(String),
+    /// The server is only a member of the room.
+    #[error("it is no resident of the room, and names others")]
+    Referred(Referral),
+    /// The server has said no.
+    #[error(transparent)]
+    Refused(Refusal),
+    /// The server's template shows that it does not run roomstate.
+    #[error("it speaks only Matrix, and has no certificates")]
+    OnlyMatrix,
+    /// The answer is malformed, or does not hold.
+    #[error("its answer is refused: {0}")]
+    Invalid(String),
+    /// As many witnesses as the threshold have signed something else than the sender has.
+    #[error("the witnesses say otherwise")]
+    Overruled,
+    /// The newcomer holds a fraud proof against the server.
+    #[error("it is convicted of fraud")]
+    Convicted,
+    /// The answer may be right, but too few witnesses have signed what it starts from.
+    #[error("too few witnesses vouch for its answer")]
+    Unvouched,
+    /// The answer cannot be checked without a key of this server.
+    #[error("a signing key of {0} cannot be found")]
+    UnknownKey(String),
+}
+
+/// A Matrix error without a hint to try again.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{status} {errcode}: {message}")]
+pub struct Refusal {
+    /// The HTTP status.
+    pub status: u16,
+    /// Such as `M_FORBIDDEN`.
+    pub errcode: String,
+    /// The server's own words.
+    pub message: String,
+}
+
+impl Failure {
+    /// The least pause before the same request is made again, or `None` if the failure is final.
+    pub fn retry_after(&self) -> Option<Duration> {
+        match self {
+            Self::Busy(_, hint) => Some(*hint),
+            Self::Unreachable(_)
+            | Self::TimedOut
+            | Self::LacksParents(_)
+            | Self::Unvouched
+            | Self::UnknownKey(_) => Some(Duration::ZERO),
+            _ => None,
+        }
+    }
+
+    /// Whether a server that was sent a join says that it has not taken it.
+    pub fn turns_down(&self) -> bool {
+        matches!(self, Self::LacksParents(_) | Self::Referred(_) | Self::Refused(_))
+    }
+}
+
+impl From<Invalid> for Failure {
+    fn from(invalid: Invalid) -> Self {
+        Self::Invalid(invalid.to_string())
+    }
+}

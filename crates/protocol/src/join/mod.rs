@@ -1,0 +1,140 @@
+//! Stage 1 of the verified join, as the newcomer sees it. `docs/joining.md` has the whole picture.
+//!
+//! The newcomer asks its contacts and its witnesses for a template, since the nearest of them has
+//! answered by the time that a far contact is connected. It signs the first template, and sends
+//! that one join event to every contact. Meanwhile it asks its witnesses what the join's parents
+//! resolve to. So a contact that lies, stalls or is dead costs nothing.
+//!
+//! [`Newcomer`] makes those decisions. Its driver carries the messages, and checks signatures and
+//! certificates when it is asked to.
+
+mod attempt;
+mod failure;
+mod newcomer;
+mod quorum;
+mod request;
+mod second_template;
+mod template;
+#[cfg(test)]
+mod tests;
+mod welcome;
+
+use std::collections::BTreeSet;
+
+use roomstate_certificate::{At, Policy, Signed, Statement};
+use roomstate_event::{EventId, Pdu, ServerName, SigningKey};
+
+pub use self::failure::{Failure, Refusal};
+pub use self::newcomer::Newcomer;
+pub use self::template::{
+    AUTHORISER, JoinTemplate, MAX_REFERRALS, MAX_TEMPLATE_BYTES, MAX_WITNESSES_NAMED, Referral,
+    TemplateQuery, TemplateResponse,
+};
+pub use self::welcome::{
+    MAX_RESIDENTS, MAX_WELCOME_BYTES, Welcome, first_entries, read_statements, write_statements,
+};
+use crate::witness::WitnessReply;
+use crate::{Random, Timers};
+
+/// What a join starts from.
+pub struct Config {
+    /// The newcomer's own key.
+    pub key: SigningKey,
+    /// The servers that the user has named. None of them is trusted.
+    pub contacts: Vec<ServerName>,
+    /// The newcomer's witnesses. Without any, it checks the whole history.
+    pub policy: Option<Policy>,
+    /// The servers against which the newcomer holds a fraud proof.
+    pub convicted: BTreeSet<ServerName>,
+    /// The join events that an earlier request has signed, and that a resident may have saved.
+    pub earlier_joins: Vec<Pdu>,
+    /// The timers.
+    pub timers: Timers,
+    /// The source of jitter.
+    pub random: Random,
+}
+
+/// What has happened.
+#[derive(Debug)]
+pub enum Input {
+    /// The time from [`Newcomer::poll_timeout`] has come.
+    Timeout,
+    /// The outcome of [`Action::AskForTemplate`].
+    Template(ServerName, Result<Box<JoinTemplate>, Failure>),
+    /// The outcome of [`Action::AskWitness`]. The driver has checked the reply's signature.
+    Reply(ServerName, At, Result<WitnessReply, Failure>),
+    /// A witness's statement that came with a template. The driver has checked its signature.
+    KeptStatement(Signed),
+    /// The outcome of [`Action::SendJoin`]: what the sender has signed about the join's parents.
+    Welcome(Delivery, Result<Statement, Failure>),
+    /// The outcome of [`Action::CheckWelcome`].
+    WelcomeChecked(Delivery, Result<(), Failure>),
+    /// The outcome of [`Action::CheckHistory`].
+    HistoryChecked(Delivery, Result<(), Failure>),
+}
+
+/// What the driver is to do. No action waits for another, except where it says so.
+#[derive(Debug)]
+pub enum Action {
+    /// Opens a connection to a server and finds its keys, in case they are needed.
+    Connect(ServerName),
+    /// Sends `make_join`.
+    AskForTemplate {
+        /// A contact or a witness.
+        server: ServerName,
+        /// Whether too few witnesses answer, so that parents which they have signed are wanted.
+        wants_signed: bool,
+    },
+    /// Withdraws the request for a template. No outcome is reported then.
+    WithdrawTemplateRequest(ServerName),
+    /// Asks a witness what some events resolve to.
+    AskWitness {
+        /// The witness.
+        witness: ServerName,
+        /// A template's parents.
+        at: At,
+        /// A server that has those events.
+        via: ServerName,
+    },
+    /// Stores the join events that have been signed. They must be durable before the next action.
+    Record(Vec<Pdu>),
+    /// Hands a signed join to a resident.
+    SendJoin(ServerName, Box<Pdu>),
+    /// Checks a welcome's certificate and proofs under these witnesses' statements.
+    CheckWelcome(Delivery, Vec<Signed>),
+    /// Fetches the whole history before a join from its sender, and checks it and the welcome.
+    CheckHistory(Delivery),
+    /// Stage 1 is over. This is the last action.
+    Finish(Result<Joined, NotJoined>),
+}
+
+/// One join event at one resident.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Delivery {
+    /// The join event.
+    pub join: EventId,
+    /// The resident that it is sent to, and that sends the certificate.
+    pub sender: ServerName,
+}
+
+/// A join whose check has passed.
+#[derive(Clone, Debug)]
+pub struct Joined {
+    /// Whose welcome has passed.
+    pub delivery: Delivery,
+    /// Whether the witnesses say that the join's parents have long lacked a restriction.
+    pub is_stale: bool,
+    /// How many of the witnesses' newest events the join does not descend from, in the median.
+    pub behind: Option<usize>,
+    /// Why other contacts were passed over.
+    pub passed_over: Vec<(ServerName, Failure)>,
+}
+
+/// Why there is no verified join.
+#[derive(Clone, Debug)]
+pub struct NotJoined {
+    /// What became of each contact.
+    pub contacts: Vec<(ServerName, Failure)>,
+    /// The join events that a resident may have saved. The next request should start from them.
+    pub maybe_saved: Vec<Pdu>,
+}

@@ -1,0 +1,250 @@
+//! When a newcomer signs a second template, and whose.
+//!
+//! Each template that is signed makes a join event, and a join may leave two. The first is signed
+//! blindly, for speed. So the second must work: the witnesses have to vouch for its parents before
+//! it is signed, and its other fields have to be those of a witness's own template.
+
+use roomstate_event::ServerName;
+
+use super::attempt::Attempt;
+use super::newcomer::Remote;
+use super::{Failure, JoinTemplate, Newcomer};
+use crate::{Backoff, Time, Timers};
+
+/// How many join events one join may leave.
+const MAX_JOIN_EVENTS: usize = 2;
+
+/// The search for a second template.
+pub(super) struct Search {
+    /// Whether the first join is in doubt just now.
+    pub is_active: bool,
+    /// Whether templates are to be on parents that the witnesses have signed already.
+    pub wants_signed: bool,
+    /// The pauses between two rounds of asking for templates.
+    rounds: Backoff,
+    next_round: Time,
+    /// When the witnesses may next be asked about a contact's template, and about a witness's.
+    next_vetting: [Time; 2],
+}
+
+/// What is wrong with the first join.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Doubt {
+    /// Too few witnesses have signed its parents.
+    Unvouched,
+    /// The witnesses say that its parents have long lacked a restriction.
+    Stale,
+    /// Its parents are good, but no resident has taken it.
+    TurnedDown,
+}
+
+impl Search {
+    pub fn new(timers: &Timers) -> Self {
+        Self {
+            is_active: false,
+            wants_signed: false,
+            rounds: Backoff::new(&timers.template_rounds),
+            next_round: Time::ZERO,
+            next_vetting: [Time::ZERO; 2],
+        }
+    }
+}
+
+impl Newcomer {
+    pub(super) fn consider_another_template(&mut self) {
+        if self.needs_history() && self.sign_for_a_contact_that_took_none() {
+            return;
+        }
+        let doubt = self.doubt();
+        self.search.is_active = doubt.is_some();
+        let Some(doubt) = doubt else { return };
+        self.ask_for_templates(doubt);
+        let candidates = self.candidates(doubt);
+        let Some(proposer) = candidates.iter().find(|name| self.is_vouched_for(name)) else {
+            return self.vet(&candidates);
+        };
+        if self.attempts.len() >= MAX_JOIN_EVENTS {
+            self.attempts.clear();
+        }
+        self.search.is_active = false;
+        self.sign_template_of(proposer);
+    }
+
+    /// Whether a stale join, which is verified, may yet be bettered.
+    pub(super) fn may_become_fresh(&self) -> bool {
+        let is_open =
+            |attempt: &Attempt| self.quorum(&attempt.parents).is_some_and(|it| it.is_open());
+        let is_pending = |attempt: &Attempt| {
+            attempt.senders.values().all(|sender| sender.verified_on.is_none())
+                && attempt.senders.values().any(|sender| !sender.request.has_failed_for_good())
+        };
+        let may_be_fresh = |name: &ServerName| {
+            let parents = self.servers[name].template.as_ref().map(JoinTemplate::parents);
+            let quorum = parents.and_then(|parents| self.quorum(&parents));
+            quorum.is_none_or(|it| it.upheld().is_none() || it.is_open())
+                || self.is_vouched_for(name)
+        };
+        let is_searching = self.search.rounds.failures() == 0
+            || self.servers.values().any(|remote| remote.request.is_unanswered())
+            || self.untried_templates().any(|(name, ..)| may_be_fresh(name));
+        self.attempts.iter().any(|attempt| is_open(attempt) || is_pending(attempt))
+            || self.attempts.len() < MAX_JOIN_EVENTS && is_searching
+    }
+
+    /// Whether another join event could be signed now or later.
+    pub(super) fn may_sign_another(&self) -> bool {
+        self.has_an_event_to_spare() || self.needs_history()
+    }
+
+    /// Two joins of an earlier request that are turned down now would otherwise block the room for
+    /// good, so they give way to one more.
+    fn has_an_event_to_spare(&self) -> bool {
+        let is_dead = |attempt: &Attempt| {
+            attempt.proposer.is_none()
+                && !attempt.is_welcomed()
+                && attempt.has_failure(Failure::turns_down)
+        };
+        self.attempts.len() < MAX_JOIN_EVENTS || self.attempts.iter().all(is_dead)
+    }
+
+    fn doubt(&self) -> Option<Doubt> {
+        let attempt = self.attempts.last().filter(|_| self.has_an_event_to_spare())?;
+        let quorum = self.quorum(&attempt.parents).filter(|it| it.is_possible_without(""))?;
+        let timers = &self.config.timers;
+        let has_waited = |wait| self.clock.has_reached(attempt.began + wait);
+        // If no contact is there, another template would not help.
+        let has_contact =
+            attempt.is_welcomed() || self.contacts().any(|(_, it)| it.template.is_some());
+        let Some(upheld) = quorum.upheld() else {
+            return (has_contact && has_waited(timers.join_doubt)).then_some(Doubt::Unvouched);
+        };
+        if self.is_stale(quorum, upheld, "") && (!quorum.is_open() || has_waited(timers.join_doubt))
+        {
+            return Some(Doubt::Stale);
+        }
+        let wait = if attempt.is_awaited() { timers.template_patience } else { timers.join_doubt };
+        let is_turned_down = !attempt.is_welcomed()
+            && self.contacts().any(|(name, _)| attempt.is_turned_down_by(name));
+        (is_turned_down && has_waited(wait)).then_some(Doubt::TurnedDown)
+    }
+
+    /// A first join is often in doubt only because its witnesses are far away. So the first round
+    /// then asks just the witnesses that are silent, which may know something else.
+    fn ask_for_templates(&mut self, doubt: Doubt) {
+        if !self.clock.has_reached(self.search.next_round) {
+            return;
+        }
+        let is_first = self.search.rounds.failures() == 0;
+        let quorum = self.attempts.last().and_then(|attempt| self.quorum(&attempt.parents));
+        let signers = Vec::from_iter(quorum.iter().flat_map(|it| it.votes.keys().cloned()));
+        for (name, remote) in &mut self.servers {
+            let is_silent = remote.is_witness && !signers.contains(name);
+            if !is_first || is_silent || remote.is_witness && doubt != Doubt::Unvouched {
+                remote.request.repeat();
+            }
+        }
+        self.search.wants_signed = doubt == Doubt::Unvouched && !is_first;
+        self.search.next_round =
+            self.clock.now.time + self.search.rounds.fail(&mut self.config.random);
+        self.clock.has_reached(self.search.next_round);
+    }
+
+    /// The servers whose templates could be the second, the most trustworthy first.
+    fn candidates(&self, doubt: Doubt) -> Vec<ServerName> {
+        let Some(attempt) = self.attempts.last() else { return Vec::new() };
+        let is_first = |name: &ServerName| attempt.proposer.as_ref() == Some(name);
+        let is_judge = |name: &ServerName, remote: &Remote| remote.is_witness && !is_first(name);
+        let support = |template: &JoinTemplate| {
+            let judges = self.templates().filter(|(name, remote, _)| is_judge(name, remote));
+            judges.filter(|(.., theirs)| theirs.has_auth_of(template)).count()
+        };
+        let may_be_judged = self
+            .servers
+            .iter()
+            .any(|(name, remote)| is_judge(name, remote) && !remote.request.has_failed_for_good());
+        // A contact that is behind the witnesses would lack a witness's next template as well.
+        let wants_contact = doubt == Doubt::TurnedDown && attempt.is_lacked();
+        let is_eligible = |(name, remote, template): &(&ServerName, &Remote, &JoinTemplate)| {
+            let is_backed = support(template) > 0 || !may_be_judged && !is_first(name);
+            is_backed && (remote.contact_of.is_some() || !wants_contact)
+                || self.is_out_of_patience()
+        };
+        let mut candidates = Vec::from_iter(self.untried_templates().filter(is_eligible));
+        candidates.sort_by_cached_key(|(name, remote, template)| {
+            let is_preferred =
+                if wants_contact { remote.contact_of.is_some() } else { remote.is_witness };
+            std::cmp::Reverse((support(template), !is_first(name), is_preferred))
+        });
+        candidates.into_iter().map(|(name, ..)| name.clone()).collect()
+    }
+
+    fn untried_templates(&self) -> impl Iterator<Item = (&ServerName, &Remote, &JoinTemplate)> {
+        self.templates().filter(|(_, remote, template)| {
+            (remote.contact_of.is_some() || !template.has_authoriser())
+                && !self.attempts.iter().any(|attempt| template.is_place_of(&attempt.join))
+        })
+    }
+
+    /// Whether the witnesses have signed the parents of a server's template. Stale ones will do
+    /// only as the last resort of a join that has nothing verified.
+    fn is_vouched_for(&self, proposer: &ServerName) -> bool {
+        let parents = self.servers[proposer].template.as_ref().map(JoinTemplate::parents);
+        let Some(quorum) = parents.and_then(|parents| self.quorum(&parents)) else { return false };
+        let has_nothing =
+            || !self.is_verified() && !self.attempts.iter().any(|it| self.is_upheld(it));
+        quorum.upheld().is_some_and(|upheld| {
+            !self.is_stale(quorum, upheld, "") || has_nothing() && self.is_out_of_patience()
+        })
+    }
+
+    fn is_upheld(&self, attempt: &Attempt) -> bool {
+        attempt.is_welcomed()
+            && self.quorum(&attempt.parents).is_some_and(|it| it.upheld().is_some())
+    }
+
+    fn is_out_of_patience(&self) -> bool {
+        let patience = self.config.timers.template_patience + self.config.timers.join_doubt;
+        self.attempts.last().is_some_and(|attempt| self.clock.has_reached(attempt.began + patience))
+    }
+
+    /// Asks the witnesses about the best new template of a contact, and of a witness. Each kind has
+    /// its own pace, so that many hostile contacts cannot keep a witness's template waiting.
+    fn vet(&mut self, candidates: &[ServerName]) {
+        for name in candidates {
+            let remote = &self.servers[name];
+            let kind = usize::from(remote.is_witness);
+            let Some(parents) = remote.template.as_ref().map(JoinTemplate::parents) else {
+                continue;
+            };
+            let is_new = self.quorum(&parents).is_none_or(|quorum| quorum.questions.is_empty());
+            if is_new && self.clock.has_reached(self.search.next_vetting[kind]) {
+                let pause = self.config.timers.join_doubt * self.search.rounds.failures().max(1);
+                self.search.next_vetting[kind] = self.clock.now.time + pause;
+                self.ask_witnesses(parents, name);
+            }
+        }
+    }
+
+    /// Without witnesses, nothing tells a good template from a bad one beforehand. A contact that
+    /// has turned down every join so far then gets one on its own template. Only contacts that lie,
+    /// or that are cut off from each other, can take the number of events beyond two.
+    fn sign_for_a_contact_that_took_none(&mut self) -> bool {
+        let (Some(first), Some(last)) = (self.attempts.first(), self.attempts.last()) else {
+            return false;
+        };
+        let timers = &self.config.timers;
+        let is_awaited = self.attempts.iter().any(Attempt::is_awaited);
+        let took_none = |name: &&ServerName| {
+            self.attempts
+                .iter()
+                .all(|it| it.is_turned_down_by(name) && it.proposer.as_ref() != Some(*name))
+                && self.is_history_overdue_for(name)
+                && self.clock.has_reached(last.began + timers.join_doubt)
+                && (!is_awaited || self.clock.has_reached(first.began + timers.template_patience))
+        };
+        let contacts =
+            self.untried_templates().filter(|(_, remote, _)| remote.contact_of.is_some());
+        let proposer = contacts.map(|(name, ..)| name).find(took_none).cloned();
+        proposer.inspect(|proposer| self.sign_template_of(proposer)).is_some()
+    }
+}

@@ -1,0 +1,205 @@
+//! `make_join` with roomstate's additions, and the event that is made of its answer.
+
+use roomstate_certificate::{At, Signed};
+use roomstate_event::{
+    EventId, Pdu, RoomVersion, ServerName, SigningKey, Template, base64, server_of,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use super::Failure;
+
+/// The field of a join's content that names who vouches for it in a restricted room.
+pub const AUTHORISER: &str = "join_authorised_via_users_server";
+/// How many other residents a server names, and how many of those are tried.
+pub const MAX_REFERRALS: usize = 3;
+/// How many of its witnesses a newcomer names to a resident.
+pub const MAX_WITNESSES_NAMED: usize = 16;
+/// The size of the largest [`TemplateResponse`].
+pub const MAX_TEMPLATE_BYTES: usize = 256 << 10;
+
+/// What a newcomer adds to the query of `make_join`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TemplateQuery {
+    /// `witness`, repeated: the newcomer's witnesses.
+    pub witnesses: Vec<ServerName>,
+    /// `threshold`: how many of them must sign.
+    pub threshold: usize,
+    /// `signed`: too few of them answer the newcomer, so it wants parents that they have signed.
+    pub wants_signed: bool,
+}
+
+/// The answer to `make_join`, `make_knock` or `make_leave`. Only the first two fields are Matrix's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TemplateResponse {
+    /// The room's version.
+    pub room_version: RoomVersion,
+    /// The event, without hashes and signatures.
+    pub event: Value,
+    /// About how many events the room has. A server that does not run roomstate leaves it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub events: Option<usize>,
+    /// Other residents, the nearest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub residents: Vec<ServerName>,
+    /// The room's create event as JSON, which names the room's notaries.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub create: Option<String>,
+    /// Statements of the newcomer's witnesses on the event's parents, each in base64.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub statements: Vec<String>,
+    /// Notarised key documents of those witnesses, since some cannot be asked for their keys.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub key_documents: Vec<String>,
+}
+
+/// How a member answers `make_join` or `PUT …/join` from a roomstate server: with 404
+/// `M_NOT_FOUND`, and these fields beside `errcode`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Referral {
+    /// Residents of the room. The first [`MAX_REFERRALS`] take the member's place as contacts.
+    pub residents: Vec<ServerName>,
+}
+
+/// A membership event that one of our users could sign. Only its place in the history is another
+/// server's choice, and in a restricted room which of that server's users vouches for it.
+#[derive(Clone, Debug)]
+pub struct JoinTemplate {
+    /// The event, unsigned and without a time.
+    event: Pdu,
+    /// About how many events its proposer says that the room has, if it runs roomstate.
+    pub events: Option<usize>,
+    /// Other residents that its proposer names.
+    pub residents: Vec<ServerName>,
+}
+
+#[derive(Deserialize)]
+struct Offered {
+    room_id: String,
+    sender: String,
+    #[serde(rename = "type")]
+    event_type: String,
+    state_key: String,
+    content: Map<String, Value>,
+    prev_events: Vec<EventId>,
+    auth_events: Vec<EventId>,
+    depth: u64,
+}
+
+impl TemplateQuery {
+    /// The query's parameters.
+    pub fn to_pairs(&self) -> Vec<(&'static str, String)> {
+        let witnesses = self.witnesses.iter().take(MAX_WITNESSES_NAMED);
+        let mut pairs = Vec::from_iter(witnesses.map(|name| ("witness", name.to_string())));
+        pairs.extend((self.threshold > 0).then(|| ("threshold", self.threshold.to_string())));
+        pairs.extend(self.wants_signed.then(|| ("signed", "true".into())));
+        pairs
+    }
+
+    /// Reads a query, and passes over what it does not understand.
+    pub fn from_pairs(pairs: &[(String, String)]) -> Self {
+        let all = |name| pairs.iter().filter(move |it| it.0 == name).map(|it| it.1.as_str());
+        let mut witnesses =
+            Vec::from_iter(all("witness").take(MAX_WITNESSES_NAMED).map(Into::into));
+        witnesses.sort_unstable();
+        witnesses.dedup();
+        Self {
+            witnesses,
+            threshold: all("threshold").find_map(|it| it.parse().ok()).unwrap_or(0),
+            wants_signed: all("signed").any(|it| it == "true"),
+        }
+    }
+}
+
+impl TemplateResponse {
+    /// The event that `user` would sign on this template from `proposer`. `content` has the
+    /// `membership` that was asked for, and whatever else the user wants to say.
+    pub fn template_for(
+        &self,
+        proposer: &str,
+        (room_id, user): (&str, &str),
+        mut content: Map<String, Value>,
+    ) -> Result<JoinTemplate, Failure> {
+        let invalid = |why: &str| Failure::Invalid(format!("the template {why}"));
+        let offered = Offered::deserialize(&self.event).map_err(|_| invalid("is no event"))?;
+        let is_asked = (&*offered.room_id, &*offered.sender, &*offered.state_key)
+            == (room_id, user, user)
+            && offered.event_type == "m.room.member"
+            && offered.content.get("membership") == content.get("membership");
+        if !is_asked || offered.prev_events.is_empty() {
+            return Err(invalid("is not the membership that was asked for"));
+        }
+        let authoriser = offered.content.get(AUTHORISER).and_then(Value::as_str);
+        if let Some(authoriser) = authoriser.filter(|user| server_of(user) == Some(proposer)) {
+            content.insert(AUTHORISER.into(), authoriser.into());
+        }
+        let event = Template {
+            room_id: offered.room_id,
+            sender: offered.sender,
+            event_type: offered.event_type,
+            state_key: Some(offered.state_key),
+            content: Value::Object(content).to_string(),
+            prev_events: offered.prev_events,
+            auth_events: offered.auth_events,
+            depth: offered.depth,
+            origin_server_ts: 0,
+        };
+        let event = event.build(self.room_version).map_err(|_| invalid("makes no valid event"))?;
+        Ok(JoinTemplate { event, events: self.events, residents: self.residents.clone() })
+    }
+
+    /// Those of the witnesses' statements that can be decoded. Nothing in them has been checked.
+    pub fn kept_statements(&self) -> Vec<Signed> {
+        let decode = |text: &String| Signed::from_bytes(&base64::decode(text)?).ok();
+        self.statements.iter().take(MAX_WITNESSES_NAMED).filter_map(decode).collect()
+    }
+}
+
+impl JoinTemplate {
+    /// The event with its time and our signature.
+    pub fn sign(&self, unix_ms: i64, key: &SigningKey) -> Result<Pdu, Failure> {
+        let event = &self.event;
+        let template = Template {
+            room_id: event.room_id().into(),
+            sender: event.sender().into(),
+            event_type: event.event_type().into(),
+            state_key: event.state_key().map(Into::into),
+            content: event.content().into(),
+            prev_events: event.prev_events().into(),
+            auth_events: event.auth_events().into(),
+            depth: event.depth(),
+            origin_server_ts: unix_ms,
+        };
+        let event = template.build(event.version());
+        Ok(event.map_err(|error| Failure::Invalid(error.to_string()))?.sign(key))
+    }
+
+    pub(super) fn parents(&self) -> At {
+        parents_of(&self.event)
+    }
+
+    /// Whether the event also needs its proposer's signature, so that no other server can take it.
+    pub(super) fn has_authoriser(&self) -> bool {
+        self.event.required_signers().count() > 1
+    }
+
+    /// Whether signing it would give `join` again, but for the time.
+    pub(super) fn is_place_of(&self, join: &Pdu) -> bool {
+        self.parents() == parents_of(join) && auth_fields(&self.event) == auth_fields(join)
+    }
+
+    /// Whether the two agree in all that witnesses' statements on the parents do not cover.
+    pub(super) fn has_auth_of(&self, other: &Self) -> bool {
+        auth_fields(&self.event) == auth_fields(&other.event)
+    }
+}
+
+pub(super) fn parents_of(event: &Pdu) -> At {
+    At::heads(event.prev_events().iter().copied())
+}
+
+fn auth_fields(event: &Pdu) -> (RoomVersion, &str, Vec<EventId>) {
+    let mut auth_events = event.auth_events().to_vec();
+    auth_events.sort_unstable();
+    (event.version(), event.content(), auth_events)
+}

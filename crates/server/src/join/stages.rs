@@ -1,0 +1,262 @@
+//! Taking one join through its stages.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use futures::future::BoxFuture;
+use roomstate_event::ServerName;
+use roomstate_federation::MatrixError;
+use roomstate_protocol::join::{Failure, NotJoined, Refusal};
+use roomstate_protocol::{Backoff, Timers};
+use tokio::time::{sleep, timeout};
+
+use super::newcomer::holders_of;
+use super::{Join, JoinRequest, Saved, Stage, VerifiedJoin, Withdrawal};
+use super::{newcomer, settle, upkeep, whole_state};
+use crate::{Server, errors};
+
+/// Stage 3 begins beside stage 2 once that has taken this long, or got nothing for a `STALL`.
+const HEAD_START: Duration = Duration::from_secs(120);
+const STALL: Duration = Duration::from_secs(10);
+
+/// What joining needs of the support for servers that speak only Matrix.
+pub(crate) trait PlainJoins: Send + Sync {
+    /// Has the first of the contacts that speaks only Matrix, and will, take the user's join.
+    fn begin<'a>(
+        &'a self,
+        room_id: &'a str,
+        user: &'a str,
+        contacts: &'a [String],
+    ) -> BoxFuture<'a, Result<Saved, MatrixError>>;
+
+    /// Fetches the history behind such a join and computes the state, however long that takes.
+    fn finish<'a>(
+        &'a self,
+        join: &'a Join,
+        saved: &'a Saved,
+    ) -> BoxFuture<'a, Result<(), MatrixError>>;
+
+    /// Closes the user's invites to a room that the user has joined in either way.
+    fn note_joined<'a>(
+        &'a self,
+        room_id: &'a str,
+        user: &'a str,
+    ) -> BoxFuture<'a, Result<(), MatrixError>>;
+}
+
+/// A join whose stage 1 is to come.
+pub(super) struct Begun {
+    pub join: Arc<Join>,
+    pub user: String,
+    pub request: JoinRequest,
+    /// The room's earlier join. It goes on until this one has passed stage 1.
+    pub earlier: Option<Arc<Join>>,
+}
+
+impl Begun {
+    pub async fn run(self, server: Arc<Server>) {
+        let outcome = self.join.ended.run_until_cancelled(self.stage_1(&server)).await;
+        let outcome =
+            outcome.unwrap_or_else(|| Err(MatrixError::not_found("the join is forgotten")));
+        let Self { join, earlier, .. } = self;
+        let room = join.room_id.as_str();
+        match &outcome {
+            Ok(Saved { status, .. }) => tracing::info!(
+                room,
+                sender = status.sender,
+                basis = status.basis,
+                stage = ?status.stage,
+                status.stale,
+                status.elapsed_ms,
+                "joined"
+            ),
+            Err(error) => {
+                tracing::warn!(room, %error, "cannot join");
+                server.joins.give_up(&join, earlier);
+            }
+        }
+        join.conclude_stage_1(outcome);
+        carry_on(server, join).await;
+    }
+
+    async fn stage_1(&self, server: &Arc<Server>) -> Result<Saved, MatrixError> {
+        let Self { join, user, request, earlier } = self;
+        let (parts, plain): (_, &dyn PlainJoins) = (&server.joins.parts, server);
+        let contacts = Vec::from_iter(request.via.iter().map(|name| name.as_str().into()));
+        let subject = (&join.room_id, user.as_str());
+        let mut saved = match newcomer::run(parts, subject, contacts, join.holders.clone()).await? {
+            Ok(passed) => self.save_verified(server, Saved::verified(passed)).await?,
+            Err(failed)
+                if server.settings().federation.plain_joins && has_plain_contact(&failed) =>
+            {
+                plain.begin(&join.room_id, user, &request.via).await?
+            }
+            Err(failed) => return Err(explain(&failed, user)),
+        };
+        saved.status.elapsed_ms = join.elapsed_ms();
+        plain.note_joined(&join.room_id, user).await?;
+        if let Some(earlier) = earlier {
+            earlier.update(|it| it.status.error = Some("the join has been made anew".into()));
+            earlier.ended.cancel();
+        }
+        let copy = saved.clone();
+        join.store(|| Some(copy)).await.map(|()| saved)
+    }
+
+    async fn save_verified(&self, server: &Server, mut saved: Saved) -> Result<Saved, MatrixError> {
+        let holders = holders_of(&self.join.holders, saved.status.event_id);
+        let named = server.settings().witnesses.servers.iter().chain(&self.request.via);
+        saved.residents.extend(named.map(|name| ServerName::from(name.as_str())));
+        saved.residents.extend(holders.iter().cloned());
+        let mut seen = std::collections::BTreeSet::from([ServerName::from(server.name())]);
+        saved.residents.reverse();
+        saved.residents.retain(|name| seen.insert(name.clone()));
+        saved.residents.reverse();
+        saved.status.held_by = holders.iter().map(ToString::to_string).collect();
+        saved.status.copies =
+            server.replicas().save_copies(&[saved.events()?.0.to_json().into()]).await.unwrap_or(0);
+        saved.until = self.request.until;
+        Ok(saved)
+    }
+}
+
+/// Does all that follows stage 1, until the join is forgotten or made anew.
+pub(super) async fn carry_on(server: Arc<Server>, join: Arc<Join>) {
+    let Some(saved) = join.saved() else { return };
+    let parts = &server.joins.parts;
+    let stages = async {
+        later_stages(&server, &join).await;
+        let is_sound = |it: Saved| {
+            it.status.stage == Stage::Resident && it.status.withdrawn != Some(Withdrawal::Refuted)
+        };
+        if let (Some(room), Ok((event, _))) = (server.rooms.get(&join.room_id), saved.events())
+            && join.saved().is_some_and(is_sound)
+        {
+            upkeep::watch_membership(&room, &join, &event).await;
+        }
+    };
+    let upkeep = async {
+        if let Ok(verified) = saved.verified_join() {
+            let fraud = upkeep::watch_for_fraud(parts.disputes.convictions(), &join, &verified);
+            tokio::join!(upkeep::spread(parts, &join, &verified), fraud);
+        }
+    };
+    join.ended.run_until_cancelled(async { tokio::join!(stages, upkeep) }).await;
+}
+
+async fn later_stages(server: &Arc<Server>, join: &Join) {
+    let mut pauses = Backoff::new(&Timers::DEFAULT.retry);
+    let goes_on = |it: &Saved| it.status.error.is_none() && it.status.stage < Stage::Resident;
+    while let Some(saved) = join.saved().filter(goes_on) {
+        let outcome = match saved.status.stage {
+            Stage::Unverified => PlainJoins::finish(server, join, &saved).await,
+            _ => async { stages_2_and_3(server, join, &saved.verified_join()?).await }.await,
+        };
+        let Err(error) = outcome else { return };
+        // Such as a disk that is full for a while. What has been fetched is not lost.
+        if error.retry_after().is_some() {
+            tracing::warn!(room = %join.room_id, %error, "the join is held up");
+            *join.state.lock() = None;
+            let pause = pauses.fail(&mut rand::rng());
+            sleep(pause).await;
+            continue;
+        }
+        // Stopping cancels work, and `roomstate join` stops as soon as it has seen the last stage.
+        if !server.stop().is_requested() {
+            tracing::error!(room = %join.room_id, %error, "the join cannot go on until a restart");
+        }
+        join.update(|saved| saved.status.error = Some(error.message));
+    }
+}
+
+async fn stages_2_and_3(
+    server: &Arc<Server>,
+    join: &Join,
+    verified: &VerifiedJoin,
+) -> Result<(), MatrixError> {
+    join.until(|saved| saved.until >= Stage::WholeState).await;
+    let path = server.folder().state_file(&join.room_id);
+    let stage_2 = async {
+        let state = whole_state::fetch(&server.joins.parts, path.clone(), join, verified).await?;
+        *join.state.lock() = Some(state);
+        reach(join, Stage::WholeState).await?;
+        std::future::pending().await
+    };
+    let stage_3 = async {
+        let _ = timeout(HEAD_START, until_stage_2_ends_or_stalls(join)).await;
+        join.until(|saved| saved.until >= Stage::Resident).await;
+        settle::run(server, join, verified).await
+    };
+    let is_right = tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
+    // Nothing comes back for the file once the last stage is saved. Readers still have it open.
+    let remove = move || roomstate_store::remove_if_there(&path).map_err(errors::unavailable);
+    errors::blocking(remove).await?;
+    if is_right {
+        reach(join, Stage::Resident).await?;
+    }
+    *join.state.lock() = None;
+    Ok(())
+}
+
+/// Only liars have the chunks of a false state. If stage 3 waited for all of stage 2, they could
+/// keep it from ever showing them up.
+async fn until_stage_2_ends_or_stalls(join: &Join) {
+    while let Some(status) = join.status().filter(|status| status.stage < Stage::WholeState) {
+        let has_moved = |Saved { status: now, .. }: &Saved| {
+            now.entries_fetched > status.entries_fetched || now.stage > status.stage
+        };
+        if timeout(STALL, join.until(has_moved)).await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn reach(join: &Join, stage: Stage) -> Result<(), MatrixError> {
+    tracing::info!(room = %join.room_id, ?stage, "the join has reached its next stage");
+    join.save(|saved| saved.status.stage = saved.status.stage.max(stage)).await
+}
+
+fn has_plain_contact(failed: &NotJoined) -> bool {
+    failed.contacts.iter().any(|(_, failure)| speaks_only_matrix(failure))
+}
+
+fn speaks_only_matrix(failure: &Failure) -> bool {
+    match failure {
+        Failure::Refused(Refusal { status, errcode, .. }) => {
+            errcode == "M_UNRECOGNIZED" || matches!(status, 404 | 405) && errcode == "M_UNKNOWN"
+        }
+        other => *other == Failure::OnlyMatrix,
+    }
+}
+
+/// Matrix's own error if a contact gave one, with what became of each contact.
+fn explain(failed: &NotJoined, user: &str) -> MatrixError {
+    let each = failed.contacts.iter().map(|(name, failure)| format!("{name}: {failure}"));
+    let mut message = format!(
+        "no contact gave a join that could be verified ({})",
+        Vec::from_iter(each).join("; ")
+    );
+    let events = Vec::from_iter(failed.maybe_saved.iter().map(|join| join.id().to_string()));
+    if !events.is_empty() {
+        message += &format!(
+            ". {user} may be in the room all the same, because a resident may have saved the join. \
+             Asking again carries on with the same join event"
+        );
+    }
+    let refusals = failed.contacts.iter().filter_map(|(_, failure)| match failure {
+        // 401 would tell our own client that its token is wrong.
+        Failure::Refused(refusal) if refusal.status != 401 => Some(refusal),
+        _ => None,
+    });
+    let refusal = refusals.filter(|it| it.status < 500).min_by_key(|it| it.status != 403);
+    let mut error =
+        MatrixError::new(StatusCode::BAD_GATEWAY, "M_UNABLE_TO_AUTHORISE_JOIN", message);
+    if has_plain_contact(failed) {
+        (error.status, error.errcode) = (StatusCode::NOT_FOUND, "M_UNRECOGNIZED".into());
+    } else if let Some(refusal) = refusal {
+        error.status = StatusCode::from_u16(refusal.status).unwrap_or(error.status);
+        error.errcode = refusal.errcode.clone().into();
+    }
+    if events.is_empty() { error } else { error.with("maybe_saved", events) }
+}

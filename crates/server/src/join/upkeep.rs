@@ -1,0 +1,148 @@
+//! Looking after a join once it is verified: a second resident gets it, and it is withdrawn when
+//! it turns out not to hold.
+
+use std::collections::BTreeMap;
+
+use roomstate_certificate::Conviction;
+use roomstate_event::{Pdu, ServerName};
+use roomstate_protocol::join::Failure;
+use roomstate_protocol::{Backoff, Timers};
+use tokio::time::sleep;
+
+use super::newcomer::{Parts, holders_of};
+use super::{Join, JoinStatus, Stage, VerifiedJoin, Withdrawal, client};
+use crate::rooms::membership_of;
+use crate::witness::Convictions;
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
+
+/// A join is safe from one resident's lost disk or ill will once this many have it.
+const HOLDERS_WANTED: usize = 2;
+/// How many residents are offered the join in one round.
+const OFFERS_IN_A_ROUND: usize = 3;
+
+/// Offers the join to other residents until a second one has it, or this server is one itself.
+pub(super) async fn spread(parts: &Parts, join: &Join, verified: &VerifiedJoin) {
+    let mut pauses = Backoff::new(&Timers::DEFAULT.join_spreading);
+    let (mut turns, mut refusals) = (verified.residents.iter().rev().cycle(), BTreeMap::new());
+    let is_needed = |status: JoinStatus| {
+        status.held_by.len() < HOLDERS_WANTED
+            && status.stage < Stage::Resident
+            && status.error.is_none()
+    };
+    while join.status().is_some_and(is_needed) {
+        let pause = pauses.fail(&mut rand::rng());
+        sleep(pause).await;
+        let mut holders = holders_of(&join.holders, verified.join.id());
+        holders.extend(join.status().into_iter().flat_map(|it| it.held_by).map(ServerName::from));
+        let mut offers = 0;
+        for resident in turns.by_ref().take(verified.residents.len()) {
+            if holders.len() >= HOLDERS_WANTED || offers == OFFERS_IN_A_ROUND {
+                break;
+            }
+            if holders.contains(resident) || parts.disputes.convictions().names(resident) {
+                continue;
+            }
+            offers += 1;
+            match client::send_join(&parts.client, resident, &verified.join).await {
+                Ok(_) => drop(holders.insert(resident.clone())),
+                Err(Failure::Refused(refusal)) if refusal.status == 403 => {
+                    refusals.insert(resident, format!("{resident}: {refusal}"));
+                }
+                Err(failure) => tracing::debug!(%resident, %failure, "the join is not taken"),
+            }
+        }
+        refusals.retain(|resident, _| !holders.contains(*resident));
+        let held_by = Vec::from_iter(holders.iter().map(ToString::to_string));
+        report(join, held_by, refusals.values().cloned().collect()).await;
+    }
+}
+
+async fn report(join: &Join, held_by: Vec<String>, refused_by: Vec<String>) {
+    if join.status().is_some_and(|it| (&it.held_by, &it.refused_by) == (&held_by, &refused_by)) {
+        return;
+    }
+    if !refused_by.is_empty() {
+        tracing::warn!(room = %join.room_id, ?held_by, ?refused_by, "residents refuse our join");
+    }
+    let _ = join.save(|it| (it.status.held_by, it.status.refused_by) = (held_by, refused_by)).await;
+}
+
+/// Withdraws the join if fraud proofs leave it without a basis before stage 3 has confirmed it.
+///
+/// A proof mostly refutes an earlier seal, and not the very statement of stage 1. One convicted
+/// witness may have been right there, so it takes all of them.
+pub(super) async fn watch_for_fraud(
+    convictions: &Convictions,
+    join: &Join,
+    verified: &VerifiedJoin,
+) {
+    let Some(statement) = verified.sealed.iter().flat_map(|it| &it.statements).next() else {
+        return;
+    };
+    let witnesses = join.status().map(|status| status.witnesses).unwrap_or_default();
+    let refutation = |all: &[Conviction]| {
+        let refutes =
+            |it: &&Conviction| it.statements() == std::slice::from_ref(&statement.statement);
+        let is_convicted = |name: &String| all.iter().any(|it| it.server() == name);
+        match all.iter().find(refutes) {
+            Some(it) => Some(format!("the fraud proof against {} refutes stage 1", it.server())),
+            None => (witnesses.iter().all(is_convicted))
+                .then(|| "there is a fraud proof against every witness of stage 1".into()),
+        }
+    };
+    let reason = convictions.until(refutation).await;
+    if join.status().is_some_and(|it| it.stage < Stage::Resident && it.error.is_none()) {
+        join.withdraw(Withdrawal::Refuted, reason).await;
+    }
+}
+
+/// Withdraws the join while the room, which this server holds, does not have its user in it.
+pub(super) async fn watch_membership(room: &RoomHandle, join: &Join, event: &Pdu) {
+    let mut changes = room.watch();
+    loop {
+        let event = event.clone();
+        let look = move |room: &mut LiveRoom| loss_of_membership(room, &event);
+        match room.run_admitted(Priority::Live, 1, look).await {
+            Ok(loss)
+                if loss.as_ref().map(|it| it.0) == join.status().and_then(|it| it.withdrawn) => {}
+            Ok(Some((withdrawal, reason))) => join.withdraw(withdrawal, reason).await,
+            Ok(None) => {
+                tracing::info!(room = %join.room_id, "the user is in the room again");
+                let _ = join.save(|it| (it.status.withdrawn, it.status.error) = (None, None)).await;
+            }
+            Err(error) => tracing::debug!(room = %join.room_id, %error, "cannot read the present"),
+        }
+        sleep(Timers::DEFAULT.membership_check).await;
+        if changes.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+fn loss_of_membership(
+    room: &mut LiveRoom,
+    join: &Pdu,
+) -> Result<Option<(Withdrawal, String)>, JobError> {
+    room.require_caught_up()?;
+    let (state, user) = (room.present().state()?, join.sender());
+    let entry = room.get(state, "m.room.member", user).map(|id| room.held(&id)).transpose()?;
+    let is_join = |event: &Pdu| {
+        event.state_key() == Some(user) && membership_of(event).as_deref() == Some("join")
+    };
+    let is_on_its_way =
+        !room.present().has_merged(&join.id())? && room.present().check(join).is_ok();
+    if is_on_its_way || entry.as_ref().is_some_and(is_join) {
+        return Ok(None);
+    }
+    let cited = entry.iter().flat_map(|entry| entry.auth_events());
+    let follows_a_join = cited.filter_map(|id| room.held(id).ok()).any(|event| is_join(&event));
+    Ok(Some(match entry {
+        Some(entry) if entry.sender() == user && entry.depth() > join.depth() => {
+            (Withdrawal::Left, format!("{user} has left the room"))
+        }
+        Some(entry) if follows_a_join => {
+            (Withdrawal::Removed, format!("{} has removed {user} from the room", entry.sender()))
+        }
+        _ => (Withdrawal::ResolvedAway, format!("state resolution has undone the join of {user}")),
+    }))
+}

@@ -1,0 +1,102 @@
+//! Checking a welcome, and what a join has established once that has passed.
+
+use roomstate_certificate::chunk::check_entry;
+use roomstate_certificate::steps::Draft;
+use roomstate_certificate::{
+    At, Basis, Conditional, Finding, Invalid, Link, Signed, Trust, Verified,
+};
+use roomstate_event::{Pdu, ServerName};
+use roomstate_protocol::join::{Failure, Welcome, first_entries};
+
+/// All that stage 1 has established.
+#[derive(Clone, Debug)]
+pub struct VerifiedJoin {
+    /// The room's create event. Its ID is proven, but its signatures have not been checked.
+    pub create: Pdu,
+    /// The user's signed join, which the rules accept.
+    pub join: Pdu,
+    /// The state before the join.
+    pub finding: Finding,
+    /// What the finding rests on.
+    pub basis: Basis,
+    /// What the `witnesses` basis gives beside the finding. The `history` basis computes no seals.
+    pub sealed: Option<SealedJoin>,
+    /// The create, power-levels, join-rules and own membership events of that state, if any.
+    pub entries: Vec<Pdu>,
+    /// The resident that has saved the join and sent the certificate.
+    pub sender: ServerName,
+    /// Servers that hold the room: first those that were only named, and last the contacts.
+    pub residents: Vec<ServerName>,
+}
+
+/// The seals that a join on the `witnesses` basis has proven, and their evidence.
+#[derive(Clone, Debug)]
+pub struct SealedJoin {
+    /// The join's own seal.
+    pub seal: Link,
+    /// The witnesses' statements. All have one claim: the seals of the join's parents, and the
+    /// roots of the state before the join.
+    pub statements: Vec<Signed>,
+    /// The sender's certificate.
+    pub certificate: Vec<u8>,
+}
+
+impl VerifiedJoin {
+    /// Checks a welcome under the witnesses' statements in `trust`.
+    pub(super) fn on_witnesses(
+        join: Pdu,
+        welcome: &Welcome,
+        trust: Trust,
+    ) -> Result<Self, Failure> {
+        if Draft::from_bytes(&welcome.certificate)?.0.plan.steps.len() > 1 {
+            return Err(invalid("the certificate takes more than the one step to the join"));
+        }
+        let conditional = Conditional::read(&welcome.certificate, trust)?;
+        if conditional.sender() != welcome.statement.signature.server
+            || !conditional.statements().eq([welcome.statement.statement.clone()])
+        {
+            return Err(invalid("the certificate does not start from its own statement"));
+        }
+        let verified = conditional.into_verified(trust).map_err(|invalid| match invalid {
+            Invalid::TooFewWitnesses { .. } => Failure::Unvouched,
+            other => other.into(),
+        })?;
+        let sealed = verified.seals.first().map(|&seal| SealedJoin {
+            seal,
+            statements: trust.statements.into(),
+            certificate: welcome.certificate.clone(),
+        });
+        Ok(Self { sealed, ..Self::under(verified, join, welcome)? })
+    }
+
+    /// Checks the rest of a welcome against the state hash that a certificate has proven.
+    pub(super) fn under(verified: Verified, join: Pdu, welcome: &Welcome) -> Result<Self, Failure> {
+        let Verified { finding, basis, .. } = verified;
+        if (&*finding.room.room_id, finding.room.version) != (join.room_id(), join.version()) {
+            return Err(Invalid::OtherRoom(finding.room.create).into());
+        }
+        if !finding.accepted || finding.at != At::Event(join.id()) {
+            return Err(invalid("the join that it has taken is rejected"));
+        }
+        let mut entries = Vec::new();
+        for (proof, (kind, key)) in welcome.entries.iter().zip(first_entries(join.sender())) {
+            entries.extend(check_entry(proof, &finding.room, finding.state_hash, kind, key)?);
+        }
+        let create = Pdu::parse(welcome.create.as_bytes(), join.version()).ok();
+        let create = create.filter(|create| create.id() == finding.room.create);
+        Ok(Self {
+            create: create.ok_or_else(|| invalid("the create event is not the room's"))?,
+            join,
+            finding,
+            basis,
+            sealed: None,
+            entries,
+            sender: welcome.statement.signature.server.as_str().into(),
+            residents: welcome.residents.iter().map(|name| name.as_str().into()).collect(),
+        })
+    }
+}
+
+pub(super) fn invalid(reason: &str) -> Failure {
+    Failure::Invalid(reason.into())
+}
