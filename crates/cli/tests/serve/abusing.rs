@@ -44,7 +44,7 @@ fn message(join: &Pdu, key: &SigningKey, prev_events: Vec<EventId>) -> Pdu {
     template.build(RoomVersion::V12).unwrap().sign(key)
 }
 
-fn send(from: &Stranger, node: &Node, events: &[Pdu]) -> Result<Value, String> {
+pub fn send(from: &Stranger, node: &Node, events: &[Pdu]) -> Result<Value, String> {
     let parse = |event: &Pdu| serde_json::from_str::<Value>(&event.to_json()).unwrap();
     let pdus: Vec<_> = events.iter().map(parse).collect();
     let body = json!({"origin": from.name, "origin_server_ts": 0, "pdus": pdus});
@@ -52,7 +52,7 @@ fn send(from: &Stranger, node: &Node, events: &[Pdu]) -> Result<Value, String> {
     from.ask(from.client.put(&node.name, path).json(&body))
 }
 
-fn export(node: &Node, room_id: &str) -> Vec<Pdu> {
+pub fn export(node: &Node, room_id: &str) -> Vec<Pdu> {
     let lines = String::from_utf8(node.get(&room_path(room_id, "export")).bytes).unwrap();
     lines.lines().map(|line| Pdu::parse(line.as_bytes(), RoomVersion::V12).unwrap()).collect()
 }

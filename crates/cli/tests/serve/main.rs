@@ -2,6 +2,7 @@
 #![cfg(unix)]
 
 mod abusing;
+mod admitting;
 mod assuming;
 mod authoring;
 mod browsing;

@@ -23,7 +23,7 @@ const V1: &str = "/_matrix/federation/v1";
 pub struct Stranger {
     pub name: String,
     pub client: Client,
-    runtime: Runtime,
+    pub runtime: Runtime,
 }
 
 impl Stranger {

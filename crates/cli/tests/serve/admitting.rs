@@ -1,0 +1,397 @@
+//! What a room lets in from strangers and from hostile members, by every way in.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::extract::{Path, Query};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use futures::FutureExt;
+use parking_lot::Mutex;
+use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template};
+use roomstate_federation::{Gossip, Keyring, Signed, Validation, escape};
+use roomstate_server::sync::chunk::Packer;
+use serde_json::{Value, json};
+
+use crate::abusing::{export, send};
+use crate::federating::metric;
+use crate::harness::{Node, eventually, lines, room_path};
+use crate::strangers::Stranger;
+
+type Stock = Arc<Mutex<Vec<Pdu>>>;
+
+/// A server that hands out whatever the test has put into its stock.
+struct Attacker {
+    server: Stranger,
+    room_id: String,
+    stock: Stock,
+}
+
+/// Every endpoint from which a server takes events, answered from the stock.
+fn serve_stock(stock: &Stock) -> Router<Keyring> {
+    let [for_heads, for_log, for_packed, for_backfill, for_event] = [(); 5].map(|()| stock.clone());
+    let heads = async move || {
+        let stock = for_heads.lock();
+        let (heads, length) = (Vec::from_iter(stock.last().map(Pdu::id)), stock.len());
+        let epoch = rand::random::<u32>();
+        Json(json!({
+            "heads": heads, "caught_up": true, "contacts": [],
+            "epoch": epoch, "length": length, "digest": 0,
+        }))
+    };
+    let log = async move |Query(query): Query<HashMap<String, usize>>| {
+        let stock = for_log.lock();
+        let part = stock.iter().take(query["to"]).skip(query["from"]).step_by(query["step"]);
+        Vec::from_iter(part.flat_map(|event| *event.id().as_bytes()))
+    };
+    let packed = async move |request: Signed| {
+        let is_asked = |event: &&Pdu| request.body.as_chunks().0.contains(event.id().as_bytes());
+        pack(for_packed.lock().iter().filter(is_asked))
+    };
+    let backfill = async move || as_transaction(for_backfill.lock().iter());
+    let event = async move |Path(id): Path<EventId>| {
+        as_transaction(for_event.lock().iter().filter(|event| event.id() == id))
+    };
+    Router::new()
+        .route("/_roomstate/v1/rooms/{room}/heads", get(heads))
+        .route("/_roomstate/v1/rooms/{room}/log", get(log))
+        .route("/_roomstate/v1/rooms/{room}/packed", post(packed))
+        .route("/_matrix/federation/v1/backfill/{room}", get(backfill))
+        .route("/_matrix/federation/v1/event/{id}", get(event))
+}
+
+fn pack<'a>(events: impl Iterator<Item = &'a Pdu>) -> Vec<u8> {
+    let mut packer = Packer::default();
+    events.for_each(|event| packer.push(event));
+    packer.finish()
+}
+
+fn as_transaction<'a>(events: impl Iterator<Item = &'a Pdu>) -> Json<Value> {
+    let pdus = events.map(|event| serde_json::from_str::<Value>(&event.to_json()).unwrap());
+    Json(json!({"pdus": Vec::from_iter(pdus)}))
+}
+
+impl Attacker {
+    fn new(room_id: &str) -> Self {
+        let stock = Stock::default();
+        Self { server: Stranger::serving(serve_stock(&stock)), room_id: room_id.into(), stock }
+    }
+
+    fn user(&self) -> String {
+        format!("@eve:{}", self.server.name)
+    }
+
+    /// A join that the room has yet to get.
+    fn make_join(&self, node: &Node) -> Pdu {
+        self.server.make_join(node, &self.room_id, &self.user()).unwrap()
+    }
+
+    fn join(&self, node: &Node) -> Pdu {
+        let join = self.make_join(node);
+        self.server.send_join(node, &join, true).unwrap();
+        join
+    }
+
+    fn draft(&self, prev_events: &[EventId], auth_events: &[EventId], bytes: usize) -> Template {
+        Template {
+            room_id: self.room_id.clone(),
+            sender: self.user(),
+            event_type: "m.room.message".into(),
+            content: json!({"n": rand::random::<u32>(), "body": "x".repeat(bytes)}).to_string(),
+            prev_events: prev_events.into(),
+            auth_events: auth_events.into(),
+            ..Template::default()
+        }
+    }
+
+    fn sign(&self, template: Template) -> Pdu {
+        template.build(RoomVersion::V12).unwrap().sign(self.server.client.signing_key())
+    }
+
+    fn message(&self, prev_events: &[EventId], join: &Pdu, bytes: usize) -> Pdu {
+        self.sign(self.draft(prev_events, &[join.id()], bytes))
+    }
+
+    /// Rejected events: large power levels, a merge of old events, and one under a secret key.
+    fn junk(&self, node: &Node) -> Vec<Pdu> {
+        let all = Vec::from_iter(export(node, &self.room_id).iter().map(Pdu::id));
+        let head = &all[all.len() - 1..];
+        let power_levels = Template {
+            event_type: "m.room.power_levels".into(),
+            state_key: Some(String::new()),
+            ..self.draft(head, &[], 50_000)
+        };
+        let secret = SigningKey::from_seed(&self.server.name, "secret", rand::random());
+        vec![
+            self.draft(head, &[], 0).build(RoomVersion::V12).unwrap().sign(&secret),
+            self.sign(self.draft(&all[..all.len().min(20)], &[], 0)),
+            self.sign(power_levels),
+        ]
+    }
+
+    fn path(&self, endpoint: &str) -> String {
+        room_path(&escape(&self.room_id).to_string(), endpoint)
+    }
+
+    fn push(&self, node: &Node, events: &[Pdu]) {
+        let _ = send(&self.server, node, events);
+        let copies = self.server.client.post(&node.name, "/_roomstate/v1/copies");
+        self.server.is_answered(copies.bytes(lines(events).trim_end().to_owned()));
+        events.iter().for_each(|event| drop(self.server.send_join(node, event, true)));
+    }
+
+    /// Publishes the events until the node holds the last one.
+    fn gossip(&self, node: &Node, events: &[Pdu]) {
+        let _inside = self.server.runtime.enter();
+        let ignore = |_| async { Validation::Ignore }.boxed();
+        let gossip = Gossip::start(self.server.client.clone(), self.path("gossip"), ignore);
+        let mut last = events[events.len() - 1].clone();
+        eventually(|| {
+            gossip.dial(&node.name);
+            // A mesh takes each message only once, so every try has another second signature.
+            last = last.sign(&SigningKey::from_seed("other.example", "a", rand::random()));
+            let events = events[..events.len() - 1].iter().chain([&last]);
+            gossip.publish([vec![0], pack(events)].concat());
+            holds(node, &last)
+        });
+    }
+
+    /// Claims to have more than the node, until the node holds the last of the events.
+    fn be_pulled_from(&self, node: &Node, events: &[Pdu]) {
+        *self.stock.lock() = events.into();
+        let last = &events[events.len() - 1];
+        eventually(|| {
+            let path = self.path(&format!("heads?newest={}", last.id()));
+            self.server.is_answered(self.server.client.get(&node.name, path));
+            holds(node, last)
+        });
+        self.stock.lock().clear();
+    }
+
+    /// Sends the bait, which cites the last of the events, and gives them all to whoever asks.
+    fn answer_backfill(&self, node: &Node, bait: &Pdu, events: &[Pdu]) {
+        *self.stock.lock() = events.into();
+        let _ = send(&self.server, node, std::slice::from_ref(bait));
+        eventually(|| holds(node, bait));
+        self.stock.lock().clear();
+    }
+}
+
+fn holds(node: &Node, event: &Pdu) -> bool {
+    node.state_at(event).status == 200
+}
+
+fn head_of(node: &Node, room_id: &str) -> [EventId; 1] {
+    [export(node, room_id).pop().unwrap().id()]
+}
+
+/// Each event is unknown: it has not resolved, does not wait, and is not parked.
+#[track_caller]
+fn assert_unknown(node: &Node, events: &[Pdu]) {
+    let statuses = Vec::from_iter(events.iter().map(|event| node.state_at(event).status));
+    assert_eq!(statuses, vec![404; events.len()]);
+}
+
+fn restart(node: &mut Node) {
+    node.kill();
+    node.start();
+    node.wait_until_ready();
+}
+
+fn node_with_room(join_rule: &str) -> (Node, String) {
+    let node = Node::new().started();
+    let room_id = node.create_room(json!({"creator": node.user("ada"), "join_rule": join_rule}));
+    (node, room_id)
+}
+
+#[test]
+fn a_stranger_adds_nothing_to_a_private_room() {
+    let (mut node, room_id) = node_with_room("invite");
+    let (stranger, before) = (Attacker::new(&room_id), export(&node, &room_id).len());
+    for _ in 0..2 {
+        let mut junk = stranger.junk(&node);
+        let unknown = [EventId::from_bytes(rand::random())];
+        junk.push(stranger.sign(stranger.draft(&unknown, &unknown, 0)));
+        for parents in [head_of(&node, &room_id), unknown] {
+            junk.push(stranger.sign(Template {
+                event_type: "m.room.member".into(),
+                state_key: Some(stranger.user()),
+                content: json!({"membership": "join"}).to_string(),
+                ..stranger.draft(&parents, &unknown, 0)
+            }));
+        }
+        stranger.push(&node, &junk);
+        assert_unknown(&node, &junk);
+        restart(&mut node);
+        assert_eq!(export(&node, &room_id).len(), before);
+    }
+}
+
+#[test]
+fn a_banned_server_adds_nothing_on_the_state_before_its_ban() {
+    let (mut node, room_id) = node_with_room("public");
+    let banned = Attacker::new(&room_id);
+    let (join, second_join) = (banned.join(&node), banned.make_join(&node));
+    let ban = json!({"sender": node.user("ada"), "user_id": banned.user(), "membership": "ban"});
+    assert_eq!(node.in_room(&room_id, "membership", ban).status, 200);
+    for _ in 0..2 {
+        let backdated = [banned.message(&[join.id()], &join, 0), second_join.clone()];
+        banned.push(&node, &backdated);
+        assert_unknown(&node, &backdated);
+        restart(&mut node);
+    }
+}
+
+#[test]
+fn a_member_cannot_bring_in_rejected_events_by_any_path() {
+    let (mut node, room_id) = node_with_room("public");
+    let (stranger, member) = (Attacker::new(&room_id), Attacker::new(&room_id));
+    let join = member.join(&node);
+    for _ in 0..2 {
+        let junk = [stranger.junk(&node), member.junk(&node)].concat();
+        // Events under an unknown key would keep a pull or a backfill from ever ending.
+        let signed = [&junk[1..3], &junk[4..]].concat();
+        let with_valid_last = |events: &[Pdu]| {
+            [events, &[member.message(&head_of(&node, &room_id), &join, 0)]].concat()
+        };
+        member.push(&node, &junk);
+        member.gossip(&node, &with_valid_last(&junk));
+        member.be_pulled_from(&node, &with_valid_last(&signed));
+        let answer = with_valid_last(&signed);
+        let bait = member.message(&[answer[answer.len() - 1].id()], &join, 0);
+        member.answer_backfill(&node, &bait, &answer);
+        assert_unknown(&node, &junk);
+        restart(&mut node);
+        assert_unknown(&node, &junk);
+    }
+}
+
+#[test]
+fn rejected_events_that_wait_behind_a_missing_one_are_dropped_when_it_comes() {
+    let (mut node, room_id) = node_with_room("public");
+    let member = Attacker::new(&room_id);
+    let join = member.join(&node);
+    let trigger = member.message(&[join.id()], &join, 0);
+    // A message among the auth events makes them invalid, which shows only once it is here.
+    let invalid = || member.sign(member.draft(&[trigger.id()], &[join.id(), trigger.id()], 0));
+    let (junk, valid) = ([invalid(), invalid()], member.message(&[trigger.id()], &join, 0));
+    send(&member.server, &node, &[&junk[..], std::slice::from_ref(&valid)].concat()).unwrap();
+    restart(&mut node);
+    node.save(&[trigger]);
+    eventually(|| holds(&node, &valid) && junk.iter().all(|it| node.state_at(it).status == 404));
+    restart(&mut node);
+    assert_unknown(&node, &junk);
+}
+
+#[test]
+fn all_residents_get_a_rejected_event_that_an_accepted_one_cites() {
+    let (first, room_id) = node_with_room("public");
+    let (second, member) = (Node::new().started(), Attacker::new(&room_id));
+    let join = member.join(&first);
+    let cite_junk = |in_one_transaction: bool| {
+        let junk = member.junk(&first).split_off(1);
+        let citing = member.message(&[junk[0].id(), junk[1].id()], &join, 0);
+        if in_one_transaction {
+            send(&member.server, &first, &[&junk[..], std::slice::from_ref(&citing)].concat())
+                .unwrap();
+        } else {
+            send(&member.server, &first, &junk).unwrap();
+            assert_unknown(&first, &junk);
+            member.answer_backfill(&first, &citing, &junk);
+        }
+        assert_eq!(first.state_at(&citing).json["status"], "accepted");
+        citing
+    };
+    let in_history = cite_junk(true);
+    let request = json!({"user": second.user("bo"), "via": [first.name]});
+    assert_eq!(second.in_room(&room_id, "join", request).status, 200);
+    eventually(|| holds(&second, &in_history));
+    for event in [cite_junk(true), cite_junk(false)] {
+        eventually(|| holds(&second, &event));
+    }
+    second.assert_resolves(&export(&first, &room_id));
+}
+
+#[test]
+fn a_server_whose_join_we_never_saw_gets_in_with_that_join_s_ancestors() {
+    let (node, room_id) = node_with_room("public");
+    let (vanished, survivor) = (Attacker::new(&room_id), Attacker::new(&room_id));
+    let first_join = vanished.make_join(&node);
+    let message = vanished.message(&[first_join.id()], &first_join, 0);
+    let join = survivor.sign(Template {
+        event_type: "m.room.member".into(),
+        state_key: Some(survivor.user()),
+        content: json!({"membership": "join"}).to_string(),
+        depth: 9,
+        ..survivor.draft(&[message.id()], first_join.auth_events(), 0)
+    });
+    let (junk, hello) =
+        (survivor.junk(&node).split_off(1), survivor.message(&[join.id()], &join, 0));
+    *survivor.stock.lock() = [&junk[..], &[first_join, message, join]].concat();
+    eventually(|| send(&survivor.server, &node, std::slice::from_ref(&hello)).is_ok());
+    eventually(|| node.state_at(&hello).json["status"] == "accepted");
+    assert_unknown(&node, &junk);
+}
+
+#[test]
+fn a_restart_does_not_give_a_server_its_allowance_for_waiting_events_back() {
+    let (mut node, room_id) = node_with_room("public");
+    let member = Attacker::new(&room_id);
+    let join = member.join(&node);
+    let leave_one = |node: &Node| {
+        let orphan = member.message(&[EventId::from_bytes(rand::random())], &join, 60_000);
+        send(&member.server, node, &[orphan]).is_ok()
+    };
+    assert!((1..100).contains(&(0..100).take_while(|_| leave_one(&node)).count()));
+    restart(&mut node);
+    assert!(!leave_one(&node));
+}
+
+#[test]
+fn many_names_at_one_address_store_bytes_at_that_address_s_rate() {
+    // Loopback is then an address like any other, as it is without `--trial`.
+    let node = Node::new().with("--set", "limits.proxies=").started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let members = [(); 8].map(|()| Attacker::new(&room_id));
+    let joins = members.each_ref().map(|member| member.join(&node));
+    let stored_by = |turn: usize| {
+        let (member, join) = (&members[turn % 8], &joins[turn % 8]);
+        let mut parent = [join.id()];
+        let events = [(); 20].map(|()| {
+            let event = member.message(&parent, join, 60_000);
+            parent = [event.id()];
+            event
+        });
+        send(&member.server, &node, &events).is_ok()
+    };
+    let began = Instant::now();
+    let stored_kib =
+        (0..200).take_while(|turn| stored_by(*turn)).count() as u64 * 20 * 60_000 / 1024;
+    // The documented rate for an address, with a minute's worth at once.
+    assert!(stored_kib <= 1024 * (61 + began.elapsed().as_secs()), "{stored_kib} KiB were taken");
+    assert!(metric(&node, "over_budget_total") > 0);
+
+    let hello = json!({"sender": node.user("ada"), "type": "m.room.message", "content": {}});
+    assert_eq!(node.in_room(&room_id, "send", hello).status, 200);
+    let small = members[0].message(&[joins[0].id()], &joins[0], 0);
+    eventually(|| send(&members[0].server, &node, std::slice::from_ref(&small)).is_ok());
+}
+
+#[test]
+fn asking_for_an_event_neither_tells_of_a_private_room_nor_makes_it_work() {
+    const ROOMS: usize = 20;
+    let node = Node::new().started();
+    let request = json!({"creator": node.user("ada"), "join_rule": "invite"});
+    let rooms = [(); ROOMS].map(|()| node.create_room(request.clone()));
+    let stranger = Stranger::serving(Router::new());
+    let ask = |id: EventId| {
+        stranger.ask(stranger.client.get(&node.name, format!("/_matrix/federation/v1/event/{id}")))
+    };
+    let [private] = head_of(&node, &rooms[0]);
+    assert_eq!(ask(private), ask(EventId::from_bytes([7; 32])));
+    let jobs_before = metric(&node, "job_seconds_count");
+    (0..50).for_each(|_| assert_eq!(ask(private), Err("404 M_NOT_FOUND".into())));
+    let jobs = metric(&node, "job_seconds_count") - jobs_before;
+    assert!(jobs < 10 * ROOMS as u64, "50 requests took {jobs} jobs");
+}
