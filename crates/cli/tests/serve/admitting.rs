@@ -148,7 +148,7 @@ impl Attacker {
         let gossip = Gossip::start(self.server.client.clone(), self.path("gossip"), ignore);
         let mut last = events[events.len() - 1].clone();
         eventually(|| {
-            gossip.dial(&node.name);
+            gossip.dial(gossip.permit(&node.name));
             // A mesh takes each message only once, so every try has another second signature.
             last = last.sign(&SigningKey::from_seed("other.example", "a", rand::random()));
             let events = events[..events.len() - 1].iter().chain([&last]);

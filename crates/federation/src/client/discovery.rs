@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use axum::body::Body;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use hickory_resolver::Resolver;
 use hickory_resolver::proto::rr::RData;
 use hyper::header;
@@ -15,6 +17,9 @@ use crate::HostPort;
 
 const DEFAULT_PORT: u16 = 8448;
 const HTTPS_PORT: u16 = 443;
+const MAX_TARGETS: usize = 3;
+/// How long an SRV target may stay silent before the next is tried as well.
+const HEAD_START: Duration = Duration::from_secs(2);
 const MAX_REDIRECTS: usize = 3;
 const MAX_WELL_KNOWN_BYTES: usize = 16 << 10;
 /// For each optional step, so that a silent web server or name server leaves time for the rest.
@@ -38,12 +43,19 @@ trait Directory {
     async fn targets(&self, name: &str) -> Option<Vec<Target>>;
 }
 
-/// Finds where a server listens. A name with a port or a literal address costs no round trip.
-pub(super) async fn discover(connector: &Connector, server: &str) -> Result<Endpoint, ClientError> {
+/// Finds where a server listens, the best place first.
+/// A name with a port or a literal address costs no round trip.
+pub(super) async fn discover(
+    connector: &Connector,
+    server: &str,
+) -> Result<Vec<Endpoint>, ClientError> {
     follow_steps(connector, server).await
 }
 
-async fn follow_steps(directory: &impl Directory, server: &str) -> Result<Endpoint, ClientError> {
+async fn follow_steps(
+    directory: &impl Directory,
+    server: &str,
+) -> Result<Vec<Endpoint>, ClientError> {
     let parsed = HostPort::parse(server).ok_or(ClientError::BadName)?;
     let mut delegated = None;
     if needs_lookup(parsed) {
@@ -51,24 +63,43 @@ async fn follow_steps(directory: &impl Directory, server: &str) -> Result<Endpoi
     }
     let authority = delegated.as_deref().filter(|it| HostPort::parse(it).is_some());
     let authority = authority.unwrap_or(server);
-    let mut endpoint = Endpoint::at(authority, DEFAULT_PORT).ok_or(ClientError::BadName)?;
+    let endpoint = Endpoint::at(authority, DEFAULT_PORT).ok_or(ClientError::BadName)?;
     if HostPort::parse(authority).is_some_and(needs_lookup)
-        && let Ok(Some(best)) = timeout(STEP_TIMEOUT, best_target(directory, authority)).await
+        && let Ok(Some(targets)) = timeout(STEP_TIMEOUT, best_targets(directory, authority)).await
     {
-        (endpoint.host, endpoint.port) = (best.host, best.port);
+        let at = |Target { host, port, .. }| Endpoint { host, port, ..endpoint.clone() };
+        return Ok(targets.into_iter().take(MAX_TARGETS).map(at).collect());
     }
-    Ok(endpoint)
+    Ok(vec![endpoint])
 }
 
-async fn best_target(directory: &impl Directory, host: &str) -> Option<Target> {
+async fn best_targets(directory: &impl Directory, host: &str) -> Option<Vec<Target>> {
     for service in SERVICES {
-        let targets = directory.targets(&format!("{service}._tcp.{host}.")).await;
-        let usable = targets.into_iter().flatten().filter(|target| !target.host.is_empty());
-        if let Some(best) = usable.min_by_key(|it| (it.priority, u16::MAX - it.weight)) {
-            return Some(best);
+        let mut targets =
+            directory.targets(&format!("{service}._tcp.{host}.")).await.unwrap_or_default();
+        targets.retain(|target| !target.host.is_empty());
+        targets.sort_by_key(|target| (target.priority, u16::MAX - target.weight));
+        if !targets.is_empty() {
+            return Some(targets);
         }
     }
     None
+}
+
+/// Connects to the best of the endpoints that answers. Each gets a head start on the next.
+pub(super) async fn first_to_answer<T, F: Future<Output = Result<T, ClientError>>>(
+    endpoints: Vec<Endpoint>,
+    connect: impl Fn(Endpoint) -> F,
+) -> Result<T, ClientError> {
+    let (mut untried, mut attempts) = (endpoints.into_iter(), FuturesUnordered::new());
+    loop {
+        attempts.extend(untried.next().map(&connect));
+        match timeout(HEAD_START, attempts.next()).await {
+            Ok(Some(Err(_))) if untried.len() + attempts.len() > 0 => {}
+            Ok(outcome) => return outcome.unwrap_or(Err(ClientError::BadName)),
+            Err(_) => {}
+        }
+    }
 }
 
 fn needs_lookup(name: HostPort) -> bool {
@@ -175,9 +206,21 @@ mod tests {
             ("old.test", "deprecated.test", 6, "old.test"),
             ("none.test", "none.test", 8448, "none.test"),
         ] {
-            let found = follow_steps(&Tables, server).await.unwrap();
+            let found = follow_steps(&Tables, server).await.unwrap().remove(0);
             assert_eq!((&*found.host, found.port, &*found.authority), (host, port, authority));
         }
         assert!(follow_steps(&Tables, "not a name").await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_next_srv_target_is_tried_when_one_refuses_or_stays_silent() {
+        let endpoints = follow_steps(&Tables, "fed.test").await.unwrap();
+        let connect = async |endpoint: Endpoint| match &*endpoint.host {
+            "heavy.test" => std::future::pending().await,
+            "light.test" => Err(ClientError::PrivateAddress),
+            _ => Ok(endpoint.host),
+        };
+        assert_eq!(first_to_answer(endpoints.clone(), connect).await.unwrap(), "spare.test");
+        assert!(first_to_answer(endpoints[1..2].into(), connect).await.is_err());
     }
 }

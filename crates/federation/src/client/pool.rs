@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::connection::{Connection, Connector, Endpoint};
-use super::discovery::discover;
+use super::discovery::{discover, first_to_answer};
 use super::{ClientError, Lane};
 
 const MAX_SLOTS: NonZeroUsize = NonZeroUsize::new(128).unwrap();
@@ -96,11 +96,16 @@ impl Pool {
     pub async fn open(&self, server: &str, lane: Option<Lane>) -> Result<Connection, ClientError> {
         let known = self.endpoints.lock().pop(server);
         let opening = async {
-            let (endpoint, found_at) = match known {
-                Some(known) if known.1.elapsed() < ENDPOINT_LIFETIME => known,
+            let (endpoints, found_at) = match known {
+                Some((endpoint, found_at)) if found_at.elapsed() < ENDPOINT_LIFETIME => {
+                    (vec![endpoint], found_at)
+                }
                 _ => (discover(&self.connector, server).await?, Instant::now()),
             };
-            let connection = self.connector.connect(&endpoint, lane).await?;
+            let connect = |endpoint| async move {
+                Ok((self.connector.connect(&endpoint, lane).await?, endpoint))
+            };
+            let (connection, endpoint) = first_to_answer(endpoints, connect).await?;
             // Only an endpoint that works is remembered.
             self.endpoints.lock().put(server.to_owned(), (endpoint, found_at));
             Ok(connection)
