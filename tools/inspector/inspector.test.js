@@ -172,6 +172,7 @@ test("events that wait are drawn with what they wait for, and an assumed state s
   const withheld = 300;
   await hold(alone, harbor.events.slice(0, withheld + 9).toSpliced(withheld, 1));
   await visit(alone.page({ room: harbor.room }), async (page) => {
+    await page.getByText(/incomplete: \d+ events? not yet resolvable/).waitFor();
     await page.getByRole("button", { name: /\d waiting/ }).click();
     await page.locator(".body", { hasText: "Not yet resolvable" }).getByText(harbor.ids[withheld]).waitFor();
     assert.equal(await page.locator(".row.missing").getAttribute("data-id"), harbor.ids[withheld]);

@@ -6,6 +6,7 @@ use roomstate_event::EventId;
 use roomstate_room::Room;
 use roomstate_store::FileLog;
 
+use crate::files;
 use crate::input::RoomFiles;
 use crate::output::{EventAnswer, Printer, Status};
 use crate::resolve::status;
@@ -20,13 +21,24 @@ pub struct Place {
     /// Instead, the state after these events: for a room's heads, its current state.
     #[arg(long, value_name = "EVENT_ID", num_args = 1..)]
     after: Vec<EventId>,
+    /// The same, for more events than fit on a command line: a file with a JSON list of them.
+    #[arg(long, value_name = "FILE", value_parser = read_heads)]
+    after_file: Option<At>,
 }
 
 impl Place {
     /// The place, if one was given.
     pub fn get(&self) -> Option<At> {
         let heads = (!self.after.is_empty()).then(|| At::heads(self.after.iter().copied()));
-        self.at.map(At::Event).or(heads)
+        self.at.map(At::Event).or(heads).or_else(|| self.after_file.clone())
+    }
+}
+
+fn read_heads(path: &str) -> Result<At, String> {
+    match files::read_json::<Vec<EventId>>(path.as_ref()) {
+        Ok(heads) if heads.is_empty() => Err("the list is empty".into()),
+        Ok(heads) => Ok(At::heads(heads)),
+        Err(error) => Err(format!("{error:#}")),
     }
 }
 

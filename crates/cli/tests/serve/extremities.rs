@@ -3,12 +3,13 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Command;
 
 use roomstate_certificate::{At, Trust, verify};
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion, Template};
 use serde_json::{Value, json};
 
-use crate::harness::{Node, eventually, lines, resolve, room_path};
+use crate::harness::{BINARY, Node, eventually, lines, resolve, room_path};
 use crate::support::{ALICE, BOB, SERVERS, Story, key};
 
 const VERSION: RoomVersion = RoomVersion::V11;
@@ -88,7 +89,17 @@ fn the_current_state_has_a_certificate_with_any_number_of_siblings() {
         node.start();
         assert_proves(&follow(&node, &answer["history"]).bytes, &answer);
         let posted = node.post(&room_path(ROOM_ID, "history"), &answer["heads"].to_string());
-        assert_proves(&posted.bytes, &answer);
+        for (name, contents) in [
+            ("history", posted.bytes),
+            ("answer", answer.to_string().into()),
+            ("heads", answer["heads"].to_string().into()),
+        ] {
+            std::fs::write(node.path(name), contents).unwrap();
+        }
+        let arguments = "verify history --keys keys.json --after-file heads --answer answer";
+        let run =
+            Command::new(BINARY).args(arguments.split(' ')).current_dir(node.path("")).output();
+        assert_eq!(run.map(|run| (run.status.code(), run.stderr)).unwrap(), (Some(0), Vec::new()));
         let foreign = format!("history?extremities={}.{}", events.len(), "0".repeat(64));
         node.get(&room_path(ROOM_ID, &foreign)).assert_error(404, "M_NOT_FOUND");
     }
