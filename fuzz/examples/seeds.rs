@@ -86,6 +86,7 @@ fn local_requests() -> Vec<String> {
         format!("state/{old}"),
         format!("events/{old}"),
         format!("history?at={old}"),
+        format!("history?extremities=9.{}", "0".repeat(64)),
         format!("explain?at={old}&type=m.room.member&state_key="),
         "entry?type=m.room.create&state_key=".into(),
         "entries?from=0&events=true&proof=true".into(),

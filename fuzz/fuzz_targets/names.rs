@@ -3,11 +3,11 @@
 #![no_main]
 
 use roomstate_event::{EventId, base64};
-use roomstate_federation::{Claim, ServerName};
+use roomstate_federation::{Claim, HostPort};
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
     Claim::parse(text);
-    if let Some(name) = ServerName::parse(text) {
+    if let Some(name) = HostPort::parse(text) {
         assert!(text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-.:[]".contains(&byte)));
         assert!(name.ip().is_some() || !text.contains('['));
     }

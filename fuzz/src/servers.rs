@@ -96,7 +96,7 @@ impl Federation {
         settings.keys = Some(self.folder.path().join("keys.json"));
         settings.limits.gossip_rooms = 0;
         match number {
-            0 | 1 => settings.peers = vec![NAMES[1 - number].into()],
+            0 | 1 => settings.replicas = vec![NAMES[1 - number].into()],
             2 => settings.witnesses.servers = vec![NAMES[1].into()],
             _ => settings.federation.notaries = vec![NAMES[1].into()],
         }
@@ -116,7 +116,7 @@ impl Federation {
         let (events, lines) = ("/_roomstate/v1/events", lines.join("\n"));
         self.ask_within(PATIENCE_WITH_A_STEP, 0, "POST", events, lines.into()).await;
         for server in &servers {
-            server.rooms().iter().for_each(|room| drop(server.circle(room)));
+            server.rooms().iter().for_each(|room| drop(server.sync().room(room)));
         }
         until(|| {
             servers[1].rooms().iter().all(|room| room.summary().standing == Standing::Current)
