@@ -46,6 +46,7 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [explaining.md](explaining.md): the resolver's own trace, at no cost to joins; what counts as a state reset.
 - [diff.md](diff.md): finding where two servers part, and which is wrong.
 - [lost-disks-and-keys.md](lost-disks-and-keys.md): how a server finds out that its disk went back, and whom it believes about a vanished server's key.
+- [replicas-and-readiness.md](replicas-and-readiness.md): why only replicas count, one rule for being caught up, and a transfer that a hostile member cannot hold.
 - [abuse.md](abuse.md): a budget for merges with ancient parents, and what else fake servers could use up.
 - [fuzzing.md](fuzzing.md): thirteen targets for what a server reads, and what they do not cover.
 - [inspector.md](inspector.md): browsing two million events without holding up a join; backups, new keys and upgrades.

@@ -22,7 +22,7 @@ has reached them all, so both are as quick as before.
 It has a price. Under the fault tests' fire, where some peer is nearly always down, a server stays unready for longer
 after each lost disk: see the share of refusals in [promises.md](../docs/promises.md).
 
-What remains:
+What remained then ([since changed](replicas-and-readiness.md), but for the first point):
 
 - A backup is known to be old only if a peer in reach has heard from the server since. Marks go to the first eight
   peers twice a second while events come. At first they went to one peer every 5 s, and seed 57 of the simulation

@@ -136,6 +136,14 @@ impl Report {
         let Some(detail) = &room.detail else {
             return write!(f, "\n    busy, or being read from disk");
         };
+        if let Some(name) = room.refused_by.first() {
+            let count = Count(room.refused_by.len(), "server");
+            write!(
+                f,
+                "\n    {count} will not share the room with this one, such as {}",
+                Printable(name)
+            )?;
+        }
         list(f, "head", &detail.heads, detail.head_count)?;
         list(f, "lacks the ancestor", &detail.missing, detail.missing.len())?;
         list(f, "lacks a whole copy of", &detail.missing_whole, detail.missing_whole.len())?;

@@ -98,6 +98,31 @@ timers! {
     transfer_stall: Duration = secs(5),
     /// The same for a transfer in the background, which stands still whenever the machine is busy.
     background_transfer_stall: Duration = secs(60),
+    /// After this long another server may lead a pull, so a slow one does not set the pace.
+    transfer_turn: Duration = secs(20),
+    /// The same in the background, where nobody waits and fewer changes of leader save work.
+    background_transfer_turn: Duration = secs(60),
+    /// A pull holds its room for this long at a time, so that joins get their turn.
+    transfer_slice: Duration = millis(10),
+    /// The same in the background, where longer slices mean fewer commits.
+    background_transfer_slice: Duration = secs(1),
+    /// A pull's leader has this long for a list or a chunk, however many requests that takes.
+    leader_patience: Duration = secs(15),
+    /// A helper has only this long for a chunk, since the leader can stand in.
+    helper_patience: Duration = secs(3),
+    /// A reader of old history that has asked for nothing for this long has gone to another server.
+    reader_silence: Duration = secs(10),
+    /// A reader that has been turned away for this long takes the oldest place, so that a few
+    /// members cannot keep every newcomer out by asking now and then.
+    reader_wait: Duration = secs(60),
+    /// Missing ancestors are asked for after these pauses. Most come by themselves before the first.
+    missing_ancestors: RangeInclusive<Duration> = millis(500)..=secs(8),
+    /// Whole copies of events that came redacted are asked for after these pauses.
+    whole_copies: RangeInclusive<Duration> = secs(15)..=secs(600),
+    /// Gossip goes out at most this often, so that a busy room sends large messages, not many.
+    gossip_batch: Duration = millis(10),
+    /// A gossiped event waits this long for a parent that it has overtaken, and as long again for a pull.
+    gossip_overtaken: Duration = millis(400),
     /// A room's events count half as much after this long, when the busiest rooms are given gossip.
     activity_half_life: Duration = secs(60),
     /// A server's speed in its last transfer counts for this long. Then it gets another chance.

@@ -29,6 +29,7 @@ mod server;
 mod settings;
 mod stop;
 pub mod sync;
+mod sync_host;
 mod unhurried;
 pub mod witness;
 

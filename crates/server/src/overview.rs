@@ -89,6 +89,8 @@ pub struct RoomOverview {
     pub standing: Standing,
     /// Whether `standing` is `current`. Until then the server does not witness in this room.
     pub caught_up: bool,
+    /// The servers that have said, when last asked, that this one is not in the room.
+    pub refused_by: Vec<String>,
     /// Events that have a state.
     pub resolved: usize,
     /// Events that wait for ancestors.
@@ -265,6 +267,7 @@ impl Server {
             room_version: room.version(),
             standing,
             caught_up: standing == Standing::Current,
+            refused_by: self.sync.room(room).refusing(),
             resolved,
             waiting,
             detail: detail.ok().and_then(Result::ok),

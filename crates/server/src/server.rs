@@ -18,6 +18,7 @@ use crate::intake::{Intake, Parked};
 use crate::metrics::Metrics;
 use crate::replicas::{self, Replicas};
 use crate::rooms::{Allowance, Context, Rooms};
+use crate::sync_host::SyncHost;
 use crate::{Priority, Records, RoomHandle, Settings, Standing, Stop};
 use crate::{api, errors, http, identity, join, keys, matrix, proving, sync, witness};
 
@@ -106,6 +107,13 @@ impl Server {
             records: context.records.clone(),
             stop: context.stop.clone(),
         };
+        let replicas = Replicas::new(context.clone(), client.clone());
+        let sync = sync::Syncing::new(
+            rooms.clone(),
+            client.clone(),
+            keyring.clone(),
+            replicas.are_heard(),
+        );
         Ok(Arc::new(Self {
             keys_snapshot: keys::Snapshot::new(&keyring),
             missing_keys: keys::Missing::default(),
@@ -117,12 +125,12 @@ impl Server {
             disputes,
             joins: join::Joins::new(join_parts, rooms.clone()),
             keyring,
-            replicas: Replicas::new(context.clone(), client.clone()),
+            replicas,
             client,
             rooms,
             parked: Parked::load(context.clone())?,
             intake: Intake::new(settings),
-            sync: sync::Syncing::new(context.clone()),
+            sync,
             matrix: matrix::Matrix::load(&context.records)?,
             redacted: Default::default(),
             listening: SetOnce::new(),
@@ -138,7 +146,7 @@ impl Server {
             .merge(replicas::inventory::routes())
             .merge(self.proving.routes())
             .merge(matrix::routes())
-            .merge(sync::routes())
+            .merge(self.sync.routes())
             .merge(witness::routes())
             .merge(self.disputes.routes())
             .merge(join::resident::routes())
@@ -219,7 +227,7 @@ impl Server {
         self.spawn(self.keyring.clone().keep_stapled());
         self.spawn(keys::keep_evicting(self.clone()));
         self.rooms.for_each_room(crate::rooms::keep_resuming);
-        sync::start(self);
+        self.sync.start(SyncHost(Arc::downgrade(self)));
         replicas::inventory::start(self);
         matrix::start(self);
         let records = self.records().clone();

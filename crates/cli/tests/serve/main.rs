@@ -29,5 +29,6 @@ mod strangers;
 #[allow(dead_code, reason = "other tests use the rest")]
 #[path = "../support/mod.rs"]
 mod support;
+mod syncing;
 mod verifying;
 mod waiting;

@@ -118,6 +118,7 @@ fn a_restarted_room_takes_events_at_once_and_witnesses_once_a_resident_has_answe
     eventually(|| is_caught_up(&node, &private));
     let sent = say(&node, &shared);
     assert!(!is_caught_up(&node, &shared));
+    assert_eq!(node.get(&room_path(&shared, "state")).json["caught_up"], false);
 
     other.start();
     eventually(|| is_caught_up(&node, &shared));

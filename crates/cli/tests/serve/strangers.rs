@@ -63,7 +63,7 @@ impl Stranger {
         self.runtime.block_on(request.send()).is_ok()
     }
 
-    fn get(&self, node: &Node, path: &str) -> Result<Value, String> {
+    pub fn get(&self, node: &Node, path: &str) -> Result<Value, String> {
         self.ask(self.client.get(&node.name, path))
     }
 
@@ -84,7 +84,7 @@ impl Stranger {
     }
 
     /// Whether the first stage of a verified join gets its welcome.
-    fn put_join(&self, node: &Node, join: &Pdu) -> bool {
+    pub fn put_join(&self, node: &Node, join: &Pdu) -> bool {
         let path = format!("/_roomstate/v1/rooms/{}/join", escape(join.room_id()));
         let request = self.client.put(&node.name, path).bytes(join.to_json());
         self.runtime.block_on(request.send()).is_ok()

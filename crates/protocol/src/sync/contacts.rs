@@ -55,7 +55,7 @@ pub(super) struct Contact {
 
 impl Contacts {
     /// Some contacts that shared the room when they were last asked.
-    pub fn answering(&self, count: usize, random: &mut impl Rng) -> Vec<ServerName> {
+    pub(super) fn answering(&self, count: usize, random: &mut impl Rng) -> Vec<ServerName> {
         self.named(Contact::is_sharing).choose_multiple(random, count)
     }
 
@@ -64,9 +64,9 @@ impl Contacts {
         self.named(|it| it.is_proven && it.is_sharing()).choose_multiple(random, count)
     }
 
-    /// Some of the nearest that answered. They are the likeliest to have the same events as we do.
+    /// Some of the nearest of those. They are the likeliest to have the same events as we do.
     pub fn near(&self, count: usize, random: &mut impl Rng) -> Vec<ServerName> {
-        let mut names = Vec::from_iter(self.named(Contact::is_sharing));
+        let mut names = Vec::from_iter(self.named(|it| it.is_proven && it.is_sharing()));
         names.sort_by_key(|name| self.0[name].round_trip.unwrap_or(Duration::MAX));
         names.into_iter().take(2 * count).choose_multiple(random, count)
     }
@@ -77,6 +77,11 @@ impl Contacts {
         names.sort_by_key(|name| std::cmp::Reverse(self.0[name].heard_at));
         names.truncate(count);
         names
+    }
+
+    /// The contacts that have said, when last asked, that we are not in the room.
+    pub fn refusing(&self) -> Vec<ServerName> {
+        self.named(|it| it.outcome == Some(Outcome::Refused)).collect()
     }
 
     /// Whether they are so many, or so far apart, that an event takes a while to reach them all.

@@ -4,12 +4,17 @@
 //! extremities with a few contacts, and pulls what it lacks. The same pull heals a partition,
 //! refills an empty disk and makes a newcomer a resident.
 
+pub mod chunk;
 mod contacts;
 mod meshes;
+pub mod pull;
+mod readers;
 mod room;
 #[cfg(test)]
 mod tests;
 mod transfer;
+pub mod wire;
+mod withheld;
 
 use std::time::Duration;
 
@@ -17,7 +22,9 @@ use roomstate_event::ServerName;
 
 pub use self::contacts::Contacts;
 pub use self::meshes::Meshes;
+pub use self::readers::Readers;
 pub use self::room::RoomSync;
+pub use self::withheld::Withheld;
 use crate::readiness::{Need, Outcome};
 
 /// What has happened to a [`RoomSync`].
@@ -88,8 +95,6 @@ pub struct Request {
     pub is_after_loss: bool,
     /// How far its log has been read.
     pub cursor: Option<Cursor>,
-    /// Other servers that probably have the same events.
-    pub helpers: Vec<ServerName>,
 }
 
 /// A sync that has ended.

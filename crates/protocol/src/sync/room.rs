@@ -132,9 +132,20 @@ impl RoomSync {
         &self.contacts
     }
 
+    /// Other servers that probably have the same events as a pull's leader.
+    pub fn helpers(&mut self, leader: &ServerName) -> Vec<ServerName> {
+        self.contacts.helpers(HELPERS, leader, &mut self.random)
+    }
+
     /// Asks for the room's one large transfer, on behalf of the sync with `name`. If this is
     /// refused, that sync ends as [`Outcome::Ahead`], and is begun again when its turn has come.
     pub fn request_transfer(&mut self, now: Now, name: &ServerName) -> bool {
+        let is_replica = |name| self.contacts.0.get(name).is_some_and(|it| it.is_replica);
+        let is_mere_claim =
+            self.transfers.holder().is_some_and(|it| !is_replica(it)) && !self.is_transferring();
+        if is_mere_claim && is_replica(name) {
+            self.transfers.revoke(now);
+        }
         self.transfers.request(now, name)
     }
 
@@ -306,7 +317,6 @@ impl RoomSync {
 
     fn start_sync(&mut self, name: Option<ServerName>) {
         let Some(name) = name.filter(|name| self.has_place_for(name)) else { return };
-        let helpers = self.contacts.helpers(HELPERS, &name, &mut self.random);
         let Some(contact) = self.contacts.0.get_mut(&name) else { return };
         (contact.is_syncing, contact.is_urgent) = (true, false);
         let is_loss = self.need.is_some_and(|(need, _)| need.is_loss());
@@ -314,7 +324,6 @@ impl RoomSync {
             is_replica: contact.is_replica,
             is_after_loss: is_loss,
             cursor: contact.cursor,
-            helpers,
             name,
         }));
     }

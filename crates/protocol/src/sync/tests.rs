@@ -111,6 +111,14 @@ fn a_server_that_claims_for_ever_to_be_ahead_delays_nothing_and_is_not_recommend
 }
 
 #[test]
+fn a_replica_takes_the_transfer_from_a_server_that_has_brought_nothing() {
+    let Bench { mut sync, now, .. } = Bench::new(&["replica"], &[], None);
+    let [replica, remote] = ["replica", "remote"].map(ServerName::from);
+    assert!(sync.request_transfer(now, &remote) && sync.request_transfer(now, &replica));
+    assert!(!sync.transferred(now, &remote, 1));
+}
+
+#[test]
 fn hearsay_does_not_crowd_out_the_contacts_that_have_answered() {
     let mut bench = Bench::new(&[], &[], None);
     for round in 0..300 {

@@ -42,5 +42,5 @@ pub(super) async fn peers(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
 ) -> Result<Json<Vec<PeerAgreement>>, MatrixError> {
-    Ok(Json(server.agreements(&server.room(&room_id)?).await))
+    Ok(Json(server.sync().agreements(&server.room(&room_id)?).await))
 }

@@ -46,6 +46,8 @@ pub(super) struct Present {
     /// How many saved events cannot be resolved yet, for want of an ancestor or a key. Unless it
     /// is 0, the room's real state may be quite different from this one.
     pub waiting: usize,
+    /// It is false after a restart, until one of the room's other servers has been heard.
+    pub caught_up: bool,
     /// How many forward extremities `heads` leave out. It is 0, unless resolving them all takes
     /// long. Meanwhile `heads` are the parents that a new event would get.
     pub unmerged: usize,
@@ -78,7 +80,8 @@ impl Place {
             Ok((at, moment, is_costly, waiting))
         };
         let (at, moment, is_costly, waiting) = handle.run(Priority::Live, job).await?;
-        let present = waiting.map(|waiting| Present { waiting, ..Present::default() });
+        let caught_up = handle.summary().standing == crate::Standing::Current;
+        let present = waiting.map(|waiting| Present { waiting, caught_up, ..Present::default() });
         Ok(Located { room: handle, at, present, moment, is_costly })
     }
 

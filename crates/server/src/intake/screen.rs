@@ -74,7 +74,8 @@ impl Server {
             {
                 let standing = match source {
                     Source::Operator if self.replicas().has_room_list() => Standing::Current,
-                    Source::Operator => Standing::Behind,
+                    // The room may be one that this server has lost.
+                    _ if !self.replicas().has_room_list() => Standing::Behind,
                     _ => Standing::Joining,
                 };
                 self.rooms.add(event, standing)?;

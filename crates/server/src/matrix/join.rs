@@ -85,11 +85,10 @@ impl Server {
                     Some(Err(rule)) => Err(MatrixError::forbidden(rule)),
                     Some(Ok(())) => then(room, &join).map_err(MatrixError::from),
                 };
-                Ok((join, outcome, first..room.len()))
+                Ok((outcome, first..room.len()))
             };
-            let (join, outcome, resolved) = handle.run_as(payer, Priority::Join, insert).await?;
+            let (outcome, resolved) = handle.run_as(payer, Priority::Join, insert).await?;
             if !resolved.is_empty() {
-                server.sync.room(&handle).spread([join.id()]);
                 server.matrix.outbox.ring(&handle);
             }
             outcome

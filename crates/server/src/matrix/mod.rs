@@ -3,6 +3,7 @@
 mod archive;
 mod event_finder;
 mod followers;
+mod gaps;
 mod handshake;
 mod history;
 mod invites;
@@ -27,6 +28,7 @@ use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::archive::Archive;
+pub(crate) use self::gaps::fetch_missing;
 pub(crate) use self::handshake::Change;
 use self::handshake::all_failed;
 pub(crate) use self::invites::{Invite, Stripped, invited_server};

@@ -119,9 +119,8 @@ async fn take_in(
         // If too much waits, it is filling the gap that makes room.
         let outcome = final_outcome(outcome).inspect_err(|_| sync.ask_for_ancestors(origin))?;
         match outcome.as_ref().map(|saved| saved.inserted) {
-            Ok(Some(Inserted::Resolved)) => sync.spread([event.id()]),
             Ok(Some(Inserted::Waiting) | None) => sync.ask_for_ancestors(origin),
-            Ok(Some(Inserted::Duplicate)) | Err(_) => {}
+            Ok(Some(Inserted::Resolved | Inserted::Duplicate)) | Err(_) => {}
         }
         to_copy.extend(outcome.is_ok().then(|| event.to_json().into()));
         results.insert(event.id(), outcome.map(drop));

@@ -15,7 +15,7 @@ use super::slots::Slots;
 use super::{Context, Delivery, Source, Standing, Summary};
 use crate::JobError;
 use crate::keys::Verified;
-use crate::{assumed, errors, matrix, sync};
+use crate::{assumed, errors, matrix};
 
 /// The [`Room`], to which it dereferences, and what the server keeps beside it.
 ///
@@ -29,7 +29,6 @@ pub struct LiveRoom {
     /// Who delivered the events that have resolved since the last commit.
     pub(super) deliveries: Vec<(Range<usize>, Source)>,
     slots: Slots,
-    pub(crate) tally: sync::Tally,
     pub(crate) matrix: matrix::Cache,
     assumed: Option<assumed::Kept>,
     pub(crate) context: Arc<Context>,
@@ -49,7 +48,6 @@ impl LiveRoom {
             incarnation: rand::random(),
             deliveries: Vec::new(),
             slots: Slots::default(),
-            tally: sync::Tally::default(),
             matrix: matrix::Cache::default(),
             assumed: None,
             context,

@@ -1,8 +1,6 @@
 //! Whether other servers agree with us on a room, asked for an operator and acted on by nobody.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use roomstate_certificate::{At, Statement};
@@ -11,15 +9,14 @@ use roomstate_federation::ClientError;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::protocol::{Remote, path};
-use crate::{LiveRoom, Priority, RoomHandle, Server};
+use super::client::Remote;
+use super::{Syncing, TIMERS, log};
+use crate::{LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::witness::{Question, WitnessReply};
 
 const MAX_ASKED: usize = 16;
 /// Of one server's heads, the newest so many are compared.
 const MAX_COMPARED: usize = 4;
-/// A server that lacks an event waits three seconds for it before it says so.
-const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How another server stands with us in one room.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -55,16 +52,17 @@ pub enum Agreement {
     Unknown,
 }
 
-impl Server {
-    /// Asks our listed peers, and some others that hold the room.
-    pub(crate) async fn agreements(self: &Arc<Self>, room: &RoomHandle) -> Vec<PeerAgreement> {
-        let mut others = self.sync.room(room).residents(MAX_ASKED);
-        others.retain(|name| !self.settings().is_replica(name));
-        let listed = self.settings().replica_names().into_iter().map(|name| name.to_string());
+impl Syncing {
+    /// Asks our replicas, and some others that hold the room.
+    pub(crate) async fn agreements(&self, room: &RoomHandle) -> Vec<PeerAgreement> {
+        let mut others = self.room(room).residents(MAX_ASKED);
+        others.retain(|name| !self.context().settings.is_replica(name));
+        let listed =
+            self.context().settings.replica_names().into_iter().map(|name| name.to_string());
         let mut names = Vec::from_iter(listed.chain(others).take(MAX_ASKED));
         names.sort_unstable();
         let ask = async |name: String| {
-            let remote = Remote { server: self, room, name: &name };
+            let remote = Remote { syncing: self, room, name: &name };
             let agreement = Agreement::Unknown;
             let mut found = PeerAgreement {
                 name: name.clone(),
@@ -84,13 +82,21 @@ impl Server {
 async fn compare(remote: Remote<'_>, found: &mut PeerAgreement) -> Result<(), ClientError> {
     let theirs = remote.heads(None).await?;
     found.resolved = Some(theirs.log.length);
+    let is_replica = remote.syncing.context().settings.is_replica(remote.name);
     let look = move |room: &mut LiveRoom| {
-        let ours = room.tally();
+        let ours = log::tally(room);
         let (mut heads, mut agreement) = (theirs.heads, Agreement::Behind);
-        if (ours.length, ours.digest) == (theirs.log.length, theirs.log.digest) {
+        // Only replicas share rejected events, so with others the forward extremities must do.
+        let own_heads = room.heads();
+        let has_same_heads =
+            own_heads.len() == heads.len() && heads.iter().all(|it| own_heads.contains(it));
+        if (ours.length, ours.digest) == (theirs.log.length, theirs.log.digest)
+            || (has_same_heads && !is_replica)
+        {
             agreement = Agreement::Agrees;
         }
-        if heads.iter().any(|head| room.position(head).is_none()) || ours.length < theirs.log.length
+        if heads.iter().any(|head| room.position(head).is_none())
+            || (is_replica && ours.length < theirs.log.length)
         {
             (heads, agreement) = (room.heads(), Agreement::Ahead);
             heads.sort_by_cached_key(|head| Reverse(room.position(head)));
@@ -127,15 +133,21 @@ async fn compare(remote: Remote<'_>, found: &mut PeerAgreement) -> Result<(), Cl
 
 /// What it signs about an event.
 async fn statement(remote: Remote<'_>, event: EventId) -> Result<Statement, ClientError> {
-    let Remote { server, room, name } = remote;
-    let request = server.client().post(name, path(room, "statement")).json(&Question::Event(event));
-    let bytes = request.timeout(TIMEOUT).max_response_bytes(16 << 10).send().await?.bytes().await?;
+    let Remote { syncing, name, .. } = remote;
+    let request = syncing.client.post(name, remote.path("statement")).json(&Question::Event(event));
+    let bytes = request
+        .timeout(TIMERS.sync_request)
+        .max_response_bytes(16 << 10)
+        .send()
+        .await?
+        .bytes()
+        .await?;
     let bad = |why: &str| ClientError::BadResponse(why.into());
     let signed = WitnessReply::from_bytes(&bytes).map_err(|error| bad(&error.to_string()))?.signed;
     if signed.signature.server != name || signed.statement.claim.at() != At::Event(event) {
         return Err(bad("a statement that was not asked for"));
     }
-    server.keyring().obtain_one(name, &signed.signature.key_id).await;
-    signed.check(&server.keyring().keys()).map_err(|error| bad(&error.to_string()))?;
+    syncing.keyring.obtain_one(name, &signed.signature.key_id).await;
+    signed.check(&syncing.keyring.keys()).map_err(|error| bad(&error.to_string()))?;
     Ok(signed.statement)
 }

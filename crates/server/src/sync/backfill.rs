@@ -51,7 +51,7 @@ impl<'a> Backfill<'a> {
 
     /// Fills a gap that is longer than the holder's events are allowed to wait. It goes down
     /// noting only where each page begins, and then fetches the pages again, the oldest first.
-    pub(super) async fn bridge(&mut self) -> Result<(), ClientError> {
+    pub(crate) async fn bridge(&mut self) -> Result<(), ClientError> {
         let missing = some_of(self.missing().await?.into_iter()).into_iter();
         self.frontier = missing.take(Archive::MAX_ASKED).map(|id| (u64::MAX, id)).collect();
         let (mut pages, began) = (Vec::new(), Instant::now());

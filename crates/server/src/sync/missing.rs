@@ -1,61 +1,47 @@
 //! Asking by ID for ancestors that events wait for, and for whole copies of redacted events.
 //!
-//! Pulling brings all that a roomstate peer has resolved. This is for the rest: ancestors that
-//! only a Matrix server has, or that are themselves waiting on a peer.
+//! Pulling brings all that a roomstate server has accepted. This is for the rest: ancestors that
+//! only a Matrix server has, that are themselves waiting elsewhere, or that we once dropped.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use roomstate_event::{EventId, Pdu};
-use roomstate_federation::ClientError;
+use roomstate_event::EventId;
+use roomstate_protocol::Backoff;
 use roomstate_protocol::sync::Input;
 use roomstate_room::Inserted;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::Backfill;
-use super::protocol::Remote;
+use super::client::Remote;
 use super::room::RoomSync;
-use crate::matrix::Archive;
-use crate::{LiveRoom, Outcomes, Priority, Server, Source};
+use super::{Syncing, TIMERS};
+use crate::{LiveRoom, Outcomes, Priority, Source};
 
-/// Most events stop waiting by themselves within this time.
-const FIRST_PAUSE: Duration = Duration::from_millis(500);
-const LONGEST_PAUSE: Duration = Duration::from_secs(8);
-const WHOLE_COPY_INTERVAL: Duration = Duration::from_secs(15);
 /// Each request is for a random few of many, so that IDs which nobody has cannot starve the rest.
 pub(super) const CONSIDERED: usize = 4096;
 const ASKED: usize = 128;
-const TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_SUSPECTS: usize = 8;
+const MAX_HOLDERS: usize = 8;
 
-/// The Matrix servers that lately sent us an event without its ancestors, the newest first.
+/// The servers that speak only Matrix and are likely to have what a room's events wait for.
 #[derive(Default)]
-pub(super) struct Suspects {
+pub(super) struct MatrixHolders {
+    /// The newest first.
     names: Mutex<VecDeque<String>>,
     added: Notify,
     /// Each backfill that is under way holds a clone.
-    backfills: Arc<()>,
-    /// Held while a long gap is filled.
-    bridging: Arc<tokio::sync::Mutex<()>>,
+    pub backfills: Arc<()>,
 }
 
-impl RoomSync {
-    /// Keeps the room from asking for missing events by itself, for as long as the result is held.
-    pub(super) fn hold_off_asking(&self) -> Arc<()> {
-        self.suspects.backfills.clone()
-    }
-
-    /// Names a server that speaks only Matrix as likely to have what events wait for.
-    pub fn ask_for_ancestors(&self, server: &str) {
-        let mut names = self.suspects.names.lock();
+impl MatrixHolders {
+    pub fn add(&self, server: &str) {
+        let mut names = self.names.lock();
         names.retain(|name| name != server);
         names.push_front(server.to_owned());
-        names.truncate(MAX_SUSPECTS);
-        self.suspects.added.notify_one();
+        names.truncate(MAX_HOLDERS);
+        self.added.notify_one();
     }
 }
 
@@ -65,108 +51,82 @@ enum Holder {
     Matrix(String),
 }
 
-pub(super) async fn keep_fetching(server: Arc<Server>, sync: Arc<RoomSync>) {
-    let (mut summary, mut pause) = (sync.room.watch(), FIRST_PAUSE);
-    loop {
-        if timeout(WHOLE_COPY_INTERVAL, summary.wait_for(|it| it.waiting > 0)).await.is_err() {
-            pause = FIRST_PAUSE;
-            seek_whole_copies(&server, &sync).await;
-            continue;
-        }
-        let holder = match timeout(pause, sync.suspects.added.notified()).await {
-            Ok(()) => sync.suspects.names.lock().front().cloned().map(Holder::Matrix),
+pub(super) async fn keep_fetching_ancestors(syncing: Syncing, sync: Arc<RoomSync>) {
+    let (holders, mut summary) = (&sync.matrix_holders, sync.room.watch());
+    let mut backoff = Backoff::new(&TIMERS.missing_ancestors);
+    while summary.wait_for(|it| it.waiting > 0).await.is_ok() {
+        let pause = backoff.fail(&mut rand::rng());
+        let holder = match timeout(pause, holders.added.notified()).await {
+            Ok(()) => holders.names.lock().front().cloned().map(Holder::Matrix),
             Err(_) => any_holder(&sync),
         };
-        pause = (pause * 2).min(LONGEST_PAUSE);
-        let Some(holder) = holder else { continue };
-        let is_free =
-            || !sync.is_transferring() && Arc::strong_count(&sync.suspects.backfills) == 1;
-        while is_free() && fetch_ancestors(&server, &sync, &holder).await {
-            pause = FIRST_PAUSE;
+        let is_free = || !sync.is_transferring() && Arc::strong_count(&holders.backfills) == 1;
+        while let Some(holder) = holder.as_ref().filter(|_| is_free())
+            && fetch_ancestors(&syncing, &sync, holder).await
+        {
+            backoff.reset();
         }
         if sync.room.summary().waiting == 0 {
-            pause = FIRST_PAUSE;
+            backoff.reset();
         }
         // A server that keeps sending such events does not get to set our pace.
-        sleep(FIRST_PAUSE / 5).await;
+        sleep(*TIMERS.missing_ancestors.start() / 5).await;
     }
 }
 
-fn any_holder(sync: &RoomSync) -> Option<Holder> {
-    let roomstate = sync.residents(MAX_SUSPECTS).into_iter().map(Holder::Roomstate);
-    let mut holders: Vec<_> = roomstate.collect();
-    holders.extend(sync.suspects.names.lock().iter().cloned().map(Holder::Matrix));
-    holders.choose(&mut rand::rng()).cloned()
-}
-
-/// Says whether anything new came.
-async fn fetch_ancestors(server: &Arc<Server>, sync: &Arc<RoomSync>, holder: &Holder) -> bool {
+/// Returns whether anything new came.
+async fn fetch_ancestors(syncing: &Syncing, sync: &RoomSync, holder: &Holder) -> bool {
     let choose = |room: &mut LiveRoom| Ok(some_of(room.missing(CONSIDERED).into_iter()));
     let ids = sync.room.run(Priority::Live, choose).await.unwrap_or_default();
-    let Ok(events) = fetch(server, sync, holder, &ids).await else { return false };
-    let outcomes = save(server, holder, events).await;
+    let outcomes = fetch(syncing, sync, holder, ids).await;
     let any = |wanted| outcomes.iter().flatten().any(|saved| saved.inserted == Some(wanted));
     if any(Inserted::Resolved) {
         sync.tell(Input::HaveNews);
     }
-    let is_full = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()));
-    if let Holder::Matrix(name) = holder
-        && is_full
-        && server.matrix.is_follower(&sync.room, name)
-    {
-        bridge(server, sync, name);
-    }
     any(Inserted::Resolved) || any(Inserted::Waiting)
 }
 
-/// Starts to fill a gap from its old end, beside the asking, which a slow server must not hold up.
-fn bridge(server: &Arc<Server>, sync: &Arc<RoomSync>, holder: &str) {
-    let Ok(alone) = sync.suspects.bridging.clone().try_lock_owned() else { return };
-    let (fetcher, sync, holder) = (server.clone(), sync.clone(), holder.to_owned());
-    server.spawn(async move {
-        if let Err(error) = Backfill::new(&fetcher, &sync.room, &holder).bridge().await {
-            tracing::info!(room = sync.room.room_id(), holder, %error, "cannot fill a long gap");
+/// Looks at the room only after it has changed, and less often while no whole copy turns up.
+pub(super) async fn keep_fetching_whole_copies(syncing: Syncing, sync: Arc<RoomSync>) {
+    let (mut summary, mut backoff) = (sync.room.watch(), Backoff::new(&TIMERS.whole_copies));
+    let mut last_count = 0;
+    while last_count > 0 || summary.changed().await.is_ok() {
+        let pause = backoff.fail(&mut rand::rng());
+        sleep(pause).await;
+        summary.mark_unchanged();
+        let choose = |room: &mut LiveRoom| Ok((room.redacted().len(), some_of(room.redacted())));
+        let Ok((count, ids)) = sync.room.run_admitted(Priority::Bulk, 1, choose).await else {
+            continue;
+        };
+        if std::mem::replace(&mut last_count, count) != count || count == 0 {
+            backoff.reset();
         }
-        sync.tell(Input::HaveNews);
-        // A gap that cannot be filled is not walked all the time.
-        sleep(WHOLE_COPY_INTERVAL).await;
-        drop(alone);
-    });
+        if let Some(holder) = any_holder(&sync) {
+            fetch(&syncing, &sync, &holder, ids).await;
+        }
+    }
 }
 
-async fn seek_whole_copies(server: &Arc<Server>, sync: &RoomSync) {
-    let Some(holder) = any_holder(sync) else { return };
-    let choose = |room: &mut LiveRoom| Ok(some_of(room.redacted()));
-    let ids = sync.room.run(Priority::Bulk, choose).await.unwrap_or_default();
-    if let Ok(mut events) = fetch(server, sync, &holder, &ids).await {
-        events.retain(Pdu::is_whole);
-        save(server, &holder, events).await;
-    }
+fn any_holder(sync: &RoomSync) -> Option<Holder> {
+    let mut holders =
+        Vec::from_iter(sync.residents(MAX_HOLDERS).into_iter().map(Holder::Roomstate));
+    holders.extend(sync.matrix_holders.names.lock().iter().cloned().map(Holder::Matrix));
+    holders.choose(&mut rand::rng()).cloned()
 }
 
 pub(super) fn some_of(ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
     ids.choose_multiple(&mut rand::rng(), ASKED)
 }
 
-async fn fetch(
-    server: &Server,
-    sync: &RoomSync,
-    holder: &Holder,
-    ids: &[EventId],
-) -> Result<Vec<Pdu>, ClientError> {
-    let room = &sync.room;
+async fn fetch(syncing: &Syncing, sync: &RoomSync, holder: &Holder, ids: Vec<EventId>) -> Outcomes {
     match holder {
-        _ if ids.is_empty() => Ok(Vec::new()),
-        Holder::Roomstate(name) => Remote { server, room, name }.packed(ids, TIMEOUT).await,
-        Holder::Matrix(name) => {
-            Archive { server, room, holder: name }.each_with_ancestors(ids).await
+        _ if ids.is_empty() => Outcomes::new(),
+        Holder::Matrix(name) => syncing.host().fetch_from_matrix(&sync.room, name, ids).await,
+        Holder::Roomstate(name) => {
+            let remote = Remote { syncing, room: &sync.room, name };
+            let events = remote.packed(&ids, TIMERS.sync_request).await.unwrap_or_default();
+            let source = Source::Fetched(name.as_str().into());
+            syncing.host().submit(source, Priority::Live, events).await.unwrap_or_default()
         }
     }
-}
-
-async fn save(server: &Arc<Server>, holder: &Holder, events: Vec<Pdu>) -> Outcomes {
-    let (Holder::Roomstate(name) | Holder::Matrix(name)) = holder;
-    let outcomes =
-        server.submit(Source::Fetched(name.as_str().into()), Priority::Live, events).await;
-    outcomes.unwrap_or_default()
 }

@@ -4,43 +4,58 @@
 
 mod agreement;
 mod backfill;
-pub mod chunk;
+mod client;
+mod log;
 mod missing;
-mod protocol;
+mod offer;
 mod pull;
-mod readers;
-mod removal;
 mod room;
+mod routes;
 mod sources;
 mod spread;
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::ops::Deref;
+use std::sync::{Arc, OnceLock};
 
-use axum::Router;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use roomstate_event::RoomId;
-use roomstate_protocol::sync::Meshes;
-use tokio::sync::{Notify, Semaphore};
+use roomstate_event::{EventId, Pdu, RoomId};
+use roomstate_federation::{Client, Keyring};
+use roomstate_protocol::Timers;
+pub use roomstate_protocol::sync::chunk;
+pub use roomstate_protocol::sync::wire::{Heads, Tally};
+use roomstate_protocol::sync::{Meshes, Readers};
+use tokio::sync::{Notify, Semaphore, watch};
 
 pub use self::agreement::{Agreement, PeerAgreement};
 pub(crate) use self::backfill::Backfill;
-pub use self::protocol::{Heads, Remote, Tally, room_path};
+pub use self::client::room_path;
 pub use self::room::RoomSync;
 pub use self::spread::read_message;
 pub(crate) use self::spread::resolved;
-use crate::rooms::Context;
-use crate::{AppState, RoomHandle, Server};
+use crate::rooms::{Context, Rooms};
+use crate::{JobError, LiveRoom, Outcomes, Priority, RoomHandle, Source};
 
+const TIMERS: Timers = Timers::DEFAULT;
 /// The number of syncs with remote servers at once, in all rooms together.
 const MAX_SYNCS: usize = 128;
 /// The number of large chunks that are packed at once. Past this, a reader is told to come back.
 const MAX_UPLOADS: usize = 64;
 
+/// The syncs of all rooms. Cheap to clone.
+#[derive(Clone)]
+pub struct Syncing(Arc<Shared>);
+
 /// What the syncs of all rooms share.
-pub struct Syncing {
-    context: Arc<Context>,
-    rooms: Mutex<HashMap<RoomId, Arc<RoomSync>>>,
+pub struct Shared {
+    rooms: Rooms,
+    client: Client,
+    keyring: Keyring,
+    host: OnceLock<Box<dyn Host>>,
+    /// Whether enough replicas have handed over their lists of rooms.
+    replicas_heard: watch::Receiver<bool>,
+    syncs: Mutex<HashMap<RoomId, Arc<RoomSync>>>,
     meshes: Mutex<Meshes>,
     remote_syncs: Semaphore,
     /// Replicas have places of their own, so that no remote server can keep a room from them.
@@ -48,38 +63,108 @@ pub struct Syncing {
     uploads: Semaphore,
     /// The same for backlogs, which whole histories must not crowd out.
     backlogs: Semaphore,
-    readers: Mutex<readers::Readers>,
+    readers: Mutex<Readers>,
     /// Threads that may unpack pulled events and check their signatures.
     checking: Arc<Semaphore>,
     recovery: Notify,
 }
 
+/// What syncing needs from the rest of the server.
+pub(crate) trait Host: Send + Sync + 'static {
+    /// Takes in events whose signatures are yet to be checked.
+    fn submit(
+        &self,
+        source: Source,
+        priority: Priority,
+        events: Vec<Pdu>,
+    ) -> BoxFuture<'static, Result<Outcomes, JobError>>;
+
+    /// Keeps the events that count, after seeking the keys that they need.
+    fn keep_verified(
+        &self,
+        room: &RoomHandle,
+        events: Vec<Pdu>,
+        carrier: &str,
+    ) -> BoxFuture<'static, Vec<crate::keys::Verified>>;
+
+    /// Whether a room holds all that its join has proven to exist, whatever other servers say.
+    fn may_take_over(&self, room: &mut LiveRoom) -> Result<bool, JobError>;
+
+    /// Says that a server has asked about a room that we do not hold.
+    fn unknown_room_mentioned_by(&self, name: &str);
+
+    /// Whether so many newcomers ask this witness that it can spare little for readers of history.
+    fn is_witness_in_demand(&self) -> bool;
+
+    /// A digest of the room's servers that speak only Matrix.
+    fn followers_digest(&self, room: &mut LiveRoom) -> Result<u32, JobError>;
+
+    /// Swaps lists of those with a resident, if its digest differs from ours.
+    fn compare_followers(
+        &self,
+        room: &RoomHandle,
+        name: &str,
+        theirs: u32,
+    ) -> BoxFuture<'static, ()>;
+
+    /// Fetches and saves events from a server that speaks only Matrix.
+    fn fetch_from_matrix(
+        &self,
+        room: &RoomHandle,
+        name: &str,
+        ids: Vec<EventId>,
+    ) -> BoxFuture<'static, Outcomes>;
+}
+
 impl Syncing {
-    pub(crate) fn new(context: Arc<Context>) -> Self {
-        Self {
-            rooms: Mutex::default(),
-            meshes: Mutex::new(Meshes::new(context.settings.limits.gossip_rooms)),
+    pub(crate) fn new(
+        rooms: Rooms,
+        client: Client,
+        keyring: Keyring,
+        replicas_heard: watch::Receiver<bool>,
+    ) -> Self {
+        let settings = &rooms.context().settings;
+        Self(Arc::new(Shared {
+            client,
+            keyring,
+            host: OnceLock::new(),
+            replicas_heard,
+            syncs: Mutex::default(),
+            meshes: Mutex::new(Meshes::new(settings.limits.gossip_rooms)),
             remote_syncs: Semaphore::new(MAX_SYNCS),
             replica_syncs: Semaphore::new(MAX_SYNCS),
             uploads: Semaphore::new(MAX_UPLOADS),
             backlogs: Semaphore::new(MAX_UPLOADS),
             readers: Mutex::default(),
-            checking: Arc::new(Semaphore::new(context.settings.thread_count())),
+            checking: Arc::new(Semaphore::new(settings.thread_count())),
             recovery: Notify::new(),
-            context,
-        }
+            rooms,
+        }))
+    }
+
+    /// Syncs every room, present and future, until that room is deleted.
+    pub(crate) fn start(&self, host: impl Host) {
+        self.host.get_or_init(|| Box::new(host));
+        let syncing = self.clone();
+        self.rooms.for_each_room(move |room| {
+            let (syncing, sync) = (syncing.clone(), syncing.room(&room));
+            room.spawn(spread::keep_publishing(syncing.clone(), sync.clone()));
+            room.spawn(missing::keep_fetching_ancestors(syncing.clone(), sync.clone()));
+            room.spawn(missing::keep_fetching_whole_copies(syncing.clone(), sync.clone()));
+            room::Driver::new(syncing, sync).run()
+        });
     }
 
     /// A room's sync. Every held room compares and pulls by itself, so a newcomer only has to hold
     /// the room and [add contacts](RoomSync::add_contact).
     pub fn room(&self, room: &RoomHandle) -> Arc<RoomSync> {
-        let mut rooms = self.rooms.lock();
-        if let Some(sync) = rooms.get(room.room_id()).filter(|it| it.room.is_same(room)) {
+        let mut syncs = self.syncs.lock();
+        if let Some(sync) = syncs.get(room.room_id()).filter(|it| it.room.is_same(room)) {
             return sync.clone();
         }
-        let sync = Arc::new(RoomSync::new(&self.context, room));
+        let sync = Arc::new(RoomSync::new(self.context(), room));
         if !room.is_closed() {
-            rooms.insert(room.room_id().into(), sync.clone());
+            syncs.insert(room.room_id().into(), sync.clone());
         }
         sync
     }
@@ -89,33 +174,28 @@ impl Syncing {
         self.recovery.notified().await;
     }
 
-    fn forget(&self, room: &RoomHandle) {
-        let mut rooms = self.rooms.lock();
-        if rooms.get(room.room_id()).is_some_and(|it| it.room.is_same(room)) {
-            rooms.remove(room.room_id());
-            self.meshes.lock().remove(room.room_id());
+    fn forget(&self, sync: &RoomSync) {
+        let mut syncs = self.syncs.lock();
+        if syncs.get(sync.room.room_id()).is_some_and(|it| it.room.is_same(&sync.room)) {
+            syncs.remove(sync.room.room_id());
+            self.meshes.lock().remove(sync.room.room_id());
         }
+        *sync.gossip.lock() = None;
+    }
+
+    fn context(&self) -> &Arc<Context> {
+        self.rooms.context()
+    }
+
+    fn host(&self) -> &dyn Host {
+        &**self.host.get().expect("no task or route runs before the start")
     }
 }
 
-pub(crate) fn routes() -> Router<AppState> {
-    protocol::routes()
-}
+impl Deref for Syncing {
+    type Target = Shared;
 
-/// Syncs every room, present and future, until that room is deleted.
-pub(crate) fn start(server: &Arc<Server>) {
-    let (mut rooms, owner) = (server.rooms.subscribe(), server.clone());
-    server.spawn(async move {
-        while let Some(room) = rooms.recv().await {
-            let (server, sync) = (owner.clone(), owner.sync.room(&room));
-            room.spawn(room::Driver::new(server.clone(), sync.clone()).run());
-            room.spawn(spread::keep_spreading_own(server.clone(), sync.clone()));
-            room.spawn(spread::keep_publishing(server.keyring().clone(), sync.clone()));
-            room.spawn(missing::keep_fetching(server.clone(), sync));
-            owner.spawn(async move {
-                room.closed().await;
-                server.sync.forget(&room);
-            });
-        }
-    });
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
 }

@@ -6,21 +6,20 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
-use roomstate_event::{EventId, ServerName};
+use roomstate_event::ServerName;
 use roomstate_federation::{Gossip, HostPort, now, sleep_until};
 use roomstate_protocol::readiness::Need;
 use roomstate_protocol::sync::{self as protocol, Action, Contacts, Input, Report};
 use roomstate_protocol::{Random, Timers};
 use roomstate_store::{Cause, Losses};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
-use super::{missing, pull};
-use crate::join::Trail;
+use super::missing::MatrixHolders;
+use super::{Syncing, pull, spread};
 use crate::rooms::Context;
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, Standing};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Standing};
 
-const MAX_UNSPREAD_EVENTS: usize = 4096;
 /// The number of joined servers that are looked up at a time, as possible residents.
 const GUESSES: usize = 32;
 /// The residents that this server has joined through, in the room's database. A resident need not
@@ -34,9 +33,7 @@ pub struct RoomSync {
     pub(super) machine: Mutex<protocol::RoomSync>,
     /// Only the busiest rooms have a mesh. The others rely on comparing.
     pub(super) gossip: Mutex<Option<Gossip>>,
-    pub(super) suspects: missing::Suspects,
-    unspread: mpsc::Sender<EventId>,
-    pub(super) to_spread: Mutex<Option<mpsc::Receiver<EventId>>>,
+    pub(super) matrix_holders: MatrixHolders,
     wake: Notify,
     /// The serial number of the newest known loss that the room has caught up after.
     recovered: AtomicU64,
@@ -47,7 +44,6 @@ impl RoomSync {
         let (settings, random) = (&context.settings, Random::from_rng(&mut rand::rng()));
         let (name, replicas) = (settings.name.as_str().into(), settings.replica_names());
         let machine = protocol::RoomSync::new(now(), name, &replicas, settings.timers(), random);
-        let (unspread, to_spread) = mpsc::channel(MAX_UNSPREAD_EVENTS);
         // A room that has only just been created has lost nothing.
         let is_new = room.summary().standing == Standing::Current;
         let recovered = if is_new { newest_loss(&context.losses, room.room_id()) } else { 0 };
@@ -55,9 +51,7 @@ impl RoomSync {
             room: room.clone(),
             machine: Mutex::new(machine),
             gossip: Mutex::default(),
-            suspects: missing::Suspects::default(),
-            unspread,
-            to_spread: Mutex::new(Some(to_spread)),
+            matrix_holders: MatrixHolders::default(),
             wake: Notify::new(),
             recovered: AtomicU64::new(recovered),
         }
@@ -84,9 +78,9 @@ impl RoomSync {
         }
     }
 
-    /// Some servers that hold the room and have been answering.
+    /// Some servers that hold the room and have been sharing it.
     pub fn residents(&self, count: usize) -> Vec<String> {
-        self.names(|contacts| contacts.answering(count, &mut rand::rng()))
+        self.names(|contacts| contacts.recommended(count, &mut rand::rng()))
     }
 
     /// The same, but near ones.
@@ -109,11 +103,24 @@ impl RoomSync {
         self.machine.lock().is_transferring()
     }
 
-    /// Passes on events that entered the federation here. Only resolved ones go out.
-    pub fn spread(&self, events: impl IntoIterator<Item = EventId>) {
-        if events.into_iter().any(|id| self.unspread.try_send(id).is_err()) {
-            self.tell(Input::HaveNews);
-        }
+    /// The contacts that have said, when last asked, that this server is not in the room.
+    pub fn refusing(&self) -> Vec<String> {
+        self.names(Contacts::refusing)
+    }
+
+    /// Names a server that speaks only Matrix as likely to have what events wait for.
+    pub fn ask_for_ancestors(&self, server: &str) {
+        self.matrix_holders.add(server);
+    }
+
+    /// Keeps the room from asking for missing events by itself, for as long as the result is held.
+    pub(crate) fn hold_off_asking(&self) -> Arc<()> {
+        self.matrix_holders.backfills.clone()
+    }
+
+    /// Lets the partners know that there is something to pull, which gossip will not bring them.
+    pub(crate) fn tell_partners(&self) {
+        self.tell(Input::HaveNews);
     }
 
     /// The replicas that have yet to hand over this room after a known loss.
@@ -132,7 +139,7 @@ impl RoomSync {
         self.wake.notify_one();
     }
 
-    pub(super) fn names(&self, choose: impl FnOnce(&Contacts) -> Vec<ServerName>) -> Vec<String> {
+    fn names(&self, choose: impl FnOnce(&Contacts) -> Vec<ServerName>) -> Vec<String> {
         choose(self.machine.lock().contacts()).iter().map(ServerName::to_string).collect()
     }
 
@@ -145,7 +152,7 @@ impl RoomSync {
 
 /// Carries out what a room's state machine decides.
 pub(super) struct Driver {
-    server: Arc<Server>,
+    syncing: Syncing,
     sync: Arc<RoomSync>,
     /// Each gives the input that answers its action, if there is one.
     tasks: JoinSet<Option<Input>>,
@@ -154,21 +161,21 @@ pub(super) struct Driver {
 }
 
 impl Driver {
-    pub fn new(server: Arc<Server>, sync: Arc<RoomSync>) -> Self {
-        Self { server, sync, tasks: JoinSet::new(), need: None }
+    pub fn new(syncing: Syncing, sync: Arc<RoomSync>) -> Self {
+        Self { syncing, sync, tasks: JoinSet::new(), need: None }
     }
 
     pub async fn run(mut self) {
-        let (sync, mut losses) = (self.sync.clone(), self.server.losses().watch());
+        let (sync, mut losses) = (self.sync.clone(), self.syncing.context().losses.watch());
         let mut summary = sync.room.watch();
-        let mut replicas_heard = self.server.replicas().are_heard();
+        let mut replicas_heard = self.syncing.replicas_heard.clone();
         let _ = summary.wait_for(|it| it.loaded).await;
         self.recall_residents().await;
         loop {
             let standing = summary.borrow_and_update().standing;
             self.follow_standing(standing).await;
             let (is_in_background, rooms_held) =
-                (sync.room.is_unhurried(), self.server.rooms.len());
+                (sync.room.is_unhurried(), self.syncing.rooms.len());
             sync.machine.lock().handle(now(), Input::Load { is_in_background, rooms_held });
             while let Some(action) = { sync.machine.lock().poll_action() } {
                 self.act(action).await;
@@ -208,7 +215,7 @@ impl Driver {
     }
 
     fn need_in(&self, standing: Standing) -> Option<(Need, u64)> {
-        let mut losses = self.server.losses().outstanding_in(self.sync.room.room_id());
+        let mut losses = self.syncing.context().losses.outstanding_in(self.sync.room.room_id());
         losses.retain(|loss| loss.serial > self.sync.recovered.load(Ordering::Acquire));
         let newest = losses.iter().map(|loss| loss.serial).max().unwrap_or(0);
         let need = match standing {
@@ -222,10 +229,10 @@ impl Driver {
     }
 
     async fn act(&mut self, action: Action) {
-        let (server, sync) = (self.server.clone(), self.sync.clone());
+        let (syncing, sync) = (self.syncing.clone(), self.sync.clone());
         match action {
             Action::SyncWith(request) => drop(self.tasks.spawn(async move {
-                let report = pull::sync_with(&server, &sync, &request).await;
+                let report = pull::sync_with(&syncing, &sync, &request).await;
                 let is_linked = sync
                     .mesh()
                     .is_none_or(|it| it.neighbours().iter().any(|it| request.name == **it));
@@ -250,10 +257,11 @@ impl Driver {
             Action::CheckNeighbours => drop(self.tasks.spawn(async move {
                 let mesh = sync.mesh().filter(|mesh| !mesh.neighbours().is_empty())?;
                 let expel = move |room: &mut LiveRoom| {
-                    super::removal::expel_unwelcome(room, &mesh);
-                    Ok(None)
+                    spread::expel_unwelcome(room, &mesh);
+                    Ok(())
                 };
-                sync.room.run(Priority::Live, expel).await.ok()?
+                sync.room.run(Priority::Live, expel).await.ok()?;
+                None
             })),
         }
     }
@@ -261,19 +269,14 @@ impl Driver {
     async fn declare_caught_up(&mut self) {
         let Some((need, serial)) = self.need else { return };
         // A replica may be about to say that our disk has gone back, or to return what it has parked.
-        if need != Need::History && !*self.server.replicas().are_heard().borrow() {
+        if need != Need::History && !*self.syncing.replicas_heard.borrow() {
             return;
         }
-        // Whatever other servers say, a newcomer knows from its join that these events exist.
-        let join = self.server.joins.get(self.sync.room.room_id()).ok().and_then(|it| it.status());
-        let join = join.filter(|it| it.error.is_none());
+        let syncing = self.syncing.clone();
         let known = serial.max(self.sync.recovered.load(Ordering::Acquire));
         let declare = move |room: &mut LiveRoom| {
-            let has = |id: &EventId| room.position(id).is_some();
-            let end_trail = |records: &mut _| Trail::end(records, room.room_id(), has);
             let is_caught_up = newest_loss(&room.context.losses, room.room_id()) <= known
-                && join.iter().flat_map(|it| &it.prev_events).all(has)
-                && (join.is_none() || room.context.records.transact(end_trail)?);
+                && syncing.host().may_take_over(room)?;
             if is_caught_up {
                 room.mark_caught_up();
             }
@@ -281,10 +284,17 @@ impl Driver {
         };
         if matches!(self.sync.room.run_admitted(Priority::Live, 1, declare).await, Ok(true)) {
             self.sync.recovered.fetch_max(serial, Ordering::AcqRel);
-            self.server.sync.recovery.notify_one();
+            self.syncing.recovery.notify_one();
             self.need = None;
             self.sync.tell(Input::CaughtUp);
         }
+    }
+}
+
+/// The task ends when its room is deleted.
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.syncing.forget(&self.sync);
     }
 }
 

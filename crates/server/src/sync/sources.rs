@@ -1,4 +1,4 @@
-//! Getting one chunk of checked events, from whichever peer has good copies of them.
+//! Getting one chunk of checked events, from whichever server has good copies of them.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -6,30 +6,28 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use roomstate_event::ServerName;
 use roomstate_event::{EventId, Keys, Pdu};
 use roomstate_federation::{ClientError, KeyName};
 use tokio::time::{Instant, sleep};
 
 use super::chunk::MAX_EVENTS;
-use super::protocol::Remote;
+use super::client::Remote;
+use super::{Syncing, TIMERS};
 use crate::keys::{RoomKeys, Verified};
 use crate::unhurried::Pace;
 use crate::{RoomHandle, Server, errors};
 
 /// Of one event's unknown keys. A server that is asked for any one key gives all that it has.
 const SOUGHT_PER_SIGNER: usize = 4;
-/// For all of one chunk, however many requests it takes.
-const LEADER_PATIENCE: Duration = Duration::from_secs(15);
-const HELPER_PATIENCE: Duration = Duration::from_secs(3);
-const PAUSE_WHEN_BUSY: Duration = Duration::from_millis(200);
 
-/// The peer whose log is being read, and others that probably have the same events.
+/// The leader, whose log is being read, and the helpers that probably have the same events.
 pub(super) struct Sources {
-    server: Arc<Server>,
+    syncing: Syncing,
     room: RoomHandle,
-    leader: String,
+    leader: ServerName,
     /// Each is used until it first falls short.
-    helpers: Mutex<Vec<String>>,
+    helpers: Mutex<Vec<ServerName>>,
 }
 
 /// The outcome for a list of IDs.
@@ -42,13 +40,13 @@ pub(super) struct Chunk {
 
 impl Sources {
     pub fn new(
-        server: &Arc<Server>,
+        syncing: &Syncing,
         room: &RoomHandle,
-        leader: &str,
-        helpers: Vec<String>,
+        leader: &ServerName,
+        helpers: Vec<ServerName>,
     ) -> Arc<Self> {
-        let (server, room, helpers) = (server.clone(), room.clone(), Mutex::new(helpers));
-        Arc::new(Self { server, room, leader: leader.to_owned(), helpers })
+        let (leader, helpers) = (leader.clone(), Mutex::new(helpers));
+        Arc::new(Self { syncing: syncing.clone(), room: room.clone(), leader, helpers })
     }
 
     /// Fetches the `number`th chunk of a list. The sources take turns. What one leaves out,
@@ -59,13 +57,13 @@ impl Sources {
         ids: Vec<EventId>,
     ) -> Result<Chunk, ClientError> {
         let helpers = self.helpers.lock().clone();
-        // One source is enough to keep an unhurried room busy, and each has only a few places.
+        // One source is enough to keep a room in the background busy, and each has only a few places.
         let turn = if self.room.is_unhurried() { 0 } else { number % (helpers.len() + 1) };
         let mut copies = HashMap::new();
         if let Some(helper) = turn.checked_sub(1).map(|turn| &helpers[turn]) {
             self.gather_from_helper(helper, &ids, &mut copies).await;
         }
-        self.gather(&self.leader, LEADER_PATIENCE, &ids, &mut copies).await?;
+        self.gather(&self.leader, TIMERS.leader_patience, &ids, &mut copies).await?;
         if let Some(helper) = helpers.first().filter(|_| turn == 0) {
             self.gather_from_helper(helper, &ids, &mut copies).await;
         }
@@ -79,13 +77,13 @@ impl Sources {
         ids: &[EventId],
         copies: &mut HashMap<EventId, Verified>,
     ) {
-        let gathered = self.gather(helper, HELPER_PATIENCE, ids, copies).await;
+        let gathered = self.gather(helper, TIMERS.helper_patience, ids, copies).await;
         if gathered.is_err() || copies.len() < ids.len() {
             self.helpers.lock().retain(|name| name != helper);
         }
     }
 
-    /// Asks one peer for the events of which `copies` has no whole one.
+    /// Asks one server for the events of which `copies` has no whole one.
     async fn gather(
         &self,
         name: &str,
@@ -97,27 +95,28 @@ impl Sources {
         let (wanted, deadline) = (Vec::from_iter(wanted.copied()), Instant::now() + patience);
         let parts = wanted.chunks(MAX_EVENTS).map(|part| self.receive(name, deadline, part));
         let received = try_join_all(parts).await?.into_iter().flatten().collect();
-        let checked =
-            self.server.keep_verified(self.room.keys(), received, name, self.room.pace()).await;
+        let checked = self.syncing.host().keep_verified(&self.room, received, name).await;
         copies.extend(checked.into_iter().map(|event| (event.id(), event)));
         Ok(())
     }
 
-    /// One peer's copies of a chunk's worth of events, unchecked.
+    /// One server's copies of a chunk's worth of events, unchecked.
     async fn receive(
         &self,
         name: &str,
         deadline: Instant,
         mut wanted: &[EventId],
     ) -> Result<Vec<Pdu>, ClientError> {
-        let remote = Remote { server: &self.server, room: &self.room, name };
+        let remote = Remote { syncing: &self.syncing, room: &self.room, name };
         let mut received = Vec::new();
         while !wanted.is_empty() {
             let events = match remote.packed(wanted, deadline - Instant::now()).await {
                 Err(ClientError::Refused(error))
-                    if error.retry_after().is_some() && name == self.leader =>
+                    if error.retry_after().is_some()
+                        && self.leader == *name
+                        && Instant::now() < deadline =>
                 {
-                    sleep(PAUSE_WHEN_BUSY).await;
+                    sleep(TIMERS.sync_pause).await;
                     continue;
                 }
                 other => other?,
@@ -143,7 +142,7 @@ impl Server {
         verified.into_iter().map(Verified::into_pdu).collect()
     }
 
-    pub(super) async fn keep_verified(
+    pub(crate) async fn keep_verified(
         &self,
         keys: &RoomKeys,
         mut events: Vec<Pdu>,

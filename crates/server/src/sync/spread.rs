@@ -1,4 +1,4 @@
-//! New events go out by gossip, and are relayed only once they have resolved here.
+//! New events go out by gossip, and are relayed only once they have been accepted here.
 //!
 //! ```text
 //! message = count key_document* chunk
@@ -8,94 +8,89 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use roomstate_event::codec::{Reader, Write};
 use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, RoomVersion};
 use roomstate_federation::{
-    Gossip, KeyDocument, Keyring, MAX_MESSAGE_BYTES, MatrixError, Rumour, Validation,
+    Gossip, KeyDocument, Keyring, MAX_MESSAGE_BYTES, MatrixError, Rumour, Validation, now,
 };
-use roomstate_protocol::Timers;
-use roomstate_protocol::sync::Input;
-use roomstate_room::Inserted;
+use roomstate_protocol::sync::chunk::{self, Packer};
 use tokio::time::{sleep, timeout};
 
-use super::chunk::{self, Packer};
-use super::protocol::path;
-use super::removal::expel_unwelcome;
 use super::room::RoomSync;
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
+use super::{Syncing, TIMERS, room_path};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Source, errors};
 
 const MAX_DOCUMENTS: usize = 32;
 /// Leaves room for one more event and one more key document, both of the largest size.
 const FULL_MESSAGE_BYTES: usize = (MAX_MESSAGE_BYTES - MAX_EVENT_BYTES) / 2;
-/// More events than this at once are an import, which peers had better pull.
+/// More events than this at once are an import, which other servers had better pull.
 const MAX_BURST: usize = 200;
 /// Up to this many get a message each. All of a newcomer's contacts publish its join, and the
 /// mesh carries only one of those messages if they are the same.
 const MAX_SINGLY: usize = 8;
-/// At least this long between batches, so that a busy room sends large messages, not many.
-const BATCH_INTERVAL: Duration = Duration::from_millis(10);
-/// How long an event waits for a parent that is still on its way through the mesh, and then
-/// again for a pull.
-const OVERTAKEN: Duration = Duration::from_millis(400);
 
-/// Spreads what comes in through the local API.
-pub(super) async fn keep_spreading_own(server: Arc<Server>, sync: Arc<RoomSync>) {
-    let (room, room_id) = (&sync.room, sync.room.room_id().into());
-    let mut commits = room.commits();
+/// Publishes the events that enter the federation at this server.
+pub(super) async fn keep_publishing(syncing: Syncing, sync: Arc<RoomSync>) {
+    let (settings, mut commits) = (&syncing.context().settings, sync.room.commits());
+    let is_new = |source: &Source| match source {
+        Source::Operator => true,
+        // A replica publishes the events of which it leaves copies here.
+        Source::Pushed(sender) => !settings.is_replica(&sender.name),
+        Source::Gossiped(_) | Source::Fetched(_) => false,
+    };
     while let Some(first) = commits.next().await {
-        take_mesh_if_busy(&server, &sync, &room_id);
-        // One job covers all that was committed while the last one waited for the room.
-        let own = std::iter::once(first).chain(std::iter::from_fn(|| commits.try_next()));
-        let own = own.filter(|commit| commit.source == Some(Source::Operator));
-        let own: Vec<_> = own.map(|commit| commit.positions).collect();
-        if own.is_empty() {
+        take_mesh_if_busy(&syncing, &sync);
+        let batch = std::iter::once(first).chain(std::iter::from_fn(|| commits.try_next()));
+        let batch = batch.filter(|commit| commit.source.as_ref().is_some_and(is_new));
+        let positions = Vec::from_iter(batch.map(|commit| commit.positions));
+        if positions.is_empty() {
             continue;
         }
-        let list = move |room: &mut LiveRoom| {
-            let is_import = own.iter().any(|positions| positions.len() > MAX_BURST);
-            let held = own.into_iter().flatten().filter(|at| *at < room.len());
-            Ok((!is_import).then(|| Vec::from_iter(held.map(|at| room.id_at(at)))))
-        };
-        match room.run_admitted(Priority::Live, 1, list).await {
-            Ok(Some(ids)) => sync.spread(ids),
-            Ok(None) | Err(_) => sync.tell(Input::HaveNews),
-        }
-    }
-}
-
-pub(super) async fn keep_publishing(keyring: Keyring, sync: Arc<RoomSync>) {
-    let Some(mut unspread) = sync.to_spread.lock().take() else { return };
-    loop {
-        let mut ids = Vec::new();
-        if unspread.recv_many(&mut ids, chunk::MAX_EVENTS).await == 0 {
-            return;
-        }
-        let Some(gossip) = sync.mesh().filter(|it| !it.neighbours().is_empty()) else {
-            sync.tell(Input::HaveNews);
+        let is_import = positions.iter().any(|positions| positions.len() > MAX_BURST);
+        let Some(mesh) = sync.mesh().filter(|it| !is_import && !it.neighbours().is_empty()) else {
+            sync.tell_partners();
             continue;
         };
-        let (keyring, mesh) = (keyring.clone(), gossip.clone());
+        let (keyring, links) = (syncing.keyring.clone(), mesh.clone());
         let pack = move |room: &mut LiveRoom| {
-            expel_unwelcome(room, &mesh);
-            write_messages(room, &keyring, &ids)
+            expel_unwelcome(room, &links);
+            let is_accepted = |at: &usize| *at < room.len() && room.verdict_at(*at).is_ok();
+            let accepted = positions.into_iter().flatten().filter(is_accepted).collect();
+            write_messages(room, &keyring, accepted)
         };
-        let messages = sync.room.run(Priority::Live, pack).await;
-        messages.into_iter().flatten().for_each(|message| gossip.publish(message));
-        sleep(BATCH_INTERVAL).await;
+        let messages = sync.room.run_admitted(Priority::Live, 1, pack).await;
+        messages.into_iter().flatten().for_each(|message| mesh.publish(message));
+        sleep(TIMERS.gossip_batch).await;
     }
 }
 
-/// Messages with those of the events that have resolved, ancestors first.
+/// The listeners that were found to be welcome, and the room's access version at that time.
+#[derive(Default)]
+struct Welcome(HashSet<String>, u64);
+
+/// Cuts the links of the servers that may no longer read the room. Whatever is published or relayed
+/// must first pass a job that calls this, after its events have entered the room.
+pub(super) fn expel_unwelcome(room: &mut LiveRoom, mesh: &Gossip) {
+    room.with_slot(|Welcome(known, known_at): &mut Welcome, room| {
+        let version = room.present().access_version();
+        if std::mem::replace(known_at, version) != version {
+            known.clear();
+        }
+        let (welcome, unwelcome): (HashSet<_>, _) = (mesh.listeners().into_iter())
+            .partition(|name| known.contains(name) || room.present().admit(name).is_ok());
+        unwelcome.iter().for_each(|name| mesh.expel(name));
+        *known = welcome;
+    });
+}
+
+/// Messages with the events at these positions.
 fn write_messages(
     room: &mut LiveRoom,
     keyring: &Keyring,
-    ids: &[EventId],
+    positions: Vec<usize>,
 ) -> Result<Vec<Vec<u8>>, JobError> {
-    let mut positions: Vec<_> = ids.iter().filter_map(|id| room.position(id)).collect();
-    positions.sort_unstable();
     let per_message = if positions.len() <= MAX_SINGLY { 1 } else { usize::MAX };
     let (mut positions, mut messages) = (positions.into_iter().peekable(), Vec::new());
     while positions.peek().is_some() {
@@ -138,36 +133,31 @@ pub fn read_message(
 }
 
 /// Counts a commit, and gives the room a mesh if it is now among the busiest.
-fn take_mesh_if_busy(server: &Arc<Server>, sync: &RoomSync, room_id: &roomstate_event::RoomId) {
-    let rooms = server.sync.rooms.lock();
-    let mut meshes = server.sync.meshes.lock();
-    let displaced = meshes.record(roomstate_federation::now(), room_id, &Timers::DEFAULT);
-    if let Some(quieter) = displaced.and_then(|it| rooms.get(&it)) {
+fn take_mesh_if_busy(syncing: &Syncing, sync: &Arc<RoomSync>) {
+    let (syncs, mut meshes) = (syncing.syncs.lock(), syncing.meshes.lock());
+    let displaced = meshes.record(now(), &sync.room.room_id().into(), &TIMERS);
+    if let Some(quieter) = displaced.and_then(|it| syncs.get(&it)) {
         *quieter.gossip.lock() = None;
     }
-    if meshes.has(room_id) {
-        sync.gossip.lock().get_or_insert_with(|| start_mesh(server, &sync.room));
+    if meshes.has(sync.room.room_id()) {
+        sync.gossip.lock().get_or_insert_with(|| start_mesh(syncing.clone(), sync.clone()));
     }
 }
 
-fn start_mesh(server: &Arc<Server>, room: &RoomHandle) -> Gossip {
-    let (weak, handle) = (Arc::downgrade(server), room.clone());
-    Gossip::start(server.client().clone(), path(room, "gossip"), move |rumour| {
-        let (server, room) = (weak.upgrade(), handle.clone());
-        async move {
-            let Some(server) = server else { return Validation::Ignore };
-            validate(server, room, rumour).await.unwrap_or(Validation::Ignore)
-        }
-        .boxed()
+fn start_mesh(syncing: Syncing, sync: Arc<RoomSync>) -> Gossip {
+    let path = room_path(sync.room.room_id(), "gossip");
+    Gossip::start(syncing.client.clone(), path, move |rumour| {
+        let validating = validate(syncing.clone(), sync.clone(), rumour);
+        validating.map(|validation| validation.unwrap_or(Validation::Ignore)).boxed()
     })
 }
 
 async fn validate(
-    server: Arc<Server>,
-    room: RoomHandle,
+    syncing: Syncing,
+    sync: Arc<RoomSync>,
     Rumour { from, data }: Rumour,
 ) -> Result<Validation, MatrixError> {
-    let sync = server.sync.room(&room);
+    let room = sync.room.clone();
     let (version, room_id) = (room.version(), room.room_id().to_owned());
     let read = errors::blocking(move || Ok(read_message(&data, version, &room_id))).await?;
     let Some((documents, events)) = read else { return Ok(Validation::Reject) };
@@ -177,35 +167,46 @@ async fn validate(
         return Ok(Validation::Ignore);
     }
     for document in &documents {
-        server.keyring().offer(document).await;
+        syncing.keyring.offer(document).await;
     }
-    let mut unresolved = Vec::new();
-    for outcome in
-        server.submit(Source::Gossiped(from.as_str().into()), Priority::Live, events).await?
-    {
+    let (source, mut ids) = (Source::Gossiped(from.as_str().into()), Vec::new());
+    for outcome in syncing.host().submit(source, Priority::Live, events).await? {
         match outcome {
-            Ok(saved) if saved.inserted == Some(Inserted::Resolved) => {}
-            Ok(saved) => unresolved.push(saved.id),
-            Err(error) if error.retry_after().is_none() => return Ok(Validation::Reject),
-            Err(error) => {
+            Ok(saved) => ids.push(saved.id),
+            // A neighbour's room may let in what ours does not yet. A pull will bring it if it counts.
+            Err(error) if error.retry_after().is_some() || error.status == 403 => {
                 sync.heard_from(&from, true);
                 return Err(error);
             }
+            Err(_) => return Ok(Validation::Reject),
         }
     }
     // Relaying what only waits would let one server fill everybody's room for waiting events.
     for _ in 0..2 {
-        if timeout(OVERTAKEN, resolved(&room, &mut unresolved)).await.is_ok_and(|it| it.is_ok()) {
-            let Some(mesh) = sync.mesh() else { break };
-            let expel = move |room: &mut LiveRoom| {
-                expel_unwelcome(room, &mesh);
-                Ok(Validation::Relay)
-            };
-            return Ok(room.run(Priority::Live, expel).await?);
+        if let Ok(validation) = timeout(TIMERS.gossip_overtaken, when_resolved(&sync, &ids)).await {
+            return validation;
         }
         sync.heard_from(&from, true);
     }
     Ok(Validation::Ignore)
+}
+
+/// Waits until the events have resolved, and has them relayed if all are accepted.
+async fn when_resolved(sync: &RoomSync, ids: &[EventId]) -> Result<Validation, MatrixError> {
+    let mut changes = sync.room.watch();
+    loop {
+        let (ids, mesh) = (ids.to_vec(), sync.mesh());
+        let decide = move |room: &mut LiveRoom| {
+            mesh.iter().for_each(|mesh| expel_unwelcome(room, mesh));
+            let is_accepted = |id| room.position(id).map(|at| room.verdict_at(at).is_ok());
+            Ok(ids.iter().try_fold(true, |all, id| Some(all & is_accepted(id)?)))
+        };
+        match sync.room.run(Priority::Live, decide).await? {
+            Some(true) => return Ok(Validation::Relay),
+            Some(false) => return Ok(Validation::Ignore),
+            None => changes.changed().await.map_err(MatrixError::internal)?,
+        }
+    }
 }
 
 /// Whether the events could resolve at once. Amid a backlog, those of our own side can, and

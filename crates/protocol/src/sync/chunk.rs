@@ -100,15 +100,6 @@ fn read_references(
     (0..count).map(|_| read_one()).collect()
 }
 
-/// Event IDs, 32 bytes each.
-pub(super) fn pack_ids(ids: impl IntoIterator<Item = EventId>) -> Vec<u8> {
-    ids.into_iter().flat_map(|id| *id.as_bytes()).collect()
-}
-
-pub(super) fn unpack_ids(bytes: &[u8]) -> Vec<EventId> {
-    bytes.as_chunks().0.iter().copied().map(EventId::from_bytes).collect()
-}
-
 #[cfg(test)]
 mod tests {
     use roomstate_event::{SigningKey, Template};

@@ -1,0 +1,488 @@
+//! What to ask of one server, the *leader*, in order to get what it has and we lack.
+//!
+//! The leader's log says what to fetch and in which order. Nothing that would have to wait is
+//! inserted, so a lying leader costs some time and leaves nothing behind. A pull takes one step at
+//! a time, and its driver ends each step with an answer or an error, so it needs no timeout.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use roomstate_event::EventId;
+
+use super::wire::{Heads, MAX_LISTED_IDS, Tally};
+use super::{Cursor, Request, chunk};
+use crate::{Now, Time};
+
+/// Up to this many new positions are simply read. More take a search, and the room's one transfer.
+pub const NEARBY: usize = 512;
+/// Where to begin in a log that we have not read before, from its end.
+const TAIL: usize = 256;
+/// One round of so many samples finds the start in a log of millions, as nearly as is worth it.
+const SAMPLES: usize = 1024;
+const NEAR_ENOUGH: usize = 4096;
+
+/// One pull from one leader.
+pub struct Pull {
+    theirs: Tally,
+    is_replica: bool,
+    /// Every event of the leader's is wanted, even a rejected one that only its log can reveal.
+    reads_whole_log: bool,
+    has_more_heads: bool,
+    turn_ends: Time,
+    /// We hold all that the leader shares before this position.
+    cursor: Option<usize>,
+    stage: Stage,
+    has_transfer: bool,
+    has_asked_by_id: bool,
+    /// Whether some listed event had no usable copy.
+    has_gap: bool,
+    /// Where the last reading of the log began, and how much further back the next would.
+    start: usize,
+    step_back: usize,
+    inserted: usize,
+    step: Option<Step>,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+enum Stage {
+    /// Nothing has been read.
+    Comparing,
+    /// The log turns into news somewhere in this part.
+    Searching(Range<usize>),
+    /// This part of the log is being taken in.
+    Reading(Range<usize>),
+    /// The log has been read, and its forward extremities should be here.
+    Checking,
+}
+
+/// What a [`Pull`] wants done next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Find out which of the leader's forward extremities we lack.
+    Compare {
+        /// Whether to ask for all of them, and not to rely on the newest in [`Heads`].
+        lists_all: bool,
+    },
+    /// Ask for the room's one large transfer.
+    RequestTransfer,
+    /// List every `step`th ID of a part of the log, and count the first ones that we hold.
+    Sample {
+        /// The positions.
+        part: Range<usize>,
+        /// The distance between samples.
+        step: usize,
+    },
+    /// List the IDs in a part of the log, and keep those that we lack.
+    List(Range<usize>),
+    /// Fetch these events and insert them in order, until the turn ends.
+    Fetch(Vec<EventId>),
+    /// The pull is over.
+    End(Ending),
+}
+
+/// The answer to a [`Step`].
+#[derive(Clone, Debug)]
+pub enum Answer {
+    /// The answer to [`Step::Compare`].
+    Compared {
+        /// The leader's forward extremities that we lack.
+        lacking: Vec<EventId>,
+        /// Our own log.
+        ours: Tally,
+    },
+    /// Whether [`Step::RequestTransfer`] was granted.
+    Granted(bool),
+    /// The count for [`Step::Sample`].
+    Sampled(usize),
+    /// The answer to [`Step::List`].
+    Listed {
+        /// The IDs that we lack, in the log's order.
+        lacking: Vec<EventId>,
+        /// Whether we hold the first that was listed.
+        knows_first: bool,
+    },
+    /// The answer to [`Step::Fetch`].
+    Fetched {
+        /// The number of events that were new.
+        inserted: usize,
+        /// How it ended.
+        result: Fetched,
+    },
+}
+
+/// How a [`Step::Fetch`] has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fetched {
+    /// The room has taken or refused every event.
+    All,
+    /// The same, but for those that nobody had a usable copy of, and their descendants.
+    AllButUnusable,
+    /// It stopped at an event with more missing ancestors than are worth asking for by ID.
+    AncestorsMissing,
+    /// It stopped because the turn or the lease had ended, or our own room was busy.
+    Interrupted,
+}
+
+/// How a [`Pull`] has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// We hold all that the leader had.
+    UpToDate,
+    /// It has more, but it is another server's turn.
+    Later,
+    /// It does not deliver what it claims to have, for this reason.
+    Failed(&'static str),
+}
+
+impl Pull {
+    /// Begins to pull from a server that has answered with `theirs`. After a `turn` another server
+    /// may lead, so that one which is slow on purpose does not set the pace.
+    pub fn new(now: Now, request: &Request, theirs: &Heads, turn: Duration) -> Self {
+        let Tally { epoch, length, .. } = theirs.log;
+        let reads_whole_log = request.is_replica && request.is_after_loss;
+        let cursor = request.cursor.filter(|it| it.epoch == epoch && it.position <= length);
+        // Gossip has most likely brought all that the leader has got since a distant cursor.
+        let is_near = |position: &usize| length - position <= NEARBY;
+        let cursor = cursor.map(|it| it.position).filter(|it| reads_whole_log || is_near(it));
+        let mut pull = Self {
+            theirs: theirs.log,
+            is_replica: request.is_replica,
+            reads_whole_log,
+            has_more_heads: theirs.has_more_heads,
+            turn_ends: now.time + turn,
+            cursor,
+            stage: Stage::Comparing,
+            has_transfer: false,
+            has_asked_by_id: false,
+            has_gap: false,
+            start: length,
+            step_back: chunk::MAX_EVENTS,
+            inserted: 0,
+            step: None,
+        };
+        pull.step = Some(match cursor.filter(is_near) {
+            Some(position) => pull.read_from(position),
+            None => pull.compare(),
+        });
+        pull
+    }
+
+    /// The next step. There is one after [`new`](Self::new) and after each answer.
+    pub fn poll_action(&mut self) -> Option<Step> {
+        self.step.take()
+    }
+
+    /// Takes in the answer to the last step.
+    pub fn handle(&mut self, now: Now, answer: Answer) {
+        let step = match answer {
+            Answer::Compared { lacking, ours } => self.after_comparing(lacking, ours),
+            Answer::Granted(false) => Step::End(Ending::Later),
+            Answer::Granted(true) => self.begin_transfer(),
+            Answer::Sampled(known) => self.after_sampling(known),
+            Answer::Listed { lacking, knows_first } => self.after_listing(lacking, knows_first),
+            Answer::Fetched { inserted, result } => self.after_fetching(inserted, result),
+        };
+        // Even a slow first list is followed by some fetching, so that every turn makes progress.
+        let is_last = matches!(step, Step::End(_) | Step::Fetch(_) | Step::Compare { .. });
+        self.step = Some(match is_last || now.time < self.turn_ends {
+            true => step,
+            false if self.inserted > 0 || self.is_replica => Step::End(Ending::Later),
+            false => Step::End(Ending::Failed("it has brought nothing in a whole turn")),
+        });
+    }
+
+    /// When a [`Step::Fetch`] is to stop asking for more.
+    pub fn turn_ends(&self) -> Time {
+        self.turn_ends
+    }
+
+    /// How far the leader's log need not be read again.
+    pub fn cursor(&self) -> Option<Cursor> {
+        self.cursor.map(|position| Cursor { epoch: self.theirs.epoch, position })
+    }
+
+    /// Whether this is the room's one large transfer.
+    pub fn has_transfer(&self) -> bool {
+        self.has_transfer
+    }
+
+    /// The number of new events so far.
+    pub fn inserted(&self) -> usize {
+        self.inserted
+    }
+
+    fn compare(&mut self) -> Step {
+        let has_read_all = self.cursor == Some(self.theirs.length);
+        Step::Compare { lists_all: self.has_more_heads && !has_read_all }
+    }
+
+    fn after_comparing(&mut self, lacking: Vec<EventId>, ours: Tally) -> Step {
+        let Tally { length, digest, .. } = self.theirs;
+        let is_same = (length, digest) == (ours.length, ours.digest);
+        // A replica's rejected events are no ancestors of its forward extremities.
+        let lacks_others = match self.reads_whole_log {
+            true => !is_same && self.cursor != Some(length),
+            false => self.is_replica && !is_same && length >= ours.length,
+        };
+        if lacking.is_empty() && !lacks_others {
+            // Without a cursor a comparison takes one request, so a cursor must save some work.
+            if self.stage == Stage::Checking || self.has_more_heads || self.reads_whole_log {
+                self.cursor = Some(length);
+            }
+            return Step::End(Ending::UpToDate);
+        }
+        match self.stage {
+            Stage::Comparing if self.reads_whole_log => self.read_whole_log(),
+            Stage::Comparing => self.read_from(length.saturating_sub(TAIL)),
+            _ if self.has_gap => Step::End(Ending::Failed("some events have no usable copy")),
+            _ if !self.has_asked_by_id && (1..=NEARBY).contains(&lacking.len()) => {
+                self.has_asked_by_id = true;
+                Step::Fetch(lacking)
+            }
+            _ => self.look_further_back(),
+        }
+    }
+
+    fn read_whole_log(&mut self) -> Step {
+        let start = *self.cursor.get_or_insert(0);
+        if self.theirs.length - start > NEARBY && !self.has_transfer {
+            return Step::RequestTransfer;
+        }
+        self.read_from(start)
+    }
+
+    fn look_further_back(&mut self) -> Step {
+        if self.start == 0 || self.reads_whole_log {
+            self.cursor = None;
+            return Step::End(Ending::Failed("its log lacks events that it claims to have"));
+        }
+        self.cursor = None;
+        if !self.has_transfer {
+            return Step::RequestTransfer;
+        }
+        // Samples can miss a lone event.
+        let start = self.start.saturating_sub(self.step_back);
+        self.step_back = self.step_back.saturating_mul(8);
+        self.read_from(start)
+    }
+
+    fn begin_transfer(&mut self) -> Step {
+        self.has_transfer = true;
+        if self.reads_whole_log {
+            self.read_whole_log()
+        } else {
+            self.search(0..self.theirs.length)
+        }
+    }
+
+    /// Narrows down, by evenly spaced samples, where the leader's log turns into news.
+    fn search(&mut self, part: Range<usize>) -> Step {
+        if part.len() <= NEAR_ENOUGH {
+            return self.read_from(part.start);
+        }
+        self.stage = Stage::Searching(part.clone());
+        Step::Sample { step: part.len().div_ceil(SAMPLES), part }
+    }
+
+    fn after_sampling(&mut self, known: usize) -> Step {
+        let Stage::Searching(part) = &self.stage else { return self.compare() };
+        let step = part.len().div_ceil(SAMPLES);
+        let start =
+            part.start.saturating_add(known.saturating_sub(1).saturating_mul(step)).min(part.end);
+        self.search(start..start.saturating_add(step).min(part.end))
+    }
+
+    fn read_from(&mut self, start: usize) -> Step {
+        self.start = start;
+        self.read_next(start)
+    }
+
+    fn read_next(&mut self, start: usize) -> Step {
+        let part = start..start.saturating_add(MAX_LISTED_IDS).min(self.theirs.length);
+        if part.is_empty() {
+            self.stage = Stage::Checking;
+            return self.compare();
+        }
+        self.stage = Stage::Reading(part.clone());
+        Step::List(part)
+    }
+
+    fn after_listing(&mut self, lacking: Vec<EventId>, knows_first: bool) -> Step {
+        let Stage::Reading(part) = &self.stage else { return self.compare() };
+        // A tail that is all news is the end of a backlog, and would be checked in vain.
+        let is_guess = self.cursor.is_none() && !self.has_transfer && part.start > 0;
+        if is_guess && !knows_first && 2 * lacking.len() > part.len() {
+            return self.look_further_back();
+        }
+        if lacking.is_empty() { self.after_fetching(0, Fetched::All) } else { Step::Fetch(lacking) }
+    }
+
+    fn after_fetching(&mut self, inserted: usize, result: Fetched) -> Step {
+        self.inserted += inserted;
+        self.has_gap |= result == Fetched::AllButUnusable;
+        match (result, self.stage.clone()) {
+            (Fetched::Interrupted, _) => Step::End(Ending::Later),
+            (Fetched::AncestorsMissing, _) => self.look_further_back(),
+            (_, Stage::Reading(part)) => {
+                if self.cursor == Some(part.start) && !self.has_gap {
+                    self.cursor = Some(part.end);
+                }
+                self.read_next(part.end)
+            }
+            _ => self.compare(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::super::wire;
+    use super::*;
+
+    fn id(number: usize) -> EventId {
+        let bytes = (number as u32).wrapping_mul(0x9e37_79b9).to_le_bytes();
+        EventId::from_bytes(std::array::from_fn(|index| bytes[index % 4]))
+    }
+
+    /// A leader whose log is the events `0..length`, and the events that we hold.
+    struct Scene {
+        length: usize,
+        heads: Vec<usize>,
+        held: BTreeSet<EventId>,
+        unusable: Option<usize>,
+        listed: usize,
+    }
+
+    impl Scene {
+        fn new(length: usize, held: impl IntoIterator<Item = usize>) -> Self {
+            let held = held.into_iter().map(id).collect();
+            Self { length, heads: vec![length - 1], held, unusable: None, listed: 0 }
+        }
+
+        /// Pulls to the end. Every step takes a second.
+        fn pull(&mut self, is_replica: bool, is_after_loss: bool) -> Ending {
+            let request =
+                Request { name: "leader".into(), is_replica, is_after_loss, cursor: None };
+            let digest = wire::digest(0, (0..self.length.min(1 << 20)).map(id));
+            let log = Tally { epoch: 1, length: self.length, digest };
+            let theirs = Heads {
+                log,
+                has_more_heads: self.heads.len() > wire::MAX_HEADS,
+                ..Heads::default()
+            };
+            let mut now = Now::default();
+            let mut pull = Pull::new(now, &request, &theirs, Duration::from_secs(20));
+            loop {
+                now += Duration::from_secs(1);
+                match pull.poll_action().unwrap() {
+                    Step::End(ending) => return ending,
+                    step => pull.handle(now, self.answer(step)),
+                }
+            }
+        }
+
+        fn answer(&mut self, step: Step) -> Answer {
+            let lacks = |id: &EventId| !self.held.contains(id);
+            match step {
+                Step::Compare { lists_all } => {
+                    let heads = self.heads.iter().rev().take(if lists_all {
+                        usize::MAX
+                    } else {
+                        wire::MAX_HEADS
+                    });
+                    let digest = wire::digest(0, self.held.iter().copied());
+                    let ours = Tally { epoch: 0, length: self.held.len(), digest };
+                    Answer::Compared {
+                        lacking: heads.copied().map(id).filter(lacks).collect(),
+                        ours,
+                    }
+                }
+                Step::Sample { part, step } => {
+                    Answer::Sampled(part.step_by(step).take_while(|it| !lacks(&id(*it))).count())
+                }
+                Step::List(part) => {
+                    self.listed += part.len();
+                    let knows_first = !lacks(&id(part.start));
+                    Answer::Listed { lacking: part.map(id).filter(lacks).collect(), knows_first }
+                }
+                Step::Fetch(ids) => {
+                    let usable =
+                        Vec::from_iter(ids.iter().filter(|it| self.unusable.map(id) != Some(**it)));
+                    let result = if usable.len() == ids.len() {
+                        Fetched::All
+                    } else {
+                        Fetched::AllButUnusable
+                    };
+                    Answer::Fetched {
+                        inserted: usable.into_iter().filter(|it| self.held.insert(**it)).count(),
+                        result,
+                    }
+                }
+                Step::RequestTransfer | Step::End(_) => Answer::Granted(true),
+            }
+        }
+    }
+
+    #[test]
+    fn a_backlog_is_found_without_listing_the_log_before_it() {
+        let mut scene = Scene::new(100_000, 0..90_000);
+        assert_eq!(scene.pull(false, false), Ending::UpToDate);
+        assert!(scene.held.len() == 100_000 && scene.listed < 11_000);
+    }
+
+    #[test]
+    fn a_remote_server_s_forward_extremities_are_all_that_we_need_of_it() {
+        let mut scene = Scene::new(100, (0..90).chain(91..99));
+        scene.unusable = Some(90);
+        assert_eq!(scene.pull(false, false), Ending::UpToDate);
+        assert!(matches!(scene.pull(true, false), Ending::Failed(_)));
+    }
+
+    #[test]
+    fn an_old_sibling_is_not_hidden_by_a_flood_of_newer_ones() {
+        let mut scene = Scene::new(20_000, (0..20_000).filter(|it| *it != 5000));
+        scene.heads = (4000..20_000).collect();
+        assert_eq!(scene.pull(false, false), Ending::UpToDate);
+        assert_eq!(scene.held.len(), 20_000);
+    }
+
+    #[test]
+    fn after_a_loss_even_a_lone_rejected_event_comes_back_from_a_replica_that_is_behind() {
+        let mut scene = Scene::new(50_000, (0..60_000).filter(|it| *it != 777));
+        assert_eq!(scene.pull(true, true), Ending::UpToDate);
+        assert_eq!(scene.held.len(), 60_000);
+    }
+
+    #[test]
+    fn a_leader_that_lists_what_it_cannot_deliver_or_lists_for_ever_fails() {
+        let mut scene = Scene::new(100, 0..99);
+        scene.unusable = Some(99);
+        assert!(matches!(scene.pull(false, false), Ending::Failed(_)));
+
+        let log = Tally { epoch: 1, length: usize::MAX, digest: 0 };
+        let request = Request {
+            name: "leader".into(),
+            is_replica: false,
+            is_after_loss: false,
+            cursor: None,
+        };
+        let mut now = Now::default();
+        let mut pull =
+            Pull::new(now, &request, &Heads { log, ..Heads::default() }, Duration::from_secs(20));
+        let ending = loop {
+            now += Duration::from_secs(1);
+            let answer = match pull.poll_action().unwrap() {
+                Step::Compare { .. } => Answer::Compared { lacking: vec![id(1)], ours: log },
+                Step::RequestTransfer => Answer::Granted(true),
+                Step::Sample { .. } => Answer::Sampled(1),
+                Step::List(_) => Answer::Listed { lacking: Vec::new(), knows_first: true },
+                Step::Fetch(_) => Answer::Fetched { inserted: 0, result: Fetched::All },
+                Step::End(ending) => break ending,
+            };
+            pull.handle(now, answer);
+        };
+        assert!(matches!(ending, Ending::Failed(_)));
+    }
+}

@@ -1,0 +1,105 @@
+//! Who may read a whole history from here just now.
+//!
+//! Every newcomer knows the popular servers. Turning most of them away sends them to the idle ones.
+
+use std::collections::BTreeMap;
+
+use roomstate_event::ServerName;
+
+use crate::{Now, Time, Timers};
+
+const MAX_READERS: usize = 8;
+const MAX_WAITING: usize = 4096;
+
+/// The servers that read old history from here, and those that wait to.
+#[derive(Default)]
+pub struct Readers {
+    places: BTreeMap<ServerName, Asker>,
+    waiting: BTreeMap<ServerName, Asker>,
+}
+
+#[derive(Clone, Copy)]
+struct Asker {
+    /// When it got its place, or was first turned away.
+    since: Time,
+    asked_at: Time,
+}
+
+impl Readers {
+    /// Whether a server has a place, or gets one. A witness that `is_in_demand` has only one.
+    pub fn admit(&mut self, now: Now, name: &str, is_in_demand: bool, timers: &Timers) -> bool {
+        let (most, new) = (
+            if is_in_demand { 1 } else { MAX_READERS },
+            Asker { since: now.time, asked_at: now.time },
+        );
+        while self.places.len() > most {
+            remove_least(&mut self.places, |it| it.since);
+        }
+        if let Some(place) = self.places.get_mut(name) {
+            place.asked_at = now.time;
+            return true;
+        }
+        self.places.retain(|_, place| now.since(place.asked_at) < timers.reader_silence);
+        if self.places.len() == most {
+            let waiter = self.waiting.entry(name.into()).or_insert(new);
+            waiter.asked_at = now.time;
+            if now.since(waiter.since) < timers.reader_wait {
+                if self.waiting.len() > MAX_WAITING {
+                    remove_least(&mut self.waiting, |it| it.asked_at);
+                }
+                return false;
+            }
+            remove_least(&mut self.places, |it| it.since);
+        }
+        self.waiting.remove(name);
+        self.places.insert(name.into(), new);
+        true
+    }
+}
+
+fn remove_least(askers: &mut BTreeMap<ServerName, Asker>, time_of: fn(&Asker) -> Time) {
+    let least = askers.iter().min_by_key(|(_, asker)| time_of(asker));
+    least.map(|(name, _)| name.clone()).map(|name| askers.remove(&name));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    fn admit(readers: &mut Readers, name: impl ToString, is_in_demand: bool, second: u64) -> bool {
+        let now = Now::default() + Duration::from_secs(second);
+        readers.admit(now, &name.to_string(), is_in_demand, &Timers::DEFAULT)
+    }
+
+    #[test]
+    fn a_place_is_kept_by_using_it() {
+        let readers = &mut Readers::default();
+        assert!((0..MAX_READERS).all(|reader| admit(readers, reader, false, 0)));
+        assert!(!admit(readers, "late", false, 5));
+        assert!((1..MAX_READERS).all(|reader| admit(readers, reader, false, 5)));
+        assert!(admit(readers, "late", false, 10));
+        assert!(!admit(readers, 0, false, 10));
+    }
+
+    #[test]
+    fn a_witness_in_demand_keeps_one_reader() {
+        let readers = &mut Readers::default();
+        let admitted = |is_in_demand| {
+            (0..MAX_READERS).filter(|it| admit(readers, it, is_in_demand, 0)).count()
+        };
+        assert_eq!([false, true, false].map(admitted), [MAX_READERS, 1, MAX_READERS]);
+    }
+
+    #[test]
+    fn readers_that_never_finish_cannot_keep_another_out() {
+        let readers = &mut Readers::default();
+        let mut is_let_in = |second| {
+            (0..MAX_READERS).for_each(|squatter| _ = admit(readers, squatter, false, second));
+            admit(readers, "late", false, second)
+        };
+        assert!((0..60).all(|second| !is_let_in(second)));
+        assert!((60..120).all(is_let_in));
+    }
+}

@@ -1,0 +1,129 @@
+//! Our requests to another roomstate server about one room.
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::{ClientError, Lane, escape};
+use roomstate_protocol::sync::chunk::{self, Packer};
+use roomstate_protocol::sync::wire::{Heads, MAX_LISTED_IDS, pack_ids, unpack_ids};
+
+use super::{Syncing, TIMERS};
+use crate::errors::blocking;
+use crate::{Priority, RoomHandle};
+
+const MAX_HEADS_BYTES: usize = 16 << 10;
+/// Requests for no more than this many events or IDs belong to the live traffic.
+const SMALL: usize = 128;
+
+/// The path of one of roomstate's own endpoints for a room.
+pub fn room_path(room_id: &str, endpoint: &str) -> String {
+    format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(room_id))
+}
+
+/// Large transfers have their own connection.
+fn lane(items: usize) -> Lane {
+    if items <= SMALL { Lane::Interactive } else { Lane::Bulk }
+}
+
+/// Large transfers have a late place in the room's queue.
+pub(super) fn priority(items: usize) -> Priority {
+    if items <= SMALL { Priority::Live } else { Priority::Backlog }
+}
+
+/// One room on another roomstate server.
+#[derive(Clone, Copy)]
+pub(super) struct Remote<'a> {
+    pub syncing: &'a Syncing,
+    /// Our copy of the room.
+    pub room: &'a RoomHandle,
+    pub name: &'a str,
+}
+
+impl Remote<'_> {
+    /// What it has. If our `newest` event is news to it, it will want to compare as well.
+    pub async fn heads(&self, newest: Option<EventId>) -> Result<Heads, ClientError> {
+        self.get_heads(self.path("heads") + &query("newest", newest)).await
+    }
+
+    /// What it still lets us read after our removal from the room.
+    pub async fn heads_as_removed(&self) -> Result<Heads, ClientError> {
+        self.get_heads(self.path("heads?as_removed=true")).await
+    }
+
+    async fn get_heads(&self, path: String) -> Result<Heads, ClientError> {
+        let request = self.syncing.client.get(self.name, path).timeout(TIMERS.sync_request);
+        request.max_response_bytes(MAX_HEADS_BYTES).send().await?.json().await
+    }
+
+    /// The ID at every `step`th position of a part of its log, but for those that it withholds.
+    pub async fn log(&self, part: Range<usize>, step: usize) -> Result<Vec<EventId>, ClientError> {
+        let path = self.path(&format!("log?from={}&to={}&step={step}", part.start, part.end));
+        self.ids(path, part.len().div_ceil(step)).await
+    }
+
+    /// A page of its `extremities`, or of the events that are `waiting` there, and the next page's
+    /// `after` if there is one.
+    pub async fn page(
+        &self,
+        set: &str,
+        after: Option<EventId>,
+    ) -> Result<(Vec<EventId>, Option<EventId>), ClientError> {
+        let ids = self.ids(self.path(set) + &query("after", after), MAX_LISTED_IDS).await?;
+        let next = ids
+            .iter()
+            .max()
+            .copied()
+            .filter(|last| ids.len() == MAX_LISTED_IDS && Some(*last) > after);
+        Ok((ids, next))
+    }
+
+    /// Those of up to 1,024 events that it has and that fit in one chunk. They are the events
+    /// that were asked for, but their signatures are still to be checked.
+    pub async fn packed(
+        &self,
+        ids: &[EventId],
+        timeout: Duration,
+    ) -> Result<Vec<Pdu>, ClientError> {
+        let request = self.syncing.client.post(self.name, self.path("packed"));
+        let request = request.bytes(pack_ids(ids.iter().copied())).lane(lane(ids.len()));
+        let bytes = request.timeout(timeout).send().await?.bytes().await?;
+        let (room, turn) = (self.room.clone(), self.syncing.checking.clone().acquire_owned().await);
+        let unpacked = blocking(move || {
+            let _turn = turn;
+            Ok(room.pace().run(|| chunk::unpack(&bytes, room.version(), room.room_id())))
+        });
+        let events = unpacked.await.map_err(ClientError::Refused)?;
+        let events = events.map_err(|error| ClientError::BadResponse(error.to_string()))?;
+        let mut wanted = HashSet::<_>::from_iter(ids.iter().copied());
+        if !events.iter().all(|event| wanted.remove(&event.id())) {
+            return Err(ClientError::BadResponse("an event that was not asked for".into()));
+        }
+        Ok(events)
+    }
+
+    /// Hands it events that it cannot pull from us, ancestors first.
+    pub async fn offer(&self, events: &[Pdu]) -> Result<(), ClientError> {
+        let mut packer = Packer::default();
+        events.iter().for_each(|event| packer.push(event));
+        let request =
+            self.syncing.client.post(self.name, self.path("offer")).bytes(packer.finish());
+        request.timeout(TIMERS.sync_request).send().await.map(drop)
+    }
+
+    pub fn path(&self, endpoint: &str) -> String {
+        room_path(self.room.room_id(), endpoint)
+    }
+
+    async fn ids(&self, path: String, most: usize) -> Result<Vec<EventId>, ClientError> {
+        let request = self.syncing.client.get(self.name, path).lane(lane(most));
+        let request =
+            request.timeout(TIMERS.leader_patience).max_response_bytes(most * size_of::<EventId>());
+        Ok(unpack_ids(&request.send().await?.bytes().await?))
+    }
+}
+
+fn query(name: &str, id: Option<EventId>) -> String {
+    id.map(|id| format!("?{name}={}", escape(&id.to_string()))).unwrap_or_default()
+}

@@ -1,0 +1,112 @@
+//! A room's log as other servers see it.
+
+use roomstate_event::EventId;
+use roomstate_protocol::sync::Withheld;
+use roomstate_protocol::sync::wire::{self, Tally};
+
+use crate::{Access, JobError, LiveRoom};
+
+/// What is kept beside a room's log. It is brought up to date whenever it is read.
+struct Index {
+    tally: Tally,
+    withheld: Withheld,
+}
+
+impl Default for Index {
+    fn default() -> Self {
+        Self {
+            tally: Tally { epoch: rand::random(), length: 0, digest: 0 },
+            withheld: Withheld::default(),
+        }
+    }
+}
+
+fn index(room: &mut LiveRoom) -> &Index {
+    let (Index { tally, withheld }, events) = room.slot::<Index>();
+    let new = tally.length..events.len();
+    tally.digest = wire::digest(tally.digest, new.clone().map(|position| events.id_at(position)));
+    tally.length = new.end;
+    for position in new {
+        withheld.push(position, events.verdict_at(position).is_ok(), |it| events.parents_at(it));
+    }
+    room.slot().0
+}
+
+pub(super) fn tally(room: &mut LiveRoom) -> Tally {
+    index(room).tally
+}
+
+/// The newest event that another server would get from us.
+pub(super) fn newest(room: &mut LiveRoom, is_replica: bool) -> Option<EventId> {
+    let Index { tally, withheld } = index(room);
+    let position = (0..tally.length).rfind(|it| is_replica || !withheld.contains(*it));
+    position.map(|position| room.id_at(position))
+}
+
+pub(super) fn waiting_digest(room: &LiveRoom) -> u32 {
+    wire::digest(0, room.entrusted_waiting())
+}
+
+/// The part of a room that one server may read.
+pub(super) struct Reader<'a> {
+    pub room: &'a mut LiveRoom,
+    pub name: &'a str,
+    pub is_replica: bool,
+    /// If the server has been removed: the events that it may still read, with their ancestors.
+    pub removed_by: Option<Vec<EventId>>,
+}
+
+impl<'a> Reader<'a> {
+    /// Refuses a server that may read nothing.
+    pub fn admit(room: &'a mut LiveRoom, name: &'a str) -> Result<Self, JobError> {
+        let removed_by = match room.present().admit_reader(name)? {
+            Access::UpTo(tips) => Some(tips),
+            Access::Whole | Access::None => None,
+        };
+        Ok(Self { is_replica: room.context.settings.is_replica(name), room, name, removed_by })
+    }
+
+    pub fn forward_extremities(&self) -> Vec<EventId> {
+        self.removed_by.clone().unwrap_or_else(|| self.room.heads())
+    }
+
+    pub fn tally(&mut self) -> Tally {
+        let tally = tally(self.room);
+        let Some(tips) = &self.removed_by else { return tally };
+        let last = tips.iter().filter_map(|tip| self.room.position(tip)).max();
+        // It is another log, in which a cursor must not outlast the removal.
+        let epoch = wire::digest(tally.epoch, tips.iter().copied());
+        Tally { epoch, length: last.map_or(0, |last| last + 1), digest: 0 }
+    }
+
+    /// The IDs at those of the positions that it is told of.
+    pub fn list(
+        &mut self,
+        positions: impl Iterator<Item = usize>,
+    ) -> Result<Vec<EventId>, JobError> {
+        positions.filter_map(|position| self.id_at(position).transpose()).collect()
+    }
+
+    /// One ID for each position. Where it is not told of that one, the last sample stands in.
+    pub fn sample(
+        &mut self,
+        positions: impl Iterator<Item = usize>,
+    ) -> Result<Vec<EventId>, JobError> {
+        let mut last = self.room.create_id();
+        let sample = |position| {
+            last = self.id_at(position)?.unwrap_or(last);
+            Ok(last)
+        };
+        positions.map(sample).collect()
+    }
+
+    fn id_at(&mut self, position: usize) -> Result<Option<EventId>, JobError> {
+        let id = self.room.id_at(position);
+        let is_shown = match self.removed_by {
+            Some(_) => self.room.present().may_read(self.name, &id)?,
+            None if self.is_replica || self.room.verdict_at(position).is_ok() => true,
+            None => !index(self.room).withheld.contains(position),
+        };
+        Ok(is_shown.then_some(id))
+    }
+}
