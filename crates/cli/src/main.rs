@@ -7,6 +7,7 @@ mod api;
 mod assume;
 mod assumed;
 mod completions;
+mod delete_room;
 mod demo;
 mod diff;
 mod entries;
@@ -66,6 +67,8 @@ enum Command {
     Import(import::Args),
     /// Have a running server assume a state after a gap, or a redacted copy.
     Assume(assume::Args),
+    /// Delete a room from a running server.
+    DeleteRoom(delete_room::Args),
     /// Let a running server go on without what its disk has lost.
     AcceptLoss(accept_loss::Args),
     /// Print the completions for a shell.
@@ -103,6 +106,7 @@ fn main() -> ExitCode {
         Command::ForgetJoin(args) => forget_join::run(args),
         Command::Assume(args) => assume::run(args),
         Command::Import(args) => import::run(args),
+        Command::DeleteRoom(args) => delete_room::run(args),
         Command::AcceptLoss(args) => accept_loss::run(args),
         Command::Completions(args) => completions::run(args),
     };

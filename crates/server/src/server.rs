@@ -242,6 +242,9 @@ impl Server {
     /// A room, or 404. A server that may be back from a lost disk says 503 instead.
     pub fn room(&self, room_id: &str) -> Result<RoomHandle, MatrixError> {
         self.rooms.get(room_id).ok_or_else(|| match self.replicas().has_room_list() {
+            _ if self.context.room_files.is_deleted(room_id) => {
+                MatrixError::not_found("this server's operator has deleted that room")
+            }
             true => MatrixError::not_found("this server does not hold that room"),
             false => errors::unavailable("this server is catching up with its replicas"),
         })

@@ -1,11 +1,13 @@
-//! The rooms in a data folder: listing, adding, loading and repairing them.
+//! The rooms in a data folder: listing, adding, loading, repairing and deleting them.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
-use roomstate_event::{Pdu, RoomVersion};
+use parking_lot::RwLock;
+use roomstate_event::{Pdu, RoomId, RoomVersion};
 use roomstate_room::{Log, Room, RoomError};
 
 use crate::commit_count::CommitCount;
@@ -17,21 +19,41 @@ use crate::{Cause, Database, Folder, Losses, Records, is_damage};
 /// a room whose file is lost is then still known and fetched again, and a room's file that was
 /// copied into the folder is picked up.
 const CREATE_TABLE: &str = "create";
+/// The rooms that the operator has deleted, by room ID.
+const DELETED_TABLE: &str = "deleted rooms";
+/// A deleted room has this value until its files are gone, so that a crash leaves none behind.
+const FILES_REMAIN: &[u8] = b"files remain";
 
-/// The rooms' databases. Cheap to clone. Every method blocks.
+/// The rooms' databases. Cheap to clone. All methods but `is_deleted` block.
 #[derive(Clone)]
 pub struct RoomFiles {
     folder: Folder,
     records: Records,
     losses: Losses,
+    deleted: Arc<RwLock<HashSet<RoomId>>>,
 }
 
 impl RoomFiles {
-    pub(crate) fn new(folder: Folder, records: Records, losses: Losses) -> Self {
-        Self { folder, records, losses }
+    /// Finishes any deletion that a crash has interrupted.
+    pub(crate) fn open(folder: Folder, records: Records, losses: Losses) -> io::Result<Self> {
+        let mut deleted = Vec::new();
+        records.transact(|records| {
+            records.each(DELETED_TABLE, |room_id, value| {
+                deleted.push((RoomId::from(&*String::from_utf8_lossy(room_id)), value == FILES_REMAIN));
+            })
+        })?;
+        let files = Self { folder, records, losses, deleted: Arc::default() };
+        for (room_id, files_remain) in deleted {
+            if files_remain {
+                files.remove_files(&room_id)?;
+            }
+            files.deleted.write().insert(room_id);
+        }
+        Ok(files)
     }
 
-    /// The create event of every room in the folder. A file that is not listed yet is added.
+    /// The create event of every room in the folder. A file that is not listed yet is added,
+    /// even if its room was once deleted: only the operator can have put it there.
     pub fn find(&self) -> io::Result<Vec<Pdu>> {
         let mut creates = self.records.transact(stored_creates)?;
         let file_of = |create: &Pdu| self.folder.room_file(create.room_id());
@@ -52,7 +74,44 @@ impl RoomFiles {
     pub fn add(&self, create: &Pdu) -> io::Result<()> {
         // The count comes first, so that a listed room without one has lost it.
         CommitCount::begin(&self.folder.room_file(create.room_id()))?;
+        self.undelete(create.room_id())?;
         self.records.transact(|records| store_create(records, create))
+    }
+
+    /// Deletes a room, which must not be open, and remembers that it did. Whatever was known to be
+    /// lost of the room is accepted.
+    pub fn delete(&self, room_id: &str) -> io::Result<()> {
+        self.records.transact(|records| {
+            records.delete(CREATE_TABLE, room_id.as_bytes())?;
+            records.put(DELETED_TABLE, room_id.as_bytes(), FILES_REMAIN)
+        })?;
+        self.deleted.write().insert(room_id.into());
+        self.remove_files(room_id)
+    }
+
+    /// Whether the operator has deleted this room, so that nobody else may bring it back.
+    pub fn is_deleted(&self, room_id: &str) -> bool {
+        self.deleted.read().contains(room_id)
+    }
+
+    /// Forgets that a room was deleted, and says whether it was. Its events do not come back by this.
+    pub fn undelete(&self, room_id: &str) -> io::Result<bool> {
+        if !self.is_deleted(room_id) {
+            return Ok(false);
+        }
+        self.records.transact(|records| records.delete(DELETED_TABLE, room_id.as_bytes()))?;
+        Ok(self.deleted.write().remove(room_id))
+    }
+
+    fn remove_files(&self, room_id: &str) -> io::Result<()> {
+        let file = self.folder.room_file(room_id);
+        remove_database(&file)?;
+        remove_database(&file.with_extension("rescued"))?;
+        remove_if_there(&CommitCount::path(&file))?;
+        remove_if_there(&self.folder.damaged_copy_of(&file))?;
+        sync_folder_of(&file)?;
+        self.losses.accept(|loss| loss.room_id.as_deref() == Some(room_id))?;
+        self.records.transact(|records| records.put(DELETED_TABLE, room_id.as_bytes(), b""))
     }
 
     /// Adds the room that `build` makes in the database that it is given: all of it, or nothing.

@@ -63,7 +63,7 @@ impl Store {
 
         let records = Records::new(database, on_failure);
         let losses = Losses::load(records.clone())?;
-        let room_files = RoomFiles::new(folder.clone(), records.clone(), losses.clone());
+        let room_files = RoomFiles::open(folder.clone(), records.clone(), losses.clone())?;
         Ok(Self { folder, records, losses, room_files })
     }
 }

@@ -54,6 +54,17 @@ impl Node {
         self
     }
 
+    /// Two running servers, each the other's replica.
+    pub fn replicas() -> [Self; 2] {
+        let (first, second) = (Self::new(), Self::new());
+        let first = first.with("--peer", &second.name).started();
+        let second = second.with("--peer", &first.name).started();
+        [first, second].map(|node| {
+            node.wait_until_ready();
+            node
+        })
+    }
+
     pub fn with_keys(self, keys: &Keys) -> Self {
         let file = self.path("keys.json");
         fs::write(&file, keys.to_json()).unwrap();

@@ -145,10 +145,7 @@ fn assert_erased(node: &Node, room_id: &str, id: EventId) {
 #[test]
 fn redacted_content_leaves_every_server_and_reaches_no_newcomer() {
     for version in ["10", "12"] {
-        let (first, second) = (Node::new(), Node::new());
-        let host = first.with("--peer", &second.name).started();
-        let replica = second.with("--peer", &host.name).started();
-        host.wait_until_ready();
+        let [host, replica] = Node::replicas();
         let alice = host.user("alice");
         let room_id = host.create_room(json!({"creator": alice, "room_version": version}));
         let send = |kind: &str, state_key: Option<&str>, content: Value| -> EventId {

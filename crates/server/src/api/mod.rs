@@ -5,6 +5,7 @@ mod assumed;
 mod backup;
 mod browse;
 mod compare;
+mod deletion;
 mod entries;
 mod events;
 pub(crate) mod explain;
@@ -73,6 +74,8 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(events::one))
         .routes(routes!(rooms::list, rooms::create))
         .routes(routes!(rooms::send))
+        .routes(routes!(deletion::delete_room))
+        .routes(routes!(deletion::undelete_room))
         .routes(routes!(members::change))
         .routes(routes!(members::invites))
         .routes(routes!(state::current))

@@ -101,6 +101,9 @@ impl Server {
             Ok(event) => event,
             Err(error) => return Ok(Screened::Refused(error)),
         };
+        if let Err(deleted) = self.rooms.require_not_deleted(event.room_id()) {
+            return Ok(Screened::Refused(deleted.into()));
+        }
         // If the room came while we parsed under a guess, the event is parked and released at once.
         let room = self.rooms.get(event.room_id()).filter(|room| room.version() == event.version());
         if let Some(room) = room.as_ref().filter(|_| priority != Priority::Bulk) {

@@ -60,6 +60,11 @@ impl Matrix {
         })
     }
 
+    /// Forgets a deleted room.
+    pub fn forget(&self, room_id: &str) {
+        self.outbox.forget(room_id);
+    }
+
     /// Whether a server is in the room, and is taken to speak only Matrix.
     pub fn is_follower(&self, room: &RoomHandle, name: &str) -> bool {
         self.outbox.sends_to(room, name)

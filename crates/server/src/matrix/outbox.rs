@@ -67,6 +67,11 @@ impl Outbox {
         }
     }
 
+    /// Forgets a deleted room, whose tasks have ended with it.
+    pub fn forget(&self, room_id: &str) {
+        self.rooms.lock().remove(room_id);
+    }
+
     pub fn sends_to(&self, room: &RoomHandle, name: &str) -> bool {
         self.rooms.lock().get(room.room_id()).is_some_and(|it| it.names.contains(name))
     }
@@ -95,7 +100,7 @@ pub(super) fn start_sending(server: &Arc<Server>, room: &RoomHandle, name: &str,
     let (line, bell) = (outbox.line(name), senders.bell.subscribe());
     let sender =
         Sender { server: server.clone(), room: room.clone(), name: name.into(), line, bell };
-    server.spawn(sender.run(greeting));
+    room.spawn(sender.run(greeting));
 }
 
 struct Sender {

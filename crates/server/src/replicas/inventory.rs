@@ -233,6 +233,7 @@ async fn hold_rooms_of(
 async fn hold_listed(server: &Arc<Server>, replica: &str, page: &Page, standing: Standing) -> bool {
     let mut creates = Vec::from_iter(page.creates.iter().filter_map(|it| parse_create(it)));
     creates.retain(|create| server.rooms.get(create.room_id()).is_none());
+    creates.retain(|create| server.rooms.require_not_deleted(create.room_id()).is_ok());
     let new = creates.len();
     let signed = server.keep_signed(creates, replica).await;
     let is_whole = signed.len() == new;

@@ -143,14 +143,23 @@ impl Rooms {
         });
     }
 
-    /// Takes a room out of the registry and closes it, which ends its tasks and refuses its jobs.
-    /// It blocks until the room's file is closed, and leaves that file and the records as they are.
-    #[allow(dead_code, reason = "rooms cannot be deleted yet")]
-    pub fn remove(&self, room_id: &str) -> Option<RoomHandle> {
+    /// Closes a room, which ends its tasks and refuses its jobs, and deletes its files. It cannot be
+    /// [added](Self::add) again until it is [undeleted](RoomFiles::undelete). It blocks.
+    pub fn delete(&self, room_id: &str) -> Result<(), JobError> {
         let _adding = self.adding.lock();
-        let room = self.registry.write().handles.remove(room_id)?;
-        room.close();
-        Some(room)
+        let room = self.registry.write().handles.remove(room_id);
+        room.iter().for_each(RoomHandle::close);
+        self.context.room_files.delete(room_id).map_err(|error| self.fail(room_id, &error))?;
+        tracing::info!(room = room_id, "deleted a room");
+        Ok(())
+    }
+
+    /// Refuses a room that the operator has deleted.
+    pub fn require_not_deleted(&self, room_id: &str) -> Result<(), JobError> {
+        match self.context.room_files.is_deleted(room_id) {
+            true => Err(JobError::forbidden("this server's operator has deleted that room")),
+            false => Ok(()),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -167,18 +176,22 @@ impl Rooms {
         if let Some(handle) = self.get(create.room_id()) {
             return Ok(handle);
         }
+        self.require_not_deleted(create.room_id())?;
         if !can_start_room(&create) {
             return Err(MatrixError::invalid_param("that is not a valid create event"));
         }
         if self.registry.read().handles.len() >= self.context.settings.limits.rooms {
             return Err(errors::overloaded("this server holds as many rooms as it is allowed to"));
         }
-        self.context.room_files.add(&create).map_err(|error| {
-            self.context.stop.fail(format!("room {}: {error}", create.room_id()));
-            errors::unavailable("the server is stopping")
-        })?;
+        self.context.room_files.add(&create).map_err(|error| self.fail(create.room_id(), &error))?;
         tracing::info!(room = create.room_id(), "holding a new room");
         Ok(self.insert(create, standing))
+    }
+
+    /// Stops the server after a failed write.
+    fn fail(&self, room_id: &str, error: &std::io::Error) -> JobError {
+        self.context.stop.fail(format!("room {room_id}: {error}"));
+        JobError::unavailable("the server is stopping")
     }
 
     fn insert(&self, create: Pdu, standing: Standing) -> RoomHandle {

@@ -1,0 +1,113 @@
+//! An operator deletes a room.
+
+use std::fs;
+use std::process::Command;
+
+use roomstate_event::RoomVersion;
+use roomstate_lab::hostile;
+use serde_json::{Value, json};
+
+use crate::damage::paths_in;
+use crate::harness::{BINARY, Node, Reply, eventually, room_path};
+
+const WORDS: &str = "words that were said in the deleted room";
+
+fn delete_room(node: &Node, arguments: &[&str]) -> Option<i32> {
+    let mut command = Command::new(BINARY);
+    command.args(["delete-room", "--api", &node.api]).args(arguments).output().unwrap().status.code()
+}
+
+fn say(node: &Node, room_id: &str) -> Reply {
+    let content = json!({"body": WORDS});
+    let event = json!({"sender": node.user("alice"), "type": "m.room.message", "content": content});
+    node.in_room(room_id, "send", event)
+}
+
+fn held_rooms(node: &Node) -> Vec<Value> {
+    let rooms = node.get("/_roomstate/v1/rooms").json["rooms"].take();
+    rooms.as_array().unwrap().iter().map(|room| room["room_id"].clone()).collect()
+}
+
+/// Checks that the server is ready, has lost nothing, and has nothing of any room but `others`.
+fn assert_gone(node: &Node, room_id: &str, others: &[&str]) {
+    node.wait_until_ready();
+    node.get(&room_path(room_id, "state")).assert_error(404, "M_NOT_FOUND");
+    assert_eq!(held_rooms(node), others);
+    let status = node.get("/_roomstate/v1/status").json;
+    assert_eq!([&status["losses"], &status["parked"], &status["joins"]], [&json!([]); 3]);
+    let files = paths_in(&node.path("data/rooms"));
+    assert_eq!(files.iter().filter(|it| it.extension().unwrap() == "db").count(), others.len());
+    for bytes in paths_in(&node.path("data")).iter().flat_map(fs::read) {
+        assert!(!bytes.windows(WORDS.len()).any(|it| it == WORDS.as_bytes()));
+    }
+}
+
+#[test]
+fn a_deleted_room_is_not_brought_back_by_a_replica_until_it_is_undeleted() {
+    let [mut node, replica] = Node::replicas();
+    let room_id = replica.create_room(json!({"creator": replica.user("alice")}));
+    assert_eq!(say(&replica, &room_id).status, 200);
+    assert_eq!(delete_room(&node, &["!unknown"]), Some(2));
+    for _again in 0..2 {
+        assert_eq!(delete_room(&node, &[&room_id]), Some(0));
+        assert_gone(&node, &room_id, &[]);
+    }
+    let refused = say(&replica, &room_id);
+    refused.assert_error(429, "M_LIMIT_EXCEEDED");
+
+    // To become ready after a restart, it reads the replica's list of rooms.
+    let other = replica.create_room(json!({"creator": replica.user("alice")}));
+    node.kill();
+    node.start();
+    assert_gone(&node, &room_id, &[&other]);
+
+    assert_eq!(delete_room(&node, &[&room_id, "--undo"]), Some(0));
+    eventually(|| say(&replica, &room_id).status == 200);
+    assert_eq!(held_rooms(&node).len(), 2);
+}
+
+#[test]
+fn deleting_a_joined_room_forgets_the_join_and_only_a_new_join_brings_it_back() {
+    let (host, mut node) = (Node::new().started(), Node::new().started());
+    let room_id = host.create_room(json!({"creator": host.user("alice")}));
+    let join = |node: &Node| {
+        let joined = node.in_room(&room_id, "join", json!({"via": [host.name]}));
+        let statuses = String::from_utf8_lossy(&joined.bytes);
+        assert!(statuses.contains(r#""stage":"resident""#), "{statuses}");
+    };
+    say(&host, &room_id);
+    join(&node);
+    assert_eq!(delete_room(&node, &[&room_id]), Some(0));
+    assert_eq!(say(&host, &room_id).status, 200);
+    assert_gone(&node, &room_id, &[]);
+    node.kill();
+    node.start();
+    assert_gone(&node, &room_id, &[]);
+
+    join(&node);
+    let last = say(&host, &room_id).json["event_id"].take();
+    let path = room_path(&room_id, &format!("state/{}", last.as_str().unwrap()));
+    eventually(|| node.get(&path).status == 200);
+}
+
+#[test]
+fn a_deleted_room_s_events_are_refused_and_its_parked_events_and_losses_go_with_it() {
+    let [room, parked] = [6, 7].map(|seed| hostile::room(seed, RoomVersion::V12));
+    let mut node = Node::new().with_keys(&room.keys).started();
+    node.save(&room.pdus);
+    node.save(&parked.pdus[1..]);
+    node.kill();
+    fs::write(node.room_file(), [7; 8192]).unwrap();
+    fs::remove_file(node.room_file().with_extension("db-wal")).unwrap();
+    node.start();
+    eventually(|| node.get("/ready").json["losses"][0]["cause"] == "damaged");
+
+    for events in [&room.pdus, &parked.pdus] {
+        assert_eq!(delete_room(&node, &[events[0].room_id()]), Some(0));
+        let reply = node.try_save(events).unwrap().json;
+        assert_eq!(reply["saved"], json!([]));
+        assert!(reply["refused"][0]["error"].as_str().unwrap().contains("deleted"));
+    }
+    assert_gone(&node, room.pdus[0].room_id(), &[]);
+    assert_eq!(paths_in(&node.path("data/damaged")).len(), 0);
+}

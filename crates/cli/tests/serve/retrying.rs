@@ -1,0 +1,122 @@
+//! Sending an event and creating a room are safe to retry.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::{Node, Reply, eventually, room_path};
+
+const ROOMS: &str = "/_roomstate/v1/rooms";
+
+fn say(node: &Node, room_id: &str, body: &str, txn_id: Option<&str>) -> Reply {
+    let (sender, content) = (node.user("alice"), json!({"body": body}));
+    let event = json!({"sender": sender, "type": "m.room.message", "content": content, "txn_id": txn_id});
+    node.in_room(room_id, "send", event)
+}
+
+fn copies_of(node: &Node, room_id: &str, body: &str) -> usize {
+    let export = String::from_utf8(node.get(&room_path(room_id, "export")).bytes).unwrap();
+    export.matches(&format!(r#""body":"{body}""#)).count()
+}
+
+fn room_count(node: &Node) -> usize {
+    node.get(ROOMS).json["rooms"].as_array().unwrap().len()
+}
+
+fn id_in(reply: &Reply, field: &str) -> String {
+    reply.json[field].as_str().unwrap_or_else(|| panic!("{}", reply.json)).into()
+}
+
+#[test]
+fn a_refusal_names_what_it_left_behind_and_a_retry_goes_on_with_that() {
+    for txn_id in [Some("first"), None] {
+        let [node, mut replica] = Node::replicas();
+        let room_id = node.create_room(json!({"creator": node.user("alice")}));
+        let new_room = json!({"creator": node.user("alice"), "name": "new", "txn_id": txn_id});
+        let create = || node.post(ROOMS, &new_room.to_string());
+        replica.kill();
+        let refusals = [(); 3].map(|()| (say(&node, &room_id, "once", txn_id), create()));
+        let (event_id, new_id) = (id_in(&refusals[0].0, "event_id"), id_in(&refusals[0].1, "room_id"));
+        for (sent, created) in &refusals {
+            sent.assert_error(429, "M_LIMIT_EXCEEDED");
+            created.assert_error(429, "M_LIMIT_EXCEEDED");
+            assert!(id_in(sent, "error").contains(&event_id));
+            assert!(id_in(created, "error").contains(&new_id));
+        }
+
+        replica.start();
+        eventually(|| {
+            let sent = say(&node, &room_id, "once", txn_id);
+            assert_eq!(id_in(&sent, "event_id"), event_id);
+            sent.status == 200
+        });
+        eventually(|| create().status == 200);
+        assert_eq!((copies_of(&node, &room_id, "once"), room_count(&node)), (1, 2));
+
+        // Once it is acknowledged, only a transaction ID makes the same request a retry.
+        assert_eq!(say(&node, &room_id, "once", txn_id).status, 200);
+        assert_eq!(copies_of(&node, &room_id, "once"), if txn_id.is_some() { 1 } else { 2 });
+    }
+}
+
+#[test]
+fn a_transaction_id_holds_across_a_crash_and_a_lost_disk() {
+    for version in ["10", "12"] {
+        let [mut node, _replica] = Node::replicas();
+        let new_room = json!({"creator": node.user("alice"), "room_version": version, "txn_id": "a"});
+        let requests = |node: &Node| -> [Value; 3] {
+            let mut created = node.post(ROOMS, &new_room.to_string());
+            let room_id = id_in(&created, "room_id");
+            let mut sent = say(node, &room_id, "once", Some("a"));
+            assert_eq!((created.status, sent.status), (200, 200), "{} {}", created.json, sent.json);
+            assert_eq!((copies_of(node, &room_id, "once"), room_count(node)), (1, 1));
+            [room_id.into(), created.json["events"].take(), sent.json["event_id"].take()]
+        };
+        let first = requests(&node);
+        node.kill();
+        node.start();
+        node.wait_until_ready();
+        assert_eq!(requests(&node), first);
+
+        node.kill();
+        let key = fs::read(node.path("data/signing.key")).unwrap();
+        fs::remove_dir_all(node.path("data")).and_then(|()| fs::create_dir(node.path("data"))).unwrap();
+        fs::write(node.path("data/signing.key"), key).unwrap();
+        node.start();
+        node.wait_until_ready();
+        assert_eq!(requests(&node), first);
+    }
+}
+
+#[test]
+fn requests_at_once_make_one_event_and_a_late_retry_undoes_nothing() {
+    let mut node = Node::new().started();
+    let (alice, new_room) = (node.user("alice"), json!({"creator": node.user("alice"), "txn_id": "a"}));
+    let ids = std::thread::scope(|scope| {
+        let request = || {
+            let room_id = node.create_room(new_room.clone());
+            (id_in(&say(&node, &room_id, "once", Some("a")), "event_id"), room_id)
+        };
+        [(); 8].map(|()| scope.spawn(request)).map(|thread| thread.join().unwrap())
+    });
+    assert!(ids.iter().all(|it| *it == ids[0]) && room_count(&node) == 1);
+    let (message, room_id) = &ids[0];
+    assert_ne!(&id_in(&say(&node, room_id, "once", Some("b")), "event_id"), message);
+    say(&node, room_id, "once", Some("")).assert_error(400, "M_INVALID_PARAM");
+
+    let set_bob = |node: &Node, membership: &str, txn_id: &str| {
+        let change = json!({"sender": alice, "user_id": node.user("bob"), "membership": membership, "txn_id": txn_id});
+        id_in(&node.in_room(room_id, "membership", change), "event_id")
+    };
+    let (invite, ban) = (set_bob(&node, "invite", "c"), set_bob(&node, "ban", "d"));
+    let redaction = json!({"sender": alice, "type": "m.room.redaction", "content": {"redacts": message}});
+    assert_eq!(node.in_room(room_id, "send", redaction).status, 200);
+    node.kill();
+    node.start();
+    node.wait_until_ready();
+    let length = node.get(&room_path(room_id, "export")).bytes.len();
+    assert_eq!([set_bob(&node, "invite", "c"), set_bob(&node, "ban", "d")], [invite, ban]);
+    assert_eq!(&id_in(&say(&node, room_id, "once", Some("a")), "event_id"), message);
+    assert_eq!(&node.create_room(new_room), room_id);
+    assert_eq!(node.get(&room_path(room_id, "export")).bytes.len(), length);
+}
