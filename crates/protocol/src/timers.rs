@@ -257,6 +257,16 @@ timers! {
     /// make one appear by citing an old event.
     member_gap: Duration = secs(2),
 
+    // Our own users' requests.
+    /// A transaction ID holds this long even if the disk is lost. Otherwise it holds for good.
+    transaction_search: Duration = secs(24 * 3600),
+    /// For this long after a refusal that left an event or a room behind, an equal request without
+    /// a transaction ID is taken for a retry.
+    refusal_memory: Duration = secs(600),
+    /// A request for a state event that was made this recently is a retry, whatever may be waiting
+    /// on a far branch.
+    state_retry: Duration = secs(60),
+
     // The disk.
     /// Redacted content is overwritten on the disk after this long, so that a burst of redactions
     /// shares the cost.

@@ -33,7 +33,7 @@ mod sync_host;
 mod unhurried;
 pub mod witness;
 
-pub use author::NewRoom;
+pub use author::{Author, AuthorError, Memberships, NewRoom};
 pub use blocking::simulate_threads;
 pub use errors::JobError;
 pub use identity::load_or_create_key;

@@ -14,6 +14,7 @@ use roomstate_protocol::budget::Budget;
 use roomstate_store::{Folder, Losses, Store};
 use tokio::sync::{Semaphore, SetOnce};
 
+use crate::author::Author;
 use crate::intake::{Intake, Parked};
 use crate::metrics::Metrics;
 use crate::replicas::{self, Replicas};
@@ -36,6 +37,7 @@ pub struct Server {
     pub(crate) rooms: Rooms,
     pub(crate) parked: Parked,
     replicas: Replicas,
+    author: Author,
     pub(crate) intake: Intake,
     pub(crate) sync: sync::Syncing,
     pub(crate) matrix: matrix::Matrix,
@@ -125,6 +127,7 @@ impl Server {
             disputes,
             joins: join::Joins::new(join_parts, rooms.clone()),
             keyring,
+            author: Author::new(rooms.clone(), replicas.clone(), client.signing_key().clone()),
             replicas,
             client,
             rooms,
@@ -351,6 +354,11 @@ impl Server {
     /// To stop the server, or to wait for that.
     pub fn stop(&self) -> &Stop {
         &self.context.stop
+    }
+
+    /// Makes the events of this server's users.
+    pub fn author(&self) -> &Author {
+        &self.author
     }
 
     /// What the data folder is known to have lost.

@@ -39,7 +39,10 @@ impl RoomFiles {
         let mut deleted = Vec::new();
         records.transact(|records| {
             records.each(DELETED_TABLE, |room_id, value| {
-                deleted.push((RoomId::from(&*String::from_utf8_lossy(room_id)), value == FILES_REMAIN));
+                deleted.push((
+                    RoomId::from(&*String::from_utf8_lossy(room_id)),
+                    value == FILES_REMAIN,
+                ));
             })
         })?;
         let files = Self { folder, records, losses, deleted: Arc::default() };

@@ -14,7 +14,13 @@ const WORDS: &str = "words that were said in the deleted room";
 
 fn delete_room(node: &Node, arguments: &[&str]) -> Option<i32> {
     let mut command = Command::new(BINARY);
-    command.args(["delete-room", "--api", &node.api]).args(arguments).output().unwrap().status.code()
+    command
+        .args(["delete-room", "--api", &node.api])
+        .args(arguments)
+        .output()
+        .unwrap()
+        .status
+        .code()
 }
 
 fn say(node: &Node, room_id: &str) -> Reply {
@@ -64,30 +70,6 @@ fn a_deleted_room_is_not_brought_back_by_a_replica_until_it_is_undeleted() {
     assert_eq!(delete_room(&node, &[&room_id, "--undo"]), Some(0));
     eventually(|| say(&replica, &room_id).status == 200);
     assert_eq!(held_rooms(&node).len(), 2);
-}
-
-#[test]
-fn deleting_a_joined_room_forgets_the_join_and_only_a_new_join_brings_it_back() {
-    let (host, mut node) = (Node::new().started(), Node::new().started());
-    let room_id = host.create_room(json!({"creator": host.user("alice")}));
-    let join = |node: &Node| {
-        let joined = node.in_room(&room_id, "join", json!({"via": [host.name]}));
-        let statuses = String::from_utf8_lossy(&joined.bytes);
-        assert!(statuses.contains(r#""stage":"resident""#), "{statuses}");
-    };
-    say(&host, &room_id);
-    join(&node);
-    assert_eq!(delete_room(&node, &[&room_id]), Some(0));
-    assert_eq!(say(&host, &room_id).status, 200);
-    assert_gone(&node, &room_id, &[]);
-    node.kill();
-    node.start();
-    assert_gone(&node, &room_id, &[]);
-
-    join(&node);
-    let last = say(&host, &room_id).json["event_id"].take();
-    let path = room_path(&room_id, &format!("state/{}", last.as_str().unwrap()));
-    eventually(|| node.get(&path).status == 200);
 }
 
 #[test]

@@ -10,7 +10,8 @@ const ROOMS: &str = "/_roomstate/v1/rooms";
 
 fn say(node: &Node, room_id: &str, body: &str, txn_id: Option<&str>) -> Reply {
     let (sender, content) = (node.user("alice"), json!({"body": body}));
-    let event = json!({"sender": sender, "type": "m.room.message", "content": content, "txn_id": txn_id});
+    let event =
+        json!({"sender": sender, "type": "m.room.message", "content": content, "txn_id": txn_id});
     node.in_room(room_id, "send", event)
 }
 
@@ -36,7 +37,8 @@ fn a_refusal_names_what_it_left_behind_and_a_retry_goes_on_with_that() {
         let create = || node.post(ROOMS, &new_room.to_string());
         replica.kill();
         let refusals = [(); 3].map(|()| (say(&node, &room_id, "once", txn_id), create()));
-        let (event_id, new_id) = (id_in(&refusals[0].0, "event_id"), id_in(&refusals[0].1, "room_id"));
+        let (event_id, new_id) =
+            (id_in(&refusals[0].0, "event_id"), id_in(&refusals[0].1, "room_id"));
         for (sent, created) in &refusals {
             sent.assert_error(429, "M_LIMIT_EXCEEDED");
             created.assert_error(429, "M_LIMIT_EXCEEDED");
@@ -63,7 +65,8 @@ fn a_refusal_names_what_it_left_behind_and_a_retry_goes_on_with_that() {
 fn a_transaction_id_holds_across_a_crash_and_a_lost_disk() {
     for version in ["10", "12"] {
         let [mut node, _replica] = Node::replicas();
-        let new_room = json!({"creator": node.user("alice"), "room_version": version, "txn_id": "a"});
+        let new_room =
+            json!({"creator": node.user("alice"), "room_version": version, "txn_id": "a"});
         let requests = |node: &Node| -> [Value; 3] {
             let mut created = node.post(ROOMS, &new_room.to_string());
             let room_id = id_in(&created, "room_id");
@@ -80,7 +83,9 @@ fn a_transaction_id_holds_across_a_crash_and_a_lost_disk() {
 
         node.kill();
         let key = fs::read(node.path("data/signing.key")).unwrap();
-        fs::remove_dir_all(node.path("data")).and_then(|()| fs::create_dir(node.path("data"))).unwrap();
+        fs::remove_dir_all(node.path("data"))
+            .and_then(|()| fs::create_dir(node.path("data")))
+            .unwrap();
         fs::write(node.path("data/signing.key"), key).unwrap();
         node.start();
         node.wait_until_ready();
@@ -91,7 +96,8 @@ fn a_transaction_id_holds_across_a_crash_and_a_lost_disk() {
 #[test]
 fn requests_at_once_make_one_event_and_a_late_retry_undoes_nothing() {
     let mut node = Node::new().started();
-    let (alice, new_room) = (node.user("alice"), json!({"creator": node.user("alice"), "txn_id": "a"}));
+    let (alice, new_room) =
+        (node.user("alice"), json!({"creator": node.user("alice"), "txn_id": "a"}));
     let ids = std::thread::scope(|scope| {
         let request = || {
             let room_id = node.create_room(new_room.clone());
@@ -109,7 +115,8 @@ fn requests_at_once_make_one_event_and_a_late_retry_undoes_nothing() {
         id_in(&node.in_room(room_id, "membership", change), "event_id")
     };
     let (invite, ban) = (set_bob(&node, "invite", "c"), set_bob(&node, "ban", "d"));
-    let redaction = json!({"sender": alice, "type": "m.room.redaction", "content": {"redacts": message}});
+    let redaction =
+        json!({"sender": alice, "type": "m.room.redaction", "content": {"redacts": message}});
     assert_eq!(node.in_room(room_id, "send", redaction).status, 200);
     node.kill();
     node.start();

@@ -27,7 +27,8 @@ async fn add_user(cast: &Cast, rogue: &Rogue) -> Result<EventId, MatrixError> {
         state_key: Some(user),
         content: r#"{"membership":"join"}"#.into(),
     };
-    Ok(server.send(&server.room(&cast.room.manifest.room_id)?, draft).await?.id())
+    let room = server.room(&cast.room.manifest.room_id)?;
+    Ok(server.author().send(&room, draft, None, server).await?.id())
 }
 
 #[test]

@@ -172,6 +172,11 @@ impl Pdu {
         self.str(self.content)
     }
 
+    /// A top-level field that the spec does not name, as JSON. Redaction removes it.
+    pub fn extra_field(&self, name: &str) -> Option<&str> {
+        json::get(self.str(self.extra), name)
+    }
+
     /// Whether this is an `m.room.create` event with the empty state key.
     #[inline]
     pub fn is_create(&self) -> bool {

@@ -30,9 +30,8 @@ pub(super) async fn delete_room(
     Path(room_id): Path<String>,
 ) -> Result<Json<Value>, MatrixError> {
     errors::detached(async move {
-        let has_join = server.joins.forget(&room_id).await.is_ok();
         let was_deleted = server.rooms.require_not_deleted(&room_id).is_err();
-        if !has_join && !was_deleted && server.parked.of_room(&room_id).is_empty() {
+        if !was_deleted && server.parked.of_room(&room_id).is_empty() {
             server.room(&room_id)?;
         }
         errors::blocking(move || {
@@ -65,7 +64,11 @@ pub(super) async fn undelete_room(
     Path(room_id): Path<String>,
 ) -> Result<Json<Value>, MatrixError> {
     match undelete(&server, &room_id).await? {
-        true => Ok(Json(json!({}))),
+        true => {
+            let replicas = server.replicas();
+            replicas.all().iter().for_each(|replica| replicas.room_mentioned_by(&replica.name));
+            Ok(Json(json!({})))
+        }
         false => Err(MatrixError::not_found("that room is not deleted")),
     }
 }

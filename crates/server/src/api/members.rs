@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 use super::rooms::Sent;
 use super::{Error, json_body};
 use crate::matrix::{Change, Invite, MEMBER};
-use crate::{Draft, Server};
+use crate::{AuthorError, Draft, Server};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -29,6 +29,9 @@ pub(super) struct ChangeMembership {
     /// Servers in the room, of which one is to take the user's own knock, leave or join.
     #[serde(default)]
     via: Vec<String>,
+    /// As for sending an event. It has no effect on a change that goes through another server.
+    #[serde(alias = "transaction_id")]
+    txn_id: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -58,7 +61,7 @@ pub(super) async fn change(
     Path(room_id): Path<String>,
     body: Body,
 ) -> Result<Json<Sent>, MatrixError> {
-    let ChangeMembership { user_id, membership, sender, reason, displayname, mut via } =
+    let ChangeMembership { user_id, membership, sender, reason, displayname, mut via, txn_id } =
         json_body(body).await?;
     let sender = sender.unwrap_or_else(|| user_id.clone());
     let own_change = Change::named(&membership).filter(|_| sender == user_id);
@@ -76,7 +79,9 @@ pub(super) async fn change(
     if via.is_empty() {
         let (event_type, content) = (MEMBER.into(), Value::Object(content).to_string());
         let draft = Draft { sender, event_type, state_key: Some(user_id), content };
-        return Sent::of(&server, &server.send(&server.room(&room_id)?, draft).await?, Vec::new());
+        let room = server.room(&room_id)?;
+        let event = server.author().send(&room, draft, txn_id.as_deref(), &server).await?;
+        return Sent::of(&server, &event, Vec::new());
     }
     let change = own_change.ok_or_else(|| {
         MatrixError::invalid_param(
@@ -85,7 +90,8 @@ pub(super) async fn change(
     })?;
     let (event, room_state) =
         server.change_through(&via, &room_id, &user_id, change, content).await?;
-    server.replicas().save_copies(&[event.to_json().into()]).await?;
+    let copied = server.replicas().save_copies(&[event.to_json().into()]).await;
+    copied.map_err(|cause| AuthorError::EventLeft { cause, event_id: event.id() })?;
     Sent::of(&server, &event, room_state)
 }
 

@@ -58,6 +58,9 @@ pub(super) struct CreateRoom {
     #[serde(default)]
     #[schema(value_type = Object)]
     creation_content: Map<String, Value>,
+    /// Makes the request safe to retry: with an ID that this creator has used, it returns the earlier room.
+    #[serde(alias = "transaction_id")]
+    txn_id: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -82,6 +85,10 @@ pub(super) struct SendEvent {
     state_key: Option<String>,
     #[schema(value_type = Object)]
     content: Box<RawValue>,
+    /// Makes the request safe to retry: with an ID that this sender has used for this type in
+    /// this room, it returns the earlier event.
+    #[serde(alias = "transaction_id")]
+    txn_id: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -123,6 +130,8 @@ pub(super) async fn list(State(server): State<Arc<Server>>) -> Json<RoomList> {
 }
 
 /// Create a room
+///
+/// An error with a `room_id` has left that room behind, and repeating the request finishes it.
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/rooms",
@@ -133,12 +142,12 @@ pub(super) async fn create(
     State(server): State<Arc<Server>>,
     body: Body,
 ) -> Result<Json<Created>, MatrixError> {
-    let CreateRoom { creator, room_version, join_rule, name, creation_content } =
+    let CreateRoom { creator, room_version, join_rule, name, creation_content, txn_id } =
         json_body(body).await?;
     let version = room_version.unwrap_or(RoomVersion::V12);
     let join_rule = join_rule.unwrap_or_else(|| "public".into());
     let new = NewRoom { creator, version, join_rule, name, creation_content };
-    let (room, events) = server.create_room(new).await?;
+    let (room, events) = server.author().create_room(new, txn_id.as_deref()).await?;
     Ok(Json(Created {
         room_id: room.room_id().into(),
         events,
@@ -148,8 +157,9 @@ pub(super) async fn create(
 
 /// Send an event as one of this server's users
 ///
-/// The server chooses its parents, and answers once it is durable here and on its replicas. If the state
-/// already has this content from this sender, that event is returned, so it is safe to retry.
+/// The server chooses its parents, and answers once it is durable here and on its replicas. If the
+/// state already has this content from this sender, that event is returned. An error with an
+/// `event_id` has left that event behind, and repeating the request has it acknowledged.
 /// An invite of another server's user is first delivered to that server. A redaction names its
 /// event in `content.redacts`, in every room version.
 #[utoipa::path(
@@ -164,9 +174,11 @@ pub(super) async fn send(
     Path(room_id): Path<String>,
     body: Body,
 ) -> Result<Json<Sent>, MatrixError> {
-    let SendEvent { sender, event_type, state_key, content } = json_body(body).await?;
+    let SendEvent { sender, event_type, state_key, content, txn_id } = json_body(body).await?;
     let draft = Draft { sender, event_type, state_key, content: content.get().into() };
-    Sent::of(&server, &server.send(&server.room(&room_id)?, draft).await?, Vec::new())
+    let room = server.room(&room_id)?;
+    let event = server.author().send(&room, draft, txn_id.as_deref(), &server).await?;
+    Sent::of(&server, &event, Vec::new())
 }
 
 impl Sent {

@@ -161,7 +161,12 @@ impl Parked {
     /// The names of one room's events.
     pub fn of_room(&self, room_id: &str) -> Vec<Name> {
         let index = self.index.lock();
-        index.entries.iter().filter(|(_, it)| it.room_id == room_id).map(|(name, _)| *name).collect()
+        index
+            .entries
+            .iter()
+            .filter(|(_, it)| it.room_id == room_id)
+            .map(|(name, _)| *name)
+            .collect()
     }
 
     /// The disk keeps the old reason, which costs one more screening after a restart.

@@ -90,7 +90,7 @@ impl Server {
         change: Change,
         content: Map<String, Value>,
     ) -> Result<(Pdu, Vec<Stripped>), MatrixError> {
-        self.require_own_user(user)?;
+        self.author().require_own_user(user)?;
         let (room, mut failures) = (self.rooms.get(room_id), Vec::new());
         if change == Change::Join && room.is_none() {
             return Err(MatrixError::not_found("this server does not hold that room: use `join`"));

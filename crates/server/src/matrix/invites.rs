@@ -19,7 +19,9 @@ use utoipa::ToSchema;
 use super::handshake::countersigned;
 use super::outbox::send_transaction;
 use super::{MEMBER, V2, all_failed, escaped, membership_of, raw};
-use crate::{Draft, JobError, LiveRoom, Priority, Records, RoomHandle, Server, Source, errors};
+use crate::{
+    Draft, JobError, LiveRoom, Memberships, Priority, Records, RoomHandle, Server, Source, errors,
+};
 
 const SHELF: &str = "invites";
 /// Past this, the oldest is forgotten.
@@ -272,9 +274,37 @@ fn was_pending(room: &mut LiveRoom, removal: &Pdu) -> Result<bool, JobError> {
 }
 
 /// The other server whose user a draft invites.
-pub(crate) fn invited_server<'a>(draft: &'a Draft, own_name: &str) -> Option<&'a str> {
+fn invited_server<'a>(draft: &'a Draft, own_name: &str) -> Option<&'a str> {
     let user = draft.state_key.as_deref().filter(|_| draft.event_type == MEMBER)?;
     let server = server_of(user).filter(|name| *name != own_name)?;
     let content = json::canonical(draft.content.as_bytes()).ok()?;
     (json::get(&content, "membership") == Some(r#""invite""#)).then_some(server)
+}
+
+impl Memberships for Arc<Server> {
+    async fn remote_invite(
+        &self,
+        room: &RoomHandle,
+        draft: &Draft,
+    ) -> Result<Option<Pdu>, JobError> {
+        let Some(invited) = invited_server(draft, self.name()) else { return Ok(None) };
+        Ok(Some(self.invite(room, draft.clone(), invited).await?))
+    }
+
+    async fn authorised_join(
+        &self,
+        room: &RoomHandle,
+        draft: Draft,
+        refused: JobError,
+    ) -> Result<Draft, JobError> {
+        Ok(self.authorise(room, draft, refused.into()).await?)
+    }
+
+    async fn settle_invites(&self, room: &RoomHandle, event: &Pdu) -> Result<(), JobError> {
+        self.tell_of_withdrawal(room, event);
+        if event.event_type() == MEMBER && event.state_key() == Some(event.sender()) {
+            self.close_invites(room.room_id(), event.sender()).await?;
+        }
+        Ok(())
+    }
 }

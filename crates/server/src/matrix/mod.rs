@@ -31,7 +31,7 @@ pub(crate) use self::archive::Archive;
 pub(crate) use self::gaps::fetch_missing;
 pub(crate) use self::handshake::Change;
 use self::handshake::all_failed;
-pub(crate) use self::invites::{Invite, Stripped, invited_server};
+pub(crate) use self::invites::{Invite, Stripped};
 use crate::rooms::membership_of;
 use crate::{AppState, JobError, LiveRoom, Records, RoomHandle, Server};
 use roomstate_room::StateId;

@@ -4,17 +4,16 @@ use std::io;
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
 
-use roomstate_event::{EventId, Keys, Pdu, SigningKey};
+use roomstate_event::{EventId, Pdu};
 use roomstate_federation::MatrixError;
 use roomstate_room::{Room, StateId};
 use roomstate_store::Database;
 
 use super::door::Door;
-use super::present::{self, Draft, Present, PresentMemory};
+use super::present::{self, Present, PresentMemory};
 use super::slots::Slots;
-use super::{Context, Delivery, Source, Standing, Summary};
+use super::{Context, Source, Standing, Summary};
 use crate::JobError;
-use crate::keys::Verified;
 use crate::{assumed, errors, matrix};
 
 /// The [`Room`], to which it dereferences, and what the server keeps beside it.
@@ -141,18 +140,6 @@ impl LiveRoom {
         let (standing, is_caught_up) = (self.standing, self.require_caught_up().is_ok());
         let Self { room, present: memory, context, .. } = self;
         Present { room, memory, context, standing, is_caught_up }
-    }
-
-    /// Makes, signs and inserts an event of one of this server's users.
-    pub(crate) fn author(&mut self, draft: Draft, key: &SigningKey) -> Result<Pdu, JobError> {
-        // Parsing it as others will catches an event that its signature made too large.
-        let json = self.present().draft(draft)?.sign(key).to_json();
-        let event = Pdu::parse(json.as_bytes(), self.version())?;
-        let mut own = Keys::default();
-        own.insert(key.server(), key.key_id(), key.verifying_key());
-        event.verify(&own).map_err(JobError::forbidden)?;
-        Delivery::new(Source::Operator).admit(self, Verified::own(event.clone()))??;
-        Ok(event)
     }
 
     /// An event that a resolved event or a state refers to, and that the room must therefore hold.

@@ -183,7 +183,10 @@ impl Rooms {
         if self.registry.read().handles.len() >= self.context.settings.limits.rooms {
             return Err(errors::overloaded("this server holds as many rooms as it is allowed to"));
         }
-        self.context.room_files.add(&create).map_err(|error| self.fail(create.room_id(), &error))?;
+        self.context
+            .room_files
+            .add(&create)
+            .map_err(|error| self.fail(create.room_id(), &error))?;
         tracing::info!(room = create.room_id(), "holding a new room");
         Ok(self.insert(create, standing))
     }

@@ -1,0 +1,164 @@
+//! Creating a room.
+
+use bytes::Bytes;
+use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template, json};
+use roomstate_federation::now;
+use serde_json::{Map, Value, json};
+
+use super::retries::{self, Transaction};
+use super::{Author, AuthorError, sign_and_admit};
+use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle, Standing, blocking, identity};
+
+/// The field of a create event's content that tells the room from any other. It holds the hash of
+/// the transaction, if there was one.
+const NONCE: &str = "nonce";
+
+/// A room to be created.
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct NewRoom {
+    /// One of this server's users, who joins at once and has the highest power.
+    pub creator: String,
+    /// The room version.
+    pub version: RoomVersion,
+    /// `public`, `invite` or `knock`.
+    pub join_rule: String,
+    /// The room's name.
+    pub name: Option<String>,
+    /// More content for the create event.
+    pub creation_content: Map<String, Value>,
+}
+
+impl Author {
+    /// Creates a room, and returns its first events' IDs once they are acknowledged.
+    ///
+    /// A [retry](retries) goes on with the room of the earlier request.
+    pub async fn create_room(
+        &self,
+        new: NewRoom,
+        txn_id: Option<&str>,
+    ) -> Result<(RoomHandle, Vec<EventId>), AuthorError> {
+        self.require_own_user(&new.creator)?;
+        let transaction = txn_id.map(|id| Transaction::named(&[&new.creator], id)).transpose()?;
+        let request = txn_id.is_none().then(|| retries::digest(&new));
+        let left = request.and_then(|request| self.refusals.take(request));
+        let left = left.and_then(|id| self.find_room(|create| create.id() == id));
+        let room = match left {
+            Some(room) => room,
+            None => self.add_room_once(&new, transaction).await?,
+        };
+        let (key, drafts) = (self.key.clone(), first_drafts(&new));
+        let finish = async {
+            let job = move |room: &mut LiveRoom| first_events(room, drafts, &key);
+            let events = room.run(Priority::Live, job).await?;
+            let lines = Vec::from_iter(events.iter().map(|it| Bytes::from(it.to_json())));
+            self.replicas.save_copies(&lines).await?;
+            Ok(events.iter().map(Pdu::id).collect())
+        };
+        match finish.await {
+            Ok(events) => Ok((room, events)),
+            Err(cause) => {
+                self.refusals.remember(request, room.create().id());
+                Err(AuthorError::RoomLeft { cause, room_id: room.room_id().into() })
+            }
+        }
+    }
+
+    /// The room of a transaction, or else a new room that has only its create event.
+    async fn add_room_once(
+        &self,
+        new: &NewRoom,
+        transaction: Option<Transaction>,
+    ) -> Result<RoomHandle, JobError> {
+        let nonce = transaction.map(Transaction::text);
+        let create = self.create_event(new, nonce.clone())?;
+        let creating = self.creating.clone().lock_owned().await;
+        if let Some(nonce) = nonce {
+            let has_nonce = |create: &Pdu| {
+                json::get(create.content(), NONCE)
+                    .and_then(json::string)
+                    .is_some_and(|it| it == nonce)
+            };
+            if let Some(room) = self.find_room(|it| it.sender() == new.creator && has_nonce(it)) {
+                return Ok(room);
+            }
+            if !self.replicas.has_room_list() {
+                return Err(JobError::unavailable(
+                    "this server may have lost that transaction's room",
+                ));
+            }
+        }
+        // The lock goes with the work, which runs on even if the client hangs up.
+        let rooms = self.rooms.clone();
+        let add = move || (rooms.add(create, Standing::Current), creating).0;
+        Ok(blocking::spawn(add).await.map_err(JobError::unavailable)??)
+    }
+
+    fn find_room(&self, is_wanted: impl Fn(&Pdu) -> bool) -> Option<RoomHandle> {
+        self.rooms.all().into_iter().find(|room| is_wanted(room.create()))
+    }
+
+    fn create_event(&self, new: &NewRoom, nonce: Option<String>) -> Result<Pdu, JobError> {
+        let mut content = new.creation_content.clone();
+        content.insert("room_version".into(), new.version.as_str().into());
+        if !new.version.creator_is_sender() {
+            content.insert("creator".into(), new.creator.clone().into());
+        }
+        let unique = identity::random_name(18);
+        // Without a nonce, two version 12 rooms that are created in one millisecond would be one.
+        let nonce = nonce.or_else(|| new.version.room_id_is_create_id().then(|| unique.clone()));
+        content.extend(nonce.map(|nonce| (NONCE.into(), nonce.into())));
+        let template = Template {
+            room_id: format!("!{unique}:{}", self.key.server()),
+            sender: new.creator.clone(),
+            event_type: "m.room.create".into(),
+            state_key: Some(String::new()),
+            content: Value::Object(content).to_string(),
+            depth: 1,
+            origin_server_ts: now().unix_ms,
+            ..Template::default()
+        };
+        Ok(template.build(new.version)?.sign(&self.key))
+    }
+}
+
+/// The create event, and an event for each draft. Those that an earlier request made are kept, even
+/// if they have been replaced since.
+fn first_events(
+    room: &mut LiveRoom,
+    drafts: Vec<Draft>,
+    key: &SigningKey,
+) -> Result<Vec<Pdu>, JobError> {
+    let mut events = vec![room.event_at(0)?];
+    for draft in drafts {
+        let made =
+            room.positions_of(&draft.event_type, draft.state_key.as_deref().unwrap_or(""), 0);
+        let is_ours =
+            |&at: &usize| room.sender_at(at) == draft.sender && room.verdict_at(at).is_ok();
+        events.push(match made.into_iter().find(is_ours) {
+            Some(position) => room.event_at(position)?,
+            None => {
+                let unsigned = room.present().draft(draft)?;
+                sign_and_admit(room, unsigned, key)?
+            }
+        });
+    }
+    Ok(events)
+}
+
+fn first_drafts(NewRoom { creator, version, join_rule, name, .. }: &NewRoom) -> Vec<Draft> {
+    let users = if version.privileged_creators() { json!({}) } else { json!({ creator: 100 }) };
+    let mut state = vec![
+        ("m.room.member", creator.as_str(), json!({"membership": "join"})),
+        ("m.room.power_levels", "", json!({"users": users})),
+        ("m.room.join_rules", "", json!({"join_rule": join_rule})),
+        ("m.room.history_visibility", "", json!({"history_visibility": "shared"})),
+    ];
+    state.extend(name.iter().map(|name| ("m.room.name", "", json!({"name": name}))));
+    let draft = |(event_type, state_key, content): (&str, &str, Value)| Draft {
+        sender: creator.clone(),
+        event_type: event_type.into(),
+        state_key: Some(state_key.into()),
+        content: content.to_string(),
+    };
+    state.into_iter().map(draft).collect()
+}

@@ -1,0 +1,147 @@
+//! Telling a retry from a new request.
+//!
+//! A request with a transaction ID is a retry if that ID has been used in the same scope. The
+//! room's file lists its transactions, and each event also carries a hash of its own. So the list
+//! can be made again from events that have come back from a replica.
+//!
+//! A request without one is taken for a retry only if an equal request was just refused after its
+//! event or room had been made.
+
+use std::collections::{HashMap, VecDeque};
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use parking_lot::Mutex;
+use roomstate_event::{EventError, EventId, Pdu, server_of};
+use roomstate_federation::now;
+use roomstate_protocol::{Time, Timers};
+use serde::Serialize;
+use sha2::{Digest as _, Sha256};
+
+use crate::{JobError, LiveRoom};
+
+/// The ID of each transaction's event, by the transaction's hash.
+const TABLE: &str = "transactions";
+/// The top-level field of a PDU that holds the hash. Other servers pass it on, and ignore it.
+const FIELD: &str = "roomstate_txn";
+const MAX_ID_BYTES: usize = 255;
+
+pub(super) type Digest = [u8; 16];
+
+pub(super) fn digest(value: &impl Serialize) -> Digest {
+    let hash = Sha256::digest(serde_json::to_vec(value).unwrap_or_default());
+    std::array::from_fn(|index| hash[index])
+}
+
+/// The hash of a transaction ID and its scope.
+#[derive(Clone, Copy)]
+pub(super) struct Transaction(Digest);
+
+impl Transaction {
+    pub fn named(scope: &[&str], txn_id: &str) -> Result<Self, JobError> {
+        if !(1..=MAX_ID_BYTES).contains(&txn_id.len()) {
+            return Err(JobError::invalid(format!("a txn_id has 1 to {MAX_ID_BYTES} bytes")));
+        }
+        Ok(Self(digest(&(scope, txn_id))))
+    }
+
+    pub fn text(self) -> String {
+        URL_SAFE_NO_PAD.encode(self.0)
+    }
+
+    /// The unsigned event with this transaction's hash in it.
+    pub fn mark(self, unsigned: &Pdu) -> Result<Pdu, EventError> {
+        let json = format!(r#"{{"{FIELD}":"{}",{}"#, self.text(), &unsigned.to_json()[1..]);
+        Pdu::from_unhashed_json(json.as_bytes(), unsigned.version())
+    }
+
+    fn of(event: &Pdu) -> Option<Self> {
+        let text = roomstate_event::json::string(event.extra_field(FIELD)?)?;
+        Some(Self(URL_SAFE_NO_PAD.decode(&*text).ok()?.try_into().ok()?))
+    }
+}
+
+/// The event that a transaction has made, if the room has it.
+pub(super) fn event_of(
+    room: &mut LiveRoom,
+    transaction: Option<Transaction>,
+) -> Result<Option<Pdu>, JobError> {
+    let Some(Transaction(hash)) = transaction else { return Ok(None) };
+    list_returned_events(room)?;
+    let id = room.log_mut().get(TABLE, &hash)?.and_then(|id| id.try_into().ok());
+    Ok(id.map(|id| room.event(&EventId::from_bytes(id))).transpose()?.flatten())
+}
+
+/// Lists a transaction's event, unless it is listed.
+pub(super) fn note(
+    room: &mut LiveRoom,
+    transaction: Option<Transaction>,
+    event: EventId,
+) -> Result<(), JobError> {
+    let Some(Transaction(hash)) = transaction else { return Ok(()) };
+    if room.log_mut().get(TABLE, &hash)?.is_none_or(|listed| listed != event.as_bytes()) {
+        room.log_mut().put(TABLE, &hash, event.as_bytes())?;
+    }
+    Ok(())
+}
+
+/// The number of the room's events that have been searched for transactions in this run.
+#[derive(Default)]
+struct Searched(usize);
+
+/// Lists the transactions of our recent events, which may have come from another disk.
+fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
+    let oldest_ms = now().unix_ms - Timers::DEFAULT.transaction_search.as_millis() as i64;
+    for position in room.slot::<Searched>().0.0..room.len() {
+        if room.timestamp_at(position) >= oldest_ms
+            && server_of(room.sender_at(position)) == Some(&room.context.settings.name)
+        {
+            let event = room.event_at(position)?;
+            note(room, Transaction::of(&event), event.id())?;
+        }
+    }
+    room.slot::<Searched>().0.0 = room.len();
+    Ok(())
+}
+
+/// What recently refused requests without a transaction ID have left behind: an event, or the
+/// create event of a room.
+#[derive(Default)]
+pub(super) struct Refusals(Mutex<Remembered>);
+
+#[derive(Default)]
+struct Remembered {
+    /// Equal requests may have been refused side by side, each with an event of its own.
+    by_request: HashMap<Digest, VecDeque<(Time, EventId)>>,
+    /// When each entry of `by_request` expires, in order.
+    expiries: VecDeque<(Time, Digest)>,
+}
+
+impl Refusals {
+    pub fn remember(&self, request: Option<Digest>, left: EventId) {
+        let Some(request) = request else { return };
+        let (expiry, mut remembered) = (now().time + Timers::DEFAULT.refusal_memory, self.0.lock());
+        remembered.by_request.entry(request).or_default().push_back((expiry, left));
+        remembered.expiries.push_back((expiry, request));
+    }
+
+    /// What an equal request has left behind. Only one retry gets it.
+    pub fn take(&self, request: Digest) -> Option<EventId> {
+        let (now, mut remembered) = (now().time, self.0.lock());
+        while let Some((_, expired)) = remembered.expiries.pop_front_if(|(at, _)| *at <= now) {
+            remembered.pop_if(expired, |expiry| expiry <= now);
+        }
+        remembered.pop_if(request, |_| true)
+    }
+}
+
+impl Remembered {
+    fn pop_if(&mut self, request: Digest, is_wanted: impl Fn(Time) -> bool) -> Option<EventId> {
+        let left = self.by_request.get_mut(&request)?;
+        let (_, id) = left.pop_front_if(|(expiry, _)| is_wanted(*expiry))?;
+        if left.is_empty() {
+            self.by_request.remove(&request);
+        }
+        Some(id)
+    }
+}
