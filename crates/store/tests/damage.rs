@@ -204,3 +204,33 @@ fn a_folder_keeps_to_the_first_server_name_that_it_is_opened_under() {
     }
     assert!(matches!(open_as(Some("other.org")), Err(StoreError::OtherServer { .. })));
 }
+
+#[test]
+fn a_folder_of_store_format_1_is_upgraded_in_place_without_a_loss() {
+    let events = events();
+    let mut image = images(&events).remove(COMMITS);
+    image.retain(|name, _| name.extension().is_some_and(|it| it == "db"));
+    let folder = unpack(&image);
+    for name in image.keys() {
+        let file = folder.path().join(name);
+        let mut database = Database::open(&file).unwrap();
+        if name == Path::new("server.db") {
+            let stamp = format!("store format 1 and rule set {}", roomstate_room::RULE_SET);
+            database.put("format", b"", stamp.as_bytes()).unwrap();
+        }
+        // That format's tally has only the two counts of records.
+        let mut tally = database.get("tally", b"").unwrap().unwrap()[..16].to_vec();
+        database.close().unwrap();
+        let mut checksum = crc32fast::Hasher::new_with_initial(crc32fast::hash(b"tally\0"));
+        checksum.update(&tally);
+        tally.extend(checksum.finalize().to_le_bytes());
+        let sql = "UPDATE blobs SET value = ? WHERE shelf = 'tally'";
+        rusqlite::Connection::open(&file).unwrap().execute(sql, [tally]).unwrap();
+    }
+    for _start in 0..2 {
+        assert_eq!(inspect(folder.path(), &events), (true, vec![]));
+    }
+    let room_file = image.keys().find(|name| name.starts_with("rooms")).unwrap();
+    fs::remove_file(folder.path().join(room_file)).unwrap();
+    assert_eq!(inspect(folder.path(), &events), (false, vec![Cause::CommitsMissing]));
+}

@@ -73,6 +73,30 @@ fn a_deleted_room_is_not_brought_back_by_a_replica_until_it_is_undeleted() {
 }
 
 #[test]
+fn deleting_a_joined_room_forgets_the_join_and_only_a_new_join_brings_it_back() {
+    let (host, mut node) = (Node::new().started(), Node::new().started());
+    let room_id = host.create_room(json!({"creator": host.user("alice")}));
+    let join = |node: &Node| {
+        let joined = node.in_room(&room_id, "join", json!({"via": [host.name]}));
+        let statuses = String::from_utf8_lossy(&joined.bytes);
+        assert!(statuses.contains(r#""stage":"resident""#), "{statuses}");
+    };
+    say(&host, &room_id);
+    join(&node);
+    assert_eq!(delete_room(&node, &[&room_id]), Some(0));
+    assert_eq!(say(&host, &room_id).status, 200);
+    assert_gone(&node, &room_id, &[]);
+    node.kill();
+    node.start();
+    assert_gone(&node, &room_id, &[]);
+
+    join(&node);
+    let last = say(&host, &room_id).json["event_id"].take();
+    let path = room_path(&room_id, &format!("state/{}", last.as_str().unwrap()));
+    eventually(|| node.get(&path).status == 200);
+}
+
+#[test]
 fn a_deleted_room_s_events_are_refused_and_its_parked_events_and_losses_go_with_it() {
     let [room, parked] = [6, 7].map(|seed| hostile::room(seed, RoomVersion::V12));
     let mut node = Node::new().with_keys(&room.keys).started();

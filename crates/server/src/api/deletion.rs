@@ -9,6 +9,7 @@ use roomstate_store::Database;
 use serde_json::{Value, json};
 
 use super::Error;
+use crate::join::JoinError;
 use crate::{Server, errors};
 
 /// Delete a room
@@ -30,8 +31,12 @@ pub(super) async fn delete_room(
     Path(room_id): Path<String>,
 ) -> Result<Json<Value>, MatrixError> {
     errors::detached(async move {
+        let has_join = match server.joins.forget(&room_id).await {
+            Err(JoinError::NotFound) => false,
+            forgotten => forgotten.map(|()| true)?,
+        };
         let was_deleted = server.rooms.require_not_deleted(&room_id).is_err();
-        if !was_deleted && server.parked.of_room(&room_id).is_empty() {
+        if !has_join && !was_deleted && server.parked.of_room(&room_id).is_empty() {
             server.room(&room_id)?;
         }
         errors::blocking(move || {
@@ -63,14 +68,11 @@ pub(super) async fn undelete_room(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
 ) -> Result<Json<Value>, MatrixError> {
-    match undelete(&server, &room_id).await? {
-        true => {
-            let replicas = server.replicas();
-            replicas.all().iter().for_each(|replica| replicas.room_mentioned_by(&replica.name));
-            Ok(Json(json!({})))
-        }
-        false => Err(MatrixError::not_found("that room is not deleted")),
+    if !undelete(&server, &room_id).await? {
+        return Err(MatrixError::not_found("that room is not deleted"));
     }
+    server.replicas().reread_room_lists();
+    Ok(Json(json!({})))
 }
 
 /// Forgets that a room was deleted, and says whether it was.

@@ -42,6 +42,7 @@ pub(super) async fn join(
     Path(room_id): Path<String>,
     body: Body,
 ) -> Result<impl IntoResponse, MatrixError> {
+    super::deletion::undelete(&server, &room_id).await?;
     let statuses = server.join(&room_id, json_body(body).await?).await?;
     let lines = statuses.take_until(server.stop().requested()).map(|status| {
         Ok::<_, Infallible>(serde_json::to_string(&status).unwrap_or_default() + "\n")

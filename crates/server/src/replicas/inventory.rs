@@ -142,6 +142,9 @@ impl Driver {
     fn act(&mut self, action: InventoryAction) {
         match action {
             InventoryAction::Ask { name, is_recovery } => {
+                if self.server.replicas().0.to_reread.lock().remove(&name) {
+                    self.seen.remove(&name);
+                }
                 let seen = self.seen.get(&name).copied().filter(|_| !is_recovery).unwrap_or(UNSEEN);
                 let standing = if is_recovery { Standing::Behind } else { Standing::Joining };
                 let server = self.server.clone();

@@ -34,6 +34,8 @@ struct Shared {
     wake: Notify,
     are_heard: watch::Sender<bool>,
     generations: Generations,
+    /// The replicas whose lists of rooms are to be read again, although they have not changed.
+    to_reread: Mutex<std::collections::HashSet<ServerName>>,
 }
 
 impl Replicas {
@@ -49,6 +51,7 @@ impl Replicas {
             list: Mutex::new(names.iter().map(replica).collect()),
             inventory: Mutex::new(inventory),
             wake: Notify::new(),
+            to_reread: Mutex::default(),
             are_heard: watch::Sender::new(names.is_empty()),
             generations: Generations::new(context.clone()),
             context,
@@ -75,6 +78,14 @@ impl Replicas {
     /// last known loss. Without replicas it is always true.
     pub(crate) fn are_heard(&self) -> watch::Receiver<bool> {
         self.0.are_heard.subscribe()
+    }
+
+    /// Reads every replica's list of rooms again, because a room on it may no longer be refused.
+    pub(crate) fn reread_room_lists(&self) {
+        for Replica { name, .. } in self.all() {
+            self.0.to_reread.lock().insert(name.clone());
+            self.tell(InventoryInput::UnknownRoom(name));
+        }
     }
 
     /// Says that a server has asked about a room that we do not hold. A replica's is then fetched.
