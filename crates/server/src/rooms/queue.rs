@@ -70,10 +70,6 @@ impl<T> Queue<T> {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.lanes.iter().all(BTreeMap::is_empty)
-    }
-
     pub fn push(&mut self, ticket: Ticket, job: T) {
         for holder in holders(&ticket) {
             *self.weights.entry((ticket.priority, holder)).or_default() += ticket.weight;

@@ -16,8 +16,6 @@ use crate::unhurried::Pace;
 const GROUPING: Duration = Duration::from_millis(2);
 /// A job that keeps joins waiting for this long is worth a line in the log.
 const SLOW: Duration = Duration::from_millis(100);
-/// How long the worker of a thronged room rests when it has run out of jobs.
-const GATHERING: Duration = Duration::from_millis(3);
 /// How long the worker of a large room waits for another job. The allocator keeps what a large
 /// merge has freed for the thread that did it, so such a room should stay on one thread.
 const LINGERING: Duration = Duration::from_secs(1);
@@ -36,9 +34,6 @@ pub(super) fn work(shared: &Shared) {
 fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
     let mut slot = shared.room.lock();
     while shared.pace() == pace {
-        if slot.as_mut().is_some_and(|room| room.present().has_high_join_rate()) {
-            let_jobs_gather(shared);
-        }
         let Some(first) = next_or_retire(shared) else { return ControlFlow::Break(()) };
         if shared.context.stop.failure().is_some() || shared.is_removed.load(Ordering::Acquire) {
             continue;
@@ -57,13 +52,6 @@ fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
         }
     }
     ControlFlow::Continue(())
-}
-
-/// Waking for each job, and syncing for each join, takes a fifth of a core that has none to spare.
-fn let_jobs_gather(shared: &Shared) {
-    if !crate::blocking::threads_are_simulated() && shared.inbox.lock().queue.is_empty() {
-        std::thread::sleep(GATHERING);
-    }
 }
 
 fn next_or_retire(shared: &Shared) -> Option<Job> {

@@ -169,11 +169,6 @@ impl Present<'_> {
         self.memory.parents.note_join(now().time);
     }
 
-    /// Whether hundreds of joins a second are being let in here.
-    pub fn has_high_join_rate(&self) -> bool {
-        self.memory.parents.has_high_join_rate(now().time)
-    }
-
     /// Keeps new events off a stranger's costly merge for a while, since other servers may have
     /// had no turn for it yet.
     pub fn hold_back(&mut self, merge: &Pdu) {
