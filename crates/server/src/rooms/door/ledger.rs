@@ -40,6 +40,9 @@ pub(super) struct Entry {
     pub is_acknowledged: bool,
     /// A stranger's membership event is dropped if it turns out to be rejected.
     pub must_be_accepted: bool,
+    /// A postponed event is not looked at again before its turn can have come.
+    #[serde(skip)]
+    pub not_before: Time,
 }
 
 pub(super) struct Ledger {
@@ -69,12 +72,18 @@ impl Ledger {
         self.entries.get(id).map(|(entry, _)| entry)
     }
 
+    pub fn put_off(&mut self, id: &EventId, until: Time) {
+        if let Some((entry, _)) = self.entries.get_mut(id) {
+            entry.not_before = until;
+        }
+    }
+
     /// The time at which the next entry expires.
     pub fn expiry(&self) -> Option<Time> {
         self.expiring().map(|(_, expiry)| expiry).min()
     }
 
-    /// Forgets the events that have expired by `now`, for one slice of time. One that another waits
+    /// Forgets the events that have expired by `until`, for one slice of time. One that another waits
     /// for gets a new term, and goes after that other.
     pub fn expire(&mut self, room: &mut Room<Database>, until: Time) -> Result<(), JobError> {
         let began = now().time;

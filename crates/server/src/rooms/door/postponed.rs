@@ -47,12 +47,19 @@ fn resume(room: &mut LiveRoom, began: Time, is_turn: bool) -> Result<(), JobErro
     while let Some(&id) = room.postponed().get(room.door.queued) {
         let wait = match room.door.ledger.get(&id).cloned() {
             None => room.room.resume(&id).map(|()| None)?,
+            Some(entry) if entry.not_before > began => Some(entry.not_before.since(now().time)),
             Some(_) if now().since(began) >= TIMERS.delivery_slice => Some(Duration::ZERO),
-            Some(entry) => resume_charged(room, &id, &entry, is_turn)?,
+            Some(entry) => {
+                let (looked_at, wait) = (now().time, resume_charged(room, &id, &entry, is_turn)?);
+                room.context.charge(&entry.sender, Cost { time: now().since(looked_at), bytes: 0 });
+                wait
+            }
         };
         if let Some(wait) = wait {
             room.door.queued += 1;
-            room.door.wake_at(Some(now().time + wait));
+            let turn = now().time + wait;
+            room.door.ledger.put_off(&id, turn);
+            room.door.wake_at(Some(turn));
             room.context.metrics.postponed_events.inc_by((!is_turn).into());
         }
     }
@@ -66,8 +73,7 @@ fn resume_charged(
     entry: &Entry,
     is_turn: bool,
 ) -> Result<Option<Duration>, JobError> {
-    let began = now().time;
-    if let Some(wait) = room.context.budget.lock().wait(began, &entry.sender) {
+    if let Some(wait) = room.context.budget.lock().wait(now().time, &entry.sender) {
         return Ok(Some(wait));
     }
     let (event, is_cited) = (room.held(id)?, room.is_awaited(id));
@@ -87,6 +93,5 @@ fn resume_charged(
         }
     })?;
     room.door.ledger.remove(&mut room.room, id)?;
-    room.context.charge(&entry.sender, Cost { time: now().since(began), bytes: 0 });
     Ok(None)
 }
