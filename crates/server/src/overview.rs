@@ -242,7 +242,7 @@ impl Server {
             heads.truncate(MOST_NAMED);
             let mut missing_keys = server.missing_keys(Some(room.room_id()));
             missing_keys.truncate(MOST_NAMED);
-            let assumptions = room.assumed_subjects()?.len();
+            let assumptions = crate::assumed::assumed_subjects(room)?.len();
             let (postponed, redacted) = (room.postponed().len(), room.redacted().len());
             let mut restrictions = room.present().restrictions()?;
             restrictions.truncate(MOST_NAMED);

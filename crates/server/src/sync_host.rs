@@ -61,7 +61,7 @@ impl Host for SyncHost {
     }
 
     fn followers_digest(&self, room: &mut LiveRoom) -> Result<u32, JobError> {
-        room.followers_digest()
+        crate::matrix::followers_digest(room)
     }
 
     fn compare_followers(

@@ -120,7 +120,10 @@ pub(super) async fn list(
     Path(room_id): Path<String>,
 ) -> Result<Json<Assumptions>, MatrixError> {
     let job = |room: &mut LiveRoom| {
-        room.assumed_subjects()?.into_iter().map(|subject| room.list_assumption(subject)).collect()
+        crate::assumed::assumed_subjects(room)?
+            .into_iter()
+            .map(|subject| crate::assumed::list_assumption(room, subject))
+            .collect()
     };
     let listed: Vec<_> = server.room(&room_id)?.run(Priority::Bulk, job).await?;
     let assumptions = listed.into_iter().map(|it| Assumption::new(&server, it)).collect();
@@ -141,7 +144,9 @@ pub(super) async fn gaps(
     let id = parse_event_id(&event_id)?;
     let job = move |room: &mut LiveRoom| {
         room.event(&id)?.ok_or_else(|| room.unknown_event())?;
-        Ok(Json(Gaps { assume_at: room.assuming(|all, room| all.gaps(room, id))? }))
+        Ok(Json(Gaps {
+            assume_at: crate::assumed::assuming(room, |all, room| all.gaps(room, id))?,
+        }))
     };
     Ok(server.room(&room_id)?.run(Priority::Bulk, job).await?)
 }
@@ -191,7 +196,7 @@ pub(super) async fn withdraw(
     Path((room_id, kind, event_id)): Path<(String, String, String)>,
 ) -> Result<Json<Value>, MatrixError> {
     let subject = parse_subject(&kind, &event_id)?;
-    let job = move |room: &mut LiveRoom| room.withdraw_assumption(subject);
+    let job = move |room: &mut LiveRoom| crate::assumed::withdraw_assumption(room, subject);
     server.room(&room_id)?.run(Priority::Live, job).await?;
     tracing::warn!(room = room_id, "no longer assuming {subject}");
     Ok(Json(json!({})))
@@ -220,13 +225,15 @@ pub(super) async fn state(
     let waiting = at.is_none().then(|| parked_in(&server, &room_id) + room.summary().waiting);
     let job = move |room: &mut LiveRoom| -> Result<_, JobError> {
         if let Some(id) = at {
-            return Ok(room.assuming(|all, room| all.answer(room, &id, with_state))?);
+            return Ok(crate::assumed::assuming(room, |all, room| {
+                all.answer(room, &id, with_state)
+            })?);
         }
         // A room whose history has a gap never stops joining, so that must not count.
         if standing == crate::Standing::Behind {
             room.require_caught_up()?;
         }
-        Ok(room.assuming(|all, room| all.current(room, with_state))?)
+        Ok(crate::assumed::assuming(room, |all, room| all.current(room, with_state))?)
     };
     Err(match room.run(Priority::Bulk, job).await? {
         Some(assumed) => {
@@ -247,8 +254,9 @@ pub(super) async fn instead_of(
     room_id: &str,
     id: EventId,
 ) -> Result<MatrixError, MatrixError> {
-    let job =
-        move |room: &mut LiveRoom| Ok(room.assuming(|all, room| all.answer(room, &id, false))?);
+    let job = move |room: &mut LiveRoom| {
+        Ok(crate::assumed::assuming(room, |all, room| all.answer(room, &id, false))?)
+    };
     Ok(match server.room(room_id)?.run(Priority::Bulk, job).await? {
         Some(assumed) => labelled(waiting, assumed),
         None => waiting,

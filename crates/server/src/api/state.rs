@@ -129,10 +129,17 @@ async fn find(server: &Server, room_id: &str, id: EventId) -> Result<Found, Matr
             Answer::Resolved(_) => return Resolved::new(room, &place).map(Ok),
             Answer::Waiting { missing } => missing,
             Answer::Unknown if was_parked => vec![id],
-            Answer::Unknown if room.assumed_subjects()?.contains(&Subject::Copy(id)) => vec![id],
+            Answer::Unknown
+                if crate::assumed::assumed_subjects(room)?.contains(&Subject::Copy(id)) =>
+            {
+                vec![id]
+            }
             Answer::Unknown => return Err(room.unknown_event().into()),
         };
-        Ok(Err(Wait { waits_for, has_assumptions: !room.assumed_subjects()?.is_empty() }))
+        Ok(Err(Wait {
+            waits_for,
+            has_assumptions: !crate::assumed::assumed_subjects(room)?.is_empty(),
+        }))
     };
     Ok(room.run(Priority::Live, job).await?)
 }

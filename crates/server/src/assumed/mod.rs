@@ -102,7 +102,7 @@ impl Server {
         };
         let origin = Origin { from, made_at_ms: now_ms() };
         tracing::warn!(room = room.room_id(), from = origin.from, "assuming {subject}");
-        Ok(room.run(Priority::Bulk, move |room| room.keep(assumption, origin)).await?)
+        Ok(room.run(Priority::Bulk, move |room| keep(room, assumption, origin)).await?)
     }
 
     /// Only the content is taken on trust. The ID, the room and the signatures are checked.
@@ -130,52 +130,50 @@ impl Server {
     }
 }
 
-impl LiveRoom {
-    /// Asks the room's assumptions something.
-    pub(crate) fn assuming<T>(
-        &mut self,
-        ask: impl FnOnce(&mut Assumptions, &mut Room<Database>) -> Result<T, RoomError>,
-    ) -> Result<T, RoomError> {
-        let (kept, room) = self.kept()?;
-        ask(&mut kept.assumptions, room)
-    }
+/// Asks the room's assumptions something.
+pub(crate) fn assuming<T>(
+    room: &mut LiveRoom,
+    ask: impl FnOnce(&mut Assumptions, &mut Room<Database>) -> Result<T, RoomError>,
+) -> Result<T, RoomError> {
+    let (kept, room) = kept(room)?;
+    ask(&mut kept.assumptions, room)
+}
 
-    /// What the room's assumptions are about.
-    pub(crate) fn assumed_subjects(&mut self) -> io::Result<Vec<Subject>> {
-        Ok(self.kept()?.0.origins.keys().copied().collect())
-    }
+/// What the room's assumptions are about.
+pub(crate) fn assumed_subjects(room: &mut LiveRoom) -> io::Result<Vec<Subject>> {
+    Ok(kept(room)?.0.origins.keys().copied().collect())
+}
 
-    pub(crate) fn list_assumption(&mut self, subject: Subject) -> Result<Listed, JobError> {
-        let (kept, room) = self.kept()?;
-        let found = kept.assumptions.standing(room, subject)?.zip(kept.origins.get(&subject));
-        let (standing, origin) = found.ok_or_else(|| not_assumed(subject))?;
-        Ok(Listed { subject, origin: origin.clone(), standing })
-    }
+pub(crate) fn list_assumption(room: &mut LiveRoom, subject: Subject) -> Result<Listed, JobError> {
+    let (kept, room) = kept(room)?;
+    let found = kept.assumptions.standing(room, subject)?.zip(kept.origins.get(&subject));
+    let (standing, origin) = found.ok_or_else(|| not_assumed(subject))?;
+    Ok(Listed { subject, origin: origin.clone(), standing })
+}
 
-    pub(crate) fn withdraw_assumption(&mut self, subject: Subject) -> Result<(), JobError> {
-        let (kept, room) = self.kept()?;
-        kept.origins.remove(&subject).ok_or_else(|| not_assumed(subject))?;
-        kept.assumptions.withdraw(subject);
-        Ok(room.log_mut().delete(SHELF, &name_of(subject))?)
-    }
+pub(crate) fn withdraw_assumption(room: &mut LiveRoom, subject: Subject) -> Result<(), JobError> {
+    let (kept, room) = kept(room)?;
+    kept.origins.remove(&subject).ok_or_else(|| not_assumed(subject))?;
+    kept.assumptions.withdraw(subject);
+    Ok(room.log_mut().delete(SHELF, &name_of(subject))?)
+}
 
-    fn keep(&mut self, assumption: Assumption, origin: Origin) -> Result<Listed, JobError> {
-        let ((kept, room), subject) = (self.kept()?, assumption.subject());
-        let stored = serde_json::to_vec(&Stored::of(&assumption, origin.clone()));
-        room.log_mut().put(SHELF, &name_of(subject), &stored.map_err(MatrixError::internal)?)?;
-        kept.assumptions.make(assumption);
-        kept.origins.insert(subject, origin);
-        self.list_assumption(subject)
-    }
+fn keep(room: &mut LiveRoom, assumption: Assumption, origin: Origin) -> Result<Listed, JobError> {
+    let ((kept, stored_room), subject) = (kept(room)?, assumption.subject());
+    let stored = serde_json::to_vec(&Stored::of(&assumption, origin.clone()));
+    stored_room.log_mut().put(SHELF, &name_of(subject), &stored.map_err(MatrixError::internal)?)?;
+    kept.assumptions.make(assumption);
+    kept.origins.insert(subject, origin);
+    list_assumption(room, subject)
+}
 
-    fn kept(&mut self) -> io::Result<(&mut Kept, &mut Room<Database>)> {
-        let (slot, room) = self.with_assumed();
-        let kept = match slot.take() {
-            Some(kept) => kept,
-            None => Kept::read(room)?,
-        };
-        Ok((slot.insert(kept), room))
-    }
+fn kept(room: &mut LiveRoom) -> io::Result<(&mut Kept, &mut Room<Database>)> {
+    let (slot, room) = room.slot::<Option<Kept>>();
+    let kept = match slot.take() {
+        Some(kept) => kept,
+        None => Kept::read(room)?,
+    };
+    Ok((slot.insert(kept), room))
 }
 
 /// Tells a room's door which of its gaps are bridged by assumptions.
@@ -183,16 +181,16 @@ pub(crate) struct AssumedGaps;
 
 impl crate::rooms::Gaps for AssumedGaps {
     fn are_assumed(&self, room: &mut LiveRoom) -> Result<bool, JobError> {
-        Ok(!room.kept()?.0.origins.is_empty())
+        Ok(!kept(room)?.0.origins.is_empty())
     }
 
     fn answerable(&self, room: &mut LiveRoom, ids: Vec<EventId>) -> Result<Vec<EventId>, JobError> {
-        Ok(room.assuming(|all, room| all.answerable(room, ids))?)
+        Ok(assuming(room, |all, room| all.answerable(room, ids))?)
     }
 
     /// Frees what was worked out under assumptions that are no longer needed.
     fn have_narrowed(&self, room: &mut LiveRoom) {
-        if let (Some(kept), room) = room.with_assumed() {
+        if let (Some(kept), room) = room.slot::<Option<Kept>>() {
             kept.assumptions.tidy(room);
         }
     }

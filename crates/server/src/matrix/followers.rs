@@ -65,93 +65,102 @@ pub(super) struct Roster {
     digest: u32,
 }
 
-impl LiveRoom {
-    pub(super) fn roster(&mut self) -> Result<&mut Roster, JobError> {
-        let roster = match self.matrix.roster.take() {
-            Some(roster) => roster,
-            None => self.read_roster()?,
-        };
-        Ok(self.matrix.roster.insert(roster))
-    }
+pub(super) fn roster(room: &mut LiveRoom) -> Result<&mut Roster, JobError> {
+    let roster = match room.slot::<Option<Roster>>().0.take() {
+        Some(roster) => roster,
+        None => read_roster(room)?,
+    };
+    Ok(room.slot::<Option<Roster>>().0.insert(roster))
+}
 
-    fn read_roster(&mut self) -> Result<Roster, JobError> {
-        let (mut roster, mut taken) = (Roster::default(), Vec::new());
-        self.log_mut().each(SHELF, |name, json| {
-            if let Ok(follower) = serde_json::from_slice(json) {
-                roster.followers.insert(String::from_utf8_lossy(name).into(), follower);
-                roster.digest ^= digest_of(name);
-            }
-        })?;
-        self.log_mut()
-            .each(TAKEN_SHELF, |id, _| taken.extend(id.try_into().map(EventId::from_bytes)))?;
-        roster.taken.extend(taken.into_iter().filter_map(|id| Some((self.position(&id)?, id))));
-        Ok(roster)
-    }
-
-    /// Stands for the followers' names, and is 0 if there are none.
-    pub(crate) fn followers_digest(&mut self) -> Result<u32, JobError> {
-        Ok(self.roster()?.digest)
-    }
-
-    /// Notes that it is up to us to pass on this membership of another server's user.
-    pub(super) fn note_taken(&mut self, id: EventId) -> Result<(), JobError> {
-        let Some(position) = self.position(&id) else { return Ok(()) };
-        let Roster { followers, taken, .. } = self.roster()?;
-        if followers.is_empty() {
-            return Ok(());
+fn read_roster(room: &mut LiveRoom) -> Result<Roster, JobError> {
+    let (mut roster, mut taken) = (Roster::default(), Vec::new());
+    room.log_mut().each(SHELF, |name, json| {
+        if let Ok(follower) = serde_json::from_slice(json) {
+            roster.followers.insert(String::from_utf8_lossy(name).into(), follower);
+            roster.digest ^= digest_of(name);
         }
-        taken.insert(position, id);
-        if let Some((_, oldest)) = (taken.len() > MAX_TAKEN).then(|| taken.pop_first()).flatten() {
-            self.log_mut().delete(TAKEN_SHELF, oldest.as_bytes())?;
-        }
-        Ok(self.log_mut().put(TAKEN_SHELF, id.as_bytes(), &[])?)
-    }
+    })?;
+    room.log_mut()
+        .each(TAKEN_SHELF, |id, _| taken.extend(id.try_into().map(EventId::from_bytes)))?;
+    roster.taken.extend(taken.into_iter().filter_map(|id| Some((room.position(&id)?, id))));
+    Ok(roster)
+}
 
-    pub(super) fn store_follower(&mut self, name: &str, it: Follower) -> Result<(), JobError> {
-        let roster = self.roster()?;
-        if roster.followers.insert(name.into(), it).is_none() {
-            roster.digest ^= digest_of(name.as_bytes());
-            roster.mistaken.remove(name);
-        }
-        let json = serde_json::to_vec(&it).map_err(MatrixError::internal)?;
-        Ok(self.log_mut().put(SHELF, name.as_bytes(), &json)?)
-    }
+/// Stands for the followers' names, and is 0 if there are none.
+pub(crate) fn followers_digest(room: &mut LiveRoom) -> Result<u32, JobError> {
+    Ok(roster(room)?.digest)
+}
 
-    pub(super) fn drop_follower(&mut self, name: &str, mistaken: bool) -> Result<(), JobError> {
-        let roster = self.roster()?;
-        if roster.followers.remove(name).is_some() {
-            roster.digest ^= digest_of(name.as_bytes());
-        }
-        roster.mistaken.extend(mistaken.then(|| name.to_owned()));
-        Ok(self.log_mut().delete(SHELF, name.as_bytes())?)
+/// Notes that it is up to us to pass on this membership of another server's user.
+pub(super) fn note_taken(room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
+    let Some(position) = room.position(&id) else { return Ok(()) };
+    let Roster { followers, taken, .. } = roster(room)?;
+    if followers.is_empty() {
+        return Ok(());
     }
+    taken.insert(position, id);
+    if let Some((_, oldest)) = (taken.len() > MAX_TAKEN).then(|| taken.pop_first()).flatten() {
+        room.log_mut().delete(TAKEN_SHELF, oldest.as_bytes())?;
+    }
+    Ok(room.log_mut().put(TAKEN_SHELF, id.as_bytes(), &[])?)
+}
 
-    fn follower_names(&mut self) -> Result<Vec<String>, JobError> {
-        Ok(self.roster()?.followers.keys().cloned().collect())
+pub(super) fn store_follower(
+    room: &mut LiveRoom,
+    name: &str,
+    it: Follower,
+) -> Result<(), JobError> {
+    let roster = roster(room)?;
+    if roster.followers.insert(name.into(), it).is_none() {
+        roster.digest ^= digest_of(name.as_bytes());
+        roster.mistaken.remove(name);
     }
+    let json = serde_json::to_vec(&it).map_err(MatrixError::internal)?;
+    Ok(room.log_mut().put(SHELF, name.as_bytes(), &json)?)
+}
 
-    /// Makes followers of those servers that have a joined user, and returns the new ones.
-    fn enrol(&mut self, mut names: Vec<String>, hearsay: bool) -> Result<Vec<String>, JobError> {
-        let (context, roster) = (self.context.clone(), self.roster()?);
-        let places = MAX_FOLLOWERS.saturating_sub(roster.followers.len());
-        names.retain(|name| {
-            let runs_roomstate =
-                roster.mistaken.contains(name) || context.settings.is_replica(name);
-            let is_known = roster.followers.contains_key(name) || hearsay && runs_roomstate;
-            !is_known && *name != context.settings.name && HostPort::parse(name).is_some()
-        });
-        let mut enrolled = Vec::new();
-        for name in BTreeSet::from_iter(names) {
-            let present = self.present().state()?;
-            let joins = self.joins_of(present, &name);
-            let first = joins.iter().filter_map(|id| self.position(id)).min();
-            let Some(first) = first.filter(|_| enrolled.len() < places) else { continue };
-            let after = self.id_at(first.max(self.len().saturating_sub(LOOK_BACK)));
-            self.store_follower(&name, Follower { share: Share::OwnEvents, after })?;
-            enrolled.push(name);
-        }
-        Ok(enrolled)
+pub(super) fn drop_follower(
+    room: &mut LiveRoom,
+    name: &str,
+    mistaken: bool,
+) -> Result<(), JobError> {
+    let roster = roster(room)?;
+    if roster.followers.remove(name).is_some() {
+        roster.digest ^= digest_of(name.as_bytes());
     }
+    roster.mistaken.extend(mistaken.then(|| name.to_owned()));
+    Ok(room.log_mut().delete(SHELF, name.as_bytes())?)
+}
+
+fn follower_names(room: &mut LiveRoom) -> Result<Vec<String>, JobError> {
+    Ok(roster(room)?.followers.keys().cloned().collect())
+}
+
+/// Makes followers of those servers that have a joined user, and returns the new ones.
+fn enrol(
+    room: &mut LiveRoom,
+    mut names: Vec<String>,
+    hearsay: bool,
+) -> Result<Vec<String>, JobError> {
+    let (context, roster) = (room.context.clone(), roster(room)?);
+    let places = MAX_FOLLOWERS.saturating_sub(roster.followers.len());
+    names.retain(|name| {
+        let runs_roomstate = roster.mistaken.contains(name) || context.settings.is_replica(name);
+        let is_known = roster.followers.contains_key(name) || hearsay && runs_roomstate;
+        !is_known && *name != context.settings.name && HostPort::parse(name).is_some()
+    });
+    let mut enrolled = Vec::new();
+    for name in BTreeSet::from_iter(names) {
+        let present = room.present().state()?;
+        let joins = room.joins_of(present, &name);
+        let first = joins.iter().filter_map(|id| room.position(id)).min();
+        let Some(first) = first.filter(|_| enrolled.len() < places) else { continue };
+        let after = room.id_at(first.max(room.len().saturating_sub(LOOK_BACK)));
+        store_follower(room, &name, Follower { share: Share::OwnEvents, after })?;
+        enrolled.push(name);
+    }
+    Ok(enrolled)
 }
 
 fn digest_of(name: &[u8]) -> u32 {
@@ -169,11 +178,11 @@ impl Server {
     ) -> Result<(), MatrixError> {
         let follower = name.to_owned();
         let enrol = move |room: &mut LiveRoom| {
-            let followers = &room.roster()?.followers;
+            let followers = &roster(room)?.followers;
             let known = followers.get(&follower).map(|it| it.after);
             if known.is_some() || followers.len() < MAX_FOLLOWERS {
                 let after = known.unwrap_or(join);
-                room.store_follower(&follower, Follower { share: Share::Everything, after })?;
+                store_follower(room, &follower, Follower { share: Share::Everything, after })?;
             }
             Ok(vec![follower])
         };
@@ -197,7 +206,7 @@ impl Server {
         let enrol = |room: &mut LiveRoom| {
             let present = room.present().state()?;
             let names = room.joined_servers(present);
-            room.enrol(names, true)
+            enrol(room, names, true)
         };
         self.follow_with(room, enrol).await
     }
@@ -209,7 +218,7 @@ impl Server {
         name: &str,
     ) -> Result<(), MatrixError> {
         let names = vec![name.to_owned()];
-        self.follow_with(room, move |room| room.enrol(names, false)).await
+        self.follow_with(room, move |room| enrol(room, names, false)).await
     }
 
     /// Swaps lists with a resident whose digest is this, unless there is nothing to learn.
@@ -220,7 +229,7 @@ impl Server {
         theirs: u32,
     ) {
         let is_news = move |room: &mut LiveRoom| {
-            let Roster { lists_read, digest, .. } = room.roster()?;
+            let Roster { lists_read, digest, .. } = roster(room)?;
             lists_read.retain(|_, at| at.elapsed() < LIST_MEMORY);
             let is_news = theirs != *digest && !lists_read.contains_key(&theirs);
             lists_read.entry(theirs).or_insert_with(Instant::now);
@@ -237,7 +246,7 @@ impl Server {
         peer: &str,
         after: Option<EventId>,
     ) -> Option<()> {
-        let followers = room.run(Priority::Live, LiveRoom::follower_names).await.ok()?;
+        let followers = room.run(Priority::Live, follower_names).await.ok()?;
         let request = self.client().post(peer, room_path(room.room_id(), "followers"));
         let response =
             request.json(&List { followers, after }).timeout(TELLING_TIMEOUT).send().await.ok()?;
@@ -250,7 +259,7 @@ impl Server {
         mut names: Vec<String>,
     ) -> Result<(), MatrixError> {
         names.truncate(MAX_FOLLOWERS);
-        self.follow_with(room, move |room| room.enrol(names, true)).await
+        self.follow_with(room, move |room| enrol(room, names, true)).await
     }
 
     /// Runs a job that names followers, and sees to it that each is being sent to.
@@ -285,7 +294,7 @@ pub(super) async fn swap(
 ) -> Result<Json<Vec<String>>, MatrixError> {
     let room = server.room(&room_id)?;
     let List { followers, after } = request.json()?;
-    let ours = room.run_for(&request.origin, Priority::Live, LiveRoom::follower_names).await?;
+    let ours = room.run_for(&request.origin, Priority::Live, follower_names).await?;
     if let Some(join) = after {
         server.sync.room(&room).heard_from(&request.origin, true);
         let arrival = timeout(TELLING_TIMEOUT, sync::resolved(&room, &mut vec![join])).await;
@@ -298,7 +307,7 @@ pub(super) async fn swap(
 /// Resumes sending to the followers of every room.
 pub(super) async fn resume(server: Arc<Server>) {
     for room in server.rooms() {
-        let list = |room: &mut LiveRoom| Ok(room.roster()?.followers.clone());
+        let list = |room: &mut LiveRoom| Ok(roster(room)?.followers.clone());
         for (name, follower) in room.run_admitted(Priority::Bulk, 1, list).await.unwrap_or_default()
         {
             let is_gateway = follower.share == Share::Everything;
@@ -324,7 +333,7 @@ pub(super) async fn keep_watching(server: Arc<Server>, room: RoomHandle) {
                     let origins = positions.filter_map(|at| server_of(room.sender_at(at)));
                     let origins =
                         BTreeSet::from_iter(origins).into_iter().map(Into::into).collect();
-                    room.enrol(origins, true)
+                    enrol(room, origins, true)
                 };
                 let (server, enrolled) = (server.clone(), room.clone());
                 room.spawn(async move { drop(server.follow_with(&enrolled, enrol).await) });

@@ -225,7 +225,7 @@ impl Server {
             }
             let event = room.present().draft(draft)?.sign(&key);
             let before = room.state_after(event.prev_events())?;
-            let preview = room.preview(before, Some(event.sender()))?;
+            let preview = super::membership::preview(room, before, Some(event.sender()))?;
             Ok((event, Some(preview)))
         };
         let (event, preview) = room.run(Priority::Live, make).await?;

@@ -78,7 +78,7 @@ impl Server {
                     if change == Change::Join {
                         room.present().note_join();
                     }
-                    room.note_taken(join.id())?;
+                    super::followers::note_taken(room, join.id())?;
                 }
                 let outcome = match room.position(&join.id()).map(|at| room.verdict_at(at)) {
                     None => Err(errors::unavailable("the join has to wait")),
@@ -137,7 +137,10 @@ pub(super) async fn make_join(
             let vouched =
                 server.authorise(&room, Change::Join.draft(&joiner), refused.into()).await?;
             let make = move |it: &mut LiveRoom| {
-                Ok((it.template(&asker, vouched)?, it.present().events_in_use()))
+                Ok((
+                    super::membership::template(it, &asker, vouched)?,
+                    it.present().events_in_use(),
+                ))
             };
             room.run(Priority::Join, make).await?
         }

@@ -51,7 +51,7 @@ async fn make(
     change: Change,
     user: String,
 ) -> Result<Json<Value>, MatrixError> {
-    let make = move |room: &mut LiveRoom| room.template(&origin, change.draft(&user));
+    let make = move |room: &mut LiveRoom| template(room, &origin, change.draft(&user));
     let template = room.run(Priority::Live, make).await?;
     Ok(Json(json!({"room_version": room.version(), "event": unhashed(&template)?})))
 }
@@ -78,7 +78,7 @@ pub(super) async fn send_knock(
     let room = server.room(&room_id)?;
     take(&server, &room, id, Change::Knock, &request).await?;
     let preview =
-        |room: &mut LiveRoom| room.present().state().and_then(|it| room.preview(it, None));
+        |room: &mut LiveRoom| room.present().state().and_then(|it| preview(room, it, None));
     Ok(Json(Knocked { knock_room_state: room.run_admitted(Priority::Live, 1, preview).await? }))
 }
 
@@ -104,23 +104,21 @@ pub(super) fn read_event(json: &[u8], room: &RoomHandle, id: EventId) -> Result<
     }
 }
 
-impl LiveRoom {
-    /// The unsigned event of one of `origin`'s users, or Matrix's error if it would not be taken.
-    pub(super) fn template(&mut self, origin: &str, draft: Draft) -> Result<Pdu, JobError> {
-        require_user_of(origin, &draft.sender)?;
-        self.present().check_acl(origin)?;
-        self.present().draft(draft)
-    }
+/// The unsigned event of one of `origin`'s users, or Matrix's error if it would not be taken.
+pub(super) fn template(room: &mut LiveRoom, origin: &str, draft: Draft) -> Result<Pdu, JobError> {
+    require_user_of(origin, &draft.sender)?;
+    room.present().check_acl(origin)?;
+    room.present().draft(draft)
+}
 
-    /// The events that describe the room, and the membership of whoever invites to it.
-    pub(super) fn preview(
-        &mut self,
-        state: StateId,
-        inviter: Option<&str>,
-    ) -> Result<Vec<Box<RawValue>>, JobError> {
-        let keys = PREVIEW.map(|event_type| (event_type, "")).into_iter();
-        let keys = keys.chain(inviter.map(|user| (MEMBER, user)));
-        let ids: Vec<_> = keys.filter_map(|(kind, key)| self.get(state, kind, key)).collect();
-        ids.iter().map(|id| Ok(raw(&self.held(id)?))).collect()
-    }
+/// The events that describe the room, and the membership of whoever invites to it.
+pub(super) fn preview(
+    room: &mut LiveRoom,
+    state: StateId,
+    inviter: Option<&str>,
+) -> Result<Vec<Box<RawValue>>, JobError> {
+    let keys = PREVIEW.map(|event_type| (event_type, "")).into_iter();
+    let keys = keys.chain(inviter.map(|user| (MEMBER, user)));
+    let ids: Vec<_> = keys.filter_map(|(kind, key)| room.get(state, kind, key)).collect();
+    ids.iter().map(|id| Ok(raw(&room.held(id)?))).collect()
 }

@@ -28,6 +28,7 @@ use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::archive::Archive;
+pub(crate) use self::followers::followers_digest;
 pub(crate) use self::gaps::fetch_missing;
 pub(crate) use self::handshake::Change;
 use self::handshake::all_failed;
@@ -69,14 +70,6 @@ impl Matrix {
     pub fn is_follower(&self, room: &RoomHandle, name: &str) -> bool {
         self.outbox.sends_to(room, name)
     }
-}
-
-/// What one room remembers between requests. All of it can be worked out again.
-#[derive(Default)]
-pub(crate) struct Cache {
-    roster: Option<followers::Roster>,
-    listing: Option<state::Listing>,
-    partial_state: Option<Arc<state::PartialState>>,
 }
 
 pub(crate) fn routes() -> Router<AppState> {

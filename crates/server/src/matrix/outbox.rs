@@ -189,9 +189,9 @@ fn next(
     let end = |room: &mut LiveRoom, mistaken| {
         // Inside the job, so that a join right after it finds no task and starts one.
         server.matrix.outbox.rooms.lock().get_mut(room.room_id()).map(|it| it.names.remove(name));
-        room.drop_follower(name, mistaken).map(|()| Next::Gone)
+        super::followers::drop_follower(room, name, mistaken).map(|()| Next::Gone)
     };
-    let Some(mut follower) = room.roster()?.followers.get(name).copied() else {
+    let Some(mut follower) = super::followers::roster(room)?.followers.get(name).copied() else {
         return end(room, false);
     };
     match progress {
@@ -199,7 +199,7 @@ fn next(
         Progress::RunsRoomstate => return end(room, true),
         Progress::DeliveredUpTo(after) => {
             follower.after = after;
-            room.store_follower(name, follower)?;
+            super::followers::store_follower(room, name, follower)?;
         }
     }
     let start =
@@ -216,7 +216,7 @@ fn next(
         return Ok(Next::Send(pdus, after));
     }
     // It is not worth a write: a restart only looks through these events again.
-    room.roster()?.followers.insert(name.into(), Follower { after, ..follower });
+    super::followers::roster(room)?.followers.insert(name.into(), Follower { after, ..follower });
     Ok(Next::LookFurther)
 }
 
@@ -234,7 +234,7 @@ fn batch(
     for position in (start..room.len()).take(MAX_SCANNED) {
         last = position;
         let origin = server_of(room.sender_at(position)).unwrap_or_default().to_owned();
-        let roster = room.roster()?;
+        let roster = super::followers::roster(room)?;
         let is_due = origin == context.settings.name
             || roster.taken.contains_key(&position) && origin != name
             || share == Share::Everything && !roster.followers.contains_key(&origin);

@@ -35,7 +35,7 @@ impl Server {
             if super::membership_in(room, present, &join.sender)?.as_deref() == Some("ban") {
                 return Err(refused.into());
             }
-            for user in room.likely_authorisers()? {
+            for user in likely_authorisers(room)? {
                 content.insert(AUTHORISER.into(), user.into());
                 let content = Value::Object(content.clone()).to_string();
                 let vouched = Draft { content, ..join.clone() };
@@ -75,8 +75,7 @@ impl Server {
         user: &str,
         if_unrestricted: MatrixError,
     ) -> Result<(), MatrixError> {
-        let named =
-            room.run(Priority::Join, LiveRoom::allowed_rooms).await?.ok_or(if_unrestricted)?;
+        let named = room.run(Priority::Join, allowed_rooms).await?.ok_or(if_unrestricted)?;
         let mut checked = 0;
         for other in named.iter().filter_map(|room_id| self.rooms.get(room_id)).take(MAX_TRIED) {
             let (own_name, user) = (self.name().to_owned(), user.to_owned());
@@ -108,42 +107,39 @@ fn unable(errcode: &'static str, message: &str) -> MatrixError {
     MatrixError::new(StatusCode::BAD_REQUEST, errcode, message)
 }
 
-impl LiveRoom {
-    /// The rooms whose members may join, if this room is restricted.
-    fn allowed_rooms(&mut self) -> Result<Option<Vec<String>>, JobError> {
-        self.require_caught_up()?;
-        let present = self.present().state()?;
-        let Some(rules) = self.setting(present, "m.room.join_rules")? else { return Ok(None) };
-        let rule = json::get(rules.content(), "join_rule").and_then(json::string);
-        let conditions = json::get(rules.content(), "allow").into_iter().flat_map(json::elements);
-        let rooms = conditions
-            .filter(|it| json::get(it, "type") == Some(r#""m.room_membership""#))
-            .filter_map(|it| Some(json::string(json::get(it, "room_id")?)?.into()));
-        Ok(matches!(rule.as_deref(), Some("restricted" | "knock_restricted"))
-            .then(|| rooms.collect()))
-    }
+/// The rooms whose members may join, if this room is restricted.
+fn allowed_rooms(room: &mut LiveRoom) -> Result<Option<Vec<String>>, JobError> {
+    room.require_caught_up()?;
+    let present = room.present().state()?;
+    let Some(rules) = room.setting(present, "m.room.join_rules")? else { return Ok(None) };
+    let rule = json::get(rules.content(), "join_rule").and_then(json::string);
+    let conditions = json::get(rules.content(), "allow").into_iter().flat_map(json::elements);
+    let rooms = conditions
+        .filter(|it| json::get(it, "type") == Some(r#""m.room_membership""#))
+        .filter_map(|it| Some(json::string(json::get(it, "room_id")?)?.into()));
+    Ok(matches!(rule.as_deref(), Some("restricted" | "knock_restricted")).then(|| rooms.collect()))
+}
 
-    /// Our joined users that have a power level of their own, and some that have the default.
-    fn likely_authorisers(&mut self) -> Result<Vec<String>, JobError> {
-        let (present, own_name) = (self.present().state()?, self.context.settings.name.clone());
-        let mut named = crate::rooms::creators(&self.event_at(0)?);
-        if let Some(levels) = self.setting(present, "m.room.power_levels")? {
-            let users = json::get(levels.content(), "users").into_iter().flat_map(json::members);
-            let mut users: Vec<_> = users.collect();
-            users.sort_by_key(|(_, level)| std::cmp::Reverse(json::integer(level)));
-            named.extend(users.into_iter().map(|(user, _)| user.into()));
-        }
-        let mut users = Vec::new();
-        for user in named.into_iter().filter(|user| server_of(user) == Some(&own_name)) {
-            if users.len() < MAX_TRIED / 2
-                && super::membership_in(self, present, &user)?.as_deref() == Some("join")
-            {
-                users.push(user);
-            }
-        }
-        for id in self.joins_of(present, &own_name).into_iter().take(MAX_TRIED / 2) {
-            users.push(self.held(&id)?.sender().into());
-        }
-        Ok(users)
+/// Our joined users that have a power level of their own, and some that have the default.
+fn likely_authorisers(room: &mut LiveRoom) -> Result<Vec<String>, JobError> {
+    let (present, own_name) = (room.present().state()?, room.context.settings.name.clone());
+    let mut named = crate::rooms::creators(&room.event_at(0)?);
+    if let Some(levels) = room.setting(present, "m.room.power_levels")? {
+        let users = json::get(levels.content(), "users").into_iter().flat_map(json::members);
+        let mut users: Vec<_> = users.collect();
+        users.sort_by_key(|(_, level)| std::cmp::Reverse(json::integer(level)));
+        named.extend(users.into_iter().map(|(user, _)| user.into()));
     }
+    let mut users = Vec::new();
+    for user in named.into_iter().filter(|user| server_of(user) == Some(&own_name)) {
+        if users.len() < MAX_TRIED / 2
+            && super::membership_in(room, present, &user)?.as_deref() == Some("join")
+        {
+            users.push(user);
+        }
+    }
+    for id in room.joins_of(present, &own_name).into_iter().take(MAX_TRIED / 2) {
+        users.push(room.held(&id)?.sender().into());
+    }
+    Ok(users)
 }

@@ -104,17 +104,19 @@ impl Listing {
     fn before(room: &mut LiveRoom, event: &EventId) -> Result<(Self, bool), JobError> {
         let Answer::Resolved(resolved) = room.answer(event)? else { return Err(unknown().into()) };
         let hash = resolved.state_hash;
-        if let Some(kept) = room.matrix.listing.take().filter(|kept| kept.hash == hash) {
-            return Ok((room.matrix.listing.insert(kept).clone(), false));
+        if let Some(kept) = room.slot::<Option<Listing>>().0.take().filter(|kept| kept.hash == hash)
+        {
+            return Ok((room.slot::<Option<Listing>>().0.insert(kept).clone(), false));
         }
         let (state, chain) = whole(room, event)?;
-        Ok((room.matrix.listing.insert(Self { hash, state, chain }).clone(), true))
+        Ok((room.slot::<Option<Listing>>().0.insert(Self { hash, state, chain }).clone(), true))
     }
 
     async fn forget_later(room: RoomHandle, hash: Hash) {
         tokio::time::sleep(LISTING_LIFETIME).await;
-        let forget =
-            move |it: &mut LiveRoom| Ok(it.matrix.listing.take_if(|kept| kept.hash == hash));
+        let forget = move |it: &mut LiveRoom| {
+            Ok(it.slot::<Option<Listing>>().0.take_if(|kept| kept.hash == hash))
+        };
         let _ = room.run_admitted(Priority::Bulk, 1, forget).await;
     }
 }
@@ -151,7 +153,7 @@ impl PartialState {
         let ids = room.state_ids_without_members(state);
         let erasures = room.erasures();
         let is_current = |kept: &&Arc<Self>| kept.ids == ids && kept.erasures == erasures;
-        if let Some(kept) = room.matrix.partial_state.as_ref().filter(is_current) {
+        if let Some(kept) = room.slot::<Option<Arc<Self>>>().0.as_ref().filter(is_current) {
             return Ok(kept.clone());
         }
         let chain = room.auth_chain_of(&ids, |_| false);
@@ -162,7 +164,7 @@ impl PartialState {
             ids,
             erasures,
         });
-        room.matrix.partial_state = Some(partial.clone());
+        *room.slot().0 = Some(partial.clone());
         Ok(partial)
     }
 }

@@ -14,7 +14,7 @@ use super::present::{self, Present, PresentMemory};
 use super::slots::Slots;
 use super::{Context, Source, Standing, Summary};
 use crate::JobError;
-use crate::{assumed, errors, matrix};
+use crate::errors;
 
 /// The [`Room`], to which it dereferences, and what the server keeps beside it.
 ///
@@ -28,8 +28,6 @@ pub struct LiveRoom {
     /// Who delivered the events that have resolved since the last commit.
     pub(super) deliveries: Vec<(Range<usize>, Source)>,
     slots: Slots,
-    pub(crate) matrix: matrix::Cache,
-    assumed: Option<assumed::Kept>,
     pub(crate) context: Arc<Context>,
 }
 
@@ -47,8 +45,6 @@ impl LiveRoom {
             incarnation: rand::random(),
             deliveries: Vec::new(),
             slots: Slots::default(),
-            matrix: matrix::Cache::default(),
-            assumed: None,
             context,
         })
     }
@@ -159,11 +155,6 @@ impl LiveRoom {
     /// The positions of those of the events that have resolved.
     pub(super) fn positions(&self, ids: &[EventId]) -> Vec<usize> {
         ids.iter().filter_map(|id| self.position(id)).collect()
-    }
-
-    /// The operator's assumptions if they have been read, beside the room that they are about.
-    pub(crate) fn with_assumed(&mut self) -> (&mut Option<assumed::Kept>, &mut Room<Database>) {
-        (&mut self.assumed, &mut self.room)
     }
 
     pub(super) fn summary(&self) -> Summary {
