@@ -162,16 +162,18 @@ fn only_servers_in_the_room_may_read_it() {
     let room_id = node.create_room(json!({"creator": admin}));
     let head = node.get(&room_path(&room_id, "state")).ids("heads")[0];
     let room = escape(&room_id);
-    let reads = [
-        format!("{V1}/event/{head}"),
-        format!("{V1}/state/{room}?event_id={head}"),
-        format!("{V1}/state_ids/{room}?event_id={head}"),
-        format!("{V1}/event_auth/{room}/{head}"),
-        format!("{V1}/backfill/{room}?v={head}&limit=5"),
-        format!("/_roomstate/v1/rooms/{room}/heads"),
-    ];
-    let try_all =
-        || reads.iter().map(|path| stranger.get(&node, path).map(drop)).collect::<Vec<_>>();
+    let reads = |head: EventId| {
+        [
+            format!("{V1}/event/{head}"),
+            format!("{V1}/state/{room}?event_id={head}"),
+            format!("{V1}/state_ids/{room}?event_id={head}"),
+            format!("{V1}/event_auth/{room}/{head}"),
+            format!("{V1}/backfill/{room}?v={head}&limit=5"),
+            format!("/_roomstate/v1/rooms/{room}/heads"),
+        ]
+    };
+    let try_at = |head| reads(head).map(|path| stranger.get(&node, &path).map(drop)).to_vec();
+    let try_all = || try_at(head);
     let refused = [vec![Err("404 M_NOT_FOUND".into())], vec![forbidden(); 5]].concat();
     assert_eq!(try_all(), refused);
     for path in ["gossip", "log?from=0&to=9&step=1"] {
@@ -191,7 +193,11 @@ fn only_servers_in_the_room_may_read_it() {
     let acl =
         json!({"sender": admin, "type": "m.room.server_acl", "state_key": "", "content": acl});
     assert_eq!(node.in_room(&room_id, "send", acl).status, 200);
-    eventually(|| try_all() == refused);
+    let later = json!({"sender": admin, "type": "m.room.message", "content": {}});
+    assert_eq!(node.in_room(&room_id, "send", later).status, 200);
+    assert_eq!(try_at(node.get(&room_path(&room_id, "state")).ids("heads")[0]), refused);
+    // It may still read the ACL's ancestors, to learn that it is out.
+    assert_eq!(try_all(), [vec![Ok(()); 5], vec![forbidden()]].concat());
     assert_eq!(stranger.make_join(&node, &room_id, &user).map(drop), forbidden());
 }
 

@@ -106,8 +106,12 @@ async fn copies(
     let name = reader.to_owned();
     let read = move |room: &mut LiveRoom| {
         room.present().admit_reader(&name)?;
-        let mut copies = Vec::new();
-        for position in choose(room)? {
+        let (mut copies, positions) = (Vec::new(), choose(room)?);
+        if let Some(&newest) = positions.iter().max() {
+            let newest = room.id_at(newest);
+            room.present().admit_to(&name, &newest)?;
+        }
+        for position in positions {
             let id = room.id_at(position);
             let copy = room.present().event_for(&name, &id)?;
             copies.extend(copy.map(|event| raw(&event)));

@@ -7,7 +7,7 @@ use roomstate_protocol::witness::{Dag, RecentParents, present};
 use roomstate_room::Room;
 use roomstate_store::Database;
 
-use super::LiveRoom;
+use super::{LiveRoom, Present};
 use crate::JobError;
 
 struct Positions<'a>(&'a Room<Database>);
@@ -67,8 +67,11 @@ impl OwnView {
 
 /// A server that was removed from a room hears nothing more of it, unless a replica is still in.
 pub(crate) fn has_lost_its_place(room: &mut LiveRoom) -> Result<bool, JobError> {
-    let (context, state) = (room.context.clone(), room.present().state()?);
+    let context = room.context.clone();
     let names = || context.settings.replicas.iter().chain([&context.settings.name]);
+    let is_in = |present: &mut Present, name| {
+        present.check_acl(name).is_ok() && present.is_in_room(name).unwrap_or(false)
+    };
     Ok(names().any(|name| room.has_heard_of(name))
-        && !names().any(|name| room.has_joined_member(state, name)))
+        && !names().any(|name| is_in(&mut room.present(), name)))
 }

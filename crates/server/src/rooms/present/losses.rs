@@ -32,7 +32,7 @@ pub struct StateReset {
 }
 
 /// A state entry that a reset has undone.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct UndoneEntry {
     /// Its type.
     #[serde(rename = "type")]
@@ -58,6 +58,10 @@ impl Present<'_> {
         let (was_merged, is_merged) = (|it| old.merged.contains(it), |it| new.merged.contains(it));
         let change = self.room.losses([old.state, new.state], [&was_merged, &is_merged]);
         self.memory.revisions += u64::from(change.is_more_than_joins);
+        if !change.removed.is_empty() || !change.reset.is_empty() {
+            // Otherwise a restart would find the same losses again, between later parents.
+            self.store_parents()?;
+        }
         let mut removed = BTreeMap::<String, Vec<Position>>::new();
         for (join, remover) in change.removed {
             let server = server_of(self.room.sender_at(join)).unwrap_or_default();
@@ -87,10 +91,6 @@ impl Present<'_> {
         };
         let undone: Vec<_> = lost.iter().take(MAX_ENTRIES_NAMED).map(name).collect();
         let mut resets: Vec<StateReset> = read(self.room, TABLE, RESETS_KEY)?;
-        // After a restart, the stored parents may be from just before a reset that was reported.
-        if resets.iter().any(|reset| reset.undone == undone) {
-            return Ok(());
-        }
         let reset = StateReset {
             noticed_ms: now().unix_ms,
             parents: self.ids(parents),
