@@ -94,7 +94,12 @@ impl Yard<'_> {
         while process.crash().is_none() {
             sleep(POLL).await;
         }
-        others.iter().try_for_each(|&server| copy_folder(&self.data(first), &self.data(server)))
+        // The rest of the first one's folder now bears its name.
+        others.iter().try_for_each(|&server| {
+            copy_folder(&self.stock_folder.join("common"), &self.data(server))?;
+            fs::remove_dir_all(self.data(server).join("rooms"))?;
+            copy_folder(&self.data(first).join("rooms"), &self.data(server).join("rooms"))
+        })
     }
 
     fn identity(&self, server: usize) -> Result<Vec<String>> {
