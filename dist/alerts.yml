@@ -21,6 +21,9 @@ groups:
       - alert: RoomstateHasFraudProof
         expr: roomstate_convicted_servers > 0
         labels: { severity: ticket }
+      - alert: RoomstateStateWasReset
+        expr: increase(roomstate_state_resets_total[1h]) > 0
+        labels: { severity: ticket }
       - alert: RoomstateEventsWait
         expr: roomstate_waiting_events + roomstate_parked_events > 0
         for: 1h

@@ -114,8 +114,8 @@ impl Commitments {
 
     /// A state that is committed to, or the empty one, from which `state` differs little.
     ///
-    /// While two strands grow at once, the states that were made around the same time are no guide.
-    /// Starting from the wrong strand rehashes all that the two differ in.
+    /// While two branches grow at once, the states that were made around the same time are no guide.
+    /// Starting from the wrong branch rehashes all that the two differ in.
     fn nearest(&self, history: &mut History, state: StateId) -> StateId {
         let (wanted, related) = (history.snapshot(state), self.related(history, state));
         if let Some(related) = related {

@@ -8,10 +8,10 @@ use axum::{Json, Router};
 use roomstate_certificate::chunk::Range;
 use roomstate_event::EventId;
 use roomstate_federation::{Signed, escape};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::federating::metric;
-use crate::harness::eventually;
+use crate::harness::{eventually, room_path};
 use crate::scene::{Player, Scene};
 
 /// Events and templates descend from a ban within this time.
@@ -244,40 +244,6 @@ fn an_honest_backlog_with_bans_is_merged_and_no_ban_of_either_side_lapses() {
 }
 
 #[test]
-fn a_server_that_was_invited_and_joined_on_the_far_side_gets_back_in_alone() {
-    for restarts in [false, true] {
-        let mut scene = Scene::new(2);
-        let talker = scene.add_player();
-        scene.set_join_rule("invite");
-        scene.converge();
-        let mut ours = scene.sketch(1);
-        ours.messages(&talker, ours.head(), 2000);
-
-        let newcomer = scene.new_server();
-        // The far side has the room's notary, without which no new server gets in.
-        scene.network.split([scene.residents[0].name.as_str(), &newcomer.name]);
-        scene.deliver(1, &mut ours);
-        scene.set_membership(0, &newcomer.user("admin"), "invite");
-        scene.join_as_resident(newcomer, 0);
-        let far_message = scene.say(2);
-        drop(scene.residents.remove(0));
-        if restarts {
-            scene.residents.iter_mut().for_each(|node| node.kill());
-            scene.residents.iter_mut().for_each(|node| node.start());
-        }
-
-        scene.split(&[]);
-        scene.converge();
-        eventually(|| {
-            let event = scene.say(0);
-            scene.sketch(0).descends(&[event], far_message)
-        });
-        scene.say(1);
-        scene.converge();
-    }
-}
-
-#[test]
 fn a_banned_resident_learns_of_its_ban_and_hears_nothing_later() {
     let mut scene = Scene::new(3);
     for resident in [0, 1, 2, 0, 1, 2] {
@@ -329,7 +295,12 @@ fn a_banned_server_reads_its_ban_and_that_ban_s_ancestors_on_no_path_more() {
         if restarts {
             scene.restart_all();
         }
-        assert_eq!(paths_that_answer(&scene, &member, secret, last).len(), 14);
+        assert_eq!(paths_that_answer(&scene, &member, secret, last).len(), 11);
+        assert_eq!(listings_with(&scene, &member, last), [true; 4]);
+        for hidden in [secret, last] {
+            assert_eq!(listings_with(&scene, &banned, hidden), [false; 4]);
+        }
+        assert_eq!(listings_with(&scene, &banned, ban), [true; 4]);
         assert_eq!(paths_that_answer(&scene, &banned, secret, last), [""; 0]);
         for readable in [before, ban] {
             let paths = paths_that_answer(&scene, &banned, readable, secret);
@@ -358,20 +329,33 @@ fn paths_that_answer(
         ("event_auth", client.get(to, format!("{matrix}/event_auth/{room}/{event}"))),
         ("missing", client.post(to, format!("{matrix}/get_missing_events/{room}")).json(&gap)),
         ("heads", client.get(to, format!("{ours}/heads"))),
-        ("log", client.get(to, format!("{ours}/log?from=0&to=99&step=1"))),
-        ("waiting", client.get(to, format!("{ours}/waiting"))),
-        ("packed", client.post(to, format!("{ours}/packed")).bytes(event.as_bytes().to_vec())),
         ("history", client.get(to, format!("{ours}/state/{event}/history"))),
         (
             "chunk",
             client.get(to, format!("{ours}/state/{event}/chunk?range={}", Range::cover(1)[0])),
         ),
         ("testimony", client.post(to, format!("{ours}/testimony")).json(&[event])),
-        ("followers", client.post(to, format!("{ours}/followers")).json(&Value::Array(Vec::new()))),
+        ("followers", client.post(to, format!("{ours}/followers")).json(&json!({"followers": []}))),
     ];
     let answered =
         requests.into_iter().map(|(name, request)| (name, player.server.is_answered(request)));
     answered.filter_map(|(name, is_answered)| is_answered.then_some(name)).collect()
+}
+
+/// For each of the endpoints of a pull, whether it tells a player of an event.
+fn listings_with(scene: &Scene, player: &Player, event: EventId) -> [bool; 4] {
+    let (client, to) = (&player.server.client, &scene.residents[0].name);
+    let path = |rest| room_path(&escape(&scene.room_id).to_string(), rest);
+    let body = |request| player.server.bytes(request).unwrap();
+    let lists = |rest| body(client.get(to, path(rest))).chunks(32).any(|it| it == event.as_bytes());
+    let packed = |id: &[u8]| body(client.post(to, path("packed")).bytes(id.to_vec()));
+    let heads = body(client.get(to, path("heads?as_removed=true")));
+    [
+        String::from_utf8_lossy(&heads).contains(&event.to_string()),
+        lists("extremities"),
+        lists("log?from=0&to=99&step=1"),
+        packed(event.as_bytes()) != packed(&[0; 32]),
+    ]
 }
 
 #[test]

@@ -63,6 +63,11 @@ impl Stranger {
         self.runtime.block_on(request.send()).is_ok()
     }
 
+    /// The body of the answer, unless it is a refusal.
+    pub fn bytes(&self, request: Request) -> Option<Vec<u8>> {
+        self.runtime.block_on(async { Some(request.send().await.ok()?.bytes().await.ok()?.into()) })
+    }
+
     pub fn get(&self, node: &Node, path: &str) -> Result<Value, String> {
         self.ask(self.client.get(&node.name, path))
     }
