@@ -47,6 +47,7 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [diff.md](diff.md): finding where two servers part, and which is wrong.
 - [lost-disks-and-keys.md](lost-disks-and-keys.md): how a server finds out that its disk went back, and whom it believes about a vanished server's key.
 - [replicas-and-readiness.md](replicas-and-readiness.md): why only replicas count, one rule for being caught up, and a transfer that a hostile member cannot hold.
+- [room-notaries.md](room-notaries.md): how the servers of a room come to believe the same keys, and what that costs a join.
 - [abuse.md](abuse.md): a budget for merges with ancient parents, and what else fake servers could use up.
 - [fuzzing.md](fuzzing.md): thirteen targets for what a server reads, and what they do not cover.
 - [inspector.md](inspector.md): browsing two million events without holding up a join; backups, new keys and upgrades.

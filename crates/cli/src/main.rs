@@ -17,6 +17,7 @@ mod forget_join;
 mod import;
 mod input;
 mod join;
+mod keys;
 mod output;
 mod place;
 mod progress;
@@ -71,6 +72,8 @@ enum Command {
     DeleteRoom(delete_room::Args),
     /// Let a running server go on without what its disk has lost.
     AcceptLoss(accept_loss::Args),
+    /// Have a running server approve a key, or appoint a notary.
+    Keys(keys::Args),
     /// Print the completions for a shell.
     Completions(completions::Args),
 }
@@ -108,6 +111,7 @@ fn main() -> ExitCode {
         Command::Import(args) => import::run(args),
         Command::DeleteRoom(args) => delete_room::run(args),
         Command::AcceptLoss(args) => accept_loss::run(args),
+        Command::Keys(args) => keys::run(args),
         Command::Completions(args) => completions::run(args),
     };
     outcome.unwrap_or_else(|error| {

@@ -147,7 +147,7 @@ impl Report {
         list(f, "head", &detail.heads, detail.head_count)?;
         list(f, "lacks the ancestor", &detail.missing, detail.missing.len())?;
         list(f, "lacks a whole copy of", &detail.missing_whole, detail.missing_whole.len())?;
-        keys(f, &detail.missing_keys)?;
+        write!(f, "{}", crate::keys::KeyLines(&detail.keys))?;
         list(f, "obeys, but has yet to merge", &detail.restrictions, detail.restrictions.len())?;
         list(
             f,

@@ -34,6 +34,11 @@ impl KeyHint {
     /// The hint of a signature that may be by any key with its ID.
     pub const NONE: Self = Self([0; 4]);
 
+    /// Whether a signature with this hint may be by this key.
+    pub fn fits(self, key: &VerifyingKey) -> bool {
+        self == Self::NONE || self == Self::of(key)
+    }
+
     pub(crate) fn of(key: &VerifyingKey) -> Self {
         Self(std::array::from_fn(|index| key.as_bytes()[index]))
     }
@@ -63,6 +68,11 @@ impl Keys {
     pub fn only_of(&self, servers: impl IntoIterator<Item = impl AsRef<str>>) -> Keys {
         let held = servers.into_iter().filter_map(|server| self.0.get_key_value(server.as_ref()));
         Self(held.map(|(server, keys)| (server.clone(), keys.clone())).collect())
+    }
+
+    /// The servers that have a key here, in order.
+    pub fn servers(&self) -> impl Iterator<Item = &str> {
+        self.0.keys().map(|server| &**server)
     }
 
     /// Whether there are no keys at all.
@@ -215,7 +225,7 @@ impl Keys {
     fn candidates(&self, signature: Signature) -> impl Iterator<Item = &VerifyingKey> + use<'_> {
         let hint = signature.hint;
         let with_id = self.with_id(signature.server, signature.key_id);
-        with_id.filter(move |key| hint == KeyHint::NONE || hint == KeyHint::of(key))
+        with_id.filter(move |key| hint.fits(key))
     }
 
     fn slice(&self, server: &str) -> &[(String, VerifyingKey)] {

@@ -25,8 +25,9 @@ pub use client::{
 pub use clock::{now, now_ms, sleep_until};
 pub use error::MatrixError;
 pub use gossip::{Gossip, MAX_MESSAGE_BYTES, Permit, Rumour, Validation};
-pub use keyring::{KeyDocument, KeyName, Keyring, Lenders, RetiredKey, SaveDocument};
+pub use keyring::{KeyName, Keyring, Lenders, NotaryAnswer, SaveDocument};
 pub use listener::{Limits, Listener, read_body};
 pub use name::HostPort;
+pub use roomstate_protocol::keys::{KeyDocument, RetiredKey};
 pub use signed::{Claim, Signed, Unchecked};
 pub use tls::{Identity, TlsError};

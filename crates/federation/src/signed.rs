@@ -1,9 +1,11 @@
 //! `X-Matrix` request signatures: making them and checking them.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use axum::extract::{FromRef, FromRequest, OriginalUri, Request};
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::request::Parts;
+use axum::http::{Extensions, HeaderMap, StatusCode, header};
 use bytes::Bytes;
 use hyper::upgrade::OnUpgrade;
 use roomstate_event::json::canonical_with_any_numbers;
@@ -57,7 +59,7 @@ where
     async fn from_request(request: Request, state: &S) -> Result<Self, MatrixError> {
         let keyring = Keyring::from_ref(state);
         let (mut parts, body) = request.into_parts();
-        let (claim, key) = identify(&parts.headers, &keyring).await?;
+        let (claim, keys) = identify(&parts, &keyring).await?;
         let body = read_body(body, MAX_BODY_BYTES).await?;
         let uri = parts.extensions.get::<OriginalUri>().map_or(&parts.uri, |original| &original.0);
         let covered = Covered {
@@ -68,7 +70,8 @@ where
             body: &body,
             binary: text(&parts.headers, header::CONTENT_TYPE.as_str()) == BINARY,
         };
-        if !key.verify(covered.message()?.as_bytes(), &claim.signature) {
+        let message = covered.message()?;
+        if !keys.iter().any(|key| key.verify(message.as_bytes(), &claim.signature)) {
             return Err(MatrixError::unauthorized("the request's signature is wrong"));
         }
         let agent = text(&parts.headers, header::USER_AGENT.as_str());
@@ -103,34 +106,40 @@ where
 
     async fn from_request(request: Request, state: &S) -> Result<Self, MatrixError> {
         let (parts, body) = request.into_parts();
-        let (Claim { origin, key_id, .. }, _) =
-            identify(&parts.headers, &Keyring::from_ref(state)).await?;
+        let (Claim { origin, key_id, .. }, _) = identify(&parts, &Keyring::from_ref(state)).await?;
         let address = parts.extensions.get().copied().unwrap_or_default();
         Ok(Self { origin, key_id, address, body: read_body(body, MAX_BODY_BYTES).await? })
     }
 }
 
-/// Who a request says that it is from, and their key.
+/// Who a request says that it is from, and their keys with the ID that it names.
 async fn identify(
-    headers: &HeaderMap,
+    Parts { headers, extensions, .. }: &Parts,
     keyring: &Keyring,
-) -> Result<(Claim, VerifyingKey), MatrixError> {
+) -> Result<(Claim, Vec<VerifyingKey>), MatrixError> {
     let claim = Claim::parse(text(headers, header::AUTHORIZATION.as_str()))
         .ok_or_else(|| MatrixError::unauthorized("no valid X-Matrix authorization header"))?;
     if claim.destination.as_ref().is_some_and(|named| named != keyring.own_name()) {
         return Err(MatrixError::unauthorized("this request is meant for another server"));
     }
     let stapled = text(headers, STAPLED_KEY);
-    let Some(key) = keyring.request_key(&claim.origin, &claim.key_id, stapled).await else {
+    let name = (claim.origin.as_str(), claim.key_id.as_str());
+    let keys = keyring.keys_for_request(name, stapled, sender_address(extensions)).await;
+    if keys.is_empty() {
         let message = format!(
             "cannot get the key {} from {} or a notary: is it in reach, with a TLS certificate \
-                 that this server accepts?",
+                 that this server accepts, and is the key neither expired nor retired?",
             claim.key_id, claim.origin
         );
         let retry_after = Duration::from_secs(1).as_millis() as u64;
         return Err(MatrixError::unauthorized(message).with("retry_after_ms", retry_after));
-    };
-    Ok((claim, key))
+    }
+    Ok((claim, keys))
+}
+
+/// The address that answers for a request.
+pub(crate) fn sender_address(extensions: &Extensions) -> Option<IpAddr> {
+    extensions.get::<ClientAddress>()?.0
 }
 
 /// What a request's signature covers.

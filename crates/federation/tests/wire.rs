@@ -145,7 +145,9 @@ async fn keys_of_a_vanished_server_count_only_with_our_own_notary_s_signature() 
     assert!(!carrier.keyring.offer(&countersigned(&forged, &stranger.name, 2)).await);
     assert!(!carrier.keyring.offer(&countersigned(&forged, &notary.name, 9)).await);
     assert!(carrier.keyring.offer(&countersigned(&document, &notary.name, 1)).await);
-    assert!(!carrier.keyring.offer(&countersigned(&forged, &notary.name, 1)).await, "replaced");
+    assert!(carrier.keyring.offer(&countersigned(&forged, &notary.name, 1)).await);
+    let first = key_of(&gone.name, 3).verifying_key();
+    assert!(carrier.keyring.keys().contains(&gone.name, KEY_ID, &first), "replaced");
 
     // A name that nothing listens on stands for the server after it has gone.
     gone.serving.abort();
@@ -163,7 +165,7 @@ async fn keys_of_a_vanished_server_count_only_with_our_own_notary_s_signature() 
         restarted.keyring.restore(name, json);
     }
     assert!(restarted.keyring.keys().get(&gone.name, KEY_ID).is_some());
-    assert_eq!(restarted.keyring.notarised(&gone.name).len(), 1);
+    assert_eq!(restarted.keyring.notarised(&gone.name).len(), 2);
 }
 
 #[tokio::test]
@@ -374,4 +376,18 @@ async fn a_connection_that_hangs_from_its_start_does_not_keep_a_peer_out_of_reac
         }
     });
     echo(&node(1, &[], ClientSettings { proxy, ..trial() }).client, &b.name).await.unwrap();
+}
+
+#[tokio::test]
+async fn fetches_that_hang_do_not_keep_a_new_server_s_key_from_being_fetched() {
+    let (resident, newcomer) = (node(1, &[], trial()), node(2, &[], trial()));
+    let silent = TcpListener::bind("0.0.0.0:0").await.unwrap();
+    let (port, fetches) = (silent.local_addr().unwrap().port(), 600);
+    for number in 0..fetches {
+        let name = format!("127.1.{}.{}:{port}", number / 200, number % 200 + 1);
+        let keyring = resident.keyring.clone();
+        tokio::spawn(async move { keyring.obtain_one(&name, KEY_ID).await });
+    }
+    let _first = silent.accept().await;
+    echo(&newcomer.client, &resident.name).await.unwrap();
 }

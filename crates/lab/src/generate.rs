@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use anyhow::Context;
 use clap::ValueEnum;
 use clap::builder::PossibleValue;
-use roomstate_event::RoomVersion;
+use roomstate_event::{Keys, RoomVersion};
 pub use roomstate_testkit::generate::*;
 
 use crate::hostile;
@@ -31,6 +31,9 @@ pub struct Args {
     /// The same seed gives the same room.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// A keys file with the notaries that the room is to name. They must pin the room's keys.json.
+    #[arg(long, value_name = "KEYS")]
+    pub notaries: Option<PathBuf>,
     /// Print the manifest as one line of JSON.
     #[arg(long)]
     pub json: bool,
@@ -62,8 +65,16 @@ impl ValueEnum for AnyShape {
 
 /// Runs the subcommand.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let AnyShape::Large(shape) = args.shape else { return write_hostile_room(&args) };
-    let recipe = Recipe::new(shape, args.room_version, args.scale, args.seed);
+    let AnyShape::Large(shape) = args.shape else {
+        anyhow::ensure!(args.notaries.is_none(), "a hostile room names no notaries");
+        return write_hostile_room(&args);
+    };
+    let mut recipe = Recipe::new(shape, args.room_version, args.scale, args.seed);
+    if let Some(file) = &args.notaries {
+        let failure = || format!("cannot use {}", file.display());
+        recipe.notaries =
+            Keys::from_json(&fs::read(file).with_context(failure)?).with_context(failure)?;
+    }
     let manifest = write_room(&recipe, &args.out)
         .with_context(|| format!("writing a room to {}", args.out.display()))?;
     if args.json {

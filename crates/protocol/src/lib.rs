@@ -23,6 +23,9 @@ pub mod replicas;
 pub mod sync;
 
 pub mod join;
+
+pub mod keys;
+
 pub mod parents;
 
 mod time;

@@ -95,6 +95,7 @@ function roomRow({ room_id: room, standing, resolved, waiting, detail }) {
   ];
   const badges = [
     badge(standing === "current" ? "good" : "wait", standing),
+    detail?.keys?.no_notary_in_reach && badge("wait", "no notary in reach"),
     detail?.assumptions > 0 && badge("wait", plural(detail.assumptions, "assumption")),
   ];
   const lacks = detail?.missing_keys.map((key) => h("div.muted", "lacks the key ", name(key.join(" "))));

@@ -51,6 +51,11 @@ export function gist({ content }) {
 
 /** Who does what. */
 export function deed(event) {
+  const isContradicted = event.key_contradicted || event.unsigned?.["org.roomstate.key_contradicted"];
+  return isContradicted ? [h("b", "Perhaps forged by a notary: "), plainDeed(event)] : plainDeed(event);
+}
+
+function plainDeed(event) {
   const { sender, type, state_key: key } = event;
   const verbs = type === "m.room.member" && key != null && MEMBERSHIPS.get(event.content?.membership);
   if (verbs) {

@@ -19,7 +19,10 @@ const TABLE: &str = "signing key";
 pub fn load_or_create_key(server: &str, path: &Path) -> Result<SigningKey> {
     match fs::read_to_string(path) {
         Ok(text) => SigningKey::from_file_text(server, &text).map_err(Into::into),
-        Err(error) if error.kind() == ErrorKind::NotFound => create(server, path),
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            // Synapse keeps the first key that it sees under an ID, so a new key never reuses one.
+            create(server, &format!("ed25519:{}", random_name(8)), path)
+        }
         Err(error) => Err(error.into()),
     }
     .with_context(|| format!("cannot use the signing key {}", path.display()))
@@ -99,17 +102,15 @@ pub(crate) fn random_name(length: usize) -> String {
     Alphanumeric.sample_string(&mut rand::rng(), length)
 }
 
-fn create(server: &str, path: &Path) -> Result<SigningKey> {
-    // Others keep the first key that they see under an ID, so a new key must never reuse one.
-    let key_id = format!("ed25519:{}", random_name(8));
-    let key = SigningKey::from_seed(server, &key_id, rand::random());
-
+/// Makes a key, and writes it to a file in place of whatever that held.
+pub(crate) fn create(server: &str, key_id: &str, path: &Path) -> Result<SigningKey> {
+    let key = SigningKey::from_seed(server, key_id, rand::random());
     let unfinished = path.with_extension("unfinished");
     let mut file = private_file().write(true).create(true).truncate(true).open(&unfinished)?;
     file.write_all(key.to_file_text().as_bytes())?;
     file.sync_all()?;
     fs::rename(&unfinished, path)?;
     sync_folder_of(path)?;
-    tracing::info!(key_id, file = %path.display(), "made a signing key");
+    tracing::info!(key_id, file = %path.display(), "made a key");
     Ok(key)
 }

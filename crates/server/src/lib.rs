@@ -16,6 +16,7 @@ mod http;
 mod identity;
 mod intake;
 pub mod join;
+mod key_exchange;
 pub mod keys;
 mod matrix;
 mod metrics;

@@ -32,6 +32,7 @@ pub(crate) struct Metrics {
     pub convicted_servers: Gauge,
     pub awaited_peers: Gauge,
     pub missing_keys: Gauge,
+    pub rooms_without_notary_in_reach: Gauge,
     pub ready: Gauge,
     resident_bytes: Gauge,
     peak_resident_bytes: Gauge,
@@ -112,6 +113,12 @@ impl Metrics {
                 it,
                 "awaited_peers",
                 "Peers that may hold the only copy of what this disk has lost",
+                Gauge::default(),
+            ),
+            rooms_without_notary_in_reach: add(
+                it,
+                "rooms_without_notary_in_reach",
+                "Rooms that no new server or key can enter, because none of their notaries answers",
                 Gauge::default(),
             ),
             missing_keys: add(

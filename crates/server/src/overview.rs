@@ -116,6 +116,9 @@ pub struct RoomDetail {
     /// Keys for want of which fetched events could not be taken in, as pairs of server and key ID.
     #[schema(value_type = Vec<Vec<String>>)]
     pub missing_keys: Vec<KeyName>,
+    /// Whose word about keys counts, and what is amiss.
+    #[serde(default)]
+    pub keys: crate::keys::KeyStatus,
     /// How many of the waiting events lack nothing, and are put off because their parents are so old.
     pub postponed: usize,
     /// How many assumptions the operator has made.
@@ -233,14 +236,14 @@ impl Server {
     }
 
     async fn room_overview(self: &Arc<Self>, room: &RoomHandle) -> RoomOverview {
-        let server = self.clone();
+        let (server, keys) = (self.clone(), room.keys().clone());
         let look = move |room: &mut LiveRoom| {
             let (mut heads, mut missing) = (room.heads(), room.missing(MOST_NAMED));
             let missing_whole = server.redacted.among(&missing);
             missing.retain(|id| !missing_whole.contains(id));
             let head_count = heads.len();
             heads.truncate(MOST_NAMED);
-            let mut missing_keys = server.missing_keys(Some(room.room_id()));
+            let mut missing_keys = server.keys().missing(Some(room.room_id()));
             missing_keys.truncate(MOST_NAMED);
             let assumptions = crate::assumed::assumed_subjects(room)?.len();
             let (postponed, redacted) = (room.postponed().len(), room.redacted().len());
@@ -252,6 +255,7 @@ impl Server {
                 missing,
                 missing_whole,
                 missing_keys,
+                keys: keys.status(),
                 postponed,
                 assumptions,
                 redacted,

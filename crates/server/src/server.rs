@@ -28,8 +28,6 @@ pub struct Server {
     context: Arc<Context>,
     client: Client,
     keyring: Keyring,
-    pub(crate) keys_snapshot: keys::Snapshot,
-    pub(crate) missing_keys: keys::Missing,
     pub(crate) proving: proving::Proving,
     /// One at a time: a second would get a frozen file from before it was asked for.
     pub(crate) backups: Arc<Semaphore>,
@@ -117,8 +115,6 @@ impl Server {
             replicas.are_heard(),
         );
         Ok(Arc::new(Self {
-            keys_snapshot: keys::Snapshot::new(&keyring),
-            missing_keys: keys::Missing::default(),
             proving: proving::Proving::new(rooms.clone(), client.clone(), keyring.clone()),
             backups: Arc::new(Semaphore::new(1)),
             explanations: Arc::new(Semaphore::new(api::explain::MAX_AT_ONCE)),
@@ -130,8 +126,8 @@ impl Server {
             author: Author::new(rooms.clone(), replicas.clone(), client.signing_key().clone()),
             replicas,
             client,
+            parked: Parked::load(context.clone(), rooms.clone())?,
             rooms,
-            parked: Parked::load(context.clone())?,
             intake: Intake::new(settings),
             sync,
             matrix: matrix::Matrix::load(&context.records)?,
@@ -145,6 +141,7 @@ impl Server {
     pub fn federation_routes(&self) -> Router<AppState> {
         self.keyring
             .routes()
+            .merge(crate::key_exchange::routes())
             .merge(replicas::copies::routes())
             .merge(replicas::inventory::routes())
             .merge(self.proving.routes())
@@ -226,9 +223,15 @@ impl Server {
             .await;
         });
         self.spawn(self.clone().keep_releasing());
-        self.spawn(self.clone().keep_seeking_keys());
-        self.spawn(self.keyring.clone().keep_stapled());
-        self.spawn(keys::keep_evicting(self.clone()));
+        let server = self.clone();
+        self.spawn(async move { server.parked.keep_seeking_keys().await });
+        self.spawn(self.keys().clone().run());
+        let keys = self.keys().clone();
+        self.rooms
+            .for_each_room(move |room| crate::key_exchange::complete_documents(keys.clone(), room));
+        let server = self.clone();
+        let is_convicted = move |name: &str| server.witnessing.convictions().names(name);
+        self.spawn(crate::intake::keep_evicting(self.rooms.clone(), is_convicted));
         self.rooms.for_each_room(crate::rooms::keep_resuming);
         self.sync.start(SyncHost(Arc::downgrade(self)));
         replicas::inventory::start(self);
@@ -321,6 +324,11 @@ impl Server {
         self.client.signing_key()
     }
 
+    /// A copy of the keys from this server's own sources, for work that takes long.
+    pub fn keys_snapshot(&self) -> Arc<roomstate_event::Keys> {
+        self.keys().snapshot()
+    }
+
     /// The keys that count in each room.
     pub fn keys(&self) -> &keys::KeyStore {
         &self.context.keys
@@ -386,9 +394,7 @@ fn open_context(settings: Settings, carrier: Option<Carrier>) -> Result<(Arc<Con
     let key_file = settings.signing_key.clone().unwrap_or_else(|| folder.signing_key());
     let key = identity::open_server_key(&settings.name, &key_file, &folder, &records, &losses)?;
     let client = Client::new(key, &ClientSettings { carrier, ..client_settings(&settings) })?;
-    let keyring = keys::open_keyring(&settings, &folder, &records, client.clone())?;
-    keyring.borrow_from(keys::lenders(&settings, identity::is_new(&key_file))?);
-    let keys = keys::KeyStore::new(keyring);
+    let keys = keys::KeyStore::open(&settings, &folder, &records, client.clone(), &key_file)?;
     let context = Context {
         budget: Budget::new(settings.limits.sender_rates(), &Timers::DEFAULT).into(),
         gaps: Box::new(crate::assumed::AssumedGaps),

@@ -72,6 +72,10 @@ pub struct FederationSettings {
     pub quic: bool,
     /// Servers that are trusted to vouch for other servers' keys.
     pub notaries: Vec<String>,
+    /// Whether a room's events need, and need only, keys signed by the notaries that it names.
+    pub believe_room_notaries: bool,
+    /// The IDs of rooms in which this server uses its own sources of keys all the same.
+    pub ignore_notaries_in: Vec<String>,
     /// Whether, without notaries, peers and witnesses may vouch for a vanished server's keys.
     pub borrow_keys: bool,
     /// Whether a join may go through a server that speaks only Matrix, and so has no certificates.
@@ -300,6 +304,8 @@ impl Default for FederationSettings {
             proxy: None,
             quic: true,
             notaries: Vec::new(),
+            believe_room_notaries: true,
+            ignore_notaries_in: Vec::new(),
             borrow_keys: true,
             plain_joins: true,
         }

@@ -1,5 +1,6 @@
 //! `roomstate verify`: check a certificate, a server's answer that holds one, or a fraud proof.
 
+mod notaries;
 mod saved;
 
 use std::fmt::{self, Display};
@@ -49,6 +50,10 @@ pub struct Args {
     /// needs it for an event that does not descend from the create event.
     #[arg(long, value_name = "EVENT_ID")]
     create: Option<EventId>,
+    /// Believe the room's notaries about its events' keys. FILE is what a server gives at
+    /// `rooms/{room_id}/keys`. Their word never counts for a witness or for the sender.
+    #[arg(long, value_name = "FILE", requires = "place")]
+    believe_notaries: Option<PathBuf>,
     /// Your witnesses, as {"witnesses": ["server", …], "threshold": 3}.
     #[arg(long, value_name = "FILE")]
     policy: Option<PathBuf>,
@@ -139,8 +144,11 @@ fn check_answer(args: &Args, input: impl BufRead + Send, at: &At, keys: &Keys) -
         let conviction = check_fraud(&files::read(path)?, keys);
         own(conviction.with_context(|| format!("cannot use {}", path.display())))
     });
+    let notarised =
+        args.believe_notaries.as_deref().map(|path| notaries::read(path, keys)).transpose()?;
     let trust = Trust {
-        create: args.create,
+        create: args.create.or(notarised.as_ref().map(|it| it.create)),
+        event_keys: notarised.as_ref().map(|it| &it.event_keys),
         policy: policy.as_ref(),
         checkpoint: checkpoint.as_ref(),
         statements: &statements.collect::<Result<Vec<_>>>()?,
@@ -152,6 +160,11 @@ fn check_answer(args: &Args, input: impl BufRead + Send, at: &At, keys: &Keys) -
     let (verified, around) = threads.install(|| check_certificate(input, trust))?;
 
     let mut answer = Answer::new(&verified);
+    if let Some(notarised) = &notarised {
+        let room = verified.finding.room.create;
+        ensure!(room == notarised.create, Invalid::OtherRoom(room));
+        answer.assumes += ", and that the room's notaries have signed no false key";
+    }
     let beside = args.answer.as_deref().map(files::read).transpose()?;
     let beside = beside.as_deref().map(SavedAnswer::parse).transpose()?;
     let proven = serde_json::to_value(&answer)?;

@@ -221,7 +221,7 @@ fn wiped_while_the_creator_is_down(borrow_keys: bool) -> (Vec<Node>, String) {
     let nodes = federation(3, &Keys::default(), |_, _| true).into_iter();
     let setting = format!("federation.borrow_keys={borrow_keys}");
     let mut nodes = start(nodes.map(|node| node.with("--set", &setting)));
-    let room_id = nodes[0].create_room(json!({"creator": nodes[0].user("ada")}));
+    let room_id = nodes[0].create_room(json!({"creator": nodes[0].user("ada"), "notaries": []}));
     let current = room_path(&room_id, "state");
     eventually(|| nodes.iter().all(|node| node.get(&current).status == 200));
     nodes[0].kill();

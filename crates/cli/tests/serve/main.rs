@@ -17,6 +17,7 @@ mod harness;
 mod inviting;
 mod joining;
 mod maintaining;
+mod notaries;
 mod operating;
 mod plain;
 mod proving;

@@ -113,6 +113,8 @@ fn a_folder_of_another_version_is_left_alone_and_its_exports_move_over() {
 
     fs::rename(node.path("data"), node.path("old")).unwrap();
     assert!(import(&node).status.success());
+    // The key is the room's only notary key.
+    fs::copy(node.path("old/signing.key"), node.path("data/signing.key")).unwrap();
     node.start();
     assert_eq!(node.get(&at).json["state_hash"], before);
     set_topic(&node, &room_id, "new");

@@ -117,7 +117,10 @@ fn a_server_that_lost_its_key_with_its_data_waits_for_a_notary() {
     let mut node = node.with("--peer", &peer.name).started();
     let peer = peer.with("--peer", &node.name).started();
     eventually(|| node.get("/ready").status == 200);
-    let current = room_path(&node.create_room(json!({"creator": node.user("alice")})), "state");
+    let current = room_path(
+        &node.create_room(json!({"creator": node.user("alice"), "notaries": []})),
+        "state",
+    );
     let before = node.get(&current).json["state_hash"].clone();
 
     node.kill();

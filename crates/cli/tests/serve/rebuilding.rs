@@ -129,10 +129,10 @@ fn a_server_that_lost_its_key_with_its_disk_gets_its_rooms_back() {
     assert_eq!(join(&Node::new().started(), &room_id, &nodes[0], "resident")["stage"], "resident");
 }
 
-/// Three residents, and their room after a newcomer has joined it and gone for good.
+/// Three residents, and their room without notaries after a newcomer has joined it and gone for good.
 fn room_with_a_vanished_member() -> (Vec<Node>, String, String) {
     let nodes = start(federation(3, &Keys::default(), |_, _| true));
-    let room_id = nodes[0].create_room(json!({"creator": nodes[0].user("ada")}));
+    let room_id = nodes[0].create_room(json!({"creator": nodes[0].user("ada"), "notaries": []}));
     let gone = Node::new();
     let mut command = Command::new(BINARY);
     command.args(["join", &room_id, "--trial", "--until", "verified", "--via", &nodes[0].name]);

@@ -28,6 +28,11 @@ pub struct Stranger {
 
 impl Stranger {
     pub fn serving(routes: Router<Keyring>) -> Self {
+        Self::listening(|keyring| routes.merge(keyring.routes()).with_state(keyring))
+    }
+
+    /// A server with only the routes that `routes` makes, so without honest key endpoints.
+    pub fn listening(routes: impl FnOnce(Keyring) -> Router) -> Self {
         let runtime = Runtime::new().unwrap();
         let _inside = runtime.enter();
         let tls = Some(Identity::self_signed("127.0.0.1").unwrap());
@@ -35,8 +40,7 @@ impl Stranger {
         let name = listener.local_addr().unwrap().to_string();
         let client = trial_client(SigningKey::from_seed(&name, "a", rand::random()));
         let keyring = Keyring::new(client.clone(), Keys::default(), vec![], Box::new(|_, _| ()));
-        let routes = routes.merge(keyring.routes()).with_state(keyring);
-        runtime.spawn(listener.serve(routes, std::future::pending()));
+        runtime.spawn(listener.serve(routes(keyring), std::future::pending()));
         Self { name, client, runtime }
     }
 
@@ -56,6 +60,11 @@ impl Stranger {
                 other => panic!("{other}"),
             }
         })
+    }
+
+    /// The whole error of a request that is refused.
+    pub fn refusal(&self, request: Request) -> Option<String> {
+        self.runtime.block_on(request.send()).err().map(|error| error.to_string())
     }
 
     /// Whether it gets an answer, which need not be JSON.

@@ -1,17 +1,16 @@
 //! The documents that keys came in, and how much room strangers may take up with them.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use super::{KeyDocument, KeyName, Keyring};
+use super::{KeyDocument, Keyring};
 
 const MAX_DOCUMENTS_PER_SERVER: usize = 32;
 const DEFAULT_MAX_SPARE_BYTES: usize = 32 << 20;
 
 pub(super) struct Archive {
     by_server: BTreeMap<String, Held>,
-    pub retired: HashSet<KeyName>,
     /// The size of the documents that are not known to be needed, and its limit.
     spare_bytes: usize,
     max_spare_bytes: usize,
@@ -31,6 +30,17 @@ pub(super) struct Filed {
     pub document: KeyDocument,
     /// With our signature as its notary. Every new resident of a room asks for the same keys.
     pub countersigned: Arc<OnceLock<Option<KeyDocument>>>,
+}
+
+/// Why we believe a document.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Source {
+    /// Its own server gave it to us.
+    Direct,
+    /// One of our own notaries has signed it.
+    Notarised,
+    /// A replica or our witnesses gave it to us. We do not sign it as a notary.
+    Borrowed,
 }
 
 pub(super) enum Put {
@@ -81,10 +91,7 @@ impl Keyring {
     pub fn forget(&self, server: &str) {
         self.keep(server);
         let mut archive = self.0.archive.lock();
-        let held = archive.by_server.remove(server).unwrap_or_default();
-        for listed in held.documents.iter().flat_map(|filed| filed.document.keys()) {
-            archive.retired.remove(&(server.to_owned(), listed.id.clone()));
-        }
+        archive.by_server.remove(server);
         // Still under the archive's lock, or a document that comes now would lose its keys.
         self.0.keys.write().forget(server);
     }
@@ -94,7 +101,6 @@ impl Default for Archive {
     fn default() -> Self {
         Self {
             by_server: BTreeMap::new(),
-            retired: HashSet::new(),
             spare_bytes: 0,
             max_spare_bytes: DEFAULT_MAX_SPARE_BYTES,
             arrivals: 0,
@@ -105,6 +111,11 @@ impl Default for Archive {
 impl Archive {
     pub fn of(&self, server: &str) -> &[Filed] {
         self.by_server.get(server).map_or(&[], |held| &held.documents)
+    }
+
+    pub fn has_retired(&self, server: &str, key_id: &str) -> bool {
+        let mut listed = self.of(server).iter().flat_map(|filed| filed.document.keys());
+        listed.any(|it| it.retired && it.id == key_id)
     }
 
     /// What `was_saved` is never refused for lack of room: an event may need it.
@@ -124,14 +135,36 @@ impl Archive {
             return Put::Full;
         }
         (self.spare_bytes, self.arrivals) = (bytes, self.arrivals + 1);
-        let retired = document.keys().iter().filter(|listed| listed.retired);
-        self.retired.extend(retired.map(|listed| (server.to_owned(), listed.id.clone())));
         let held = self.by_server.entry(server.to_owned()).or_default();
         held.documents.retain(|filed| filed.name != name);
         let (name, document) = (name.to_owned(), document.clone());
         held.documents.push(Filed { name, document, countersigned: Arc::default() });
         held.arrival = self.arrivals;
         Put::Stored
+    }
+}
+
+impl Source {
+    /// The name under which a document is saved. A newer document with the same keys, from the
+    /// same kind of source, has the same name and so replaces the older.
+    pub fn name_for(self, document: &KeyDocument) -> String {
+        let keys = Vec::from_iter(document.keys().iter().map(|it| format!("{}={}", it.id, it.key)));
+        format!("{} {} {}", document.server(), keys.join(","), self.suffix())
+    }
+
+    fn suffix(self) -> &'static str {
+        match self {
+            Self::Direct => "direct",
+            Self::Notarised => "notarised",
+            Self::Borrowed => "borrowed",
+        }
+    }
+}
+
+impl Filed {
+    pub fn source(&self) -> Source {
+        let named = [Source::Notarised, Source::Borrowed];
+        named.into_iter().find(|it| self.name.ends_with(it.suffix())).unwrap_or(Source::Direct)
     }
 }
 

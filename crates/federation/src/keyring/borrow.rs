@@ -1,21 +1,18 @@
-//! Keys that their own server can no longer give, for a server that has no notaries.
+//! Keys that their own server can no longer give, for a server that has no notaries of its own.
 //!
-//! Without this, one newcomer that joins and vanishes would stop every later one for good. Those
+//! A room that names notaries needs this only for a create event of version 10 or 11. In any other
+//! room, one newcomer that joins and vanishes would otherwise stop every later one for good. Those
 //! who are asked come from our own settings, as notaries do, but they are believed far less: never
 //! about a server that has told us any key itself, and never about a witness.
 
 use std::collections::{BTreeMap, HashSet};
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use roomstate_protocol::Timers;
 
-use super::notary::{MAX_QUERIED_SERVERS, QUERY_PATH};
-use super::{KeyDocument, KeyName, Keyring};
-
-/// A notary takes up to 6 s to try the server itself.
-const PATIENCE: Duration = Duration::from_secs(7);
-const FAREWELL: Duration = Duration::from_secs(2);
+use super::notary::{MAX_QUERIED_SERVERS, QUERY_PATH, Query};
+use super::{KeyDocument, KeyName, Keyring, Source};
 
 /// Whom to ask for a key that cannot be had from its own server.
 #[derive(Clone, Debug, Default)]
@@ -39,8 +36,11 @@ impl Keyring {
     /// Has these servers fetch and keep our key, so that our events outlast us.
     pub async fn leave_own_key_with(&self, servers: &[String]) {
         let own = [(self.own_name().to_owned(), self.0.client.signing_key().key_id().to_owned())];
-        let asking = servers.iter().map(|server| self.query(server, QUERY_PATH, &own));
-        let _ = tokio::time::timeout(FAREWELL, futures::future::join_all(asking)).await;
+        let query = Query::for_keys(&own);
+        let asking = servers.iter().map(|server| self.query(server, QUERY_PATH, &query));
+        let _ =
+            tokio::time::timeout(Timers::DEFAULT.key_farewell, futures::future::join_all(asking))
+                .await;
     }
 
     /// Asks the lenders for those of the keys that they may be believed about.
@@ -52,7 +52,9 @@ impl Keyring {
         };
         let wanted: Vec<_> = wanted.iter().filter(may_borrow).cloned().collect();
         for batch in wanted.chunks(MAX_QUERIED_SERVERS) {
-            let _ = tokio::time::timeout(PATIENCE, self.gather(lenders, batch)).await;
+            let _ =
+                tokio::time::timeout(Timers::DEFAULT.notary_answer, self.gather(lenders, batch))
+                    .await;
         }
     }
 
@@ -74,18 +76,23 @@ impl Keyring {
                 let supporters = support.entry(claim).or_default();
                 supporters.insert(lender);
                 if lenders.peers.contains(lender) || supporters.len() >= lenders.threshold {
-                    self.learn(&document, false);
+                    self.learn(&document, Source::Borrowed);
                 }
             }
         }
     }
 
     async fn vouched_by(&self, lender: &str, wanted: &[KeyName]) -> Vec<KeyDocument> {
-        let mut documents = self.query(lender, QUERY_PATH, wanted).await.unwrap_or_default();
+        let mut documents = self
+            .query(lender, QUERY_PATH, &Query::for_keys(wanted))
+            .await
+            .unwrap_or_default()
+            .documents;
         if let Some(key_id) = documents.first().and_then(|it| it.signature_ids(lender).pop()) {
             self.obtain_one(lender, &key_id).await;
         }
-        documents.retain(|document| document.is_signed_by(lender, |id| self.key(lender, id)));
+        let keys = self.keys().only_of([lender]);
+        documents.retain(|document| document.is_signed_by(lender, &keys));
         documents
     }
 }

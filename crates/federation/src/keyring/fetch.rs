@@ -1,63 +1,80 @@
 //! Asking for keys: once at a time for each server, and not again at once after a failure.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
+use std::net::IpAddr;
 use std::num::NonZeroUsize;
-use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use lru::LruCache;
 use roomstate_event::VerifyingKey;
-use tokio::time::{Instant, timeout};
+use roomstate_protocol::keys::{FetchSlots, MAX_DOCUMENT_BYTES};
+use roomstate_protocol::{Backoff, Time, Timers};
+use tokio::task::AbortHandle;
+use tokio::time::timeout;
 
-use super::document::MAX_DOCUMENT_BYTES;
-use super::notary::{Criteria, MAX_QUERIED_SERVERS, Query, ServerKeys};
+use super::notary::{MAX_QUERIED_SERVERS, NotaryAnswer, Query, ServerKeys};
 use super::notary::{OWN_KEYS_PATH, QUERY_PATH, STORED_KEYS_PATH};
-use super::{KeyDocument, KeyName, Keyring};
-use crate::Lane;
+use super::{KeyDocument, KeyName, Keyring, Source};
+use crate::{Lane, now};
 
 const MAX_FETCHES: usize = 512;
 /// One caller's share of those, so that a download leaves room for the keys of joining servers.
 const FETCHES_PER_CALLER: usize = 16;
 const MAX_PAUSED_SERVERS: NonZeroUsize = NonZeroUsize::new(8192).unwrap();
-const FIRST_PAUSE: Duration = Duration::from_millis(250);
-/// Short, because a partition may heal at any moment.
-const LONGEST_PAUSE: Duration = Duration::from_secs(10);
-const DIRECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// All residents of a room want a new server's key at once, and they share a few notaries.
-const DIRECT_HEAD_START: Duration = Duration::from_secs(1);
 
 pub(super) struct Fetches {
-    running: HashMap<String, Shared<BoxFuture<'static, ()>>>,
-    /// When each server was last asked, and how long it is left alone after that.
-    paused: LruCache<String, (Instant, Duration)>,
+    running: HashMap<String, (Shared<BoxFuture<'static, ()>>, AbortHandle)>,
+    /// By the address of the request that caused each fetch. Our own needs have none.
+    slots: FetchSlots<Option<IpAddr>, String>,
+    /// Until when each server is left alone.
+    paused: LruCache<String, (Time, Backoff)>,
 }
 
 impl Default for Fetches {
     fn default() -> Self {
-        Self { running: HashMap::new(), paused: LruCache::new(MAX_PAUSED_SERVERS) }
+        Self {
+            running: HashMap::new(),
+            slots: FetchSlots::new(MAX_FETCHES),
+            paused: LruCache::new(MAX_PAUSED_SERVERS),
+        }
     }
 }
 
 impl Keyring {
-    /// Finds one key by asking its server and, if that fails or is slow, our notaries.
+    /// Finds a key with this ID by asking its server and, if that fails or is slow, our notaries.
     pub async fn obtain_one(&self, server: &str, key_id: &str) -> Option<VerifyingKey> {
-        if let Some(key) = self.key(server, key_id) {
-            return Some(key);
+        self.find((server, key_id), None, || self.key(server, key_id).is_some()).await;
+        self.key(server, key_id)
+    }
+
+    /// Seeks a key beside the `others` that are known under its ID, as a server that has shown
+    /// different keys to different parties makes necessary.
+    pub async fn obtain_another(&self, server: &str, key_id: &str, others: usize) {
+        let is_found = || self.keys().with_id(server, key_id).len() > others;
+        self.find((server, key_id), None, is_found).await;
+    }
+
+    /// Asks a key's server and then our notaries, until `is_found` or all have answered.
+    pub(super) async fn find(
+        &self,
+        (server, key_id): (&str, &str),
+        address: Option<IpAddr>,
+        is_found: impl Fn() -> bool,
+    ) {
+        if is_found() {
+            return;
         }
         let may_ask = self.0.fetches.lock().may_ask(server);
-        let _ = timeout(DIRECT_HEAD_START, self.fetch_directly(server, key_id)).await;
-        if let Some(key) = self.key(server, key_id) {
-            return Some(key);
-        }
+        let direct = self.fetch_directly(server, key_id, address).shared();
+        let _ = timeout(Timers::DEFAULT.key_head_start, direct.clone()).await;
         let wanted = [(server.to_owned(), key_id.to_owned())];
         let notaries = self.notaries().filter(|_| may_ask);
         let mut attempts: FuturesUnordered<_> =
             notaries.map(|notary| self.ask(notary, QUERY_PATH, &wanted).boxed()).collect();
-        attempts.extend(self.0.fetches.lock().running.get(server).cloned().map(FutureExt::boxed));
-        while attempts.next().await.is_some() && self.key(server, key_id).is_none() {}
-        self.key(server, key_id)
+        attempts.push(direct.boxed());
+        while !is_found() && attempts.next().await.is_some() {}
     }
 
     /// Gets ready for a signed answer from `server`: fetches its keys if none are known, and
@@ -66,8 +83,13 @@ impl Keyring {
         if self.keys().knows(server) {
             self.0.client.preconnect(server, Lane::Join);
         } else {
-            self.fetch_directly(server, "").await;
+            self.fetch_directly(server, "", None).await;
         }
+    }
+
+    /// Asks a server for its keys, whatever is known of them, unless it was asked just now.
+    pub async fn refetch(&self, server: &str) {
+        self.fetch_directly(server, "", None).await;
     }
 
     /// Finds many keys with few requests, and returns those that it could not find. `carrier`
@@ -99,75 +121,77 @@ impl Keyring {
     }
 
     /// Asks the server itself, or waits for the request that is already under way.
-    pub(super) async fn fetch_directly(&self, server: &str, key_id: &str) {
+    pub(super) async fn fetch_directly(&self, server: &str, key_id: &str, address: Option<IpAddr>) {
         let running = {
             let mut fetches = self.0.fetches.lock();
             if !fetches.running.contains_key(server) && fetches.may_ask(server) {
-                let task = self.clone().fetch_task(server.to_owned(), key_id.to_owned());
-                let task = tokio::spawn(task).map(drop).boxed().shared();
-                fetches.running.insert(server.to_owned(), task);
+                let displaced = fetches.slots.take(address, server.to_owned());
+                if let Some((_, task)) = displaced.and_then(|it| fetches.running.remove(&it)) {
+                    task.abort();
+                }
+                let task = tokio::spawn(self.clone().fetch(server.into(), key_id.into(), address));
+                let abort = task.abort_handle();
+                fetches.running.insert(server.into(), (task.map(drop).boxed().shared(), abort));
             }
-            fetches.running.get(server).cloned()
+            fetches.running.get(server).map(|(running, _)| running.clone())
         };
         if let Some(running) = running {
             running.await;
         }
     }
 
-    async fn fetch_task(self, server: String, key_id: String) {
+    async fn fetch(self, server: String, key_id: String, address: Option<IpAddr>) {
         let request = self.0.client.get(&server, OWN_KEYS_PATH).lane(Lane::Join);
-        let request = request.timeout(DIRECT_TIMEOUT).max_response_bytes(MAX_DOCUMENT_BYTES);
+        let request = request.timeout(Timers::DEFAULT.key_fetch);
+        let request = request.max_response_bytes(MAX_DOCUMENT_BYTES);
         match async { request.send().await?.bytes().await }.await {
             Ok(body) => {
                 let document = str::from_utf8(&body).ok().and_then(KeyDocument::parse);
                 if let Some(document) = document.filter(|document| document.server() == server) {
-                    self.learn(&document, false);
+                    self.learn(&document, Source::Direct);
                 }
             }
             Err(error) => tracing::debug!(server, %error, "cannot fetch keys"),
         }
-        let found = self.key(&server, &key_id).is_some();
+        let is_found = !self.request_keys(&server, &key_id).is_empty();
         let mut fetches = self.0.fetches.lock();
         fetches.running.remove(&server);
-        let pause = match fetches.paused.peek(&server) {
-            Some((_, pause)) if !found => (*pause * 2).min(LONGEST_PAUSE),
-            _ => FIRST_PAUSE,
-        };
-        fetches.paused.put(server, (Instant::now(), pause));
+        fetches.slots.release(&address, &server);
+        let earlier = fetches.paused.pop(&server).filter(|_| !is_found);
+        let mut backoff =
+            earlier.map_or_else(|| Backoff::new(&Timers::DEFAULT.key_refetch), |(_, it)| it);
+        fetches.paused.put(server, (now().time + backoff.fail(&mut rand::rng()), backoff));
     }
 
     /// Queries a server for others' documents. It is believed no more than anybody else:
-    /// only a notary's signature on a document counts.
+    /// only the signature of one of our notaries on a document counts.
     pub(super) async fn ask(&self, server: &str, path: &str, wanted: &[KeyName]) {
         for batch in wanted.chunks(MAX_QUERIED_SERVERS) {
-            let Some(documents) = self.query(server, path, batch).await else { return };
-            for document in documents {
+            let query = Query { with_pinned: true, ..Query::for_keys(batch) };
+            let Some(answer) = self.query(server, path, &query).await else { return };
+            for document in answer.documents {
                 self.offer(&document).await;
                 tokio::task::coop::consume_budget().await;
             }
         }
     }
 
-    /// What a server gives as the documents of the `wanted` servers, if it answers.
+    /// What a server gives as the documents of the servers in a query, if it answers.
     pub(super) async fn query(
         &self,
         server: &str,
         path: &str,
-        wanted: &[KeyName],
-    ) -> Option<Vec<KeyDocument>> {
-        let mut query = Query { server_keys: BTreeMap::new() };
-        for (name, key_id) in wanted {
-            let criteria = query.server_keys.entry(name.clone()).or_default();
-            criteria.insert(key_id.clone(), Criteria::default());
-        }
-        // Our own key is asked for by joins, and by thousands of servers that start together.
-        let is_own = matches!(wanted, [(name, _)] if name == self.own_name());
-        let lane = if is_own { Lane::Join } else { Lane::Interactive };
-        let request = self.0.client.post(server, path).lane(lane).json(&query);
+        query: &Query,
+    ) -> Option<NotaryAnswer> {
+        // A join waits for a single key: its own, or the joining server's.
+        let lane = if query.server_keys.len() == 1 { Lane::Join } else { Lane::Interactive };
+        let request = self.0.client.post(server, path).lane(lane).json(query);
+        let request = request.timeout(Timers::DEFAULT.notary_answer);
         let answer = async { request.send().await?.json::<ServerKeys>().await }.await;
         let answer = answer.inspect_err(|error| tracing::debug!(server, %error, "no keys")).ok()?;
         let documents = answer.server_keys.iter().filter_map(|raw| KeyDocument::parse(raw.get()));
-        Some(documents.filter(|it| query.server_keys.contains_key(it.server())).collect())
+        let documents = documents.filter(|it| query.server_keys.contains_key(it.server()));
+        Some(NotaryAnswer { documents: documents.collect(), appointments: answer.appointments })
     }
 
     /// Our notaries. Several servers may share one list, so it can name this one.
@@ -183,7 +207,6 @@ impl Keyring {
 
 impl Fetches {
     fn may_ask(&self, server: &str) -> bool {
-        let rested = self.paused.peek(server).is_none_or(|(at, pause)| at.elapsed() >= *pause);
-        rested && self.running.len() < MAX_FETCHES
+        self.paused.peek(server).is_none_or(|(until, _)| *until <= now().time)
     }
 }

@@ -1,33 +1,34 @@
-//! Other servers' keys.
+//! Other servers' keys, from this server's own sources.
 //!
-//! A key comes from the pinned file, from its own server, or with the signature of one of our
-//! own notaries. Who *delivers* a notary-signed document does not matter, so such documents
-//! travel with requests and events. Without notaries, a vanished server's keys are [borrowed](Lenders).
-//! Nothing else is believed, and no key is ever replaced.
+//! A key comes from the operator, from its own server, or with the signature of one of our own
+//! notaries. Who *delivers* a notary-signed document does not matter, so such documents travel with
+//! requests and events. Without notaries, a vanished server's keys are [borrowed](Lenders).
+//!
+//! These keys authenticate requests and witnesses, and the events of rooms that name no notaries.
+//! What a *room's* notaries have signed is kept with that room, and never comes here.
 
 mod archive;
 mod borrow;
-mod document;
 mod fetch;
 mod notary;
 mod staple;
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use roomstate_event::{Keys, VerifyingKey};
+use roomstate_event::{Keys, SigningKey, VerifyingKey};
+use roomstate_protocol::keys::{Appointment, KeyDocument, ListedKey};
 use tokio::sync::watch;
 
-use self::archive::{Archive, Filed, Put};
+use self::archive::{Archive, Filed, Put, Source};
 pub use self::borrow::Lenders;
-pub use self::document::{KeyDocument, RetiredKey};
 use self::fetch::Fetches;
+pub use self::notary::NotaryAnswer;
 use self::staple::Stapling;
-use crate::{Client, now_ms};
-
-const NOTARISED: &str = "notarised";
+use crate::{Client, HostPort, now_ms};
 
 /// A server name and a key ID.
 pub type KeyName = (String, String);
@@ -45,6 +46,10 @@ struct Inner {
     notaries: Vec<String>,
     lenders: OnceLock<Lenders>,
     keys: RwLock<Keys>,
+    /// Those of `keys` that the operator has pinned or approved, and our own.
+    pinned: RwLock<Keys>,
+    /// The appointments that we have made as a notary.
+    appointments: Mutex<Vec<Appointment>>,
     /// By ID, when our own earlier keys went out of use.
     retirements: Mutex<HashMap<String, i64>>,
     archive: Mutex<Archive>,
@@ -70,7 +75,9 @@ impl Keyring {
             client,
             notaries,
             lenders: OnceLock::new(),
-            keys: RwLock::new(pinned),
+            keys: RwLock::new(pinned.clone()),
+            pinned: RwLock::new(pinned),
+            appointments: Mutex::default(),
             retirements: Mutex::default(),
             archive: Mutex::default(),
             own: Mutex::default(),
@@ -94,6 +101,34 @@ impl Keyring {
         }
     }
 
+    /// Takes the operator's word for one more key, as if it had been pinned.
+    pub fn approve(&self, server: &str, key_id: &str, key: VerifyingKey) {
+        self.0.pinned.write().insert(server, key_id, key);
+        self.0.keys.write().insert(server, key_id, key);
+        self.0.learnt.send_replace(());
+    }
+
+    /// This server's own key.
+    pub fn signing_key(&self) -> &SigningKey {
+        self.0.client.signing_key()
+    }
+
+    /// Whether the operator has pinned or approved a key of this server.
+    pub fn has_pinned(&self, server: &str) -> bool {
+        self.0.pinned.read().knows(server)
+    }
+
+    /// The keys that a server signs with now, as far as we know: neither retired nor expired.
+    pub fn current_keys(&self, server: &str) -> Keys {
+        let (known, mut current) = (self.keys().only_of([server]), Keys::default());
+        for (key_id, _) in known.of(server) {
+            for key in self.request_keys(server, key_id) {
+                current.insert(server, key_id, key);
+            }
+        }
+        current
+    }
+
     /// The keys known now. Hold the guard briefly: no key can be learnt meanwhile.
     pub fn keys(&self) -> RwLockReadGuard<'_, Keys> {
         self.0.keys.read()
@@ -114,10 +149,10 @@ impl Keyring {
             let ids = document.signature_ids(notary);
             let Some(first) = ids.first() else { continue };
             if ids.iter().all(|id| self.key(notary, id).is_none()) {
-                self.fetch_directly(notary, first).await;
+                self.fetch_directly(notary, first, None).await;
             }
-            if document.is_signed_by(notary, |id| self.current_key(notary, id)) {
-                return self.learn(document, true);
+            if document.is_signed_by(notary, &self.unretired_keys(notary)) {
+                return self.learn(document, Source::Notarised);
             }
         }
         false
@@ -125,39 +160,56 @@ impl Keyring {
 
     /// The notary-signed documents that we hold for a server, to send along with its events.
     pub fn notarised(&self, server: &str) -> Vec<KeyDocument> {
-        self.documents(server, |filed| filed.name.ends_with(NOTARISED))
+        self.documents(server, |filed| filed.source() == Source::Notarised)
     }
 
     pub(crate) fn own_name(&self) -> &str {
         self.0.client.signing_key().server()
     }
 
-    /// The key for checking a request, from the stapled document or the network if need be.
-    pub(crate) async fn request_key(
+    /// The keys for checking a request from `address`, from its stapled document or the network
+    /// if need be. There are none if the key is unknown, retired or expired.
+    pub(crate) async fn keys_for_request(
         &self,
-        server: &str,
-        key_id: &str,
+        (server, key_id): (&str, &str),
         stapled: &str,
-    ) -> Option<VerifyingKey> {
-        let is_known = self.key(server, key_id).is_some();
+        address: Option<IpAddr>,
+    ) -> Vec<VerifyingKey> {
+        let is_known = || !self.request_keys(server, key_id).is_empty();
         // Only a notarised document can travel on with the sender's events.
-        if (!is_known || !self.0.notaries.is_empty() && self.notarised(server).is_empty())
-            && let Some(document) = KeyDocument::parse(stapled)
-            && document.server() == server
+        if let Some(document) = self.0.stapling.note(server, stapled)
+            && (!is_known() || !self.0.notaries.is_empty() && self.notarised(server).is_empty())
             && document.valid_until_ms() > now_ms()
         {
             // Checking it may take the notary's key, which is worth a wait only if we need to.
             let offering = self.offer(&document);
-            let _ = if is_known { offering.now_or_never() } else { Some(offering.await) };
+            let _ = if is_known() { offering.now_or_never() } else { Some(offering.await) };
         }
-        self.obtain_one(server, key_id).await?;
-        self.current_key(server, key_id)
+        self.find((server, key_id), address, is_known).await;
+        self.request_keys(server, key_id)
+    }
+
+    /// A pinned key never expires, but its own server can retire it.
+    fn request_keys(&self, server: &str, key_id: &str) -> Vec<VerifyingKey> {
+        let mut keys = Vec::from_iter(self.0.pinned.read().with_id(server, key_id).copied());
+        let (archive, now_ms) = (self.0.archive.lock(), now_ms());
+        let documents = archive.of(server).iter().rev();
+        for key in documents.filter_map(|filed| filed.document.request_key(key_id, now_ms)) {
+            if !keys.contains(&key) {
+                keys.push(key);
+            }
+        }
+        if archive.has_retired(server, key_id) { Vec::new() } else { keys }
     }
 
     /// A key may have been retired because it was stolen.
-    fn current_key(&self, server: &str, key_id: &str) -> Option<VerifyingKey> {
-        let is_retired = self.0.archive.lock().retired.contains(&(server.into(), key_id.into()));
-        self.key(server, key_id).filter(|_| !is_retired)
+    fn unretired_keys(&self, server: &str) -> Keys {
+        let (known, mut unretired) = (self.keys().only_of([server]), Keys::default());
+        let archive = self.0.archive.lock();
+        for (key_id, key) in known.of(server).filter(|(id, _)| !archive.has_retired(server, id)) {
+            unretired.insert(server, key_id, *key);
+        }
+        unretired
     }
 
     fn key(&self, server: &str, key_id: &str) -> Option<VerifyingKey> {
@@ -171,23 +223,27 @@ impl Keyring {
     }
 
     /// Takes a document from a source that we trust for it.
-    fn learn(&self, document: &KeyDocument, notarised: bool) -> bool {
-        // A newer document with the same keys from the same kind of source replaces the older.
-        let ids: Vec<&str> = document.keys().iter().map(|listed| &*listed.id).collect();
-        let source = if notarised { NOTARISED } else { "direct" };
-        let name = format!("{} {} {source}", document.server(), ids.join(","));
-        document.is_self_signed() && self.file(name, document.clone(), false)
+    fn learn(&self, document: &KeyDocument, source: Source) -> bool {
+        // A notary has no signature of a key's own server for a key that its operator has pinned.
+        let is_signed = source == Source::Notarised || document.is_self_signed();
+        is_signed
+            && HostPort::parse(document.server()).is_some()
+            && self.file(source.name_for(document), document.clone(), false)
     }
 
     fn file(&self, name: String, document: KeyDocument, was_saved: bool) -> bool {
-        let (server, mut archive) = (document.server(), self.0.archive.lock());
-        let contradicts = |listed: &document::ListedKey| {
-            self.key(server, &listed.id).is_some_and(|known| known != listed.key)
+        let server = document.server();
+        let (pinned, known) =
+            (self.0.pinned.read().only_of([server]), self.keys().only_of([server]));
+        let contradicts = |listed: &ListedKey| {
+            pinned.get(server, &listed.id).is_some()
+                && !known.contains(server, &listed.id, &listed.key)
         };
         if document.keys().iter().any(contradicts) {
-            tracing::warn!(server, "ignored a key document that gives a known key ID a new key");
+            tracing::warn!(server, "ignored a key document that contradicts a pinned key");
             return false;
         }
+        let mut archive = self.0.archive.lock();
         match archive.put(&name, &document, was_saved) {
             Put::Stored if was_saved => {}
             Put::Stored => (self.0.save)(&name, document.json()),

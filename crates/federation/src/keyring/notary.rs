@@ -1,20 +1,23 @@
 //! The key endpoints: our own document, and others' with our signature as their notary.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::net::IpAddr;
 
 use axum::body::Body;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Request, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::{StreamExt, stream};
+use roomstate_protocol::Timers;
+use roomstate_protocol::keys::{Appointment, MissingKey, RetiredKey};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use super::archive::Filed;
-use super::{KeyDocument, Keyring, RetiredKey};
+use super::{KeyDocument, KeyName, Keyring, Source};
+use crate::signed::sender_address;
 use crate::{MatrixError, now_ms, read_body};
 
 pub(super) const OWN_KEYS_PATH: &str = "/_matrix/key/v2/server";
@@ -25,14 +28,20 @@ pub(super) const STORED_KEYS_PATH: &str = "/_roomstate/v1/keys";
 pub(super) const MAX_QUERIED_SERVERS: usize = 1000;
 const MAX_QUERY_BYTES: usize = 1 << 20;
 const CONCURRENT_REFRESHES: usize = 32;
-/// After this, a query is answered with what there is.
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(6);
 const DAY_MS: i64 = 86_400_000;
 
-#[derive(Deserialize, Serialize)]
+/// Matrix's key query. Other servers pass over the two fields that roomstate adds.
+#[derive(Default, Deserialize, Serialize)]
 pub(super) struct Query {
     /// By server, then by key ID. No key ID means all of them.
     pub server_keys: BTreeMap<String, BTreeMap<String, Criteria>>,
+    /// The asker also takes our word for pinned keys, which their own servers have not signed.
+    #[serde(default, rename = "org.roomstate.with_pinned")]
+    pub with_pinned: bool,
+    /// We are asked as a room's notary. An expired key will do then, and our own notaries are asked
+    /// too. They are not asked as a room's notaries, so no question goes round in a circle.
+    #[serde(default, rename = "org.roomstate.for_room")]
+    pub for_room: bool,
 }
 
 #[derive(Default, Deserialize, Serialize)]
@@ -44,9 +53,81 @@ pub(super) struct Criteria {
 #[derive(Deserialize, Serialize)]
 pub(super) struct ServerKeys {
     pub server_keys: Vec<Box<RawValue>>,
+    #[serde(default, rename = "org.roomstate.appointments", skip_serializing_if = "Vec::is_empty")]
+    pub appointments: Vec<Appointment>,
+}
+
+/// What a server has answered to a key query. No signature in it has been checked.
+#[derive(Debug, Default)]
+pub struct NotaryAnswer {
+    /// The documents of the servers that were asked about.
+    pub documents: Vec<KeyDocument>,
+    /// The appointments that the server has made as a notary.
+    pub appointments: Vec<Appointment>,
+}
+
+impl Query {
+    pub fn for_keys(wanted: &[KeyName]) -> Self {
+        let mut query = Self::default();
+        for (server, key_id) in wanted {
+            let by_id = query.server_keys.entry(server.clone()).or_default();
+            by_id.insert(key_id.clone(), Criteria::default());
+        }
+        query
+    }
 }
 
 impl Keyring {
+    /// Asks one of a room's notaries, which may be this server, to sign keys. `None` if it does not
+    /// answer. What it gives is for the room to judge, and is not learnt here.
+    pub async fn ask_notary(&self, notary: &str, wanted: &[MissingKey]) -> Option<NotaryAnswer> {
+        let mut answer = NotaryAnswer::default();
+        for batch in wanted.chunks(MAX_QUERIED_SERVERS) {
+            let mut query = Query { with_pinned: true, for_room: true, ..Query::default() };
+            for key in batch {
+                // No document that the notary holds is valid for so long, so it fetches a new one.
+                let until = if key.is_disputed() { now_ms() + 365 * DAY_MS } else { 0 };
+                let by_id = query.server_keys.entry(key.server.to_string()).or_default();
+                by_id.insert(key.key_id.clone(), Criteria { minimum_valid_until_ts: until });
+            }
+            let part = match notary == self.own_name() {
+                true => self.notarise(&query, None).await,
+                false => self.query(notary, QUERY_PATH, &query).await?,
+            };
+            answer.documents.extend(part.documents);
+            answer.appointments = part.appointments;
+        }
+        Some(answer)
+    }
+
+    /// Hands out an appointment of ours with every answer to a room's query from now on.
+    pub fn publish_appointment(&self, appointment: Appointment) {
+        let mut appointments = self.0.appointments.lock();
+        if !appointments.contains(&appointment) {
+            appointments.push(appointment);
+        }
+    }
+
+    /// All that we sign about a server as a notary without asking anybody: what we have fetched,
+    /// what our own notaries have signed, and if `with_pinned`, what the operator has pinned.
+    pub fn vouch_for(&self, server: &str, with_pinned: bool) -> Vec<KeyDocument> {
+        let (key, held) = (self.signing_key(), self.0.archive.lock().of(server).to_vec());
+        let sign =
+            |it: &Filed| it.countersigned.get_or_init(|| it.document.countersigned(key)).clone();
+        let held = held.iter().filter(|filed| filed.source() != Source::Borrowed);
+        let mut documents = Vec::from_iter(held.filter_map(sign));
+        documents.extend((server == self.own_name()).then(|| self.own_document()).flatten());
+        let pinned = self.0.pinned.read().only_of(with_pinned.then_some(server));
+        for (key_id, pinned) in pinned.of(server) {
+            if !documents.iter().any(|it| it.key(key_id).is_some_and(|it| it.key == *pinned)) {
+                documents.extend(KeyDocument::vouching(server, key_id, pinned, key));
+            }
+        }
+        // Newest last: a client that keeps one document for each key ID keeps the last.
+        documents.sort_by_key(KeyDocument::valid_until_ms);
+        documents
+    }
+
     /// The key and notary endpoints, which need no signature.
     pub fn routes<S>(&self) -> Router<S> {
         Router::new()
@@ -76,33 +157,56 @@ impl Keyring {
         own.clone()
     }
 
-    async fn notarise(&self, query: Query) -> Json<ServerKeys> {
-        let refreshing = stream::iter(&query.server_keys)
-            .for_each_concurrent(CONCURRENT_REFRESHES, |(server, ids)| self.refresh(server, ids));
-        let _ = tokio::time::timeout(REFRESH_TIMEOUT, refreshing).await;
-        let mut documents = Vec::new();
+    async fn notarise(&self, query: &Query, address: Option<IpAddr>) -> NotaryAnswer {
+        let others = query.server_keys.iter().filter(|(server, _)| *server != self.own_name());
+        let refreshing = stream::iter(Vec::from_iter(others)).for_each_concurrent(
+            CONCURRENT_REFRESHES,
+            async |(server, ids)| match query.for_room {
+                true => self.find_for_room(server, ids, address).await,
+                false => self.refresh(server, ids, address).await,
+            },
+        );
+        let _ = tokio::time::timeout(Timers::DEFAULT.notary_refresh, refreshing).await;
+        let mut answer = NotaryAnswer::default();
         for server in query.server_keys.keys() {
-            let mut held = self.countersigned(server);
-            held.extend((server == self.own_name()).then(|| self.own_document()).flatten());
-            // Newest last: a client that keeps one document for each key ID keeps the last.
-            held.sort_by_key(KeyDocument::valid_until_ms);
-            documents.extend(held);
+            answer.documents.extend(self.vouch_for(server, query.with_pinned));
             tokio::task::coop::consume_budget().await;
         }
-        listing(documents)
+        if query.for_room {
+            answer.appointments.clone_from(&self.0.appointments.lock());
+        }
+        answer
     }
 
-    fn countersigned(&self, server: &str) -> Vec<KeyDocument> {
-        let (key, held) = (self.0.client.signing_key(), self.0.archive.lock().of(server).to_vec());
-        let sign =
-            |it: &Filed| it.countersigned.get_or_init(|| it.document.countersigned(key)).clone();
-        held.iter().filter_map(sign).collect()
+    /// Seeks a key that we could not sign yet, or asks its server again if the key is disputed.
+    async fn find_for_room(
+        &self,
+        server: &str,
+        ids: &BTreeMap<String, Criteria>,
+        address: Option<IpAddr>,
+    ) {
+        let can_sign = |id: &str| {
+            let held = self.documents(server, |filed| filed.source() != Source::Borrowed);
+            held.iter().any(|it| it.key(id).is_some())
+                || self.0.pinned.read().get(server, id).is_some()
+        };
+        if let Some(id) = ids.keys().find(|id| !can_sign(id)) {
+            self.find((server, id), address, || can_sign(id)).await;
+        } else if ids.values().any(|criteria| criteria.minimum_valid_until_ts > now_ms()) {
+            let refetching = self.fetch_directly(server, "", address);
+            let _ = tokio::time::timeout(Timers::DEFAULT.key_head_start, refetching).await;
+        }
     }
 
     /// Asks the server again if what we hold does not meet the criteria. Other notaries are not
     /// asked, since two that name each other would pass the question back and forth.
-    async fn refresh(&self, server: &str, ids: &BTreeMap<String, Criteria>) {
-        let held = self.documents(server, |_| true);
+    async fn refresh(
+        &self,
+        server: &str,
+        ids: &BTreeMap<String, Criteria>,
+        address: Option<IpAddr>,
+    ) {
+        let held = self.documents(server, |filed| filed.source() != Source::Borrowed);
         let meets = |id: &str, criteria: &Criteria| {
             let until = criteria.minimum_valid_until_ts.max(now_ms() + DAY_MS / 2);
             held.iter().any(|d| d.key(id).is_some_and(|k| k.retired || d.valid_until_ms() >= until))
@@ -113,8 +217,8 @@ impl Keyring {
                 held.iter().all(|d| ids.is_empty() && d.valid_until_ms() < now_ms()).then_some("")
             }
         };
-        if let Some(key_id) = unmet.filter(|_| server != self.own_name()) {
-            self.fetch_directly(server, key_id).await;
+        if let Some(key_id) = unmet {
+            self.fetch_directly(server, key_id, address).await;
         }
     }
 }
@@ -125,15 +229,22 @@ async fn own_keys(State(keyring): State<Keyring>) -> Result<impl IntoResponse, M
     Ok(([(header::CONTENT_TYPE, "application/json")], document.json().to_owned()))
 }
 
-async fn query_one(State(keyring): State<Keyring>, Path(server): Path<String>) -> Json<ServerKeys> {
-    keyring.notarise(Query { server_keys: [(server, BTreeMap::new())].into() }).await
+async fn query_one(
+    State(keyring): State<Keyring>,
+    Path(server): Path<String>,
+    request: Request,
+) -> Json<ServerKeys> {
+    let query = Query { server_keys: [(server, BTreeMap::new())].into(), ..Query::default() };
+    let address = sender_address(request.extensions());
+    listing(keyring.notarise(&query, address).await)
 }
 
 async fn query_many(
     State(keyring): State<Keyring>,
-    body: Body,
+    request: Request,
 ) -> Result<Json<ServerKeys>, MatrixError> {
-    Ok(keyring.notarise(read_query(body).await?).await)
+    let address = sender_address(request.extensions());
+    Ok(listing(keyring.notarise(&read_query(request.into_body()).await?, address).await))
 }
 
 async fn stored_keys(
@@ -141,7 +252,8 @@ async fn stored_keys(
     body: Body,
 ) -> Result<Json<ServerKeys>, MatrixError> {
     let query = read_query(body).await?;
-    Ok(listing(query.server_keys.keys().flat_map(|server| keyring.notarised(server))))
+    let documents = query.server_keys.keys().flat_map(|server| keyring.notarised(server)).collect();
+    Ok(listing(NotaryAnswer { documents, appointments: Vec::new() }))
 }
 
 async fn read_query(body: Body) -> Result<Query, MatrixError> {
@@ -153,7 +265,7 @@ async fn read_query(body: Body) -> Result<Query, MatrixError> {
     Ok(query)
 }
 
-fn listing(documents: impl IntoIterator<Item = KeyDocument>) -> Json<ServerKeys> {
+fn listing(NotaryAnswer { documents, appointments }: NotaryAnswer) -> Json<ServerKeys> {
     let raw = |document: KeyDocument| RawValue::from_string(document.json().to_owned()).ok();
-    Json(ServerKeys { server_keys: documents.into_iter().filter_map(raw).collect() })
+    Json(ServerKeys { server_keys: documents.into_iter().filter_map(raw).collect(), appointments })
 }

@@ -2,28 +2,58 @@
 //!
 //! It travels on with our first event. Without it, every resident has to fetch our key for itself.
 
-use std::time::Duration;
+use std::num::NonZeroUsize;
 
 use futures::future::{FutureExt, select_all};
+use lru::LruCache;
+use parking_lot::Mutex;
+use roomstate_protocol::{Backoff, Timers};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::notary::QUERY_PATH;
 use super::{KeyDocument, Keyring};
 use crate::now_ms;
 
-const LIFETIME: Duration = Duration::from_secs(6 * 3600);
-/// Between tries we rest as long as we have been trying, within these bounds. So a notary that is
-/// swamped, and lets its callers time out, is soon left in peace.
-const PAUSE: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(60)];
+/// A staple is needed only from a server's request for a template until its join.
+const MAX_STAPLES_SEEN: NonZeroUsize = NonZeroUsize::new(512).unwrap();
 
-#[derive(Default)]
 pub(super) struct Stapling {
     is_done: watch::Sender<bool>,
     hurry: Notify,
+    /// What came stapled to the latest requests, by their senders. None of it has been checked.
+    seen: Mutex<LruCache<String, KeyDocument>>,
+}
+
+impl Default for Stapling {
+    fn default() -> Self {
+        let seen = Mutex::new(LruCache::new(MAX_STAPLES_SEEN));
+        Self { is_done: watch::Sender::default(), hurry: Notify::new(), seen }
+    }
+}
+
+impl Stapling {
+    /// Reads and remembers the document that is stapled to a request from `server`.
+    pub fn note(&self, server: &str, stapled: &str) -> Option<KeyDocument> {
+        if stapled.is_empty() {
+            return None;
+        }
+        if let Some(seen) = self.seen.lock().get(server).filter(|seen| seen.json() == stapled) {
+            return Some(seen.clone());
+        }
+        let document = KeyDocument::parse(stapled).filter(|it| it.server() == server)?;
+        self.seen.lock().put(server.into(), document.clone());
+        Some(document)
+    }
 }
 
 impl Keyring {
+    /// The unchecked document that a server has lately stapled to a request. One of a room's
+    /// notaries may have signed it even if none of ours has.
+    pub fn stapled_by(&self, server: &str) -> Option<KeyDocument> {
+        self.0.stapling.seen.lock().peek(server).cloned()
+    }
+
     /// Keeps our key stapled. It runs for as long as it is polled, unless there are no notaries.
     pub async fn keep_stapled(self) {
         // Others' stapled keys are of use only with the keys of whichever notary signed them.
@@ -37,13 +67,13 @@ impl Keyring {
             let (document, ..) = select_all(asking).await;
             self.0.client.staple(&document);
             self.0.stapling.is_done.send_replace(true);
-            sleep(LIFETIME).await;
+            sleep(Timers::DEFAULT.staple_lifetime).await;
         }
     }
 
     /// Waits until our key is stapled, and has the notaries asked again at once if it is not.
     pub async fn until_stapled(&self) {
-        let Stapling { is_done, hurry } = &self.0.stapling;
+        let Stapling { is_done, hurry, .. } = &self.0.stapling;
         if self.notaries().next().is_some() && !*is_done.borrow() {
             hurry.notify_waiters();
             let _ = is_done.subscribe().wait_for(|is_done| *is_done).await;
@@ -51,16 +81,16 @@ impl Keyring {
     }
 
     async fn get_notarised_by(&self, notary: &str) -> KeyDocument {
-        let (key_id, began) = (self.0.client.signing_key().key_id(), Instant::now());
+        let key_id = self.signing_key().key_id();
+        let mut backoff = Backoff::new(&Timers::DEFAULT.key_search);
         loop {
             self.ask(notary, QUERY_PATH, &[(self.own_name().into(), key_id.into())]).await;
-            let lasting = now_ms() + LIFETIME.as_millis() as i64;
+            let lasting = now_ms() + Timers::DEFAULT.staple_lifetime.as_millis() as i64;
             let fits = |it: &KeyDocument| it.key(key_id).is_some() && it.valid_until_ms() > lasting;
             if let Some(document) = self.notarised(self.own_name()).into_iter().find(fits) {
                 return document;
             }
-            let pause = began.elapsed().clamp(PAUSE[0], PAUSE[1]);
-            let pause = pause.mul_f64(rand::random_range(0.5..1.0));
+            let pause = backoff.fail(&mut rand::rng());
             let _ = timeout(pause, self.0.stapling.hurry.notified()).await;
         }
     }

@@ -51,6 +51,10 @@ impl Api {
         }
     }
 
+    pub async fn add_key_documents(&self, lines: String) -> Result<()> {
+        send(self.client.post(format!("{}/keys", self.room)).body(lines)).await.map(drop)
+    }
+
     /// `path` is below the room's.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         json(self.client.get(format!("{}/{path}", self.room))).await

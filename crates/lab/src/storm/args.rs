@@ -37,6 +37,12 @@ pub struct Args {
     /// A setting for every server, such as threads=1. May be repeated.
     #[arg(long, value_name = "KEY=VALUE")]
     pub(super) set: Vec<String>,
+    /// The room's create event names the schedule's notaries.
+    #[arg(long)]
+    pub(super) room_notaries: bool,
+    /// Newcomers have no notaries in their settings, and so have no key signed beforehand.
+    #[arg(long)]
+    pub(super) unknown_notaries: bool,
     /// Where to leave the records, and a line for each join.
     #[arg(long, value_name = "DIR")]
     pub(super) out: Option<PathBuf>,

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::net::IpAddr;
 
 use anyhow::{Context, Result};
-use roomstate_event::SigningKey;
+use roomstate_event::{Keys, SigningKey};
 use sha2::{Digest, Sha256};
 
 use super::schedule::Schedule;
@@ -59,6 +59,16 @@ impl Cast {
         let name = self.name(server);
         let secret = Sha256::digest(format!("roomstate-lab storm {name}"));
         SigningKey::from_seed(&name, "ed25519:storm", secret.into())
+    }
+
+    /// The keys of those of the schedule's notaries that are residents, for a room to name.
+    pub fn notary_keys(&self) -> Keys {
+        let mut keys = Keys::default();
+        for &notary in self.schedule.notaries.iter().filter(|it| **it < self.schedule.residents) {
+            let key = self.resident_key(notary);
+            keys.insert(key.server(), key.key_id(), key.verifying_key());
+        }
+        keys
     }
 
     /// The user through whom a server is in the room.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use roomstate_event::Keys;
+use roomstate_federation::KeyDocument;
 use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
@@ -38,6 +39,7 @@ pub struct Yard<'a> {
     /// `KEY=VALUE`, for every server.
     pub settings: &'a [String],
     pub proxied: bool,
+    pub newcomers_know_notaries: bool,
 }
 
 impl Yard<'_> {
@@ -86,6 +88,9 @@ impl Yard<'_> {
         let process = self.process(first, settings)?;
         process.start()?;
         until_ready(&process).await.context("the server that preloads does not start")?;
+        if let Some(documents) = self.key_documents() {
+            process.api.add_key_documents(documents).await?;
+        }
         process.api.import(self.preamble.backlog(self.stock_folder, side)?).await?;
         let (held, expected) =
             (process.api.resolved().await, self.stock.events_at_start(self.cast, side));
@@ -100,6 +105,21 @@ impl Yard<'_> {
             fs::remove_dir_all(self.data(server).join("rooms"))?;
             copy_folder(&self.data(first).join("rooms"), &self.data(server).join("rooms"))
         })
+    }
+
+    /// What a room that names notaries has gathered before the storm: one document for each server.
+    fn key_documents(&self) -> Option<String> {
+        let residents = (0..self.cast.schedule.residents).map(|it| self.cast.resident_key(it));
+        let (residents, notaries) = (Vec::from_iter(residents), self.stock.notaries());
+        let notary = residents.iter().find(|key| notaries.knows(key.server()))?;
+        let mut keys: Keys = self.stock.manifest.servers().keys();
+        for key in &residents {
+            keys.insert(key.server(), key.key_id(), key.verifying_key());
+        }
+        let documents = keys
+            .iter()
+            .filter_map(|(server, id, key)| KeyDocument::vouching(server, id, key, notary));
+        Some(documents.map(|document| document.json().to_owned() + "\n").collect())
     }
 
     fn identity(&self, server: usize) -> Result<Vec<String>> {
@@ -132,7 +152,9 @@ impl Yard<'_> {
         // Dozens of servers share each machine, and so its address.
         settings.push("limits.proxies=0.0.0.0/0".into());
         settings.extend(list("peers", &schedule.servers[server].peers));
-        settings.extend(list("federation.notaries", &schedule.notaries));
+        if self.newcomers_know_notaries || server < schedule.residents {
+            settings.extend(list("federation.notaries", &schedule.notaries));
+        }
         if self.proxied {
             settings.push(format!("federation.proxy=http://{}", cast.proxy_address(server)));
         }

@@ -28,6 +28,7 @@ use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
+use roomstate_event::Keys;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::args::Args;
@@ -42,7 +43,14 @@ use self::stock::Stock;
 /// Runs the subcommand.
 pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(folder) = &args.prepare {
-        let stock = Stock::prepare(folder, &args.roomstate()?, args.room_scale(), args.seed)?;
+        let mut notaries = Keys::default();
+        if args.room_notaries {
+            let hosts = args.hosts()?.context("--prepare with --room-notaries needs --hosts")?;
+            let schedule = args.script(Some(hosts.len()))?.schedule()?;
+            notaries = Cast::new(schedule, &hosts, args.first_port)?.notary_keys();
+        }
+        let stock =
+            Stock::prepare(folder, &args.roomstate()?, args.room_scale(), args.seed, notaries)?;
         eprintln!("prepared {} in {}", stock.manifest.room_id, folder.display());
         return Ok(ExitCode::SUCCESS);
     }
@@ -91,10 +99,21 @@ fn play(args: &Args, hosts: Option<Vec<String>>, folder: &Path) -> Result<PathBu
 
     let roomstate = args.roomstate()?;
     let stock_folder = args.prepared.clone().unwrap_or_else(|| folder.join("stock"));
+    let notaries = if args.room_notaries { cast.notary_keys() } else { Keys::default() };
     let stock = match args.prepared {
         Some(_) => Stock::read(&stock_folder)?,
-        None => Stock::prepare(&stock_folder, &roomstate, args.room_scale(), args.seed)?,
+        None => Stock::prepare(
+            &stock_folder,
+            &roomstate,
+            args.room_scale(),
+            args.seed,
+            notaries.clone(),
+        )?,
     };
+    ensure!(
+        stock.notaries() == notaries,
+        "the prepared room names other notaries than this storm has"
+    );
     let (out, index) = (args.out.as_deref().unwrap_or(folder), args.host_index.unwrap_or(0));
     let (recorder, records) = Recorder::create(out, index)?;
     if index == 0 {
@@ -110,6 +129,7 @@ fn play(args: &Args, hosts: Option<Vec<String>>, folder: &Path) -> Result<PathBu
         log_folder: if args.logs { out } else { folder },
         roomstate: &roomstate,
         settings: &args.set,
+        newcomers_know_notaries: !args.unknown_notaries,
         proxied,
     };
     let start = args

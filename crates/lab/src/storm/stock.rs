@@ -15,7 +15,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use roomstate_event::{EventId, Pdu, RoomVersion, Template};
+use roomstate_event::{EventId, Keys, Pdu, RoomVersion, Template};
 use serde::{Deserialize, Serialize};
 
 use super::cast::Cast;
@@ -29,6 +29,9 @@ pub struct Stock {
     pub scale: f64,
     pub manifest: Manifest,
     pub partition: Partition,
+    /// The room's notaries as a keys file, if it names any.
+    #[serde(default)]
+    notaries: Option<String>,
     /// The last event of the common history, as JSON.
     last_common: String,
     power_levels: EventId,
@@ -45,10 +48,17 @@ pub struct Preamble {
 
 impl Stock {
     /// Generates a room, and imports it with the given build of the server.
-    pub fn prepare(folder: &Path, roomstate: &Path, scale: f64, seed: u64) -> Result<Self> {
+    pub fn prepare(
+        folder: &Path,
+        roomstate: &Path,
+        scale: f64,
+        seed: u64,
+        notaries: Keys,
+    ) -> Result<Self> {
         fs::create_dir_all(folder)?;
         let generated = tempfile::tempdir_in(folder)?;
-        let manifest = write_room(&recipe(scale, seed), generated.path())?;
+        let named = (!notaries.is_empty()).then(|| notaries.to_json());
+        let manifest = write_room(&Recipe { notaries, ..recipe(scale, seed) }, generated.path())?;
         let partition = manifest.partition.clone().context("the room has no partition")?;
         let events = generated.path().join("events.jsonl");
         let (last_common, [power_levels, join_rules]) = split(&events, &partition, folder)?;
@@ -59,7 +69,15 @@ impl Stock {
         let output = output.with_context(|| format!("cannot run {}", roomstate.display()))?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 
-        let stock = Self { scale, manifest, partition, last_common, power_levels, join_rules };
+        let stock = Self {
+            scale,
+            manifest,
+            partition,
+            notaries: named,
+            last_common,
+            power_levels,
+            join_rules,
+        };
         fs::write(folder.join("stock.json"), serde_json::to_string(&stock)?)?;
         Ok(stock)
     }
@@ -71,7 +89,14 @@ impl Stock {
     }
 
     pub fn recipe(&self) -> Recipe {
-        recipe(self.scale, self.manifest.seed)
+        Recipe { notaries: self.notaries(), ..recipe(self.scale, self.manifest.seed) }
+    }
+
+    pub fn notaries(&self) -> Keys {
+        self.notaries
+            .as_ref()
+            .and_then(|it| Keys::from_json(it.as_bytes()).ok())
+            .unwrap_or_default()
     }
 
     /// How many events a resident on this side starts with.

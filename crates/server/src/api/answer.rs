@@ -36,6 +36,10 @@ pub(super) struct Resolved {
     /// The rule that rejects it.
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<String>,
+    /// Present if a notary of the room has signed the event's key, and our own sources contradict it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    key_contradicted: bool,
     state_hash: String,
     entries: u64,
     /// The hash of the whole computation up to the event.
@@ -100,7 +104,11 @@ impl Resolved {
         let verdict = event_id.and_then(|id| room.position(&id)).map(|it| room.verdict_at(it));
         let seal =
             event_id.map(|id| room.record(&id)).transpose()?.map(|it| it.link().seal.to_string());
+        let keys = place.room.keys();
+        let event =
+            event_id.filter(|_| keys.has_notaries()).map(|id| room.held(&id)).transpose()?;
         Ok(Self {
+            key_contradicted: event.is_some_and(|event| keys.is_contradicted(&event)),
             event_id,
             heads,
             status: verdict.map(|verdict| if verdict.is_ok() { "accepted" } else { "rejected" }),
@@ -125,6 +133,7 @@ impl Resolved {
             heads: Some(finding.at.events().into()),
             status: None,
             reason: None,
+            key_contradicted: false,
             state_hash: finding.state_hash.to_string(),
             entries: finding.entries,
             seal: None,

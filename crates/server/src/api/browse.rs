@@ -17,6 +17,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::Error;
 use super::answer::NotYetResolvable;
 use super::place::{Located, Place, Present, parse_event_id};
+use crate::keys::RoomKeys;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Server};
 
 const EVENTS_PER_SLICE: usize = 16_384;
@@ -91,6 +92,10 @@ struct Outline {
     /// Null if it has more than 1 KiB.
     #[schema(value_type = Option<Object>)]
     content: Option<Box<RawValue>>,
+    /// Present if a notary of the room has signed its key, and our own sources contradict that key.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    key_contradicted: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -149,8 +154,9 @@ pub(super) async fn graph(
         Vicinity::of(room, at, limit)?.ok_or_else(|| room.unknown_event().into())
     };
     let vicinity = visit.scan(visit.run(begin).await?).await?;
+    let keys = visit.room.keys().clone();
     let describe = move |room: &mut LiveRoom| {
-        let events = vicinity.spots(room)?.iter().map(|spot| Node::of(spot, room)).collect();
+        let events = vicinity.spots(room)?.iter().map(|spot| Node::of(spot, room, &keys)).collect();
         Ok(Json(Graph { at, resolved: room.len(), events }))
     };
     visit.run(describe).await
@@ -178,8 +184,10 @@ pub(super) async fn search(
     let (skip, limit) = (terms.skip.unwrap_or(0), bounded(terms.limit));
     let search = Search::new(state.await?, terms.text.unwrap_or_default(), filter, skip, limit + 1);
     let found = visit.scan(search).await?.found;
+    let keys = visit.room.keys().clone();
     let describe = move |room: &mut LiveRoom| {
-        let entries = found.iter().take(limit).map(|id| room.held(id).map(|it| Outline::of(&it)));
+        let entries =
+            found.iter().take(limit).map(|id| room.held(id).map(|it| Outline::of(&it, &keys)));
         let next = (found.len() > limit).then(|| skip + limit);
         Ok(Json(Matches { entries: entries.collect::<Result<_, _>>()?, next, present }))
     };
@@ -250,12 +258,12 @@ impl Focus {
 }
 
 impl Node {
-    fn of(Spot { pdu, position, children }: &Spot, room: &LiveRoom) -> Self {
+    fn of(Spot { pdu, position, children }: &Spot, room: &LiveRoom, keys: &RoomKeys) -> Self {
         let verdict = position.map(|position| room.verdict_at(position));
         let cited = pdu.prev_events().iter().chain(pdu.auth_events());
         let missing = cited.filter(|id| room.position(id).is_none() && !room.is_waiting(id));
         Self {
-            event: Outline::of(pdu),
+            event: Outline::of(pdu, keys),
             status: match verdict {
                 Some(Ok(())) => "accepted",
                 Some(Err(_)) => "rejected",
@@ -271,9 +279,10 @@ impl Node {
 }
 
 impl Outline {
-    fn of(event: &Pdu) -> Self {
+    fn of(event: &Pdu, keys: &RoomKeys) -> Self {
         let content = Some(event.content()).filter(|it| it.len() <= MAX_CONTENT_BYTES);
         Self {
+            key_contradicted: keys.is_contradicted(event),
             event_id: event.id(),
             r#type: event.event_type().into(),
             state_key: event.state_key().map(Into::into),

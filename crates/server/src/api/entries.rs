@@ -95,12 +95,13 @@ pub(super) async fn one(
         Ok((Resolved::new(room, &place)?, event, room.prove_entry(state, &r#type, &state_key)?))
     };
     let (answer, event, proof) = room.run(Priority::Live, job).await?;
+    let shown = event.as_ref().map(|it| RawValue::from_string(room.keys().json_with_mark(it)));
     Ok(Json(Entry {
         answer: answer.certified(&server, &room, wishes).await?,
         r#type: name.0,
         state_key: name.1,
         entry: event.as_ref().map(Pdu::id),
-        event: event.as_ref().map(raw_json).transpose()?,
+        event: shown.transpose().map_err(MatrixError::internal)?,
         proof: padded_base64(&proof),
     }))
 }

@@ -150,7 +150,9 @@ pub(super) async fn export(
                 let positions = first..length.min(first + EXPORTED_PER_JOB);
                 Ok(positions.map(|at| room.event_at(at)).collect::<Result<Vec<_>, _>>()?)
             });
-            job.await.map(|events| events.iter().map(|it| it.to_json() + "\n").collect::<String>())
+            job.await.map(|events| {
+                events.iter().map(|it| room.keys().json_with_mark(it) + "\n").collect::<String>()
+            })
         }
     });
     Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)))
@@ -169,9 +171,10 @@ pub(super) async fn one(
 ) -> Result<impl IntoResponse, MatrixError> {
     let id = super::place::parse_event_id(&event_id)?;
     let job = move |room: &mut crate::LiveRoom| match room.event(&id)? {
-        Some(event) => Ok(event.to_json()),
+        Some(event) => Ok(event),
         None => Err(room.unknown_event().into()),
     };
-    let json = server.room(&room_id)?.run(Priority::Live, job).await?;
+    let room = server.room(&room_id)?;
+    let json = room.keys().json_with_mark(&room.run(Priority::Live, job).await?);
     Ok(([(header::CONTENT_TYPE, "application/json")], json))
 }

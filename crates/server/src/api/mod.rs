@@ -12,6 +12,7 @@ pub(crate) mod explain;
 mod guard;
 mod inspector;
 mod joins;
+mod keys;
 mod lines;
 mod losses;
 mod members;
@@ -81,7 +82,10 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(state::current))
         .routes(routes!(state::at_event))
         .routes(routes!(state::history, state::history_after))
-        .routes(routes!(state::keys))
+        .routes(routes!(keys::known_keys))
+        .routes(routes!(keys::approve_key))
+        .routes(routes!(keys::appoint_notary))
+        .routes(routes!(keys::key_documents, keys::add_key_documents))
         .routes(routes!(assumed::list))
         .routes(routes!(assumed::gaps))
         .routes(routes!(assumed::make, assumed::withdraw))

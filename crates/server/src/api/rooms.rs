@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, State};
-use roomstate_event::{EventId, Pdu, RoomVersion};
+use roomstate_event::{EventId, Pdu, RoomVersion, ServerName};
 use roomstate_federation::MatrixError;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -54,6 +54,10 @@ pub(super) struct CreateRoom {
     /// The default is "public".
     join_rule: Option<String>,
     name: Option<String>,
+    /// The servers whose word about keys will count in the room. The default is this server, its
+    /// replicas and its own notaries. An empty list makes a room that one hostile server can split.
+    #[schema(value_type = Option<Vec<String>>)]
+    notaries: Option<Vec<ServerName>>,
     /// More content for the create event.
     #[serde(default)]
     #[schema(value_type = Object)]
@@ -71,6 +75,11 @@ pub(super) struct Created {
     events: Vec<EventId>,
     /// How many replicas have saved them too. They survive the loss of that many disks.
     copies: usize,
+    /// The room's notaries.
+    notaries: Vec<String>,
+    /// What is unwise about them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    warnings: Vec<String>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -142,17 +151,25 @@ pub(super) async fn create(
     State(server): State<Arc<Server>>,
     body: Body,
 ) -> Result<Json<Created>, MatrixError> {
-    let CreateRoom { creator, room_version, join_rule, name, creation_content, txn_id } =
-        json_body(body).await?;
+    let CreateRoom {
+        creator,
+        room_version,
+        join_rule,
+        name,
+        notaries,
+        mut creation_content,
+        txn_id,
+    } = json_body(body).await?;
+    let warnings = server.keys().name_notaries(&mut creation_content, notaries.as_deref()).await?;
     let version = room_version.unwrap_or(RoomVersion::V12);
     let join_rule = join_rule.unwrap_or_else(|| "public".into());
     let new = NewRoom { creator, version, join_rule, name, creation_content };
     let (room, events) = server.author().create_room(new, txn_id.as_deref()).await?;
-    Ok(Json(Created {
-        room_id: room.room_id().into(),
-        events,
-        copies: server.replicas().required_copies(),
-    }))
+    for warning in &warnings {
+        tracing::warn!(room = room.room_id(), "{warning}");
+    }
+    let (copies, notaries) = (server.replicas().required_copies(), room.keys().status().notaries);
+    Ok(Json(Created { room_id: room.room_id().into(), events, copies, notaries, warnings }))
 }
 
 /// Send an event as one of this server's users

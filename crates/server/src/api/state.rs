@@ -235,11 +235,3 @@ pub(super) async fn history_after(
     history(server, room_id, Query(Place { heads: Some(heads.join(",")), ..Place::default() }))
         .await
 }
-
-/// The server keys that this server believes, its own among them
-///
-/// As a `KEYS` file. A verifier that takes its keys from here trusts this server for them.
-#[utoipa::path(get, path = "/_roomstate/v1/keys", responses((status = 200, body = Object)))]
-pub(super) async fn keys(State(server): State<Arc<Server>>) -> impl IntoResponse {
-    ([(header::CONTENT_TYPE, "application/json")], server.keys_snapshot().to_json())
-}

@@ -33,9 +33,9 @@ pub(super) async fn ready(State(server): State<Arc<Server>>) -> Result<String, M
             .iter()
             .fold("OK".into(), |text, it| text + "\nknown loss: " + &it.detail));
     }
-    let (peers, keys) = (inventory::awaited(&server), server.missing_keys(None));
+    let (peers, keys) = (inventory::awaited(&server), server.keys().missing(None));
     let reason = match (peers.is_empty(), keys.is_empty()) {
-        (_, false) => "signing keys cannot be found: pin them with `keys`, or name a notary",
+        (_, false) => "signing keys cannot be found: `roomstate status` says how to approve them",
         (false, _) => "this disk has lost something, and some peers have yet to hand it back",
         _ if losses.iter().any(|loss| !loss.recovered) => {
             "this disk has lost something: see `roomstate status`, and `roomstate accept-loss`"
@@ -61,7 +61,9 @@ pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoRespo
     metrics.peers.set(server.replicas().all().len() as i64);
     metrics.convicted_servers.set(server.witnessing.convictions().all().len() as i64);
     metrics.awaited_peers.set(inventory::awaited(&server).len() as i64);
-    metrics.missing_keys.set(server.missing_keys(None).len() as i64);
+    let cut_off = server.rooms().into_iter().filter(|room| room.keys().has_no_notary_in_reach());
+    metrics.rooms_without_notary_in_reach.set(cut_off.count() as i64);
+    metrics.missing_keys.set(server.keys().missing(None).len() as i64);
     let losses = server.losses().all();
     metrics.known_losses.set(losses.len() as i64);
     let damaged = losses.iter().filter(|loss| loss.cause == Cause::Damaged).count() as u64;

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roomstate_event::{EventId, Pdu, RoomVersion, SignatureError};
+use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_federation::{MatrixError, now_ms};
 use roomstate_room::assumed::{Assumption, Assumptions, Standing, Subject};
 use roomstate_room::{Room, RoomError};
@@ -120,12 +120,7 @@ impl Server {
                 "that copy will do as it is: save it as an event",
             ));
         }
-        let mut verified = event.verify(&self.keyring().keys());
-        if let Err(SignatureError::UnknownKey { server, key_id }) = &verified {
-            self.keyring().obtain_one(server, key_id).await;
-            verified = event.verify(&self.keyring().keys());
-        }
-        verified.map_err(MatrixError::forbidden)?;
+        room.keys().verify_seeking(&event, None).await?.keep_keys();
         Ok(Assumption::Copy(event.into()))
     }
 }

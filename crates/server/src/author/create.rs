@@ -39,7 +39,10 @@ impl Author {
     ) -> Result<(RoomHandle, Vec<EventId>), AuthorError> {
         self.require_own_user(&new.creator)?;
         let transaction = txn_id.map(|id| Transaction::named(&[&new.creator], id)).transpose()?;
-        let request = txn_id.is_none().then(|| retries::digest(&new));
+        // The default notaries are those that answered, which may be others at a retry.
+        let mut asked = new.clone();
+        asked.creation_content.remove(roomstate_protocol::keys::NOTARIES_FIELD);
+        let request = txn_id.is_none().then(|| retries::digest(&asked));
         let left = request.and_then(|request| self.refusals.take(request));
         let left = left.and_then(|id| self.find_room(|create| create.id() == id));
         let room = match left {
@@ -71,6 +74,9 @@ impl Author {
     ) -> Result<RoomHandle, JobError> {
         let nonce = transaction.map(Transaction::text);
         let create = self.create_event(new, nonce.clone())?;
+        // The new room shares these keys only if they are still held when it is added.
+        let keys = self.rooms.context().keys.room(&create);
+        keys.certify_own_key().await.map_err(super::uncertified)?;
         let creating = self.creating.clone().lock_owned().await;
         if let Some(nonce) = nonce {
             let has_nonce = |create: &Pdu| {

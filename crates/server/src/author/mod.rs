@@ -120,6 +120,7 @@ impl Author {
         memberships: &impl Memberships,
     ) -> Result<Pdu, AuthorError> {
         self.require_own_user(&draft.sender)?;
+        room.keys().certify_own_key().await.map_err(uncertified)?;
         let Draft { sender, event_type, state_key, content } = &draft;
         let scope = [room.room_id(), sender, event_type];
         let transaction = txn_id.map(|id| Transaction::named(&scope, id)).transpose()?;
@@ -238,4 +239,9 @@ pub(crate) fn already_sent(room: &mut LiveRoom, draft: &Draft) -> Result<Option<
     let stands = !room.present().has_deferred()
         || u128::from(age_ms) < Timers::DEFAULT.state_retry.as_millis();
     Ok((is_same && stands).then_some(event))
+}
+
+/// We make no event that the room's other servers could not admit.
+fn uncertified(error: crate::keys::Unverified) -> JobError {
+    JobError::unavailable(error)
 }

@@ -5,6 +5,7 @@
 //! caller hears back.
 
 mod convoy;
+mod key_eviction;
 mod parked;
 mod release;
 mod screen;
@@ -22,6 +23,7 @@ use roomstate_room::Inserted;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use self::convoy::Convoys;
+pub(crate) use self::key_eviction::keep_evicting;
 pub(crate) use self::parked::{Parked, Wanting};
 use self::screen::Screened;
 use crate::keys::Verified;

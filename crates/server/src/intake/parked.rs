@@ -7,17 +7,23 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use roomstate_event::{EventId, Pdu};
-use roomstate_federation::{KeyName, MatrixError};
+use rand::SeedableRng;
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
+use roomstate_federation::{KeyName, MatrixError, now, sleep_until};
+use roomstate_protocol::Random;
+use roomstate_protocol::keys::Searches;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::Notify;
 
 use super::{Claim, Outcomes, Saved, Source};
 use crate::errors;
+use crate::keys::{MissingKey, RoomKeys};
 use crate::overview::ParkedOverview;
-use crate::rooms::Context;
+use crate::rooms::{Context, Rooms};
 
 const SHELF: &str = "parked";
 
@@ -26,7 +32,7 @@ pub(crate) type Name = [u8; 32];
 /// What has to arrive before an event is screened again.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Awaits {
-    Key(String, String),
+    Key(MissingKey),
     Room(String),
 }
 
@@ -45,18 +51,21 @@ pub(crate) struct Lacks {
 
 pub(crate) struct Parked {
     context: Arc<Context>,
+    rooms: Rooms,
     index: Mutex<Index>,
+    /// The keys that events await, by the server that delivered them. The operator is `None`.
+    searches: Mutex<Searches<Option<ServerName>, (RoomId, MissingKey)>>,
     /// Rung whenever something is parked.
     pub bell: Notify,
     /// Rung when a key may be wanted that was not wanted before.
-    pub key_bell: Notify,
+    key_bell: Notify,
 }
 
 #[derive(Default)]
 struct Index {
     entries: BTreeMap<Name, Entry>,
     by_id: HashMap<EventId, Vec<Name>>,
-    by_awaits: BTreeMap<Awaits, BTreeSet<Name>>,
+    by_awaits: BTreeMap<(RoomId, Awaits), BTreeSet<Name>>,
     trusted_bytes: usize,
 }
 
@@ -64,7 +73,7 @@ struct Index {
 #[derive(Clone, Serialize, Deserialize)]
 struct Entry {
     id: EventId,
-    room_id: String,
+    room_id: RoomId,
     cited: Vec<EventId>,
     awaits: Awaits,
     source: Source,
@@ -73,7 +82,7 @@ struct Entry {
 }
 
 impl Parked {
-    pub fn load(context: Arc<Context>) -> Result<Self, MatrixError> {
+    pub fn load(context: Arc<Context>, rooms: Rooms) -> Result<Self, MatrixError> {
         let mut index = Index::default();
         context.records.transact(|records| {
             records.each(SHELF, |name, stored| {
@@ -87,7 +96,11 @@ impl Parked {
                 }
             })
         })?;
-        Ok(Self { context, index: Mutex::new(index), bell: Notify::new(), key_bell: Notify::new() })
+        let searches = Mutex::new(Searches::new(Random::from_rng(&mut rand::rng())));
+        let (index, bell, key_bell) = (Mutex::new(index), Notify::new(), Notify::new());
+        let parked = Self { context, rooms, index, searches, bell, key_bell };
+        parked.index.lock().entries.values().for_each(|entry| parked.want_key_of(entry));
+        Ok(parked)
     }
 
     /// Saves events, as far as their source's allowance goes. It blocks.
@@ -122,6 +135,7 @@ impl Parked {
                     let line = serde_json::to_vec(&entry)?;
                     records.put(SHELF, &name, &[&line, &b"\n"[..], &json].concat())?;
                     self.forget(&mut index, &name);
+                    self.want_key_of(&entry);
                     index.insert(name, entry);
                 }
                 outcomes.push(Ok(Saved { id, inserted: None }));
@@ -129,7 +143,6 @@ impl Parked {
             Ok(outcomes)
         });
         self.bell.notify_one();
-        self.key_bell.notify_one();
         outcomes
     }
 
@@ -164,28 +177,81 @@ impl Parked {
         index
             .entries
             .iter()
-            .filter(|(_, it)| it.room_id == room_id)
+            .filter(|(_, it)| it.room_id == *room_id)
             .map(|(name, _)| *name)
             .collect()
     }
 
+    /// Notes what an event awaits after another screening, and says whether that has changed.
     /// The disk keeps the old reason, which costs one more screening after a restart.
-    pub fn now_awaits(&self, name: Name, awaits: Awaits) {
+    pub fn now_awaits(&self, name: Name, awaits: Awaits) -> bool {
         let mut index = self.index.lock();
-        if let Some(entry) = index.remove(&name) {
-            index.insert(name, Entry { awaits, ..entry });
+        let Some(old) = index.remove(&name) else { return false };
+        let has_changed = old.awaits != awaits;
+        let entry = Entry { awaits, ..old };
+        self.want_key_of(&entry);
+        index.insert(name, entry);
+        has_changed
+    }
+
+    /// Seeks the keys that parked events await, for as long as it is polled.
+    pub async fn keep_seeking_keys(&self) {
+        let (mut running, mut new_rooms) = (FuturesUnordered::new(), self.rooms.subscribe());
+        loop {
+            let timeout = {
+                let mut searches = self.searches.lock();
+                while let Some((sender, wanted)) = searches.poll_action(now()) {
+                    running.push(self.search(sender, wanted));
+                }
+                searches.poll_timeout()
+            };
+            tokio::select! {
+                Some(()) = running.next() => {}
+                () = self.key_bell.notified() => {}
+                () = sleep_until(timeout) => {}
+                // The room's notaries may have what our own sources did not.
+                Some(_) = new_rooms.recv() => self.searches.lock().hurry(),
+            }
+        }
+    }
+
+    async fn search(&self, sender: Option<ServerName>, wanted: Vec<(RoomId, MissingKey)>) {
+        let is_awaited = |index: &Index, (room_id, key): &(RoomId, MissingKey)| {
+            index.by_awaits.contains_key(&(room_id.clone(), Awaits::Key(key.clone())))
+        };
+        let mut by_room = BTreeMap::<_, Vec<_>>::new();
+        for (room_id, key) in wanted.into_iter().filter(|it| is_awaited(&self.index.lock(), it)) {
+            by_room.entry(room_id).or_default().push(key);
+        }
+        let deliverer = sender.as_deref();
+        let seeking = by_room.into_iter().map(|(room_id, keys)| async move {
+            self.keys_of(&room_id).seek(keys, deliverer).await
+        });
+        futures::future::join_all(seeking).await;
+        let index = self.index.lock();
+        self.searches.lock().finished(now(), &sender, |key| is_awaited(&index, key));
+    }
+
+    fn want_key_of(&self, entry: &Entry) {
+        if let Awaits::Key(key) = &entry.awaits {
+            let sender = entry.source.sender().map(|sender| sender.name.clone());
+            self.searches.lock().want(sender, (entry.room_id.clone(), key.clone()));
             self.key_bell.notify_one();
         }
     }
 
+    fn keys_of(&self, room_id: &str) -> RoomKeys {
+        let room = self.rooms.get(room_id);
+        room.map_or_else(|| self.context.keys.own_sources(), |room| room.keys().clone())
+    }
+
     /// Up to `limit` events of one source, for which what they await has come.
-    pub fn due(
-        &self,
-        limit: usize,
-        has_come: impl Fn(&Awaits) -> bool,
-    ) -> Option<(Source, Vec<Name>)> {
+    pub fn due(&self, limit: usize) -> Option<(Source, Vec<Name>)> {
         let index = self.index.lock();
-        let due = index.by_awaits.iter().filter(|(awaits, _)| has_come(awaits));
+        let due = index.by_awaits.iter().filter(|((room_id, awaits), _)| match awaits {
+            Awaits::Key(key) => self.keys_of(room_id).has(key),
+            Awaits::Room(_) => self.rooms.get(room_id).is_some(),
+        });
         let mut names: Vec<Name> = due.flat_map(|(_, names)| names).take(limit).copied().collect();
         let source = index.entries[names.first()?].source.clone();
         names.retain(|name| index.entries[name].source == source);
@@ -216,10 +282,6 @@ impl Parked {
         })
     }
 
-    pub fn wanted_keys(&self, limit: usize) -> Vec<KeyName> {
-        self.index.lock().by_awaits.keys().filter_map(Awaits::key).take(limit).collect()
-    }
-
     pub fn len(&self) -> usize {
         self.index.lock().entries.len()
     }
@@ -244,7 +306,9 @@ impl Parked {
             }
         }
         let rooms = rooms.into_iter().take(most_rooms);
-        rooms.map(|(room_id, room)| ParkedOverview { room_id: room_id.clone(), ..room }).collect()
+        rooms
+            .map(|(room_id, room)| ParkedOverview { room_id: room_id.to_string(), ..room })
+            .collect()
     }
 
     /// Whether an event of this room is parked.
@@ -273,7 +337,7 @@ impl Parked {
 impl Awaits {
     fn key(&self) -> Option<KeyName> {
         match self {
-            Self::Key(server, key_id) => Some((server.clone(), key_id.clone())),
+            Self::Key(key) => Some((key.server.to_string(), key.key_id.clone())),
             Self::Room(_) => None,
         }
     }
@@ -281,12 +345,15 @@ impl Awaits {
 
 impl Index {
     fn entry(&self, room_id: &str, id: &EventId) -> Option<&Entry> {
-        self.entries.get(self.by_id.get(id)?.first()?).filter(|entry| entry.room_id == room_id)
+        self.entries.get(self.by_id.get(id)?.first()?).filter(|entry| entry.room_id == *room_id)
     }
 
     fn insert(&mut self, name: Name, entry: Entry) {
         self.by_id.entry(entry.id).or_default().push(name);
-        self.by_awaits.entry(entry.awaits.clone()).or_default().insert(name);
+        self.by_awaits
+            .entry((entry.room_id.clone(), entry.awaits.clone()))
+            .or_default()
+            .insert(name);
         self.trusted_bytes += if entry.stranger.is_none() { entry.bytes } else { 0 };
         self.entries.insert(name, entry);
     }
@@ -299,10 +366,11 @@ impl Index {
         if copies.is_empty() {
             self.by_id.remove(&entry.id);
         }
-        let alike = self.by_awaits.get_mut(&entry.awaits)?;
+        let awaits = (entry.room_id.clone(), entry.awaits.clone());
+        let alike = self.by_awaits.get_mut(&awaits)?;
         alike.remove(name);
         if alike.is_empty() {
-            self.by_awaits.remove(&entry.awaits);
+            self.by_awaits.remove(&awaits);
         }
         Some(entry)
     }

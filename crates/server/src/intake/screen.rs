@@ -113,12 +113,19 @@ impl Server {
             self.redacted.note_among(std::slice::from_ref(&event));
             return Ok(Screened::Refused(MatrixError::invalid_param(HistoryError::NeedsWhole)));
         }
-        let keys = room.as_ref().map_or_else(|| self.keys().own_sources(), |it| it.keys().clone());
+        let keys = match &room {
+            Some(room) => room.keys().clone(),
+            None => self.keys().for_unheld_room(&event),
+        };
         let awaits = match (keys.verify(&event), room) {
             (Ok(event), Some(room)) => return Ok(Screened::Ready(room, event)),
             (Ok(_), None) => Awaits::Room(event.room_id().into()),
-            (Err(Unverified::Lacking(key)), _) => Awaits::Key(key.server.to_string(), key.key_id),
-            (Err(error), _) => return Ok(Screened::Refused(error.into())),
+            (Err(Unverified::Lacking(key)), _) => Awaits::Key(key),
+            // Somebody has built on an event that we asked for, so it may be under another key with that ID.
+            (Err(error), _) => match keys.key_wanted_by(&error) {
+                Some(key) if matches!(source, Source::Fetched(_)) => Awaits::Key(key),
+                _ => return Ok(Screened::Refused(error.into())),
+            },
         };
         Ok(Screened::Wanting(Wanting { event, awaits }))
     }

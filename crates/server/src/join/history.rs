@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roomstate_certificate::{At, Invalid, Trust, Verified, Verifier};
-use roomstate_event::{Pdu, SignatureError};
+use roomstate_event::{EventId, Keys, Pdu, SignatureError};
 use roomstate_federation::{KeyName, Lane, Request, escape};
 use roomstate_protocol::join::Failure;
 use tokio::sync::mpsc;
@@ -27,30 +27,52 @@ pub(super) async fn check(
     parts: &Parts,
     sender: &str,
     join: &Pdu,
+    create: &str,
 ) -> Result<(Verified, u64), Failure> {
+    let create = Pdu::parse(create.as_bytes(), join.version()).ok();
+    let create = create.filter(|it| it.is_create() && it.room_id() == join.room_id());
+    let create = create.ok_or_else(|| invalid("the create event is not the room's"))?;
     let checking = async {
-        obtain_keys(parts, sender, join).await?;
-        stream(parts, sender, join).await
+        let event_keys = obtain_keys(parts, sender, join, &create).await?;
+        stream(parts, sender, join, (create.id(), event_keys)).await
     };
     timeout(MAX_DURATION, checking).await.map_err(|_| Failure::TimedOut)?
 }
 
-async fn obtain_keys(parts: &Parts, sender: &str, join: &Pdu) -> Result<(), Failure> {
+/// Returns the keys that the room's notaries have signed, or `None` if our own sources count.
+async fn obtain_keys(
+    parts: &Parts,
+    sender: &str,
+    join: &Pdu,
+    create: &Pdu,
+) -> Result<Option<Keys>, Failure> {
+    let room = parts.keys.room(create);
+    if room.has_notaries() {
+        let signed = room.verify_seeking(create, Some(sender)).await;
+        signed.map_err(|_| Failure::UnknownKey(create.origin().into()))?;
+        return room.fetch_all_from(sender).await.map(Some).map_err(failure);
+    }
     let request = get(parts, sender, join, "signers").max_response_bytes(MAX_SIGNERS_BYTES);
     let response = request.send().await.map_err(failure)?;
     let signers: Vec<KeyName> = response.json().await.map_err(failure)?;
     parts.keys.keyring().obtain(signers, Some(sender)).await;
-    Ok(())
+    Ok(None)
 }
 
-async fn stream(parts: &Parts, sender: &str, join: &Pdu) -> Result<(Verified, u64), Failure> {
+async fn stream(
+    parts: &Parts,
+    sender: &str,
+    join: &Pdu,
+    (create, event_keys): (EventId, Option<Keys>),
+) -> Result<(Verified, u64), Failure> {
     let endpoint = format!("state/{}/history", escape(&join.id().to_string()));
     let request = get(parts, sender, join, &endpoint).max_response_bytes(MAX_BYTES);
     let mut response = request.send().await.map_err(failure)?;
     let (pieces, received) = mpsc::channel::<Bytes>(PIECES_AHEAD);
     let (keys, at) = (parts.keys.keyring().keys().clone(), At::Event(join.id()));
     let checking = crate::blocking::consume(received, move |received| {
-        let mut verifier = Verifier::new(Trust::new(&at, &keys));
+        let (create, event_keys) = (Some(create), event_keys.as_ref());
+        let mut verifier = Verifier::new(Trust { create, event_keys, ..Trust::new(&at, &keys) });
         for piece in received {
             verifier.feed(&piece)?;
         }

@@ -311,7 +311,8 @@ impl Errand {
     async fn check_history(self: Arc<Self>, delivery: Delivery) -> Input {
         let checked = async {
             let (join, welcome) = self.welcome(&delivery)?;
-            let (verified, bytes) = history::check(&self.parts, &delivery.sender, &join).await?;
+            let (verified, bytes) =
+                history::check(&self.parts, &delivery.sender, &join, &welcome.create).await?;
             Ok((VerifiedJoin::under(verified, join, &welcome)?, bytes))
         };
         let outcome = checked.await.map(|verified| self.keep(&delivery, verified));

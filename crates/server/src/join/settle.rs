@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roomstate_event::{Pdu, SignatureError};
+use roomstate_event::Pdu;
 use roomstate_federation::MatrixError;
 use tokio::time::sleep;
 
@@ -37,7 +37,7 @@ pub(super) async fn run(
         let summary = room.summary();
         join.update(|saved| {
             saved.status.events_fetched = summary.resolved as u64;
-            saved.status.missing_keys = server.missing_keys(Some(room.room_id()));
+            saved.status.missing_keys = server.keys().missing(Some(room.room_id()));
         });
         if summary.standing.is_serving() {
             room.set_unhurried(false);
@@ -69,16 +69,14 @@ async fn signed_create(server: &Arc<Server>, join: &Join, verified: &VerifiedJoi
     let (mut copy, mut residents) = (verified.create.clone(), verified.residents.iter().cycle());
     loop {
         let resident = residents.next().map(|name| name.as_str());
-        let checked = copy.verify(&server.keyring().keys());
-        if let Err(SignatureError::UnknownKey { server: origin, key_id }) = checked {
-            server.seek_keys(copy.room_id(), vec![(origin, key_id)], resident).await;
-        }
-        if copy.verify(&server.keyring().keys()).is_ok() && (copy.is_whole() || !copy.needs_whole())
-        {
+        let is_signed = server.keys().room(&copy).verify_seeking(&copy, resident).await.is_ok();
+        if is_signed && (copy.is_whole() || !copy.needs_whole()) {
             return copy;
         }
         tracing::warn!(room = copy.room_id(), "the create event's signature cannot be checked yet");
-        join.update(|saved| saved.status.missing_keys = server.missing_keys(Some(copy.room_id())));
+        join.update(|saved| {
+            saved.status.missing_keys = server.keys().missing(Some(copy.room_id()))
+        });
         sleep(PAUSE).await;
         if let Ok(welcome) =
             client::send_join(server.client(), resident.unwrap_or_default(), &verified.join).await

@@ -1,162 +1,248 @@
-//! Other servers' keys, kept across restarts. Certificates need them long after their events came.
+//! Which keys count for which room's events. `docs/keys.md` has the rules.
+//!
+//! The [`Keyring`] holds the keys from this server's own sources. A room that names notaries has
+//! keys of its own instead, and [`RoomKeys`] hides that difference from whoever checks an event.
 
-mod eviction;
+mod operator;
 mod room;
+mod seek;
+mod status;
+mod stored;
+mod succession;
+mod verified;
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::{fs, io};
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 
-use anyhow::{Context as _, Result};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use roomstate_event::{Keys, SigningKey};
-use roomstate_federation::{Client, KeyName, Keyring, Lenders, now_ms};
-use roomstate_store::Database;
-use tokio::sync::watch;
-
-pub(crate) use self::eviction::keep_evicting;
-pub use self::room::{KeyStore, MissingKey, RoomKeys, Unverified, Verified};
-use crate::{Records, Server, Settings};
+use roomstate_event::{EventId, Keys, Pdu, RoomId, ServerName, json};
+use roomstate_federation::{Client, KeyDocument, Keyring};
+pub use roomstate_protocol::keys::MissingKey;
+use roomstate_protocol::keys::{MissingKeys, NotarisedKeys};
 use roomstate_store::Folder;
+use tokio::sync::{mpsc, watch};
 
-const DOCUMENTS_SHELF: &str = "keys";
-const PINNED_SHELF: &str = "pinned";
-const RETIRED_SHELF: &str = "retired";
-const MAX_MISSING: usize = 256;
+pub use self::operator::OperatorError;
+pub use self::room::RoomKeys;
+pub(crate) use self::seek::{DocumentPage, DocumentQuery};
+pub use self::status::{KeyStatus, WantedKey};
+pub(crate) use self::stored::pin;
+pub use self::verified::{Unverified, Verified};
+use crate::{Records, Settings};
 
-/// A copy of the keyring's keys, made again only when more have been learnt.
-pub(crate) struct Snapshot(Mutex<(watch::Receiver<()>, Option<Arc<Keys>>)>);
+/// Documents that wait to be compared with our own sources. More are not compared.
+const MAX_UNCOMPARED: usize = 16_384;
+const COMPARISONS_AT_ONCE: usize = 8;
 
-impl Snapshot {
-    pub fn new(keyring: &Keyring) -> Self {
-        Self(Mutex::new((keyring.learnt(), None)))
-    }
+/// The keys of all rooms. Clones share everything.
+#[derive(Clone)]
+pub struct KeyStore(Arc<Store>);
+
+struct Store {
+    keyring: Keyring,
+    client: Client,
+    records: Records,
+    believes_room_notaries: bool,
+    rooms_on_own_sources: Vec<String>,
+    /// Those that a room which we create names, beside ourselves.
+    default_notaries: Vec<ServerName>,
+    /// By create event, the rooms whose keys somebody holds.
+    rooms: Mutex<HashMap<EventId, Weak<room::Shared>>>,
+    /// The keys that events lacked while their room was unknown.
+    missing: Mutex<MissingKeys>,
+    /// Changes whenever some room's notaries are found to have signed another key.
+    notarised: watch::Sender<()>,
+    snapshot: Mutex<(watch::Receiver<()>, Option<Arc<Keys>>)>,
+    to_compare: mpsc::Sender<KeyDocument>,
+    uncompared: Mutex<Option<mpsc::Receiver<KeyDocument>>>,
 }
 
-/// Keys that were sought for a room's events and not found, each with that room's ID.
-#[derive(Default)]
-pub(crate) struct Missing(Mutex<BTreeSet<(String, KeyName)>>);
+/// Tells when a key may have become known, in any room.
+pub(crate) struct KeyChanges {
+    own: watch::Receiver<()>,
+    notarised: watch::Receiver<()>,
+}
 
-impl Server {
-    /// The keys for want of which events of a room, or of any room, cannot be taken in.
-    pub fn missing_keys(&self, room_id: Option<&str>) -> Vec<KeyName> {
-        let mut missing = self.missing_keys.0.lock();
-        missing.retain(|(_, (server, key_id))| self.keyring().keys().get(server, key_id).is_none());
-        let in_room = missing.iter().filter(|(room, _)| room_id.is_none_or(|id| id == room));
-        Vec::from_iter(BTreeSet::from_iter(in_room.map(|(_, key)| key.clone())))
-    }
-
-    /// Seeks keys that a room's events need, and remembers those that cannot be found.
-    pub(crate) async fn seek_keys(&self, room_id: &str, keys: Vec<KeyName>, carrier: Option<&str>) {
-        let not_found = self.keyring().obtain(keys, carrier).await;
-        let mut missing = self.missing_keys.0.lock();
-        for (server, key_id) in not_found.into_iter().take(MAX_MISSING / 4) {
-            if missing.len() >= MAX_MISSING {
-                missing.pop_last();
-            }
-            if missing.insert((room_id.into(), (server.clone(), key_id.clone()))) {
-                tracing::warn!(room = room_id, server, key_id, "cannot find a signing key");
-            }
+impl KeyStore {
+    pub(crate) fn open(
+        settings: &Settings,
+        folder: &Folder,
+        records: &Records,
+        client: Client,
+        key_file: &std::path::Path,
+    ) -> anyhow::Result<Self> {
+        if let Err(error) = succession::link(records, client.signing_key(), key_file) {
+            tracing::warn!(
+                "before changing the signing key, run `roomstate keys appoint`: {error:#}"
+            );
         }
+        let own_key_is_new = crate::identity::is_new(key_file);
+        let keyring =
+            stored::open_keyring(settings, folder, records, client.clone(), own_key_is_new)?;
+        let (to_compare, uncompared) = mpsc::channel(MAX_UNCOMPARED);
+        let default_notaries = settings.replicas.iter().chain(&settings.federation.notaries);
+        Ok(Self(Arc::new(Store {
+            snapshot: Mutex::new((keyring.learnt(), None)),
+            keyring,
+            client,
+            records: records.clone(),
+            believes_room_notaries: settings.federation.believe_room_notaries,
+            rooms_on_own_sources: settings.federation.ignore_notaries_in.clone(),
+            default_notaries: default_notaries.map(|name| name.as_str().into()).collect(),
+            rooms: Mutex::default(),
+            missing: Mutex::default(),
+            notarised: watch::Sender::default(),
+            to_compare,
+            uncompared: Mutex::new(Some(uncompared)),
+        })))
     }
 
-    /// The keys known now, for work that takes long. Holding the keyring's own guard that long
-    /// would stall every request as soon as one more key is learnt.
-    pub fn keys_snapshot(&self) -> Arc<Keys> {
-        let (learnt, keys) = &mut *self.keys_snapshot.0.lock();
+    /// The keys of the room that a create event begins. The room need not be held. Everybody who
+    /// asks for the same room shares what is learnt, for as long as one of them keeps the result.
+    pub fn room(&self, create: &Pdu) -> RoomKeys {
+        let mut rooms = self.0.rooms.lock();
+        if let Some(shared) = rooms.get(&create.id()).and_then(Weak::upgrade) {
+            return RoomKeys { store: self.clone(), shared: Some(shared) };
+        }
+        let is_believed = self.0.believes_room_notaries
+            && !self.0.rooms_on_own_sources.iter().any(|room_id| room_id == create.room_id());
+        let shared = Arc::new(room::Shared::new(create, NotarisedKeys::of(create), is_believed));
+        rooms.retain(|_, room| room.strong_count() > 0);
+        rooms.insert(create.id(), Arc::downgrade(&shared));
+        RoomKeys { store: self.clone(), shared: Some(shared) }
+    }
+
+    /// The keys for an event of a room that is not held: our own sources, unless it is the create event.
+    pub fn for_unheld_room(&self, event: &Pdu) -> RoomKeys {
+        if event.is_create() { self.room(event) } else { self.own_sources() }
+    }
+
+    /// The keys for an event of a room whose create event is unknown.
+    pub fn own_sources(&self) -> RoomKeys {
+        RoomKeys { store: self.clone(), shared: None }
+    }
+
+    /// The keys from this server's own sources. They authenticate requests and witnesses.
+    pub fn keyring(&self) -> &Keyring {
+        &self.0.keyring
+    }
+
+    /// A copy of the keyring's keys, for work that takes long. Holding the keyring's own guard that
+    /// long would stall every request as soon as one more key is learnt.
+    pub fn snapshot(&self) -> Arc<Keys> {
+        let (learnt, keys) = &mut *self.0.snapshot.lock();
         if learnt.borrow_and_update().has_changed() {
             *keys = None;
         }
         keys.get_or_insert_with(|| Arc::new(self.keyring().keys().clone())).clone()
     }
-}
 
-pub(crate) fn open_keyring(
-    settings: &Settings,
-    folder: &Folder,
-    records: &Records,
-    client: Client,
-) -> Result<Keyring> {
-    // Our own too: events that were signed with it outlive a change of key.
-    let (mut pinned, own) = (Keys::default(), client.signing_key());
-    pinned.insert(own.server(), own.key_id(), own.verifying_key());
-    let restored = Some(folder.restored_keys()).filter(|file| file.exists());
-    for file in settings.keys.iter().chain(&restored) {
-        let (keys, problems) = fs::read(file)
-            .map_err(anyhow::Error::from)
-            .and_then(|json| Ok(Keys::read_file(&json)?))
-            .with_context(|| format!("cannot use {}", file.display()))?;
-        for problem in problems {
-            tracing::warn!(file = %file.display(), %problem, "passing over an entry of a keys file");
+    /// The keys for want of which events of one room, or of any room, cannot be taken in.
+    pub fn missing(&self, room_id: Option<&str>) -> Vec<(String, String)> {
+        let mut rooms = self.all_rooms();
+        rooms.retain(|room| room_id.is_none_or(|wanted| room.room_id() == Some(wanted)));
+        if room_id.is_none() || rooms.is_empty() {
+            rooms.push(self.own_sources());
         }
-        add_missing(&mut pinned, &keys);
+        let missing = rooms.iter().flat_map(RoomKeys::missing);
+        let mut names =
+            Vec::from_iter(missing.map(|(key, _)| (key.server.to_string(), key.key_id)));
+        names.sort_unstable();
+        names.dedup();
+        names
     }
-    let pinned = records.transact(|records| pin(records, pinned))?;
-    let retired = records.transact(|records| retire(records, &pinned, own))?;
 
-    let saving = records.clone();
-    let save = move |name: &str, json: &str| {
-        saving.put_soon(DOCUMENTS_SHELF, name.as_bytes(), json.as_bytes());
-    };
-    let keyring =
-        Keyring::new(client, pinned, settings.federation.notaries.clone(), Box::new(save));
-    retired.iter().for_each(|(key_id, expired_ms)| keyring.date_retirement(key_id, *expired_ms));
-    keyring.limit_spare_documents(settings.limits.stranger_keys_mib << 20);
-    records.transact(|records| {
-        records.each(DOCUMENTS_SHELF, |name, json| {
-            keyring.restore(&String::from_utf8_lossy(name), &String::from_utf8_lossy(json));
-        })
-    })?;
-    Ok(keyring)
-}
-
-/// Whoever names notaries has chosen whom to believe about keys, and borrows from nobody else.
-pub(crate) fn lenders(settings: &Settings, own_key_is_new: bool) -> Result<Lenders> {
-    if !settings.federation.borrow_keys || !settings.federation.notaries.is_empty() {
-        return Ok(Lenders::default());
-    }
-    let threshold = settings.witnesses.policy()?.map_or(1, |policy| policy.threshold());
-    let (peers, witnesses) = (settings.replicas.clone(), settings.witnesses.servers.clone());
-    Ok(Lenders { peers, witnesses, threshold, own_key_is_new })
-}
-
-/// Adds to the keys that have ever been pinned here, and returns them all. Where two disagree,
-/// the operator's later word wins.
-pub(crate) fn pin(records: &mut Database, mut keys: Keys) -> io::Result<Keys> {
-    let stored = records.get(PINNED_SHELF, b"")?.unwrap_or_else(|| b"{}".into());
-    // Usually nothing has changed, and reading thousands of keys again would slow the start.
-    if keys.to_json().as_bytes() != stored {
-        add_missing(&mut keys, &Keys::from_json(&stored).map_err(io::Error::other)?);
-        records.put(PINNED_SHELF, b"", keys.to_json().as_bytes())?;
-    }
-    Ok(keys)
-}
-
-/// Every key of this server but the one in use, each retired at the first start that found it so.
-fn retire(records: &mut Database, keys: &Keys, own: &SigningKey) -> io::Result<Vec<(String, i64)>> {
-    records.delete(RETIRED_SHELF, own.key_id().as_bytes())?;
-    let mut retired = Vec::new();
-    for (id, _) in keys.of(own.server()).filter(|(id, _)| *id != own.key_id()) {
-        let stored = records.get(RETIRED_SHELF, id.as_bytes())?.and_then(|it| it.try_into().ok());
-        let expired_ms = stored.map_or_else(now_ms, i64::from_le_bytes);
-        if stored.is_none() {
-            tracing::info!(key_id = id, "retired a signing key");
-            records.put(RETIRED_SHELF, id.as_bytes(), &expired_ms.to_le_bytes())?;
+    /// By room, the appointments and key documents to send along with events that are given as JSON.
+    /// Rooms without notaries have none.
+    pub(crate) fn documents_for_json(
+        &self,
+        events: &[impl AsRef<[u8]>],
+    ) -> Vec<(RoomId, Vec<String>)> {
+        let mut rooms = self.all_rooms();
+        rooms.retain(RoomKeys::has_notaries);
+        let mut signers = HashMap::<String, Vec<String>>::new();
+        for event in events.iter().take_while(|_| !rooms.is_empty()) {
+            let event = json::canonical_with_any_numbers(event.as_ref()).unwrap_or_default();
+            let room_id = json::get(&event, "room_id").and_then(json::string).unwrap_or_default();
+            let names = json::get(&event, "signatures").into_iter().flat_map(json::members);
+            signers.entry(room_id.into()).or_default().extend(names.map(|(name, _)| name.into()));
         }
-        retired.push((id.into(), expired_ms));
+        let documents_of = |room: &RoomKeys| {
+            let room_id = room.room_id()?;
+            let documents = room.documents_for(signers.get(room_id)?);
+            (!documents.is_empty()).then(|| (room_id.into(), documents))
+        };
+        rooms.iter().filter_map(documents_of).collect()
     }
-    Ok(retired)
+
+    /// Drops all that our own sources have said about a server. It can be learnt again.
+    pub(crate) async fn forget(&self, servers: &[String]) {
+        let names = Vec::from_iter(servers.iter().flat_map(|it| self.keyring().document_names(it)));
+        tracing::info!(documents = names.len(), "dropping key documents that no event needs");
+        let delete = move |records: &mut roomstate_store::Database| {
+            names
+                .iter()
+                .try_for_each(|name| records.delete(stored::DOCUMENTS_TABLE, name.as_bytes()))
+        };
+        // A failure stops the server.
+        let _ = self.0.records.run(delete).await;
+        servers.iter().for_each(|server| self.keyring().forget(server));
+    }
+
+    pub(crate) fn changes(&self) -> KeyChanges {
+        KeyChanges { own: self.keyring().learnt(), notarised: self.0.notarised.subscribe() }
+    }
+
+    /// Does the work that nobody waits for, for as long as it is polled.
+    pub(crate) async fn run(self) {
+        tokio::join!(
+            self.keyring().clone().keep_stapled(),
+            self.keep_saving(),
+            self.keep_comparing()
+        );
+    }
+
+    async fn keep_saving(&self) {
+        let mut learnt = self.keyring().learnt();
+        while learnt.changed().await.is_ok() {
+            self.0.records.flush().await;
+            tokio::time::sleep(roomstate_protocol::Timers::DEFAULT.key_flush).await;
+        }
+    }
+
+    /// Asks our own sources about each key that a room's notaries alone have vouched for. Otherwise
+    /// nobody would notice a notary that forges events.
+    async fn keep_comparing(&self) {
+        let Some(mut uncompared) = self.0.uncompared.lock().take() else { return };
+        let documents = stream::poll_fn(|context| uncompared.poll_recv(context));
+        let compare = async |document: KeyDocument| {
+            let (keyring, server) = (self.keyring(), document.server());
+            let is_known = || {
+                let keys = keyring.keys();
+                document.keys().iter().all(|it| keys.contains(server, &it.id, &it.key))
+            };
+            if !is_known() && !keyring.offer(&document).await {
+                keyring.refetch(server).await;
+            }
+        };
+        documents.for_each_concurrent(COMPARISONS_AT_ONCE, compare).await;
+    }
+
+    fn all_rooms(&self) -> Vec<RoomKeys> {
+        let shared = Vec::from_iter(self.0.rooms.lock().values().filter_map(Weak::upgrade));
+        shared.into_iter().map(|it| RoomKeys { store: self.clone(), shared: Some(it) }).collect()
+    }
 }
 
-fn pinned(records: &mut Database) -> io::Result<Keys> {
-    let stored = records.get(PINNED_SHELF, b"")?.unwrap_or_else(|| b"{}".into());
-    Keys::from_json(&stored).map_err(io::Error::other)
-}
-
-/// Adds those of `more` whose key IDs are not in `keys`.
-fn add_missing(keys: &mut Keys, more: &Keys) {
-    let before = keys.clone();
-    for (server, key_id, key) in more.iter().filter(|it| before.get(it.0, it.1).is_none()) {
-        keys.insert(server, key_id, *key);
+impl KeyChanges {
+    /// Waits for a change since the last call, or since this was made.
+    pub async fn next(&mut self) {
+        // Neither sender is dropped before the server is.
+        tokio::select! {
+            Ok(()) = self.own.changed() => {}
+            Ok(()) = self.notarised.changed() => {}
+            else => std::future::pending().await,
+        }
     }
 }

@@ -131,7 +131,7 @@ pub(super) async fn receive(
         let origin = request.origin.clone();
         room.run(Priority::Live, move |room| room.present().check_acl(&origin)).await?;
     }
-    server.check_signatures(&event).await?;
+    server.keys().own_sources().verify_seeking(&event, None).await?;
     let invite = Invite {
         room_id,
         room_version: version,

@@ -8,7 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use bytes::Bytes;
-use roomstate_event::{EventId, Pdu, SignatureError, server_of};
+use roomstate_event::{EventId, Pdu, server_of};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::join::MAX_REFERRALS;
@@ -95,20 +95,6 @@ impl Server {
         })
         .await
     }
-
-    /// The copy to keep of an event, unless it lacks a good signature. Unknown keys are sought first.
-    pub(super) async fn check_signatures(&self, event: &Pdu) -> Result<Pdu, MatrixError> {
-        let check = || {
-            let keys = self.keyring().keys();
-            event.verify(&keys).map(|()| event.clone().verified_copy(&keys))
-        };
-        let mut verified = check();
-        if let Err(SignatureError::UnknownKey { server, key_id }) = &verified {
-            self.keyring().obtain_one(server, key_id).await;
-            verified = check();
-        }
-        verified.map_err(MatrixError::forbidden)
-    }
 }
 
 pub(super) async fn make_join(
@@ -121,7 +107,7 @@ pub(super) async fn make_join(
     require_version(&room, &query)?;
     let _turn = room.template_turn()?;
     let is_wide = server.sync.room(&room).is_wide();
-    let (asker, joiner) = (origin.clone(), user.clone());
+    let (asker, joining, joiner) = (origin.clone(), origin.clone(), user.clone());
     let make = move |room: &mut LiveRoom| {
         require_user_of(&origin, &user)?;
         let kind = if is_roomstate { Joiner::Verifying { is_wide } } else { Joiner::Trusting };
@@ -145,6 +131,7 @@ pub(super) async fn make_join(
             room.run(Priority::Join, make).await?
         }
     };
+    room.keys().prepare_for(&joining);
     let mut answer =
         serde_json::json!({"room_version": room.version(), "event": unhashed(&template)?});
     if is_roomstate {

@@ -64,7 +64,7 @@ impl Server {
         let signed =
             Pdu::parse(signed.as_bytes(), join.version()).map_err(MatrixError::bad_json)?;
         // Only the user's own server may learn which rooms the user is in.
-        self.check_signatures(&signed).await?;
+        room.keys().verify_seeking(&signed, None).await?;
         let refused = MatrixError::forbidden("joins of this room need no authoriser");
         self.check_conditions(room, join.sender(), refused).await.map(|()| signed)
     }

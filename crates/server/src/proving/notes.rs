@@ -18,6 +18,7 @@ use roomstate_protocol::{Time, Timers};
 use roomstate_room::{Log, Room};
 use roomstate_store::Database;
 
+use crate::keys::RoomKeys;
 use crate::rooms::Rooms;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
@@ -66,10 +67,11 @@ impl Notes {
     }
 
     /// Every note that the room holds, and this server's own.
-    pub fn all(&self, room: &mut LiveRoom) -> Result<Vec<OriginNote>, JobError> {
+    pub fn all(&self, room: &mut LiveRoom, keys: &RoomKeys) -> Result<Vec<OriginNote>, JobError> {
         let mut stored = Vec::new();
         room.log_mut().each(TABLE, |_, bytes| stored.push(bytes.to_vec()))?;
-        let own = self.own(room).ok();
+        // A new key of ours counts for nothing in the room until its notaries have signed it.
+        let own = self.own(room).ok().filter(|_| keys.is_own_key_certified());
         Ok(own.into_iter().chain(stored.iter().filter_map(|it| unpack(room, it).ok())).collect())
     }
 
@@ -118,6 +120,8 @@ impl Notes {
             return Err(ClientError::BadResponse("not a note of its own events".into()));
         }
         self.keyring.obtain_one(origin, &note.signature.key_id).await;
+        // Whoever gets the note from us must get its key from us too.
+        room.keys().keep_documents_of(origin);
         let keys = room.keys().event_keys();
         let job = move |room: &mut LiveRoom| Ok(keep_note(room, &note, &keys)?);
         Ok(room.run(Priority::Bulk, job).await.map(drop)?)

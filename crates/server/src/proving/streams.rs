@@ -51,9 +51,10 @@ impl Proving {
             incarnation: 0,
         };
         self.notes.count_origins(room).await?;
-        let (notes, keys) = (self.notes.clone(), stream.keys.clone());
+        let (notes, keys, room_keys) =
+            (self.notes.clone(), stream.keys.clone(), room.keys().clone());
         let begin = move |room: &mut LiveRoom| {
-            let notes = notes.all(room)?;
+            let notes = notes.all(room, &room_keys)?;
             Ok((room.prove_history(&at, notes, &keys, sender)?, room.incarnation()))
         };
         let prover;

@@ -24,6 +24,7 @@ use crate::{AppState, JobError, Priority, RoomHandle, Server, Source, errors, sy
 pub(crate) const PATH: &str = "/_roomstate/v1/copies";
 /// The most events that one request for copies may hold.
 pub(crate) const MAX_EVENTS: usize = 2048;
+const MAX_BODY_BYTES: usize = 4 << 20;
 const EVENTS_PER_PAGE: usize = 128;
 const MAX_PAGE_BYTES: usize = 64 << 20;
 
@@ -51,7 +52,7 @@ impl Replicas {
             return Ok(0);
         }
         let limit = Duration::from_millis(context.settings.limits.copy_timeout_ms);
-        let placed = timeout(limit, self.ask_until_placed(events.join(&b'\n').into(), &path)).await;
+        let placed = timeout(limit, self.ask_until_placed(self.body_for(events), &path)).await;
         let reason = match placed {
             Ok(Ok(copies)) => {
                 context.metrics.copy_seconds.observe(now().since(began.time).as_secs_f64());
@@ -62,6 +63,18 @@ impl Replicas {
         };
         context.metrics.copy_failures.inc();
         Err(JobError::overloaded(format!("too few replicas have saved a copy: {reason}")))
+    }
+
+    /// The events, one a line. A first line that is an array has their key documents, by room. Where
+    /// those do not fit, the replica asks us for them.
+    fn body_for(&self, events: &[Bytes]) -> Bytes {
+        let (documents, lines) =
+            (self.0.context.keys.documents_for_json(events), events.join(&b'\n'));
+        let first = serde_json::to_vec(&documents).unwrap_or_default();
+        match !documents.is_empty() && first.len() + lines.len() < MAX_BODY_BYTES {
+            true => [first, lines].join(&b'\n').into(),
+            false => lines.into(),
+        }
     }
 
     /// Returns the number of copies, or else the last refusal.
@@ -160,10 +173,11 @@ async fn save(
     Query(Terms { with_past }): Query<Terms>,
     request: Signed,
 ) -> Result<&'static str, MatrixError> {
-    let lines = request.body.split(|byte| *byte == b'\n').take(MAX_EVENTS + 1);
-    let events = Vec::from_iter(lines.map(|line| request.body.slice_ref(line)));
-    if events.len() > MAX_EVENTS {
-        return Err(MatrixError::invalid_param("too many events"));
+    let mut lines = request.body.split(|byte| *byte == b'\n').peekable();
+    let documents = lines.next_if(|line| line.starts_with(b"["));
+    let events = Vec::from_iter(lines.take(MAX_EVENTS + 1).map(|it| request.body.slice_ref(it)));
+    if !(1..=MAX_EVENTS).contains(&events.len()) {
+        return Err(MatrixError::invalid_param("too many events, or none"));
     }
     let is_replica = server.settings().is_replica(&request.origin);
     let room = room_id_of(&events[0]).and_then(|room_id| server.rooms.get(&room_id));
@@ -175,7 +189,14 @@ async fn save(
             .await
             .map_err(|_| not_listed())?;
     }
-    let source = Source::Pushed(request.sender());
+    let documents = documents.and_then(|line| serde_json::from_slice(line).ok());
+    for (room_id, documents) in documents.unwrap_or_else(Vec::<(String, Vec<String>)>::new) {
+        let is_allowed = is_replica || room.as_ref().is_some_and(|it| it.room_id() == room_id);
+        if let Some(room) = server.rooms.get(&room_id).filter(|_| is_allowed) {
+            room.keys().offer(&documents).await;
+        }
+    }
+    let (source, first) = (Source::Pushed(request.sender()), events[0].clone());
     let mut unresolved = Vec::new();
     for outcome in server.submit(source, Priority::Live, events).await? {
         let saved = outcome?;
@@ -191,7 +212,7 @@ async fn save(
     };
     if is_replica {
         // The event's own merge may be large, and an acknowledgement need not wait for it twice.
-        let event = Pdu::parse(&request.body, room.version()).map_err(MatrixError::bad_json)?;
+        let event = Pdu::parse(&first, room.version()).map_err(MatrixError::bad_json)?;
         unresolved = [event.prev_events(), event.auth_events()].concat();
     }
     pull_until_resolved(&server, &room, &request.origin, unresolved).await?;

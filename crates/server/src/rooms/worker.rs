@@ -91,6 +91,7 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
             next = shared.inbox.lock().queue.pop_short(&shared.context.budget.lock());
         }
     }
+    shared.keys.save(room.log_mut())?;
     if room.log_mut().needs_commit() {
         // Only the log can fail here, and the commit then does too.
         let _ = room.present().prepare_commit();
@@ -114,6 +115,7 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
 fn load(shared: &Shared) -> io::Result<LiveRoom> {
     let (start, room_id) = (Instant::now(), shared.create.room_id());
     let mut room = shared.context.room_files.load(&shared.create)?;
+    shared.keys.load(room.log_mut())?;
     if shared.context.losses.outstanding().iter().any(|it| it.room_id.as_deref() == Some(room_id)) {
         fall_behind(shared);
     }

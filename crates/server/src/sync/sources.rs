@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use roomstate_event::ServerName;
-use roomstate_event::{EventId, Keys, Pdu};
-use roomstate_federation::{ClientError, KeyName};
+use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_federation::ClientError;
 use tokio::time::{Instant, sleep};
 
 use super::chunk::MAX_EVENTS;
@@ -17,9 +16,6 @@ use super::{Syncing, TIMERS};
 use crate::keys::{RoomKeys, Verified};
 use crate::unhurried::Pace;
 use crate::{RoomHandle, Server, errors};
-
-/// Of one event's unknown keys. A server that is asked for any one key gives all that it has.
-const SOUGHT_PER_SIGNER: usize = 4;
 
 /// The leader, whose log is being read, and the helpers that probably have the same events.
 pub(super) struct Sources {
@@ -134,12 +130,16 @@ impl Server {
     /// Keeps the events that count: validly signed, and whole where they have to be. Unknown keys
     /// are sought first, beginning with the notary-signed ones that the events' `carrier` holds.
     pub(crate) async fn keep_signed(&self, events: Vec<Pdu>, carrier: &str) -> Vec<Pdu> {
-        let keys = match events.first().and_then(|event| self.rooms.get(event.room_id())) {
-            Some(room) => room.keys().clone(),
-            None => self.keys().own_sources(),
-        };
-        let verified = self.keep_verified(&keys, events, carrier, Pace::Full).await;
-        verified.into_iter().map(Verified::into_pdu).collect()
+        let mut signed = Vec::new();
+        for events in events.chunk_by(|a, b| a.room_id() == b.room_id()) {
+            let keys = match self.rooms.get(events[0].room_id()) {
+                Some(room) => room.keys().clone(),
+                None => self.keys().for_unheld_room(&events[0]),
+            };
+            let verified = self.keep_verified(&keys, events.to_vec(), carrier, Pace::Full).await;
+            signed.extend(verified.into_iter().map(Verified::into_pdu));
+        }
+        signed
     }
 
     pub(crate) async fn keep_verified(
@@ -153,39 +153,16 @@ impl Server {
         if events.is_empty() {
             return Vec::new();
         }
-        let unknown = self.keys_for(&events).1;
-        if !unknown.is_empty() {
-            self.seek_keys(events[0].room_id(), unknown, Some(carrier)).await;
-        }
-        // The turn goes with the work, which runs on even if our caller does not wait for it.
-        let (turn, keys) = (self.sync.checking.clone().acquire_owned().await, keys.clone());
-        let check = move || {
-            let verified = keys.verify_all(&events).into_iter().flatten().collect();
-            drop(turn);
-            Ok(verified)
-        };
-        errors::blocking(move || pace.run(check)).await.unwrap_or_default()
-    }
-
-    /// A copy of the keys that the events need, so that the keyring is not held while they are
-    /// checked, and the names of those that are unknown.
-    fn keys_for(&self, events: &[Pdu]) -> (Keys, Vec<KeyName>) {
-        let (all, mut keys, mut unknown) = (self.keyring().keys(), Keys::default(), Vec::new());
-        for event in events {
-            for signer in event.required_signers() {
-                let enough = unknown.len() + SOUGHT_PER_SIGNER;
-                for signature in event.signatures().filter(|it| it.server == signer) {
-                    if keys.get(signature.server, signature.key_id).is_some() {
-                        continue;
-                    }
-                    match all.get(signature.server, signature.key_id) {
-                        Some(key) => drop(keys.insert(signature.server, signature.key_id, *key)),
-                        None if unknown.len() == enough => {}
-                        None => unknown.push((signature.server.into(), signature.key_id.into())),
-                    }
-                }
-            }
-        }
-        (keys, unknown)
+        keys.verify_all_seeking(events, carrier, |events| async move {
+            // The turn goes with the work, which runs on even if our caller does not wait for it.
+            let (turn, keys) = (self.sync.checking.clone().acquire_owned().await, keys.clone());
+            let check = move || {
+                let outcomes = keys.verify_all(&events);
+                drop(turn);
+                Ok(outcomes)
+            };
+            errors::blocking(move || pace.run(check)).await.unwrap_or_default()
+        })
+        .await
     }
 }

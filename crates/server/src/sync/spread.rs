@@ -13,13 +13,14 @@ use futures::FutureExt;
 use roomstate_event::codec::{Reader, Write};
 use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, RoomVersion};
 use roomstate_federation::{
-    Gossip, KeyDocument, Keyring, MAX_MESSAGE_BYTES, MatrixError, Rumour, Validation, now,
+    Gossip, KeyDocument, MAX_MESSAGE_BYTES, MatrixError, Rumour, Validation, now,
 };
 use roomstate_protocol::sync::chunk::{self, Packer};
 use tokio::time::{sleep, timeout};
 
 use super::room::RoomSync;
 use super::{Syncing, TIMERS, room_path};
+use crate::keys::RoomKeys;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Source, errors};
 
 const MAX_DOCUMENTS: usize = 32;
@@ -53,12 +54,12 @@ pub(super) async fn keep_publishing(syncing: Syncing, sync: Arc<RoomSync>) {
             sync.tell_partners();
             continue;
         };
-        let (keyring, links) = (syncing.keyring.clone(), mesh.clone());
+        let (keys, links) = (sync.room.keys().clone(), mesh.clone());
         let pack = move |room: &mut LiveRoom| {
             expel_unwelcome(room, &links);
             let is_accepted = |at: &usize| *at < room.len() && room.verdict_at(*at).is_ok();
             let accepted = positions.into_iter().flatten().filter(is_accepted).collect();
-            write_messages(room, &keyring, accepted)
+            write_messages(room, &keys, accepted)
         };
         let messages = sync.room.run_admitted(Priority::Live, 1, pack).await;
         messages.into_iter().flatten().for_each(|message| mesh.publish(message));
@@ -88,7 +89,7 @@ pub(super) fn expel_unwelcome(room: &mut LiveRoom, mesh: &Gossip) {
 /// Messages with the events at these positions.
 fn write_messages(
     room: &mut LiveRoom,
-    keyring: &Keyring,
+    keys: &RoomKeys,
     positions: Vec<usize>,
 ) -> Result<Vec<Vec<u8>>, JobError> {
     let per_message = if positions.len() <= MAX_SINGLY { 1 } else { usize::MAX };
@@ -102,7 +103,7 @@ fn write_messages(
         {
             let event = room.event_at(position)?;
             packer.push(&event);
-            if let Some(document) = keyring.notarised(event.origin()).pop() {
+            if let Some(document) = keys.latest_document_of(event.origin()) {
                 let before = room.state_before(&event.id())?;
                 if !room.has_joined_member(before, event.origin()) {
                     bytes += document.json().len();
@@ -166,9 +167,7 @@ async fn validate(
         sync.heard_from(&from, true);
         return Ok(Validation::Ignore);
     }
-    for document in &documents {
-        syncing.keyring.offer(document).await;
-    }
+    room.keys().offer(&Vec::from_iter(documents.iter().map(KeyDocument::json))).await;
     let (source, mut ids) = (Source::Gossiped(from.as_str().into()), Vec::new());
     for outcome in syncing.host().submit(source, Priority::Live, events).await? {
         match outcome {

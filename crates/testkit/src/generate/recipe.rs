@@ -1,6 +1,6 @@
 //! What a generated room is made of.
 
-use roomstate_event::RoomVersion;
+use roomstate_event::{Keys, RoomVersion};
 
 /// The kinds of large room. All but `Harbor` are a smaller ordinary room with one thing in excess.
 #[derive(
@@ -51,6 +51,8 @@ pub struct Recipe {
     pub far_merges: usize,
     /// Whether the room is invite-only, and each member invites the next.
     pub invite_chain: bool,
+    /// The notary keys that the create event names, if any.
+    pub notaries: Keys,
 }
 
 impl Recipe {
@@ -70,6 +72,7 @@ impl Recipe {
             concurrent_forks: 0,
             far_merges: 0,
             invite_chain: false,
+            notaries: Keys::default(),
         };
         match shape {
             Shape::Harbor => Self {

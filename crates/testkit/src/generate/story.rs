@@ -68,6 +68,10 @@ fn found(life: &mut Life) -> Timeline {
     if !recipe.version.creator_is_sender() {
         create["creator"] = life.script.user_id(CREATOR).into();
     }
+    if !recipe.notaries.is_empty() {
+        let notaries = serde_json::from_str(&recipe.notaries.to_json());
+        create["org.roomstate.notaries"] = notaries.expect("a keys file is JSON");
+    }
     let state = |event_type, content: serde_json::Value| {
         Act::new(CREATOR, Subject::Room(event_type), content.to_string())
     };

@@ -290,7 +290,7 @@ impl Delivery {
         &mut self,
         room: &mut LiveRoom,
         role: Role,
-        event: &Pdu,
+        event: &Verified,
         must_be_accepted: bool,
     ) -> Result<Inserted, JobError> {
         let id = event.id();
@@ -313,6 +313,7 @@ impl Delivery {
             }
             _ => resolve_now(room, event)?,
         };
+        event.keep_keys();
         if self.kind == Kind::InOrder && room.position(&id).is_none() {
             self.dropped.note_waiting(id);
         }

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use roomstate_event::{
-    SigningKey, VerifyingKey, base64,
+    Keys, Signature, SigningKey, VerifyingKey, base64,
     json::{self, canonical},
     sign_json, signable_json,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-pub(super) const MAX_DOCUMENT_BYTES: usize = 16 << 10;
+/// The size of the largest key document that is read.
+pub const MAX_DOCUMENT_BYTES: usize = 16 << 10;
 
 /// A key document of the right shape. Holding one says nothing about who signed it.
 #[derive(Clone, Debug)]
@@ -25,11 +26,14 @@ struct Parsed {
     keys: Vec<ListedKey>,
 }
 
+/// One of the keys in a [`KeyDocument`].
 #[derive(Debug)]
-pub(super) struct ListedKey {
+pub struct ListedKey {
+    /// Such as `ed25519:abc`.
     pub id: String,
+    /// The public key.
     pub key: VerifyingKey,
-    /// A retired key still vouches for old events, but not for requests.
+    /// A retired key still counts for events, but not for requests.
     pub retired: bool,
 }
 
@@ -71,6 +75,23 @@ impl KeyDocument {
         Self::from_value(unsigned)?.countersigned(key)
     }
 
+    /// A notary's word for a key that its operator has pinned or approved, for which it has no
+    /// document of the key's own server. It has always expired, so it authenticates no request.
+    pub fn vouching(
+        server: &str,
+        key_id: &str,
+        key: &VerifyingKey,
+        notary: &SigningKey,
+    ) -> Option<Self> {
+        let unsigned = json!({
+            "server_name": server,
+            "valid_until_ts": 0,
+            "verify_keys": { key_id: { "key": key } },
+            "signatures": {},
+        });
+        Self::from_value(unsigned)?.countersigned(notary)
+    }
+
     /// The server whose keys these are.
     pub fn server(&self) -> &str {
         &self.0.server
@@ -83,47 +104,57 @@ impl KeyDocument {
 
     /// The same document with one more signature, as a notary hands it out.
     pub fn countersigned(&self, key: &SigningKey) -> Option<Self> {
-        let mut value = self.value();
+        let mut value = serde_json::from_str(self.json()).ok()?;
         sign_json(&mut value, key).ok()?;
         Self::from_value(value)
     }
 
-    pub(super) fn valid_until_ms(&self) -> i64 {
+    /// When the document expires.
+    pub fn valid_until_ms(&self) -> i64 {
         self.0.valid_until_ms
     }
 
-    pub(super) fn keys(&self) -> &[ListedKey] {
+    /// The keys in use, and then the retired ones.
+    pub fn keys(&self) -> &[ListedKey] {
         &self.0.keys
     }
 
-    pub(super) fn key(&self, id: &str) -> Option<&ListedKey> {
+    /// The key with this ID.
+    pub fn key(&self, id: &str) -> Option<&ListedKey> {
         self.keys().iter().find(|listed| listed.id == id)
     }
 
-    pub(super) fn value(&self) -> Value {
-        serde_json::from_str(self.json()).unwrap_or_default()
+    /// The key with this ID, if it may sign requests now: it is not retired, and has not expired.
+    pub fn request_key(&self, id: &str, now_ms: i64) -> Option<VerifyingKey> {
+        let listed = self.key(id).filter(|it| !it.retired && now_ms < self.valid_until_ms());
+        listed.map(|listed| listed.key)
     }
 
-    pub(super) fn is_self_signed(&self) -> bool {
-        let current = |id: &str| self.key(id).filter(|listed| !listed.retired).map(|l| l.key);
-        self.is_signed_by(self.server(), current)
+    /// Whether one of the keys that it lists as in use has signed it.
+    pub fn is_self_signed(&self) -> bool {
+        let mut keys = Keys::default();
+        for listed in self.keys().iter().filter(|listed| !listed.retired) {
+            keys.insert(self.server(), &listed.id, listed.key);
+        }
+        self.is_signed_by(self.server(), &keys)
     }
 
-    /// Whether one of `signer`'s signatures holds under a key that `find` gives for its ID.
-    pub(super) fn is_signed_by(
-        &self,
-        signer: &str,
-        find: impl Fn(&str) -> Option<VerifyingKey>,
-    ) -> bool {
+    /// Whether one of `signer`'s signatures holds under one of `keys`.
+    pub fn is_signed_by(&self, signer: &str, keys: &Keys) -> bool {
+        let signatures = self.signatures_of(signer);
+        if signatures.is_empty() {
+            return false;
+        }
         let Ok(message) = signable_json(self.json().as_bytes()) else { return false };
-        self.signatures_of(signer).iter().any(|(id, signature)| {
-            let signed = find(id).zip(base64::decode_array(signature));
-            signed.is_some_and(|(key, signature)| key.verify(message.as_bytes(), &signature))
+        signatures.iter().any(|(id, text)| {
+            base64::decode_array(text).is_some_and(|bytes| {
+                keys.signer(Signature::new(signer, id, &bytes), message.as_bytes()).is_ok()
+            })
         })
     }
 
     /// The IDs of the keys with which `signer` seems to have signed.
-    pub(super) fn signature_ids(&self, signer: &str) -> Vec<String> {
+    pub fn signature_ids(&self, signer: &str) -> Vec<String> {
         self.signatures_of(signer).into_iter().map(|(id, _)| id).collect()
     }
 
@@ -150,7 +181,6 @@ impl KeyDocument {
         }
 
         let shape = Shape::deserialize(value.as_object()?).ok()?;
-        crate::HostPort::parse(&shape.server_name)?;
         let current = shape.verify_keys.into_iter().map(|entry| (entry, false));
         let retired = shape.old_verify_keys.into_iter().map(|entry| (entry, true));
         let keys = current.chain(retired).filter_map(|((id, entry), retired)| {

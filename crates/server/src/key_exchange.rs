@@ -1,0 +1,83 @@
+//! Residents hand each other a room's key documents and appointments.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, State};
+use axum::routing::post;
+use axum::{Json, Router};
+use roomstate_federation::{MatrixError, Signed};
+use roomstate_protocol::{Backoff, Timers};
+
+use crate::keys::{DocumentPage, DocumentQuery, KeyStore, MissingKey};
+use crate::{AppState, JobError, Priority, RoomHandle, Server};
+
+/// A room has no more notary keys than this, so no honest server sends more appointments.
+const MAX_APPOINTMENTS: usize = 256;
+/// How many residents are told of a new appointment. Each tells as many more.
+const TOLD_RESIDENTS: usize = 16;
+
+pub(crate) fn routes() -> Router<AppState> {
+    Router::new().route("/_roomstate/v1/rooms/{room_id}/keys", post(serve_documents))
+}
+
+/// The documents show which servers are in the room, so only those who may read it get them.
+async fn serve_documents(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+    request: Signed,
+) -> Result<Json<DocumentPage>, MatrixError> {
+    let (room, mut query) = (server.room(&room_id)?, request.json::<DocumentQuery>()?);
+    room.run_for(&request.origin, Priority::Live, |_| Ok(())).await?;
+    query.appointments.truncate(MAX_APPOINTMENTS);
+    offer(&server, &room, &query.appointments).await?;
+    Ok(Json(room.keys().page(&query)))
+}
+
+/// Gives a room appointments and key documents, and counts those that were new. New appointments
+/// are saved and passed on at once: the notary that made them may be about to go for good.
+pub(crate) async fn offer(
+    server: &Arc<Server>,
+    room: &RoomHandle,
+    documents: &[String],
+) -> Result<usize, JobError> {
+    let appointments = || room.keys().documents_for(None::<&str>).len();
+    let (before, new) = (appointments(), room.keys().offer(documents).await);
+    if appointments() > before {
+        // Every commit saves what the room's keys have gained.
+        room.run_admitted(Priority::Live, 1, |_| Ok(())).await?;
+        let replicas = server.settings().replicas.iter().cloned();
+        for resident in replicas.chain(server.sync.room(room).residents(TOLD_RESIDENTS)) {
+            let keys = room.keys().clone();
+            server.spawn(async move { drop(keys.exchange_appointments(&resident).await) });
+        }
+    }
+    Ok(new)
+}
+
+/// Gets the documents for events that came in under our own sources of keys, as those of an offline
+/// import do. Without them we could not hand those events on.
+pub(crate) async fn complete_documents(store: KeyStore, room: RoomHandle) {
+    let (keys, mut backoff) = (room.keys(), Backoff::new(&Timers::DEFAULT.key_search));
+    while keys.has_notaries() {
+        let (own, held) = (store.snapshot(), keys.clone());
+        let list = move |room: &mut crate::LiveRoom| {
+            let notarised = held.event_keys();
+            let lacking = own
+                .iter()
+                .filter(|(server, ..)| !notarised.knows(server) && room.has_heard_of(server));
+            Ok(Vec::from_iter(
+                lacking.map(|(server, id, _)| MissingKey::from((server.into(), id.into()))),
+            ))
+        };
+        match room.run_admitted(Priority::Bulk, 1, list).await {
+            Ok(wanted) if wanted.is_empty() => return,
+            Ok(wanted) => {
+                keys.seek(wanted.clone(), None).await;
+                wanted.iter().for_each(|key| keys.keep_documents_of(&key.server));
+            }
+            Err(error) => tracing::debug!(%error, "cannot list a room's signers yet"),
+        }
+        let pause = backoff.fail(&mut rand::rng());
+        tokio::time::sleep(pause).await;
+    }
+}

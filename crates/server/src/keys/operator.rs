@@ -1,0 +1,131 @@
+//! The operator's decisions about keys: a new room's notaries, approvals and appointments.
+
+use futures::future::join_all;
+use roomstate_event::{Keys, RoomId, ServerName, VerifyingKey};
+use roomstate_federation::MatrixError;
+use roomstate_protocol::Timers;
+use roomstate_protocol::keys::{Appointment, NOTARIES_FIELD};
+use serde_json::{Map, Value};
+use tokio::time::timeout;
+
+use super::stored::{APPOINTMENTS_TABLE, APPROVED_TABLE, stored_keys};
+use super::{KeyStore, MissingKey};
+
+/// Why an operator's request about keys cannot be met.
+#[derive(Debug, thiserror::Error)]
+pub enum OperatorError {
+    /// A server that was to supply a key does not answer, or does not have it.
+    #[error("{0} does not answer, or has no such key")]
+    NoKeyFrom(ServerName),
+    /// The decision could not be saved.
+    #[error("the server is stopping")]
+    Stopping,
+}
+
+impl KeyStore {
+    /// Names a new room's notaries in its create event's content, unless that names some already:
+    /// the `chosen` ones, or else this server, its replicas and its own notaries. It returns warnings.
+    pub async fn name_notaries(
+        &self,
+        content: &mut Map<String, Value>,
+        chosen: Option<&[ServerName]>,
+    ) -> Result<Vec<String>, OperatorError> {
+        if content.contains_key(NOTARIES_FIELD) {
+            return Ok(Vec::new());
+        }
+        let own = [self.keyring().signing_key().server().into()];
+        let defaults = [&own, &self.0.default_notaries[..]].concat();
+        let found = join_all(chosen.unwrap_or(&defaults).iter().map(|it| self.current_keys(it)));
+        let (mut notaries, mut warnings) = (Keys::default(), Vec::new());
+        for keys in found.await {
+            match keys {
+                Ok(keys) => notaries.extend(&keys),
+                Err(error) if chosen.is_some() => return Err(error),
+                Err(error) => warnings.push(format!("{error}, so it is no notary of the room")),
+            }
+        }
+        warnings.extend(match notaries.servers().count() {
+            0 => Some("the room names no notaries, so one hostile server can split it".into()),
+            1 => Some(
+                "the room has only one notary, and no new server can join while that is out of \
+                       reach: appoint another with `roomstate keys appoint`"
+                    .into(),
+            ),
+            _ => None,
+        });
+        if !notaries.is_empty() {
+            let named = serde_json::from_str(&notaries.to_json()).unwrap_or_default();
+            content.insert(NOTARIES_FIELD.into(), named);
+        }
+        Ok(warnings)
+    }
+
+    /// The keys that a server signs with now, by our own sources.
+    pub async fn current_keys(&self, server: &ServerName) -> Result<Keys, OperatorError> {
+        let (keyring, own) = (self.keyring(), self.keyring().signing_key());
+        if server == own.server() {
+            let mut keys = Keys::default();
+            keys.insert(server, own.key_id(), own.verifying_key());
+            return Ok(keys);
+        }
+        // A notary key is named for good, so it must not be one that its server has since lost.
+        let _ = timeout(Timers::DEFAULT.notary_keys_for_new_room, keyring.refetch(server)).await;
+        let keys = Some(keyring.current_keys(server)).filter(|keys| !keys.is_empty());
+        keys.ok_or_else(|| OperatorError::NoKeyFrom(server.clone()))
+    }
+
+    /// The keys that another server has for a key ID. They are only that server's word.
+    pub async fn keys_held_by(
+        &self,
+        holder: &ServerName,
+        wanted: &MissingKey,
+    ) -> Result<Vec<VerifyingKey>, OperatorError> {
+        let answer = self.keyring().ask_notary(holder, std::slice::from_ref(wanted)).await;
+        let documents = answer.unwrap_or_default().documents;
+        let keys =
+            Vec::from_iter(documents.iter().filter_map(|it| Some(it.key(&wanted.key_id)?.key)));
+        Some(keys)
+            .filter(|keys| !keys.is_empty())
+            .ok_or_else(|| OperatorError::NoKeyFrom(holder.clone()))
+    }
+
+    /// Pins more keys for good. As a notary we sign them from now on.
+    pub async fn approve(&self, keys: Keys) -> Result<(), OperatorError> {
+        let more = keys.clone();
+        let save = move |records: &mut roomstate_store::Database| {
+            let mut approved = stored_keys(records, APPROVED_TABLE)?;
+            approved.extend(&more);
+            records.put(APPROVED_TABLE, b"", approved.to_json().as_bytes())
+        };
+        self.0.records.run(save).await.map_err(|_| OperatorError::Stopping)?;
+        for (server, key_id, key) in keys.iter() {
+            tracing::info!(server, key_id, %key, "approved a key");
+            self.keyring().approve(server, key_id, *key);
+        }
+        Ok(())
+    }
+
+    /// Makes keys notary keys, in one room or wherever our own key is one. That cannot be undone.
+    pub async fn appoint(
+        &self,
+        keys: &Keys,
+        room_id: Option<RoomId>,
+    ) -> Result<Vec<Appointment>, OperatorError> {
+        let own = self.keyring().signing_key();
+        let appointments =
+            Vec::from_iter(keys.iter().map(|key| Appointment::new(key, room_id.clone(), own)));
+        let rows = Vec::from_iter(appointments.iter().map(Appointment::to_json));
+        let save = move |records: &mut roomstate_store::Database| {
+            rows.iter().try_for_each(|json| records.put(APPOINTMENTS_TABLE, json.as_bytes(), b""))
+        };
+        self.0.records.run(save).await.map_err(|_| OperatorError::Stopping)?;
+        appointments.iter().for_each(|it| self.keyring().publish_appointment(it.clone()));
+        Ok(appointments)
+    }
+}
+
+impl From<OperatorError> for MatrixError {
+    fn from(error: OperatorError) -> Self {
+        Self::unavailable(error, Timers::DEFAULT.retry_hint)
+    }
+}

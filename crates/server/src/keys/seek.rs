@@ -1,0 +1,308 @@
+//! Finding the keys that a room's events lack.
+//!
+//! In a room with notaries we look, in this order, at what we hold already, at what the server that
+//! delivered the events keeps with the room, and at what the notaries answer.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
+use roomstate_event::{Keys, Pdu, ServerName};
+use roomstate_federation::{ClientError, KeyDocument, Lane, escape};
+use roomstate_protocol::Timers;
+use roomstate_protocol::keys::Appointment;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use super::{MissingKey, RoomKeys, Unverified, Verified};
+
+const TIMERS: Timers = Timers::DEFAULT;
+/// The bytes of documents in one answer. With JSON's escapes it stays under what a client reads.
+const PAGE_BYTES: usize = 1 << 20;
+/// A hostile server could otherwise hand out pages for ever.
+const MAX_PAGES: usize = 256;
+const DISPUTES_AT_ONCE: usize = 16;
+
+/// The body of `POST /_roomstate/v1/rooms/{room_id}/keys` between servers.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct DocumentQuery {
+    /// The servers whose documents are wanted, or `None` for all.
+    pub servers: Option<Vec<ServerName>>,
+    /// How many documents earlier pages have brought.
+    pub skip: usize,
+    /// Appointments that the sender passes on.
+    pub appointments: Vec<String>,
+}
+
+/// The answer to a [`DocumentQuery`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DocumentPage {
+    documents: Vec<String>,
+    is_last: bool,
+}
+
+impl RoomKeys {
+    /// Checks an event, and first seeks any key that it lacks, for as long as a request can wait.
+    pub async fn verify_seeking(
+        &self,
+        event: &Pdu,
+        deliverer: Option<&str>,
+    ) -> Result<Verified, Unverified> {
+        let keys =
+            if self.needs_own_sources(event) { self.store.own_sources() } else { self.clone() };
+        let mut outcome = self.verify(event);
+        // A restricted join has two signers, and may lack the keys of both.
+        for _ in 0..event.required_signers().count() {
+            let Some(key) = outcome.as_ref().err().and_then(|it| keys.key_wanted_by(it)) else {
+                break;
+            };
+            let sought = keys.seek_for_request(key, deliverer).await;
+            outcome = self.verify(event);
+            match (sought, &outcome) {
+                (Ok(()), _) => {}
+                (Err(cause), Err(Unverified::Lacking(_))) => return Err(cause),
+                (Err(_), _) => break,
+            }
+        }
+        outcome
+    }
+
+    /// Has the room's notaries sign this server's key, unless they have. Nobody else could admit an
+    /// event of ours before that. The room need not be held.
+    pub async fn certify_own_key(&self) -> Result<(), Unverified> {
+        let own = self.store.keyring().signing_key();
+        let missing =
+            || self.with_keys(|keys| MissingKey::beside(keys, own.server(), own.key_id()));
+        if !self.is_own_key_certified() {
+            self.seek_for_request(missing(), None).await?;
+        }
+        self.is_own_key_certified().then_some(()).ok_or_else(|| Unverified::NotNotarised(missing()))
+    }
+
+    /// Whether others can check what we sign for this room, with the documents that we give them.
+    pub fn is_own_key_certified(&self) -> bool {
+        let own = self.store.keyring().signing_key();
+        self.keep_documents_of(own.server());
+        self.with_keys(|keys| keys.contains(own.server(), own.key_id(), &own.verifying_key()))
+    }
+
+    /// Begins to have the key signed with which a server has just asked for a template, so that the
+    /// notaries work while the template and the signed event are on their way.
+    pub fn prepare_for(&self, server: &str) {
+        if !self.has_notaries() || self.with_keys(|keys| keys.knows(server)) {
+            return;
+        }
+        let current = self.store.keyring().current_keys(server);
+        let wanted = Vec::from_iter(
+            current.of(server).map(|(id, _)| MissingKey::from((server.into(), id.into()))),
+        );
+        let room = self.clone();
+        tokio::spawn(async move { room.seek_from_notaries(&wanted, None).await });
+    }
+
+    /// Asks for keys, beginning with the server that delivered their events. It returns those that
+    /// were not found, which the status then names.
+    pub async fn seek(
+        &self,
+        mut wanted: Vec<MissingKey>,
+        deliverer: Option<&str>,
+    ) -> Vec<MissingKey> {
+        wanted.retain(|key| !self.has(key));
+        match self.has_notaries() {
+            _ if wanted.is_empty() => {}
+            true => self.seek_from_notaries(&wanted, deliverer).boxed().await,
+            false => self.seek_from_own_sources(&wanted, deliverer).boxed().await,
+        }
+        wanted.retain(|key| !self.has(key));
+        wanted.iter().for_each(|key| self.note_missing(key, deliverer));
+        wanted
+    }
+
+    /// Those of a server's events that are validly signed, in order. The keys that they lack are
+    /// sought first. `check` runs [`verify_all`](Self::verify_all) on a thread of the caller's choice.
+    pub async fn verify_all_seeking<F: Future<Output = Vec<Result<Verified, Unverified>>>>(
+        &self,
+        events: Vec<Pdu>,
+        deliverer: &str,
+        check: impl Fn(Arc<[Pdu]>) -> F,
+    ) -> Vec<Verified> {
+        let events: Arc<[Pdu]> = events.into();
+        let (create, others): (Vec<_>, Vec<_>) =
+            events.iter().partition(|it| self.needs_own_sources(it));
+        let own = self.store.own_sources();
+        own.seek(own.unknown_keys(create), Some(deliverer)).await;
+        self.seek(self.unknown_keys(others), Some(deliverer)).await;
+        let mut outcomes = check(events.clone()).await;
+        let errors = outcomes.iter().filter_map(|outcome| outcome.as_ref().err());
+        let bad = errors.filter(|error| matches!(error, Unverified::Bad(_)));
+        let disputed = BTreeSet::from_iter(bad.filter_map(|error| self.key_wanted_by(error)));
+        if disputed.len() > self.seek(disputed.into_iter().collect(), Some(deliverer)).await.len() {
+            outcomes = check(events).await;
+        }
+        outcomes.into_iter().flatten().collect()
+    }
+
+    /// The keys of all the room's events, as far as a resident supplies documents for them. A
+    /// certificate on the `history` basis needs those.
+    pub async fn fetch_all_from(&self, resident: &str) -> Result<Keys, ClientError> {
+        // A room can have more documents than we hold on to while no event needs them.
+        let mut all = Keys::default();
+        self.fetch_pages(resident, None, || all.extend(&self.event_keys())).await?;
+        Ok(all)
+    }
+
+    /// Hands the room's appointments to a resident, and takes those that it has.
+    pub(crate) async fn exchange_appointments(&self, resident: &str) -> Result<(), ClientError> {
+        let appointments = self.documents_for(None::<&str>);
+        let query = DocumentQuery { servers: Some(Vec::new()), skip: 0, appointments };
+        self.offer(&self.ask(resident, &query).await?.documents).await;
+        Ok(())
+    }
+
+    /// Our answer to another server's query. The caller has checked that it may read the room.
+    pub(crate) fn page(&self, query: &DocumentQuery) -> DocumentPage {
+        let documents = self.documents(query.servers.as_deref(), query.skip, PAGE_BYTES);
+        DocumentPage {
+            is_last: documents.iter().map(String::len).sum::<usize>() < PAGE_BYTES,
+            documents,
+        }
+    }
+
+    async fn seek_for_request(
+        &self,
+        key: MissingKey,
+        deliverer: Option<&str>,
+    ) -> Result<(), Unverified> {
+        let seeking = self.seek(vec![key.clone()], deliverer);
+        let Some(shared) = self.shared.as_ref().filter(|_| self.has_notaries()) else {
+            return seeking.await.pop().map_or(Ok(()), |key| Err(Unverified::Lacking(key)));
+        };
+        if timeout(TIMERS.key_for_request, seeking).await.is_err() {
+            shared.is_out_of_reach.store(true, Ordering::Relaxed);
+            self.note_missing(&key, deliverer);
+        }
+        match (self.has(&key), shared.is_out_of_reach.load(Ordering::Relaxed)) {
+            (true, _) => Ok(()),
+            (false, true) => Err(Unverified::NoNotary(key)),
+            (false, false) => Err(Unverified::NotNotarised(key)),
+        }
+    }
+
+    async fn seek_from_own_sources(&self, wanted: &[MissingKey], deliverer: Option<&str>) {
+        let keyring = self.store.keyring();
+        let (disputed, unknown): (Vec<_>, Vec<_>) =
+            wanted.iter().cloned().partition(MissingKey::is_disputed);
+        let unknown = unknown.into_iter().map(|key| (key.server.to_string(), key.key_id)).collect();
+        let disputes =
+            stream::iter(disputed).for_each_concurrent(DISPUTES_AT_ONCE, |key: MissingKey| {
+                let keyring = keyring.clone();
+                async move { keyring.obtain_another(&key.server, &key.key_id, key.others).await }
+            });
+        tokio::join!(keyring.obtain(unknown, deliverer), disputes);
+    }
+
+    /// Ends as soon as the keys are known, whoever found them, or once everybody has answered.
+    async fn seek_from_notaries(&self, wanted: &[MissingKey], deliverer: Option<&str>) {
+        let lacking = || Vec::from_iter(wanted.iter().filter(|key| !self.has(key)).cloned());
+        let mut changes = self.store.0.notarised.subscribe();
+        let found = async { while !lacking().is_empty() && changes.changed().await.is_ok() {} };
+        let asking = async {
+            for key in wanted {
+                self.offer(&self.documents_at_hand(&key.server)).await;
+            }
+            let from_deliverer = async {
+                let servers = Vec::from_iter(lacking().into_iter().map(|key| key.server));
+                if let Some(deliverer) = deliverer.filter(|_| !servers.is_empty()) {
+                    let _ = self.fetch_pages(deliverer, Some(servers), || ()).await;
+                }
+            };
+            let from_deliverer = from_deliverer.shared();
+            let from_notaries = async {
+                tokio::select! {
+                    () = from_deliverer.clone() => {}
+                    () = sleep(TIMERS.key_head_start) => {}
+                }
+                self.ask_notaries(&lacking()).await;
+            };
+            tokio::join!(from_deliverer.clone(), from_notaries);
+        };
+        tokio::select! {
+            biased;
+            () = found => {}
+            () = asking => {}
+        }
+    }
+
+    /// What costs no request: a server's staple, what our own notaries have signed, and what we
+    /// would sign ourselves. Each counts only if its signer is among the room's notaries.
+    fn documents_at_hand(&self, server: &str) -> Vec<String> {
+        let keyring = self.store.keyring();
+        let is_notary = self.notary_names().iter().any(|it| it == keyring.signing_key().server());
+        let own = if is_notary { keyring.vouch_for(server, true) } else { Vec::new() };
+        let documents = keyring.stapled_by(server).into_iter().chain(keyring.notarised(server));
+        documents.chain(own).map(|document| document.json().to_owned()).collect()
+    }
+
+    async fn ask_notaries(&self, wanted: &[MissingKey]) {
+        let Some(shared) = self.shared.as_ref().filter(|_| !wanted.is_empty()) else { return };
+        let (keyring, notaries) = (self.store.keyring(), self.notary_names());
+        let mut answers: FuturesUnordered<_> =
+            notaries.iter().map(|it| keyring.ask_notary(it, wanted)).collect();
+        let mut any_answered = false;
+        while let Some(answer) = answers.next().await {
+            let Some(answer) = answer else { continue };
+            any_answered = true;
+            shared.is_out_of_reach.store(false, Ordering::Relaxed);
+            // An appointment holds only once the key that made it is known to be a notary key.
+            let appointments = Vec::from_iter(answer.appointments.iter().map(Appointment::to_json));
+            while self.offer(&appointments).await > 0 {}
+            self.offer(&Vec::from_iter(answer.documents.iter().map(KeyDocument::json))).await;
+        }
+        if !any_answered && !shared.is_out_of_reach.swap(true, Ordering::Relaxed) {
+            tracing::warn!(
+                room = self.room_id(),
+                ?notaries,
+                "none of the room's notaries is in reach"
+            );
+        }
+    }
+
+    pub(super) fn notary_names(&self) -> Vec<ServerName> {
+        let names =
+            self.notarised().map(|it| it.read().notaries().servers().map(Into::into).collect());
+        names.unwrap_or_default()
+    }
+
+    async fn fetch_pages(
+        &self,
+        resident: &str,
+        servers: Option<Vec<ServerName>>,
+        mut after_page: impl FnMut(),
+    ) -> Result<(), ClientError> {
+        let mut query = DocumentQuery { servers, ..DocumentQuery::default() };
+        for _ in 0..MAX_PAGES {
+            let page = self.ask(resident, &query).await?;
+            self.offer(&page.documents).await;
+            after_page();
+            query.skip += page.documents.len();
+            if page.is_last || page.documents.is_empty() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn ask(
+        &self,
+        resident: &str,
+        query: &DocumentQuery,
+    ) -> Result<DocumentPage, ClientError> {
+        let path =
+            format!("/_roomstate/v1/rooms/{}/keys", escape(self.room_id().unwrap_or_default()));
+        let lane = if query.servers.is_some() { Lane::Interactive } else { Lane::Bulk };
+        self.store.0.client.post(resident, path).lane(lane).json(query).send().await?.json().await
+    }
+}

@@ -1,0 +1,118 @@
+//! The keys from this server's own sources, kept across restarts. Certificates need them long after
+//! their events came.
+
+use std::{fs, io};
+
+use anyhow::{Context as _, Result};
+use roomstate_event::{Keys, SigningKey};
+use roomstate_federation::{Client, Keyring, Lenders, now_ms};
+use roomstate_protocol::keys::Appointment;
+use roomstate_store::Database;
+use roomstate_store::Folder;
+
+use crate::{Records, Settings};
+
+pub(super) const DOCUMENTS_TABLE: &str = "keys";
+pub(super) const APPROVED_TABLE: &str = "approved";
+pub(super) const APPOINTMENTS_TABLE: &str = "appointments";
+const PINNED_TABLE: &str = "pinned";
+const RETIRED_TABLE: &str = "retired";
+
+pub(super) fn open_keyring(
+    settings: &Settings,
+    folder: &Folder,
+    records: &Records,
+    client: Client,
+    own_key_is_new: bool,
+) -> Result<Keyring> {
+    // Our own too: events that were signed with it outlive a change of key.
+    let (mut pinned, own) = (Keys::default(), client.signing_key());
+    pinned.insert(own.server(), own.key_id(), own.verifying_key());
+    let restored = Some(folder.restored_keys()).filter(|file| file.exists());
+    for file in settings.keys.iter().chain(&restored) {
+        let (keys, problems) = fs::read(file)
+            .map_err(anyhow::Error::from)
+            .and_then(|json| Ok(Keys::read_file(&json)?))
+            .with_context(|| format!("cannot use {}", file.display()))?;
+        for problem in problems {
+            tracing::warn!(file = %file.display(), %problem, "passing over an entry of a keys file");
+        }
+        add_missing(&mut pinned, &keys);
+    }
+    let pinned = records.transact(|records| pin(records, pinned))?;
+    let retired = records.transact(|records| retire(records, &pinned, own))?;
+
+    let saving = records.clone();
+    let save = move |name: &str, json: &str| {
+        saving.put_soon(DOCUMENTS_TABLE, name.as_bytes(), json.as_bytes());
+    };
+    let keyring =
+        Keyring::new(client, pinned, settings.federation.notaries.clone(), Box::new(save));
+    retired.iter().for_each(|(key_id, expired_ms)| keyring.date_retirement(key_id, *expired_ms));
+    keyring.limit_spare_documents(settings.limits.stranger_keys_mib << 20);
+    keyring.borrow_from(lenders(settings, own_key_is_new)?);
+    records.transact(|records| {
+        for (server, key_id, key) in stored_keys(records, APPROVED_TABLE)?.iter() {
+            keyring.approve(server, key_id, *key);
+        }
+        records.each(APPOINTMENTS_TABLE, |json, _| {
+            let appointment = Appointment::parse(&String::from_utf8_lossy(json));
+            appointment.into_iter().for_each(|it| keyring.publish_appointment(it));
+        })?;
+        records.each(DOCUMENTS_TABLE, |name, json| {
+            keyring.restore(&String::from_utf8_lossy(name), &String::from_utf8_lossy(json));
+        })
+    })?;
+    Ok(keyring)
+}
+
+/// Whoever names notaries has chosen whom to believe about keys, and borrows from nobody else.
+fn lenders(settings: &Settings, own_key_is_new: bool) -> Result<Lenders> {
+    if !settings.federation.borrow_keys || !settings.federation.notaries.is_empty() {
+        return Ok(Lenders::default());
+    }
+    let threshold = settings.witnesses.policy()?.map_or(1, |policy| policy.threshold());
+    let (peers, witnesses) = (settings.replicas.clone(), settings.witnesses.servers.clone());
+    Ok(Lenders { peers, witnesses, threshold, own_key_is_new })
+}
+
+/// Adds to the keys that have ever been pinned here, and returns them all. Where two disagree,
+/// the operator's later word wins.
+pub(crate) fn pin(records: &mut Database, mut keys: Keys) -> io::Result<Keys> {
+    let stored = records.get(PINNED_TABLE, b"")?.unwrap_or_else(|| b"{}".into());
+    // Usually nothing has changed, and reading thousands of keys again would slow the start.
+    if keys.to_json().as_bytes() != stored {
+        add_missing(&mut keys, &Keys::from_json(&stored).map_err(io::Error::other)?);
+        records.put(PINNED_TABLE, b"", keys.to_json().as_bytes())?;
+    }
+    Ok(keys)
+}
+
+/// Every key of this server but the one in use, each retired at the first start that found it so.
+fn retire(records: &mut Database, keys: &Keys, own: &SigningKey) -> io::Result<Vec<(String, i64)>> {
+    records.delete(RETIRED_TABLE, own.key_id().as_bytes())?;
+    let mut retired = Vec::new();
+    for (id, _) in keys.of(own.server()).filter(|(id, _)| *id != own.key_id()) {
+        let stored = records.get(RETIRED_TABLE, id.as_bytes())?.and_then(|it| it.try_into().ok());
+        let expired_ms = stored.map_or_else(now_ms, i64::from_le_bytes);
+        if stored.is_none() {
+            tracing::info!(key_id = id, "retired a signing key");
+            records.put(RETIRED_TABLE, id.as_bytes(), &expired_ms.to_le_bytes())?;
+        }
+        retired.push((id.into(), expired_ms));
+    }
+    Ok(retired)
+}
+
+pub(super) fn stored_keys(records: &mut Database, table: &str) -> io::Result<Keys> {
+    let stored = records.get(table, b"")?.unwrap_or_else(|| b"{}".into());
+    Keys::from_json(&stored).map_err(io::Error::other)
+}
+
+/// Adds those of `more` whose key IDs are not in `keys`.
+fn add_missing(keys: &mut Keys, more: &Keys) {
+    let before = keys.clone();
+    for (server, key_id, key) in more.iter().filter(|it| before.get(it.0, it.1).is_none()) {
+        keys.insert(server, key_id, *key);
+    }
+}
