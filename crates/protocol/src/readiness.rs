@@ -19,6 +19,8 @@ pub enum Need {
     Loss,
     /// The operator has restored a backup, which is a known loss that the operator has chosen.
     Restore,
+    /// The operator has accepted a known loss, and so given up the servers that do not answer.
+    AcceptedLoss,
 }
 
 /// How the last sync with another server ended.
@@ -77,8 +79,9 @@ pub fn is_caught_up(evidence: &Evidence, timers: &Timers) -> bool {
         (Need::Loss | Need::Restore, false) => {
             replicas.iter().flatten().all(Outcome::has_nothing_more)
         }
+        (Need::AcceptedLoss, false) => true,
         (Need::Restart, false) => has_quorum(replicas, waited, timers),
-        (Need::Restart, true) => {
+        (Need::Restart | Need::AcceptedLoss, true) => {
             let is_asked_in_vain =
                 |it: &Option<Outcome>| it.is_some_and(|it| it.has_nothing_more());
             remotes.iter().any(|it| matches!(it, Some(Outcome::UpToDate { .. })))
@@ -201,6 +204,10 @@ mod tests {
             (Restore, "", ".", NEVER),
             (Restore, "", "C.", AT_ONCE),
             (Restore, "", "", AT_ONCE),
+            // Once it is accepted, only a replica that is still handing over events is waited for.
+            (AcceptedLoss, ".!", "", AT_ONCE),
+            (AcceptedLoss, ".>", "", NEVER),
+            (AcceptedLoss, "", ".", Some(30)),
             // A new room needs one server that is caught up.
             (History, "", "C>!.?+", AT_ONCE),
             (History, "-.", "C", AT_ONCE),

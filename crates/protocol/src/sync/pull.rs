@@ -24,6 +24,7 @@ const NEAR_ENOUGH: usize = 4096;
 /// One pull from one leader.
 pub struct Pull {
     theirs: Tally,
+    /// Whether each of us lists the other as a replica.
     is_replica: bool,
     /// Every event of the leader's is wanted, even a rejected one that only its log can reveal.
     reads_whole_log: bool,
@@ -139,14 +140,15 @@ impl Pull {
     /// may lead, so that one which is slow on purpose does not set the pace.
     pub fn new(now: Now, request: &Request, theirs: &Heads, turn: Duration) -> Self {
         let Tally { epoch, length, .. } = theirs.log;
-        let reads_whole_log = request.is_replica && request.is_after_loss;
+        let is_replica = request.is_replica && theirs.shares_rejected;
+        let reads_whole_log = is_replica && request.is_after_loss;
         let cursor = request.cursor.filter(|it| it.epoch == epoch && it.position <= length);
         // Gossip has most likely brought all that the leader has got since a distant cursor.
         let is_near = |position: &usize| length - position <= NEARBY;
         let cursor = cursor.map(|it| it.position).filter(|it| reads_whole_log || is_near(it));
         let mut pull = Self {
             theirs: theirs.log,
-            is_replica: request.is_replica,
+            is_replica,
             reads_whole_log,
             has_more_heads: theirs.has_more_heads,
             turn_ends: now.time + turn,
@@ -369,6 +371,7 @@ mod tests {
             let log = Tally { epoch: 1, length: self.length, digest };
             let theirs = Heads {
                 log,
+                shares_rejected: true,
                 has_more_heads: self.heads.len() > wire::MAX_HEADS,
                 ..Heads::default()
             };

@@ -27,6 +27,9 @@ pub struct Heads {
     /// Whether it is itself in the middle of pulling a backlog.
     #[serde(default)]
     pub amid_backlog: bool,
+    /// Whether it lists the asker as a replica, and so shares its rejected events too.
+    #[serde(default)]
+    pub shares_rejected: bool,
     /// The size and digest of its log.
     #[serde(flatten)]
     pub log: Tally,

@@ -18,7 +18,7 @@ use serde_json::value::RawValue;
 use tokio::task::JoinSet;
 
 use super::{Replicas, copies};
-use crate::{AppState, Priority, Server, Standing, errors};
+use crate::{AppState, LiveRoom, Priority, Server, Standing, errors};
 
 const PATH: &str = "/_roomstate/v1/rooms";
 const ROOMS_PER_PAGE: usize = 64;
@@ -128,7 +128,7 @@ impl Driver {
             let stale = Vec::from_iter(std::iter::from_fn(|| inventory.poll_action()));
             inventory.handle(
                 now(),
-                InventoryInput::CatchUp(if is_new { Need::Loss } else { Need::Restart }),
+                InventoryInput::CatchUp(if is_new { Need::Loss } else { Need::AcceptedLoss }),
             );
             drop(inventory);
             stale
@@ -295,8 +295,9 @@ pub(crate) fn routes() -> Router<AppState> {
 async fn serve_rooms(
     State(server): State<Arc<Server>>,
     Query(PageQuery { after, seen, run, tick }): Query<PageQuery>,
-    Signed { origin, .. }: Signed,
+    request: Signed,
 ) -> Result<Json<Page>, MatrixError> {
+    let (sender, origin) = (request.sender(), request.origin);
     let (mut rooms, generations) = (server.rooms(), &server.replicas().0.generations);
     let is_complete = server.replicas().has_room_list();
     let mut page =
@@ -313,7 +314,9 @@ async fn serve_rooms(
     rooms
         .retain(|room| room.room_id() > after.as_str() && (seen == UNSEEN || seen != page.version));
     for room in rooms {
-        if is_replica || room.run_for(&origin, Priority::Bulk, |_| Ok(())).await.is_ok() {
+        let name = sender.name.clone();
+        let may_read = move |room: &mut LiveRoom| Ok(room.present().admit(&name).is_ok());
+        if is_replica || room.run_as(sender.clone(), Priority::Bulk, may_read).await? {
             page.creates.extend(RawValue::from_string(room.create().to_json()));
         }
         if page.creates.len() == ROOMS_PER_PAGE {

@@ -82,7 +82,7 @@ impl Syncing {
 async fn compare(remote: Remote<'_>, found: &mut PeerAgreement) -> Result<(), ClientError> {
     let theirs = remote.heads(None).await?;
     found.resolved = Some(theirs.log.length);
-    let is_replica = remote.syncing.context().settings.is_replica(remote.name);
+    let is_replica = theirs.shares_rejected;
     let look = move |room: &mut LiveRoom| {
         let ours = log::tally(room);
         let (mut heads, mut agreement) = (theirs.heads, Agreement::Behind);

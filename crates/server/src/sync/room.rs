@@ -222,7 +222,10 @@ impl Driver {
             Standing::Joining => Need::History,
             _ if losses.iter().any(|loss| loss.cause != Cause::Restored) => Need::Loss,
             _ if !losses.is_empty() => Need::Restore,
-            Standing::Behind | Standing::Consulting => Need::Restart,
+            Standing::Behind | Standing::Consulting => match self.need {
+                Some((Need::Loss | Need::Restore | Need::AcceptedLoss, _)) => Need::AcceptedLoss,
+                _ => Need::Restart,
+            },
             Standing::Current => return None,
         };
         Some((need, newest))

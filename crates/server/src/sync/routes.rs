@@ -18,7 +18,7 @@ use serde::Deserialize;
 use super::client::priority;
 use super::log::{self, Reader};
 use super::{Syncing, TIMERS, offer};
-use crate::{JobError, Priority, RoomHandle};
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// A chunk ends with the event that takes it past this size.
 const FULL_CHUNK_BYTES: usize = 2 << 20;
@@ -69,12 +69,17 @@ impl Syncing {
 /// Runs a job on the part of a room that a server may read.
 async fn read<T: Send + 'static>(
     room: &RoomHandle,
-    name: &str,
+    request: &Signed,
     priority: Priority,
     job: impl FnOnce(Reader) -> Result<T, JobError> + Send + 'static,
 ) -> Result<T, JobError> {
-    let name = name.to_owned();
-    room.run(priority, move |room| job(Reader::admit(room, &name)?)).await
+    let name = request.origin.clone();
+    let job = move |room: &mut LiveRoom| job(Reader::admit(room, &name)?);
+    // Large transfers have limits of their own.
+    match priority {
+        Priority::Live => room.run_as(request.sender(), priority, job).await,
+        _ => room.run(priority, job).await,
+    }
 }
 
 /// Whoever reads from far back is becoming a resident, and must not hold up a heal.
@@ -104,13 +109,13 @@ async fn serve_heads(
     State(syncing): State<Syncing>,
     Path(room_id): Path<String>,
     Query(HeadsQuery { newest, after, as_removed }): Query<HeadsQuery>,
-    Signed { origin, .. }: Signed,
+    request: Signed,
 ) -> Result<Json<Heads>, MatrixError> {
-    let room = syncing.held(&room_id, &origin)?;
+    let room = syncing.held(&room_id, &request.origin)?;
     let sync = syncing.room(&room);
     if newest.is_some() && !syncing.context().losses.outstanding_in(&room_id).is_empty() {
         // The asker's join may be among what was lost. It is believed only if that join comes back.
-        sync.heard_from(&origin, false);
+        sync.heard_from(&request.origin, false);
     }
     let contacts = sync.residents(SHARED_CONTACTS);
     let describe = move |mut reader: Reader| {
@@ -127,7 +132,14 @@ async fn serve_heads(
         heads.sort_by_cached_key(|head| Reverse(room.position(head)));
         heads.truncate(MAX_HEADS);
         let caught_up = room.require_caught_up().is_ok();
-        let heads = Heads { heads, has_more_heads, caught_up, log, ..Heads::default() };
+        let heads = Heads {
+            heads,
+            has_more_heads,
+            caught_up,
+            log,
+            shares_rejected: is_replica,
+            ..Heads::default()
+        };
         if removed_by.is_some() {
             return Ok((heads, None));
         }
@@ -136,8 +148,8 @@ async fn serve_heads(
             (room.present().is_amid_backlog(), syncing.host().followers_digest(room)?);
         Ok((Heads { amid_backlog, waiting, followers, contacts, ..heads }, has_news))
     };
-    let (heads, has_news) = read(&room, &origin, Priority::Live, describe).await?;
-    has_news.into_iter().for_each(|has_news| sync.heard_from(&origin, has_news));
+    let (heads, has_news) = read(&room, &request, Priority::Live, describe).await?;
+    has_news.into_iter().for_each(|has_news| sync.heard_from(&request.origin, has_news));
     Ok(Json(heads))
 }
 
@@ -150,22 +162,26 @@ async fn serve_extremities(
     State(syncing): State<Syncing>,
     Path(room_id): Path<String>,
     Query(PageQuery { after }): Query<PageQuery>,
-    Signed { origin, .. }: Signed,
+    request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
     let list = move |reader: Reader| Ok(wire::page_after(reader.forward_extremities(), after));
-    Ok(pack_ids(read(&syncing.held(&room_id, &origin)?, &origin, Priority::Live, list).await?))
+    Ok(pack_ids(
+        read(&syncing.held(&room_id, &request.origin)?, &request, Priority::Live, list).await?,
+    ))
 }
 
 async fn serve_waiting(
     State(syncing): State<Syncing>,
     Path(room_id): Path<String>,
     Query(PageQuery { after }): Query<PageQuery>,
-    Signed { origin, .. }: Signed,
+    request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
     let list = move |reader: Reader| {
         Ok(wire::page_after(reader.room.entrusted_waiting().filter(|_| reader.is_replica), after))
     };
-    Ok(pack_ids(read(&syncing.held(&room_id, &origin)?, &origin, Priority::Live, list).await?))
+    Ok(pack_ids(
+        read(&syncing.held(&room_id, &request.origin)?, &request, Priority::Live, list).await?,
+    ))
 }
 
 #[derive(Deserialize)]
@@ -179,41 +195,43 @@ async fn serve_log(
     State(syncing): State<Syncing>,
     Path(room_id): Path<String>,
     Query(LogQuery { from, to, step }): Query<LogQuery>,
-    Signed { origin, .. }: Signed,
+    request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
-    let (room, step) = (syncing.held(&room_id, &origin)?, step.get());
+    let (room, step) = (syncing.held(&room_id, &request.origin)?, step.get());
     let items = to.saturating_sub(from).div_ceil(step);
     // Samples span the whole log, whoever asks for them.
     let priority = if step == 1 { upload_priority(&room, items, from) } else { priority(items) };
     if priority == Priority::Bulk {
-        read(&room, &origin, Priority::Live, |_| Ok(())).await?;
-        syncing.admit_to_history(&origin)?;
+        read(&room, &request, Priority::Live, |_| Ok(())).await?;
+        syncing.admit_to_history(&request.origin)?;
     }
     let list = move |mut reader: Reader| {
         let positions = (from..to.min(reader.tally().length)).step_by(step).take(MAX_LISTED_IDS);
         if step == 1 { reader.list(positions) } else { reader.sample(positions) }
     };
-    Ok(pack_ids(read(&room, &origin, priority, list).await?))
+    Ok(pack_ids(read(&room, &request, priority, list).await?))
 }
 
 async fn serve_packed(
     State(syncing): State<Syncing>,
     Path(room_id): Path<String>,
-    Signed { origin, body, .. }: Signed,
+    request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
-    if body.len() > MAX_EVENTS * size_of::<EventId>() {
+    if request.body.len() > MAX_EVENTS * size_of::<EventId>() {
         return Err(MatrixError::invalid_param(format!("ask for at most {MAX_EVENTS} events")));
     }
-    let (room, ids, name) = (syncing.held(&room_id, &origin)?, unpack_ids(&body), origin.clone());
+    let (room, ids) = (syncing.held(&room_id, &request.origin)?, unpack_ids(&request.body));
     let mut priority = priority(ids.len());
     if let (Priority::Backlog, Some(&first)) = (priority, ids.first()) {
         let position =
-            read(&room, &origin, Priority::Live, move |it| Ok(it.room.position(&first))).await?;
+            read(&room, &request, Priority::Live, move |it| Ok(it.room.position(&first))).await?;
         priority = upload_priority(&room, ids.len(), position.unwrap_or(0));
     }
     let places = match priority {
         Priority::Backlog => Some(&syncing.backlogs),
-        Priority::Bulk => syncing.admit_to_history(&origin).map(|()| Some(&syncing.uploads))?,
+        Priority::Bulk => {
+            syncing.admit_to_history(&request.origin).map(|()| Some(&syncing.uploads))?
+        }
         _ => None,
     };
     let place = places.map(|places| places.try_acquire()).transpose();
@@ -222,24 +240,24 @@ async fn serve_packed(
         let mut packer = Packer::default();
         for id in &ids {
             if packer.size() < FULL_CHUNK_BYTES
-                && let Some(event) = reader.room.present().event_for(&name, id)?
+                && let Some(event) = reader.room.present().event_for(reader.name, id)?
             {
                 packer.push(&event);
             }
         }
         Ok(packer.finish())
     };
-    Ok(read(&room, &origin, priority, pack).await?)
+    Ok(read(&room, &request, priority, pack).await?)
 }
 
 async fn serve_gossip(
     State(syncing): State<Syncing>,
     Path(room_id): Path<String>,
-    Signed { origin, upgrade, .. }: Signed,
+    request: Signed,
 ) -> Result<Response, MatrixError> {
-    let room = syncing.held(&room_id, &origin)?;
-    let mesh = syncing.room(&room).mesh().map(|mesh| (mesh.permit(&origin), mesh));
-    room.run_for(&origin, Priority::Live, |_| Ok(())).await?;
+    let room = syncing.held(&room_id, &request.origin)?;
+    let mesh = syncing.room(&room).mesh().map(|mesh| (mesh.permit(&request.origin), mesh));
+    read(&room, &request, Priority::Live, |it| it.room.present().admit(it.name)).await?;
     let (permit, mesh) = mesh.ok_or(MatrixError::not_found("no mesh for this room"))?;
-    Ok(mesh.accept(permit, upgrade))
+    Ok(mesh.accept(permit, request.upgrade))
 }
