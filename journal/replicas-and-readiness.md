@@ -59,7 +59,8 @@ A room runs one large transfer, so that no event is checked twice. Whoever asked
 In `transfer.rs`'s model of 100 turns, the tests hold the honest server to at least 85 against one trickling name, and at least 49
 against a new name in each turn. Until an honest source has had its first turn, each staller before it costs 5 s, or a minute for a large room in
 the background. Our first version named every contact that claimed to be ahead in a welcome, and the test with three stallers
-took 20 s. Now only contacts that have delivered, or that we have been up to date with, are named.
+took 20 s. Now only contacts that have delivered, or that we have been up to date with, are named, and it took 7.6 s (one run each of
+`cargo nextest run members_that_claim`, on a busy machine).
 
 ## Rejected events
 

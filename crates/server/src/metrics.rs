@@ -50,7 +50,12 @@ impl Metrics {
             queue_seconds: add(it, "queue_seconds", "Time that jobs wait for a room", seconds()),
             job_seconds: add(it, "job_seconds", "Time that jobs hold a room", seconds()),
             commit_seconds: add(it, "commit_seconds", "Time of each grouped fsync", seconds()),
-            copy_seconds: add(it, "copy_seconds", "Time to get copies saved by peers", seconds()),
+            copy_seconds: add(
+                it,
+                "copy_seconds",
+                "Time to get copies saved by replicas",
+                seconds(),
+            ),
             copy_failures: add(
                 it,
                 "copy_failures",
@@ -102,7 +107,7 @@ impl Metrics {
                 "Events that lack a key or a room",
                 Gauge::default(),
             ),
-            peers: add(it, "peers", "Peers configured or met", Gauge::default()),
+            peers: add(it, "peers", "Replicas in the settings", Gauge::default()),
             convicted_servers: add(
                 it,
                 "convicted_servers",
@@ -112,7 +117,7 @@ impl Metrics {
             awaited_peers: add(
                 it,
                 "awaited_peers",
-                "Peers that may hold the only copy of what this disk has lost",
+                "Replicas that may hold the only copy of what this disk has lost",
                 Gauge::default(),
             ),
             rooms_without_notary_in_reach: add(

@@ -12,7 +12,6 @@ use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use crate::join::JoinStatus;
-use crate::replicas::inventory;
 pub use crate::rooms::{StateReset, UndoneEntry};
 use crate::{LiveRoom, Priority, RoomHandle, Server, Standing, Summary};
 
@@ -216,7 +215,7 @@ impl Server {
             key_id: self.signing_key().key_id().into(),
             ready: self.is_ready(),
             losses: self.losses().all().into_iter().map(KnownLoss::from).collect(),
-            awaited_peers: inventory::awaited(self),
+            awaited_peers: self.replicas().awaited(),
             rooms: join_all(listed).await,
             more_rooms: rooms.len().saturating_sub(MOST_LISTED),
             parked: self.parked.overview(wanted, MOST_LISTED, MOST_NAMED),

@@ -17,7 +17,7 @@ use tokio::sync::{Semaphore, SetOnce};
 use crate::author::Author;
 use crate::intake::{Intake, Parked};
 use crate::metrics::Metrics;
-use crate::replicas::{self, Replicas};
+use crate::replicas::Replicas;
 use crate::rooms::{Allowance, Context, Rooms};
 use crate::sync_host::SyncHost;
 use crate::{Priority, Records, RoomHandle, Settings, Standing, Stop};
@@ -107,13 +107,8 @@ impl Server {
             records: context.records.clone(),
             stop: context.stop.clone(),
         };
-        let replicas = Replicas::new(context.clone(), client.clone());
-        let sync = sync::Syncing::new(
-            rooms.clone(),
-            client.clone(),
-            keyring.clone(),
-            replicas.are_heard(),
-        );
+        let replicas = Replicas::new(rooms.clone(), client.clone(), keyring.clone());
+        let sync = replicas.syncing().clone();
         Ok(Arc::new(Self {
             proving: proving::Proving::new(rooms.clone(), client.clone(), keyring.clone()),
             backups: Arc::new(Semaphore::new(1)),
@@ -142,8 +137,7 @@ impl Server {
         self.keyring
             .routes()
             .merge(crate::key_exchange::routes())
-            .merge(replicas::copies::routes())
-            .merge(replicas::inventory::routes())
+            .merge(self.replicas.routes())
             .merge(self.proving.routes())
             .merge(matrix::routes())
             .merge(self.sync.routes())
@@ -234,7 +228,7 @@ impl Server {
         self.spawn(crate::intake::keep_evicting(self.rooms.clone(), is_convicted));
         self.rooms.for_each_room(crate::rooms::keep_resuming);
         self.sync.start(SyncHost(Arc::downgrade(self)));
-        replicas::inventory::start(self);
+        self.replicas.start(SyncHost(Arc::downgrade(self)));
         matrix::start(self);
         let records = self.records().clone();
         self.rooms.for_each_room(move |room| crate::rooms::keep_scrubbing(room, records.clone()));

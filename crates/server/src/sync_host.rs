@@ -1,14 +1,19 @@
-//! The wiring from [`sync`](crate::sync) to the parts above it.
+//! The wiring from [`sync`](crate::sync) and [`replicas`] to the parts above them.
 
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, base64};
 
 use crate::join::Trail;
 use crate::sync::Host;
-use crate::{JobError, LiveRoom, Outcomes, Priority, RoomHandle, Server, Source, matrix};
+use crate::{
+    JobError, LiveRoom, Outcomes, Priority, RoomHandle, Server, Source, Standing, matrix, replicas,
+};
+
+const PARKED_PER_PAGE: usize = 128;
 
 /// The server owns its syncs, so they must not own it.
 pub(crate) struct SyncHost(pub Weak<Server>);
@@ -28,20 +33,6 @@ impl Host for SyncHost {
     ) -> BoxFuture<'static, Result<Outcomes, JobError>> {
         let server = self.server();
         async move { Ok(server?.submit(source, priority, events).await?) }.boxed()
-    }
-
-    fn keep_verified(
-        &self,
-        room: &RoomHandle,
-        events: Vec<Pdu>,
-        carrier: &str,
-    ) -> BoxFuture<'static, Vec<crate::keys::Verified>> {
-        let (server, room, carrier) = (self.0.upgrade(), room.clone(), carrier.to_owned());
-        async move {
-            let Some(server) = server else { return Vec::new() };
-            server.keep_verified(room.keys(), events, &carrier, room.pace()).await
-        }
-        .boxed()
     }
 
     fn may_take_over(&self, room: &mut LiveRoom) -> Result<bool, JobError> {
@@ -89,5 +80,51 @@ impl Host for SyncHost {
             Some(server) => matrix::fetch_missing(server, room.clone(), name.into(), ids).boxed(),
             None => async { Outcomes::new() }.boxed(),
         }
+    }
+}
+
+impl replicas::Host for SyncHost {
+    fn submit_json(
+        &self,
+        source: Source,
+        priority: Priority,
+        events: Vec<Bytes>,
+    ) -> BoxFuture<'static, Result<Outcomes, JobError>> {
+        let server = self.server();
+        async move { Ok(server?.submit(source, priority, events).await?) }.boxed()
+    }
+
+    fn hold_rooms(
+        &self,
+        replica: &str,
+        creates: Vec<Pdu>,
+        standing: Standing,
+    ) -> BoxFuture<'static, bool> {
+        let (server, replica, listed) = (self.server(), replica.to_owned(), creates.len());
+        async move {
+            let Ok(server) = server else { return false };
+            let signed = server.sync().keep_signed(creates, &replica).await;
+            let is_whole = signed.len() == listed;
+            for create in signed {
+                if let Err(error) = server.hold_room(create, standing).await {
+                    tracing::warn!(replica, %error, "cannot hold a replica's room");
+                }
+            }
+            is_whole
+        }
+        .boxed()
+    }
+
+    fn parked_for(&self, replica: &str, after: &str) -> Result<replicas::copies::Page, JobError> {
+        let is_its = |source: &Source| match source {
+            Source::Pushed(sender) => sender.name == *replica,
+            other => *other == Source::Operator,
+        };
+        let parked = &self.server()?.parked;
+        let names = parked.left_by(is_its, base64::decode_array(after), PARKED_PER_PAGE);
+        let events = parked.read(&names)?;
+        let events = events.iter().filter_map(|json| serde_json::from_slice(json).ok()).collect();
+        let next = names.last().filter(|_| names.len() == PARKED_PER_PAGE).map(base64::encode);
+        Ok(replicas::copies::Page { events, next })
     }
 }

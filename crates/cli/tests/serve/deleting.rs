@@ -12,7 +12,7 @@ use crate::harness::{BINARY, Node, Reply, eventually, room_path};
 
 const WORDS: &str = "words that were said in the deleted room";
 
-fn delete_room(node: &Node, arguments: &[&str]) -> Option<i32> {
+pub fn delete_room(node: &Node, arguments: &[&str]) -> Option<i32> {
     let mut command = Command::new(BINARY);
     command
         .args(["delete-room", "--api", &node.api])

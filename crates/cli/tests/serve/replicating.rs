@@ -155,3 +155,15 @@ fn a_replica_that_does_not_list_us_is_named_in_the_refusal() {
     reply.assert_error(429, "M_LIMIT_EXCEEDED");
     assert!(reply.json["error"].as_str().unwrap().contains("does not list"), "{}", reply.json);
 }
+
+#[test]
+fn accepting_a_loss_ends_the_wait_even_for_the_only_replica() {
+    let mut nodes = start(federation(2, &Keys::default(), |_, _| true));
+    let room_id = create(&nodes[0], "public");
+    nodes[1].kill();
+    damage_the_room(&mut nodes[0]);
+    eventually(|| nodes[0].get("/ready").json["awaited_peers"] == json!([nodes[1].name]));
+    assert_eq!(nodes[0].post("/_roomstate/v1/losses/accept", "{}").status, 200);
+    nodes[0].wait_until_ready();
+    assert!(is_caught_up(&nodes[0], &room_id));
+}

@@ -203,3 +203,20 @@ fn gossip_goes_to_the_busy_room_and_not_to_the_first() {
         links(&node) + links(&member) > 0
     });
 }
+
+#[test]
+fn a_deleted_room_is_no_longer_synced() {
+    let [node, clock, member] = [(); 3].map(|()| Node::new().started());
+    let [deleted, kept] = [&node, &clock].map(|node| create(node, "public"));
+    join(&member, &deleted, &node);
+    join(&member, &kept, &clock);
+    let syncs = |node| metric(node, r#"rooms/{room_id}/heads",status="200""#);
+    let syncs_after = |rounds| {
+        let later = syncs(&clock) + rounds;
+        eventually(|| syncs(&clock) >= later);
+        syncs(&node)
+    };
+    assert!(syncs_after(0) < syncs_after(3));
+    assert_eq!(crate::deleting::delete_room(&member, &[&deleted]), Some(0));
+    assert_eq!(syncs_after(1), syncs_after(3));
+}

@@ -11,7 +11,6 @@ use serde_json::json;
 
 use super::Error;
 use crate::overview::KnownLoss;
-use crate::replicas::inventory;
 use crate::{RoomHandle, Server, errors};
 
 /// Whether the process is alive
@@ -33,14 +32,14 @@ pub(super) async fn ready(State(server): State<Arc<Server>>) -> Result<String, M
             .iter()
             .fold("OK".into(), |text, it| text + "\nknown loss: " + &it.detail));
     }
-    let (peers, keys) = (inventory::awaited(&server), server.keys().missing(None));
+    let (peers, keys) = (server.replicas().awaited(), server.keys().missing(None));
     let reason = match (peers.is_empty(), keys.is_empty()) {
         (_, false) => "signing keys cannot be found: `roomstate status` says how to approve them",
-        (false, _) => "this disk has lost something, and some peers have yet to hand it back",
+        (false, _) => "this disk has lost something, and some replicas have yet to hand it back",
         _ if losses.iter().any(|loss| !loss.recovered) => {
             "this disk has lost something: see `roomstate status`, and `roomstate accept-loss`"
         }
-        _ => "loading, or catching up with peers",
+        _ => "loading, or catching up with replicas",
     };
     let losses = json!(Vec::from_iter(losses.into_iter().map(KnownLoss::from)));
     Err(errors::unavailable(reason)
@@ -60,7 +59,7 @@ pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoRespo
     metrics.parked_events.set(server.parked.len() as i64);
     metrics.peers.set(server.replicas().all().len() as i64);
     metrics.convicted_servers.set(server.witnessing.convictions().all().len() as i64);
-    metrics.awaited_peers.set(inventory::awaited(&server).len() as i64);
+    metrics.awaited_peers.set(server.replicas().awaited().len() as i64);
     let cut_off = server.rooms().into_iter().filter(|room| room.keys().has_no_notary_in_reach());
     metrics.rooms_without_notary_in_reach.set(cut_off.count() as i64);
     metrics.missing_keys.set(server.keys().missing(None).len() as i64);

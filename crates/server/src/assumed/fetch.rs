@@ -67,7 +67,7 @@ impl<'a> Holder<'a> {
         let (server, events) = (self.server, events.map_err(|it| self.failure(it))?);
         server.redacted.note_among(&events);
         for some in events.chunks(EVENTS_AT_ONCE) {
-            let signed = server.keep_signed(some.into(), self.archive.holder);
+            let signed = server.sync().keep_signed(some.into(), self.archive.holder);
             server.submit(Source::Operator, Priority::Bulk, signed.await).await?;
         }
         Ok(())

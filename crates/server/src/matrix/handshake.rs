@@ -205,6 +205,6 @@ pub(super) async fn countersigned(
     let copy = returned.and_then(|json| Pdu::parse(json.get().as_bytes(), ours.version()).ok());
     let copy = copy.filter(|copy| copy.id() == ours.id() && copy.is_whole());
     let copy = copy.filter(|copy| copy.signatures().any(|it| it.server == signer));
-    let signed = server.keep_signed(Vec::from_iter(copy), signer).await.pop();
+    let signed = server.sync().keep_signed(Vec::from_iter(copy), signer).await.pop();
     signed.ok_or_else(|| ClientError::BadResponse("it has not signed the event".into()))
 }

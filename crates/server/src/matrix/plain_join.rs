@@ -90,7 +90,7 @@ async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<Saved, Cli
     let events = state.iter().filter_map(|it| Pdu::parse(it.get().as_bytes(), join.version()).ok());
     let creates =
         events.filter(|event| event.is_create() && begins(event, &join)).take(1).collect();
-    let create = server.keep_signed(creates, resident).await.pop().ok_or_else(|| {
+    let create = server.sync().keep_signed(creates, resident).await.pop().ok_or_else(|| {
         ClientError::BadResponse("no create event whose signature can be checked".into())
     })?;
     let is_other = |name: &String| {

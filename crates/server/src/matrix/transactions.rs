@@ -154,7 +154,7 @@ async fn fetch_unknown_join(
     if chain.is_empty() {
         return Ok(());
     }
-    let chain = server.keep_signed(chain, origin).await;
+    let chain = server.sync().keep_signed(chain, origin).await;
     let outcomes = server.submit(Source::Fetched(request.sender()), Priority::Live, chain).await?;
     let waiting = outcomes.iter().flatten().filter(|it| it.inserted == Some(Inserted::Waiting));
     let mut waiting: Vec<_> = waiting.map(|saved| saved.id).collect();

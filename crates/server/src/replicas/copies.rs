@@ -1,6 +1,5 @@
 //! An event is acknowledged only once enough replicas have saved it too.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Query, State};
@@ -9,23 +8,22 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use roomstate_event::{Pdu, ServerName, base64, json};
+use roomstate_event::{EventId, Pdu, ServerName, json};
 use roomstate_federation::{ClientError, Lane, MatrixError, Signed, escape, now, sleep_until};
-use roomstate_protocol::Timers;
 use roomstate_protocol::replicas::{Placement, PlacementAction, PlacementInput};
+use roomstate_protocol::{Time, Timers};
 use roomstate_room::Inserted;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::time::timeout;
 
 use super::Replicas;
-use crate::{AppState, JobError, Priority, RoomHandle, Server, Source, errors, sync};
+use crate::{JobError, Priority, RoomHandle, Source, errors, sync};
 
-pub(crate) const PATH: &str = "/_roomstate/v1/copies";
+const PATH: &str = "/_roomstate/v1/copies";
 /// The most events that one request for copies may hold.
 pub(crate) const MAX_EVENTS: usize = 2048;
 const MAX_BODY_BYTES: usize = 4 << 20;
-const EVENTS_PER_PAGE: usize = 128;
 const MAX_PAGE_BYTES: usize = 64 << 20;
 
 impl Replicas {
@@ -125,7 +123,7 @@ impl Replicas {
 struct Attempt<'a> {
     replicas: &'a Replicas,
     name: ServerName,
-    began: roomstate_protocol::Time,
+    began: Time,
     is_saved: Option<bool>,
 }
 
@@ -142,21 +140,23 @@ impl Drop for Attempt<'_> {
 
 /// Takes back the copies that a replica could only park, because it lacked their room or their
 /// keys. Syncing the rooms does not find those.
-pub(super) async fn reclaim(server: &Arc<Server>, replica: &str) -> Result<(), ClientError> {
+pub(super) async fn reclaim(replicas: &Replicas, replica: &str) -> Result<(), ClientError> {
     let mut after = Some(String::new());
     while let Some(cursor) = after {
-        let request = server.client().get(replica, format!("{PATH}?after={}", escape(&cursor)));
+        let request = replicas.0.client.get(replica, format!("{PATH}?after={}", escape(&cursor)));
         let request = request.lane(Lane::Bulk).max_response_bytes(MAX_PAGE_BYTES);
         let page: Page = request.send().await?.json().await?;
         let events = Vec::from_iter(page.events.iter().map(|it| Bytes::from(it.get().to_owned())));
-        let outcomes = server.submit(Source::Pushed(replica.into()), Priority::Bulk, events).await;
-        let outcomes = outcomes.map_err(ClientError::Refused)?;
+        let outcomes = replicas
+            .host()
+            .submit_json(Source::Pushed(replica.into()), Priority::Bulk, events)
+            .await?;
         after = page.next.filter(|next| outcomes.iter().any(Result::is_ok) && *next != cursor);
     }
     Ok(())
 }
 
-pub(crate) fn routes() -> Router<AppState> {
+pub(super) fn routes() -> Router<Replicas> {
     Router::new().route(PATH, post(save).get(hand_back))
 }
 
@@ -169,7 +169,7 @@ struct Terms {
 
 /// Succeeds only if every event is durable here, and the sender could get it back.
 async fn save(
-    State(server): State<Arc<Server>>,
+    State(replicas): State<Replicas>,
     Query(Terms { with_past }): Query<Terms>,
     request: Signed,
 ) -> Result<&'static str, MatrixError> {
@@ -179,8 +179,8 @@ async fn save(
     if !(1..=MAX_EVENTS).contains(&events.len()) {
         return Err(MatrixError::invalid_param("too many events, or none"));
     }
-    let is_replica = server.settings().is_replica(&request.origin);
-    let room = room_id_of(&events[0]).and_then(|room_id| server.rooms.get(&room_id));
+    let is_replica = replicas.0.context.settings.is_replica(&request.origin);
+    let room = room_id_of(&events[0]).and_then(|room_id| replicas.0.rooms.get(&room_id));
     if !is_replica {
         // The sender lists us and we do not list it, so it gets back only what any member would.
         let is_one_room = events.iter().all(|it| room_id_of(it) == room_id_of(&events[0]));
@@ -192,22 +192,22 @@ async fn save(
     let documents = documents.and_then(|line| serde_json::from_slice(line).ok());
     for (room_id, documents) in documents.unwrap_or_else(Vec::<(String, Vec<String>)>::new) {
         let is_allowed = is_replica || room.as_ref().is_some_and(|it| it.room_id() == room_id);
-        if let Some(room) = server.rooms.get(&room_id).filter(|_| is_allowed) {
+        if let Some(room) = replicas.0.rooms.get(&room_id).filter(|_| is_allowed) {
             room.keys().offer(&documents).await;
         }
     }
     let (source, first) = (Source::Pushed(request.sender()), events[0].clone());
     let mut unresolved = Vec::new();
-    for outcome in server.submit(source, Priority::Live, events).await? {
+    for outcome in replicas.host().submit_json(source, Priority::Live, events).await? {
         let saved = outcome?;
         unresolved.extend((saved.inserted != Some(Inserted::Resolved)).then_some(saved.id));
     }
-    server.replicas().note_disk_change();
+    replicas.note_disk_change();
     if unresolved.is_empty() || (is_replica && !with_past) {
         return Ok("{}");
     }
     let Some(room) = room else {
-        server.replicas().room_mentioned_by(&request.origin);
+        replicas.room_mentioned_by(&request.origin);
         return Err(errors::unavailable("this server does not hold the room yet"));
     };
     if is_replica {
@@ -215,7 +215,7 @@ async fn save(
         let event = Pdu::parse(&first, room.version()).map_err(MatrixError::bad_json)?;
         unresolved = [event.prev_events(), event.auth_events()].concat();
     }
-    pull_until_resolved(&server, &room, &request.origin, unresolved).await?;
+    pull_until_resolved(&replicas, &room, &request.origin, unresolved).await?;
     Ok("{}")
 }
 
@@ -231,16 +231,16 @@ pub(crate) fn room_id_of(event: &[u8]) -> Option<String> {
 
 /// Waits for events that gossip is probably bringing, and then for a pull from their sender.
 async fn pull_until_resolved(
-    server: &Server,
+    replicas: &Replicas,
     room: &RoomHandle,
     sender: &str,
-    mut events: Vec<roomstate_event::EventId>,
+    mut events: Vec<EventId>,
 ) -> Result<(), MatrixError> {
     let timers = Timers::DEFAULT;
     if let Ok(outcome) = timeout(timers.copy_overtaken, sync::resolved(room, &mut events)).await {
         return outcome;
     }
-    server.sync.room(room).heard_from(sender, true);
+    replicas.0.syncing.room(room).heard_from(sender, true);
     let pulled = timeout(timers.copy_pull, sync::resolved(room, &mut events)).await;
     pulled.map_err(|_| errors::unavailable("the ancestors of these events are not all here yet"))?
 }
@@ -250,31 +250,22 @@ struct Cursor {
     after: String,
 }
 
+/// Some parked events.
 #[derive(Serialize, Deserialize)]
-struct Page {
-    events: Vec<Box<RawValue>>,
-    next: Option<String>,
+pub(crate) struct Page {
+    pub events: Vec<Box<RawValue>>,
+    /// The `after` of the next page.
+    pub next: Option<String>,
 }
 
 /// Lists the parked events that a replica has left here, or may have held copies of.
 async fn hand_back(
-    State(server): State<Arc<Server>>,
+    State(replicas): State<Replicas>,
     Query(Cursor { after }): Query<Cursor>,
     request: Signed,
 ) -> Result<Json<Page>, MatrixError> {
-    if !server.settings().is_replica(&request.origin) {
+    if !replicas.0.context.settings.is_replica(&request.origin) {
         return Ok(Json(Page { events: Vec::new(), next: None }));
     }
-    errors::blocking(move || {
-        let is_its = |source: &Source| match source {
-            Source::Pushed(sender) => sender.name == *request.origin,
-            other => *other == Source::Operator,
-        };
-        let names = server.parked.left_by(is_its, base64::decode_array(&after), EVENTS_PER_PAGE);
-        let events = server.parked.read(&names)?;
-        let events = events.iter().filter_map(|json| serde_json::from_slice(json).ok()).collect();
-        let next = names.last().filter(|_| names.len() == EVENTS_PER_PAGE).map(base64::encode);
-        Ok(Json(Page { events, next }))
-    })
-    .await
+    errors::blocking(move || Ok(Json(replicas.host().parked_for(&request.origin, &after)?))).await
 }

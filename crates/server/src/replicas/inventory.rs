@@ -1,8 +1,8 @@
 //! Learning from the replicas which rooms to hold, and ending a known loss once all is back.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::{Arc, Once};
+use std::sync::Once;
 
 use axum::extract::{Query, State};
 use axum::routing::get;
@@ -18,7 +18,7 @@ use serde_json::value::RawValue;
 use tokio::task::JoinSet;
 
 use super::{Replicas, copies};
-use crate::{AppState, LiveRoom, Priority, Server, Standing, errors};
+use crate::{LiveRoom, Priority, Standing, errors};
 
 const PATH: &str = "/_roomstate/v1/rooms";
 const ROOMS_PER_PAGE: usize = 64;
@@ -48,41 +48,9 @@ struct Page {
     generation: Option<DiskGeneration>,
 }
 
-impl Replicas {
-    /// Records that the disk has taken events, so that the replicas hear of a new generation.
-    pub(super) fn note_disk_change(&self) {
-        if self.0.generations.note_change() {
-            self.tell(InventoryInput::DiskChanged);
-        }
-    }
-}
-
-/// The replicas that may still hold what this server's disk has lost. While there are any, no
-/// other disk should be given up.
-pub(crate) fn awaited(server: &Server) -> Vec<String> {
-    let mut names = BTreeSet::from_iter(server.replicas().0.inventory.lock().awaited().cloned());
-    if !server.losses().outstanding().is_empty() {
-        names.extend(server.rooms().iter().flat_map(|room| server.sync.room(room).awaited()));
-    }
-    names.iter().map(ServerName::to_string).collect()
-}
-
-pub(crate) fn start(server: &Arc<Server>) {
-    server.spawn(Driver::new(server.clone()).run());
-    let replicas = server.replicas().clone();
-    server.rooms.for_each_room(move |room| {
-        let (replicas, mut summary) = (replicas.clone(), room.watch());
-        async move {
-            while !replicas.all().is_empty() && summary.changed().await.is_ok() {
-                replicas.note_disk_change();
-            }
-        }
-    });
-}
-
 /// Carries out what the inventory decides.
-struct Driver {
-    server: Arc<Server>,
+pub(super) struct Driver {
+    replicas: Replicas,
     requests: JoinSet<(ServerName, Result<Page, ClientError>)>,
     /// The version of each replica's list, as of when we last held all its rooms.
     seen: HashMap<ServerName, u64>,
@@ -91,14 +59,15 @@ struct Driver {
 }
 
 impl Driver {
-    fn new(server: Arc<Server>) -> Self {
-        Self { server, requests: JoinSet::new(), seen: HashMap::new(), loss: None }
+    pub fn new(replicas: Replicas) -> Self {
+        Self { replicas, requests: JoinSet::new(), seen: HashMap::new(), loss: None }
     }
 
-    async fn run(mut self) {
-        let (replicas, mut losses) = (self.server.replicas().clone(), self.server.losses().watch());
+    pub async fn run(mut self) {
+        let (replicas, mut losses) =
+            (self.replicas.clone(), self.replicas.0.context.losses.watch());
         loop {
-            self.follow_losses(&replicas);
+            self.follow_losses();
             while let Some(action) = { replicas.0.inventory.lock().poll_action() } {
                 self.act(action);
             }
@@ -107,20 +76,22 @@ impl Driver {
             tokio::select! {
                 Some(Ok((name, result))) = self.requests.join_next() => {
                     // The answer may have brought a loss to light, which it does not make up for.
-                    self.follow_losses(&replicas);
+                    self.follow_losses();
                     replicas.tell(self.outcome_of(name, result));
                 }
                 () = sleep_until(timeout) => replicas.tell(InventoryInput::Timeout),
                 () = replicas.0.wake.notified() => {}
-                () = self.server.sync.a_room_recovered() => {}
+                () = self.replicas.0.syncing.a_room_recovered() => {}
                 _ = losses.changed() => {}
             }
         }
     }
 
     /// Starts over at a new loss, and when the operator accepts one that was still being waited for.
-    fn follow_losses(&mut self, replicas: &Replicas) {
-        let newest = self.server.losses().outstanding().iter().map(|loss| loss.serial).max();
+    fn follow_losses(&mut self) {
+        let replicas = self.replicas.clone();
+        let newest =
+            self.replicas.0.context.losses.outstanding().iter().map(|loss| loss.serial).max();
         let is_new = newest > self.loss && !replicas.all().is_empty();
         if is_new || (newest.is_none() && self.loss.is_some() && !*replicas.0.are_heard.borrow()) {
             replicas.0.are_heard.send_replace(false);
@@ -142,19 +113,19 @@ impl Driver {
     fn act(&mut self, action: InventoryAction) {
         match action {
             InventoryAction::Ask { name, is_recovery } => {
-                if self.server.replicas().0.to_reread.lock().remove(&name) {
+                if self.replicas.0.to_reread.lock().remove(&name) {
                     self.seen.remove(&name);
                 }
                 let seen = self.seen.get(&name).copied().filter(|_| !is_recovery).unwrap_or(UNSEEN);
                 let standing = if is_recovery { Standing::Behind } else { Standing::Joining };
-                let server = self.server.clone();
+                let replicas = self.replicas.clone();
                 self.requests.spawn(async move {
-                    let result = hold_rooms_of(&server, &name, seen, standing).await;
+                    let result = hold_rooms_of(&replicas, &name, seen, standing).await;
                     (name, result)
                 });
             }
             InventoryAction::CaughtUp => {
-                self.server.replicas().0.are_heard.send_replace(true);
+                self.replicas.0.are_heard.send_replace(true);
             }
         }
     }
@@ -171,7 +142,7 @@ impl Driver {
             }
             Err(error) => {
                 tracing::debug!(replica = %name, %error, "cannot ask for rooms");
-                self.server.replicas().update(&name, |replica| replica.failed(now()));
+                self.replicas.update(&name, |replica| replica.failed(now()));
                 Outcome::Unreachable
             }
         };
@@ -180,11 +151,11 @@ impl Driver {
 
     /// Records as recovered each loss whose rooms have all caught up since.
     async fn end_losses(&self) {
-        let outstanding = self.server.losses().outstanding();
+        let outstanding = self.replicas.0.context.losses.outstanding();
         for Loss { serial, detail, .. } in
             outstanding.into_iter().filter(|it| self.is_made_good(it))
         {
-            let losses = self.server.losses().clone();
+            let losses = self.replicas.0.context.losses.clone();
             let mark = move || losses.mark_recovered(serial).map_err(errors::unavailable);
             if errors::blocking(mark).await.is_ok() {
                 tracing::info!("caught up after a known loss: {detail}");
@@ -193,29 +164,29 @@ impl Driver {
     }
 
     fn is_made_good(&self, loss: &Loss) -> bool {
-        let mut rooms = self.server.rooms();
+        let mut rooms = self.replicas.0.rooms.all();
         rooms.retain(|room| loss.room_id.as_ref().is_none_or(|id| id == room.room_id()));
-        let has_asked_everybody = match self.server.replicas().all().is_empty() {
+        let has_asked_everybody = match self.replicas.all().is_empty() {
             true => !rooms.is_empty() || loss.cause == Cause::Restored,
-            false => *self.server.replicas().0.are_heard.borrow() && Some(loss.serial) <= self.loss,
+            false => *self.replicas.0.are_heard.borrow() && Some(loss.serial) <= self.loss,
         };
         has_asked_everybody
-            && rooms.iter().all(|it| self.server.sync.room(it).has_recovered(loss.serial))
+            && rooms.iter().all(|it| self.replicas.0.syncing.room(it).has_recovered(loss.serial))
     }
 }
 
 /// Holds every room that a replica lists, takes back what it has parked, and returns its last page.
 async fn hold_rooms_of(
-    server: &Arc<Server>,
+    replicas: &Replicas,
     replica: &ServerName,
     seen: u64,
     standing: Standing,
 ) -> Result<Page, ClientError> {
     let (mut after, mut version, mut is_whole) = (String::new(), None, true);
-    for _ in 0..=server.settings().limits.rooms / ROOMS_PER_PAGE + 1 {
-        let mut page = read_page(server.replicas(), replica, seen, &after).await?;
+    for _ in 0..=replicas.0.context.settings.limits.rooms / ROOMS_PER_PAGE + 1 {
+        let mut page = read_page(replicas, replica, seen, &after).await?;
         page.version = *version.get_or_insert(page.version);
-        is_whole &= hold_listed(server, replica, &page, standing).await;
+        is_whole &= hold_listed(replicas, replica, &page, standing).await;
         if let Some(next) = page.next.take() {
             after = next;
             continue;
@@ -224,7 +195,7 @@ async fn hold_rooms_of(
             return Err(lacks_key(replica));
         }
         if page.version != seen || seen == UNSEEN {
-            copies::reclaim(server, replica).await?;
+            copies::reclaim(replicas, replica).await?;
         }
         // A key that is lacking may turn up, so the list is then to be read again.
         return Ok(Page { version: if is_whole { page.version } else { UNSEEN }, ..page });
@@ -233,19 +204,11 @@ async fn hold_rooms_of(
 }
 
 /// Returns whether every create event's signature could be checked.
-async fn hold_listed(server: &Arc<Server>, replica: &str, page: &Page, standing: Standing) -> bool {
+async fn hold_listed(replicas: &Replicas, replica: &str, page: &Page, standing: Standing) -> bool {
     let mut creates = Vec::from_iter(page.creates.iter().filter_map(|it| parse_create(it)));
-    creates.retain(|create| server.rooms.get(create.room_id()).is_none());
-    creates.retain(|create| server.rooms.require_not_deleted(create.room_id()).is_ok());
-    let new = creates.len();
-    let signed = server.keep_signed(creates, replica).await;
-    let is_whole = signed.len() == new;
-    for create in signed {
-        if let Err(error) = server.hold_room(create, standing).await {
-            tracing::warn!(replica, %error, "cannot hold a replica's room");
-        }
-    }
-    is_whole
+    creates.retain(|create| replicas.0.rooms.get(create.room_id()).is_none());
+    creates.retain(|create| replicas.0.rooms.require_not_deleted(create.room_id()).is_ok());
+    creates.is_empty() || replicas.host().hold_rooms(replica, creates, standing).await
 }
 
 async fn read_page(
@@ -287,22 +250,22 @@ fn parse_create(json: &RawValue) -> Option<Pdu> {
     roomstate_room::begins_room(&create).then_some(create)
 }
 
-pub(crate) fn routes() -> Router<AppState> {
+pub(super) fn routes() -> Router<Replicas> {
     Router::new().route(PATH, get(serve_rooms))
 }
 
 /// Lists the rooms that the asker may read: for a replica, all of them.
 async fn serve_rooms(
-    State(server): State<Arc<Server>>,
+    State(replicas): State<Replicas>,
     Query(PageQuery { after, seen, run, tick }): Query<PageQuery>,
     request: Signed,
 ) -> Result<Json<Page>, MatrixError> {
     let (sender, origin) = (request.sender(), request.origin);
-    let (mut rooms, generations) = (server.rooms(), &server.replicas().0.generations);
-    let is_complete = server.replicas().has_room_list();
+    let (mut rooms, generations) = (replicas.0.rooms.all(), &replicas.0.generations);
+    let is_complete = replicas.has_room_list();
     let mut page =
         Page { creates: Vec::new(), next: None, version: UNSEEN, is_complete, generation: None };
-    let is_replica = server.settings().is_replica(&origin);
+    let is_replica = replicas.0.context.settings.is_replica(&origin);
     // For any other server the list also changes with memberships, so it has no version.
     if is_replica {
         let mut hasher = DefaultHasher::new();

@@ -122,7 +122,8 @@ impl<'a> Backfill<'a> {
         self.server.redacted.note_among(&events);
         self.pass(&events);
         let Archive { room, holder, .. } = self.archive;
-        let events = self.server.keep_verified(room.keys(), events, holder, Pace::Full).await;
+        let events =
+            self.server.sync().keep_verified(room.keys(), events, holder, Pace::Full).await;
         self.save(events).await.map_err(ClientError::Refused)
     }
 

@@ -79,14 +79,6 @@ pub(crate) trait Host: Send + Sync + 'static {
         events: Vec<Pdu>,
     ) -> BoxFuture<'static, Result<Outcomes, JobError>>;
 
-    /// Keeps the events that count, after seeking the keys that they need.
-    fn keep_verified(
-        &self,
-        room: &RoomHandle,
-        events: Vec<Pdu>,
-        carrier: &str,
-    ) -> BoxFuture<'static, Vec<crate::keys::Verified>>;
-
     /// Whether a room holds all that its join has proven to exist, whatever other servers say.
     fn may_take_over(&self, room: &mut LiveRoom) -> Result<bool, JobError>;
 

@@ -15,7 +15,7 @@ use super::client::Remote;
 use super::{Syncing, TIMERS};
 use crate::keys::{RoomKeys, Verified};
 use crate::unhurried::Pace;
-use crate::{RoomHandle, Server, errors};
+use crate::{RoomHandle, errors};
 
 /// The leader, whose log is being read, and the helpers that probably have the same events.
 pub(super) struct Sources {
@@ -91,7 +91,8 @@ impl Sources {
         let (wanted, deadline) = (Vec::from_iter(wanted.copied()), Instant::now() + patience);
         let parts = wanted.chunks(MAX_EVENTS).map(|part| self.receive(name, deadline, part));
         let received = try_join_all(parts).await?.into_iter().flatten().collect();
-        let checked = self.syncing.host().keep_verified(&self.room, received, name).await;
+        let checked =
+            self.syncing.keep_verified(self.room.keys(), received, name, self.room.pace()).await;
         copies.extend(checked.into_iter().map(|event| (event.id(), event)));
         Ok(())
     }
@@ -126,7 +127,7 @@ impl Sources {
     }
 }
 
-impl Server {
+impl Syncing {
     /// Keeps the events that count: validly signed, and whole where they have to be. Unknown keys
     /// are sought first, beginning with the notary-signed ones that the events' `carrier` holds.
     pub(crate) async fn keep_signed(&self, events: Vec<Pdu>, carrier: &str) -> Vec<Pdu> {
@@ -134,7 +135,7 @@ impl Server {
         for events in events.chunk_by(|a, b| a.room_id() == b.room_id()) {
             let keys = match self.rooms.get(events[0].room_id()) {
                 Some(room) => room.keys().clone(),
-                None => self.keys().for_unheld_room(&events[0]),
+                None => self.context().keys.for_unheld_room(&events[0]),
             };
             let verified = self.keep_verified(&keys, events.to_vec(), carrier, Pace::Full).await;
             signed.extend(verified.into_iter().map(Verified::into_pdu));
@@ -155,7 +156,7 @@ impl Server {
         }
         keys.verify_all_seeking(events, carrier, |events| async move {
             // The turn goes with the work, which runs on even if our caller does not wait for it.
-            let (turn, keys) = (self.sync.checking.clone().acquire_owned().await, keys.clone());
+            let (turn, keys) = (self.checking.clone().acquire_owned().await, keys.clone());
             let check = move || {
                 let outcomes = keys.verify_all(&events);
                 drop(turn);
