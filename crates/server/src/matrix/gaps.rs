@@ -6,7 +6,7 @@ use roomstate_event::EventId;
 use roomstate_protocol::Timers;
 
 use super::Archive;
-use crate::sync::Backfill;
+use crate::sync::{Backfill, ancestry};
 use crate::{LiveRoom, Outcomes, Priority, RoomHandle, Server, Source};
 
 /// Held while a room's long gap is being filled.
@@ -21,7 +21,7 @@ pub(crate) async fn fetch_missing(
     ids: Vec<EventId>,
 ) -> Outcomes {
     let archive = Archive { server: &server, room: &room, holder: &holder };
-    let events = archive.each_with_ancestors(&ids).await.unwrap_or_default();
+    let events = ancestry(&ids, archive.each_with_ancestors(&ids).await.unwrap_or_default());
     let source = Source::Fetched(holder.as_str().into());
     let outcomes = server.submit(source, Priority::Live, events).await.unwrap_or_default();
     let is_full = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()));

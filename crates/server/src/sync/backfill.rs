@@ -142,7 +142,7 @@ impl<'a> Backfill<'a> {
 }
 
 /// Those of the events that are seeds, or are cited from a seed through the others. Oldest first.
-fn ancestry(seeds: &[EventId], events: Vec<Pdu>) -> Vec<Pdu> {
+pub(crate) fn ancestry(seeds: &[EventId], events: Vec<Pdu>) -> Vec<Pdu> {
     let mut by_id: HashMap<_, _> = events.into_iter().map(|event| (event.id(), event)).collect();
     let (mut unvisited, mut found) = (seeds.to_vec(), Vec::new());
     while let Some(id) = unvisited.pop() {

@@ -29,7 +29,7 @@ use roomstate_protocol::sync::{Meshes, Readers};
 use tokio::sync::{Notify, Semaphore, watch};
 
 pub use self::agreement::{Agreement, PeerAgreement};
-pub(crate) use self::backfill::Backfill;
+pub(crate) use self::backfill::{Backfill, ancestry};
 pub use self::client::room_path;
 pub use self::room::RoomSync;
 pub use self::spread::read_message;
