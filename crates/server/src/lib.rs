@@ -2,7 +2,7 @@
 //!
 //! [`run`] is `roomstate serve`. Everything hangs off a shared [`Server`]:
 //!
-//! - events come in through [`Server::submit`], whoever sends them, and are acknowledged after
+//! - events come in through [`Intake::submit`], whoever sends them, and are acknowledged after
 //!   [`Replicas::save_copies`];
 //! - a room is reached through its [`RoomHandle`], by queueing a job. A job's result is held back
 //!   until all that it saw is durable, so nothing is reported that a crash could take back.
@@ -38,7 +38,7 @@ pub use author::{Author, AuthorError, Memberships, NewRoom};
 pub use blocking::simulate_threads;
 pub use errors::JobError;
 pub use identity::load_or_create_key;
-pub use intake::{Incoming, Outcomes, Saved};
+pub use intake::{Incoming, Intake, Outcomes, Saved};
 pub use process::{run, run_with, termination};
 pub use proving::keep_note;
 pub use records::Records;

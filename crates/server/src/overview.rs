@@ -218,7 +218,7 @@ impl Server {
             awaited_peers: self.replicas().awaited(),
             rooms: join_all(listed).await,
             more_rooms: rooms.len().saturating_sub(MOST_LISTED),
-            parked: self.parked.overview(wanted, MOST_LISTED, MOST_NAMED),
+            parked: self.intake().parked.overview(wanted, MOST_LISTED, MOST_NAMED),
             peers: peers.collect(),
             joins,
             fraud: self.convicted().into_iter().rev().take(MOST_LISTED).collect(),
@@ -238,7 +238,7 @@ impl Server {
         let (server, keys) = (self.clone(), room.keys().clone());
         let look = move |room: &mut LiveRoom| {
             let (mut heads, mut missing) = (room.heads(), room.missing(MOST_NAMED));
-            let missing_whole = server.redacted.among(&missing);
+            let missing_whole = server.intake().redacted.among(&missing);
             missing.retain(|id| !missing_whole.contains(id));
             let head_count = heads.len();
             heads.truncate(MOST_NAMED);

@@ -14,8 +14,9 @@ use roomstate_protocol::budget::Budget;
 use roomstate_store::{Folder, Losses, Store};
 use tokio::sync::{Semaphore, SetOnce};
 
+use crate::api::write_batch::WriteBatches;
 use crate::author::Author;
-use crate::intake::{Intake, Parked};
+use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::replicas::Replicas;
 use crate::rooms::{Allowance, Context, Rooms};
@@ -33,13 +34,12 @@ pub struct Server {
     pub(crate) backups: Arc<Semaphore>,
     pub(crate) explanations: Arc<Semaphore>,
     pub(crate) rooms: Rooms,
-    pub(crate) parked: Parked,
     replicas: Replicas,
     author: Author,
-    pub(crate) intake: Intake,
+    intake: Arc<Intake>,
+    pub(crate) write_batches: WriteBatches,
     pub(crate) sync: sync::Syncing,
     pub(crate) matrix: matrix::Matrix,
-    pub(crate) redacted: crate::assumed::Redacted,
     pub(crate) joins: join::Joins,
     pub(crate) witnessing: witness::Witness,
     pub(crate) disputes: witness::Disputes,
@@ -96,7 +96,8 @@ impl Server {
         let witnessing = witness::Witness::new(client.signing_key().clone(), convictions.clone());
         let witness_client =
             witness::WitnessClient::new(client.clone(), keyring.clone(), convictions);
-        let rooms = Rooms::find(context.clone())?;
+        let unfinished = join::unfinished_rooms(&context.records)?;
+        let rooms = Rooms::find(context.clone(), |room_id| unfinished.contains(room_id))?;
         let disputes = witness::Disputes::new(client.clone(), rooms.clone(), witnessing.clone());
         let join_parts = join::Parts {
             client: client.clone(),
@@ -109,7 +110,11 @@ impl Server {
         };
         let replicas = Replicas::new(rooms.clone(), client.clone(), keyring.clone());
         let sync = replicas.syncing().clone();
+        let inventory = replicas.clone();
+        let intake = Intake::open(rooms.clone(), move || inventory.has_room_list())?;
         Ok(Arc::new(Self {
+            write_batches: WriteBatches::new(intake.clone(), replicas.clone()),
+            intake,
             proving: proving::Proving::new(rooms.clone(), client.clone(), keyring.clone()),
             backups: Arc::new(Semaphore::new(1)),
             explanations: Arc::new(Semaphore::new(api::explain::MAX_AT_ONCE)),
@@ -121,12 +126,9 @@ impl Server {
             author: Author::new(rooms.clone(), replicas.clone(), client.signing_key().clone()),
             replicas,
             client,
-            parked: Parked::load(context.clone(), rooms.clone())?,
             rooms,
-            intake: Intake::new(settings),
             sync,
             matrix: matrix::Matrix::load(&context.records)?,
-            redacted: Default::default(),
             listening: SetOnce::new(),
             context,
         }))
@@ -216,9 +218,9 @@ impl Server {
             })
             .await;
         });
-        self.spawn(self.clone().keep_releasing());
+        self.spawn(self.intake.clone().keep_releasing());
         let server = self.clone();
-        self.spawn(async move { server.parked.keep_seeking_keys().await });
+        self.spawn(async move { server.intake().parked.keep_seeking_keys().await });
         self.spawn(self.keys().clone().run());
         let keys = self.keys().clone();
         self.rooms
@@ -263,11 +265,11 @@ impl Server {
         standing: Standing,
     ) -> Result<RoomHandle, MatrixError> {
         let (server, id) = (self.clone(), create.id());
-        let room = errors::blocking(move || server.rooms.add(create, standing)).await?;
+        let room = errors::blocking(move || Ok(server.rooms.add(create, standing)?)).await?;
         if room.create().id() != id {
             return Err(MatrixError::forbidden("the room held here has another create event"));
         }
-        self.parked.bell.notify_one();
+        self.intake().parked.bell.notify_one();
         room.run_admitted(Priority::Live, 1, |_| Ok(())).await?;
         Ok(room)
     }
@@ -306,6 +308,11 @@ impl Server {
     /// The server's name.
     pub fn name(&self) -> &str {
         &self.settings().name
+    }
+
+    /// The way in for events.
+    pub fn intake(&self) -> &Arc<Intake> {
+        &self.intake
     }
 
     /// The settings.

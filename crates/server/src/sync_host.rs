@@ -32,7 +32,7 @@ impl Host for SyncHost {
         events: Vec<Pdu>,
     ) -> BoxFuture<'static, Result<Outcomes, JobError>> {
         let server = self.server();
-        async move { Ok(server?.submit(source, priority, events).await?) }.boxed()
+        async move { Ok(server?.intake().submit(source, priority, events).await?) }.boxed()
     }
 
     fn may_take_over(&self, room: &mut LiveRoom) -> Result<bool, JobError> {
@@ -91,7 +91,7 @@ impl replicas::Host for SyncHost {
         events: Vec<Bytes>,
     ) -> BoxFuture<'static, Result<Outcomes, JobError>> {
         let server = self.server();
-        async move { Ok(server?.submit(source, priority, events).await?) }.boxed()
+        async move { Ok(server?.intake().submit(source, priority, events).await?) }.boxed()
     }
 
     fn hold_rooms(
@@ -120,7 +120,8 @@ impl replicas::Host for SyncHost {
             Source::Pushed(sender) => sender.name == *replica,
             other => *other == Source::Operator,
         };
-        let parked = &self.server()?.parked;
+        let server = self.server()?;
+        let parked = &server.intake().parked;
         let names = parked.left_by(is_its, base64::decode_array(after), PARKED_PER_PAGE);
         let events = parked.read(&names)?;
         let events = events.iter().filter_map(|json| serde_json::from_slice(json).ok()).collect();

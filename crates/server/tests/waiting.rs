@@ -33,7 +33,14 @@ async fn only_the_waiting_events_that_nobody_was_told_are_saved_expire() {
             ..Template::default()
         };
         let event: Pdu = template.build(RoomVersion::V12).unwrap().sign(server.signing_key());
-        server.submit(source, Priority::Live, vec![event]).await.unwrap().remove(0).unwrap().id
+        server
+            .intake()
+            .submit(source, Priority::Live, vec![event])
+            .await
+            .unwrap()
+            .remove(0)
+            .unwrap()
+            .id
     };
     // The server's own name stands for a remote server that is in the room.
     let (gossiped, pushed) = (|| Source::Gossiped(name.into()), || Source::Pushed(name.into()));

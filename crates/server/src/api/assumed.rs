@@ -298,7 +298,7 @@ impl Assumption {
             from: origin.from,
             made_at_ms: origin.made_at_ms,
             standing,
-            only_redacted: server.redacted.among(&missing),
+            only_redacted: server.intake().redacted.among(&missing),
             missing,
             flaw,
             was_right,

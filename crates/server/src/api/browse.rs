@@ -151,7 +151,7 @@ pub(super) async fn graph(
     let (visit, limit) = (Visit::begin(server.room(&room_id)?).await?, bounded(focus.limit));
     let at = focus.find(&visit).await?;
     let begin = move |room: &mut LiveRoom| {
-        Vicinity::of(room, at, limit)?.ok_or_else(|| room.unknown_event().into())
+        Vicinity::of(room, at, limit)?.ok_or_else(|| room.unknown_event())
     };
     let vicinity = visit.scan(visit.run(begin).await?).await?;
     let keys = visit.room.keys().clone();

@@ -36,13 +36,13 @@ pub(super) async fn delete_room(
             forgotten => forgotten.map(|()| true)?,
         };
         let was_deleted = server.rooms.require_not_deleted(&room_id).is_err();
-        if !has_join && !was_deleted && server.parked.of_room(&room_id).is_empty() {
+        if !has_join && !was_deleted && server.intake().parked.of_room(&room_id).is_empty() {
             server.room(&room_id)?;
         }
         errors::blocking(move || {
             server.rooms.delete(&room_id)?;
             server.matrix.forget(&room_id);
-            server.parked.remove(&server.parked.of_room(&room_id))?;
+            server.intake().parked.remove(&server.intake().parked.of_room(&room_id))?;
             server.records().transact(Database::scrub)?;
             Ok(Json(json!({})))
         })

@@ -103,7 +103,7 @@ async fn acknowledge(
     while let Some(batch) = lines.next_batch().await? {
         let too_long = |&line| Refused { line, error: "the line is too long for an event".into() };
         refused.extend(batch.overlong.iter().map(too_long));
-        let outcomes = server.save(priority, batch.lines).await?;
+        let outcomes = server.write_batches.save(priority, batch.lines).await?;
         for (line, outcome) in batch.numbers.into_iter().zip(outcomes) {
             match outcome {
                 Ok(event) => on_saved(event.id),
@@ -172,7 +172,7 @@ pub(super) async fn one(
     let id = super::place::parse_event_id(&event_id)?;
     let job = move |room: &mut crate::LiveRoom| match room.event(&id)? {
         Some(event) => Ok(event),
-        None => Err(room.unknown_event().into()),
+        None => Err(room.unknown_event()),
     };
     let room = server.room(&room_id)?;
     let json = room.keys().json_with_mark(&room.run(Priority::Live, job).await?);

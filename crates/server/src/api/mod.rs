@@ -21,6 +21,7 @@ mod place;
 mod rooms;
 mod state;
 mod status;
+pub(crate) mod write_batch;
 
 use std::sync::Arc;
 

@@ -114,7 +114,7 @@ impl Place {
         };
         Err(match room.answer(id)? {
             Answer::Waiting { missing } => answer::not_yet_resolvable(id, &missing, &[]).into(),
-            _ => room.unknown_event().into(),
+            _ => room.unknown_event(),
         })
     }
 }
@@ -161,7 +161,7 @@ impl Located {
 
 /// How many events of a room are saved outside it, for want of a key or of its create event.
 pub(super) fn parked_in(server: &Server, room_id: &str) -> usize {
-    server.parked.overview(|id| id == room_id, 1, 0).iter().map(|it| it.events).sum()
+    server.intake().parked.overview(|id| id == room_id, 1, 0).iter().map(|it| it.events).sum()
 }
 
 /// The forward extremities that a link names, as the room's length at the time and their digest.

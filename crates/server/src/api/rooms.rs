@@ -117,7 +117,7 @@ pub(super) struct Sent {
 /// The rooms that this server holds
 #[utoipa::path(get, path = "/_roomstate/v1/rooms", responses((status = 200, body = RoomList)))]
 pub(super) async fn list(State(server): State<Arc<Server>>) -> Json<RoomList> {
-    let parked = server.parked.overview(|_| true, usize::MAX, 0).into_iter();
+    let parked = server.intake().parked.overview(|_| true, usize::MAX, 0).into_iter();
     let parked: HashMap<_, _> = parked.map(|room| (room.room_id, room.events)).collect();
     let describe = |room: &RoomHandle| {
         let crate::Summary { loaded, standing, resolved, waiting, .. } = room.summary();

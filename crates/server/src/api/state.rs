@@ -98,7 +98,7 @@ pub(super) async fn resolved(
             });
         }
         // All that it lacks may have been acknowledged, and be on its way into the room.
-        server.release_parked().await?;
+        server.intake().release_parked().await?;
     }
     Err(errors::unavailable("the event's ancestors are arriving"))
 }
@@ -115,7 +115,7 @@ struct Wait {
 async fn find(server: &Server, room_id: &str, id: EventId) -> Result<Found, MatrixError> {
     // Parked first: an event leaves there only after it has entered its room, so it cannot slip
     // between the two looks.
-    let was_parked = server.parked.holds(room_id, &id);
+    let was_parked = server.intake().parked.holds(room_id, &id);
     let room = match server.room(room_id) {
         Err(_) if was_parked => {
             let waits_for = [id].into_iter().chain(EventId::from_room_id(room_id)).collect();
@@ -134,7 +134,7 @@ async fn find(server: &Server, room_id: &str, id: EventId) -> Result<Found, Matr
             {
                 vec![id]
             }
-            Answer::Unknown => return Err(room.unknown_event().into()),
+            Answer::Unknown => return Err(room.unknown_event()),
         };
         Ok(Err(Wait {
             waits_for,
@@ -154,7 +154,8 @@ async fn explain_wait(
 ) -> Result<Option<MatrixError>, MatrixError> {
     let (parked, parked_for) = (server.clone(), room_id.clone());
     let asked = waits_for.clone();
-    let lacks = errors::blocking(move || Ok(parked.parked.lacks(&parked_for, asked))).await?;
+    let lacks =
+        errors::blocking(move || Ok(parked.intake().parked.lacks(&parked_for, asked))).await?;
     let mut missing = lacks.events;
     if let Some(room) = server.rooms.get(&room_id) {
         let job = move |room: &mut LiveRoom| {
@@ -179,9 +180,9 @@ async fn explain_wait(
     missing.dedup();
     missing.truncate(MAX_MISSING);
     let keys: Vec<_> = lacks.keys.into_iter().take(MAX_MISSING).collect();
-    let is_stale = missing.is_empty() && keys.is_empty() || server.has_parked_due();
+    let is_stale = missing.is_empty() && keys.is_empty() || server.intake().has_parked_due();
     let mut answer = not_yet_resolvable(&id, &missing, &keys);
-    if let redacted @ [_, ..] = &server.redacted.among(&missing)[..] {
+    if let redacted @ [_, ..] = &server.intake().redacted.among(&missing)[..] {
         answer = answer.with("only_redacted", serde_json::json!(redacted));
     }
     Ok((!is_stale).then_some(answer))

@@ -56,7 +56,7 @@ pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoRespo
     metrics.rooms.set(rooms.len() as i64);
     metrics.resolved_events.set(rooms.iter().map(|room| room.resolved as i64).sum());
     metrics.waiting_events.set(rooms.iter().map(|room| room.waiting as i64).sum());
-    metrics.parked_events.set(server.parked.len() as i64);
+    metrics.parked_events.set(server.intake().parked.len() as i64);
     metrics.peers.set(server.replicas().all().len() as i64);
     metrics.convicted_servers.set(server.witnessing.convictions().all().len() as i64);
     metrics.awaited_peers.set(server.replicas().awaited().len() as i64);

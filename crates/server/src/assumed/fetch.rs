@@ -65,10 +65,10 @@ impl<'a> Holder<'a> {
     /// count show as missing in the assumption's standing.
     async fn save(&self, events: Result<Vec<Pdu>, ClientError>) -> Result<(), MatrixError> {
         let (server, events) = (self.server, events.map_err(|it| self.failure(it))?);
-        server.redacted.note_among(&events);
+        server.intake().redacted.note_among(&events);
         for some in events.chunks(EVENTS_AT_ONCE) {
             let signed = server.sync().keep_signed(some.into(), self.archive.holder);
-            server.submit(Source::Operator, Priority::Bulk, signed.await).await?;
+            server.intake().submit(Source::Operator, Priority::Bulk, signed.await).await?;
         }
         Ok(())
     }

@@ -4,11 +4,10 @@
 
 mod fetch;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_federation::{MatrixError, now_ms};
 use roomstate_room::assumed::{Assumption, Assumptions, Standing, Subject};
@@ -21,7 +20,6 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle, Server};
 
 /// In the room's file, beside its log.
 const SHELF: &str = "assumptions";
-const MOST_REDACTED_KEPT: usize = 1024;
 
 /// A room's assumptions. They are read from its file when they are first needed.
 #[derive(Default)]
@@ -53,10 +51,6 @@ pub(crate) enum Claim {
     /// Whatever this server says.
     From(String),
 }
-
-/// The events of which a redacted copy was lately refused, to tell the operator so.
-#[derive(Default)]
-pub(crate) struct Redacted(Mutex<VecDeque<EventId>>);
 
 #[derive(Serialize, Deserialize)]
 struct Stored {
@@ -220,25 +214,6 @@ impl Stored {
             None => Assumption::State { at: event_id, state },
         };
         Some((assumption, origin))
-    }
-}
-
-impl Redacted {
-    /// Notes those of the events that do not count for being redacted.
-    pub fn note_among(&self, events: &[Pdu]) {
-        for event in events.iter().filter(|it| it.needs_whole() && !it.is_whole()) {
-            let mut ids = self.0.lock();
-            if !ids.contains(&event.id()) {
-                ids.truncate(MOST_REDACTED_KEPT - 1);
-                ids.push_front(event.id());
-            }
-        }
-    }
-
-    /// Those of `missing` that are missing for that reason.
-    pub fn among(&self, missing: &[EventId]) -> Vec<EventId> {
-        let ids = self.0.lock();
-        missing.iter().copied().filter(|id| ids.contains(id)).collect()
     }
 }
 

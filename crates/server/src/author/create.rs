@@ -96,7 +96,7 @@ impl Author {
         // The lock goes with the work, which runs on even if the client hangs up.
         let rooms = self.rooms.clone();
         let add = move || (rooms.add(create, Standing::Current), creating).0;
-        Ok(blocking::spawn(add).await.map_err(JobError::unavailable)??)
+        blocking::spawn(add).await.map_err(JobError::unavailable)?
     }
 
     fn find_room(&self, is_wanted: impl Fn(&Pdu) -> bool) -> Option<RoomHandle> {

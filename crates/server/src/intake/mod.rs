@@ -1,12 +1,12 @@
 //! How events get in, from the operator and from other servers alike.
 //!
-//! An event is *screened* (parsed, its signatures checked), and then either inserted into its room
-//! or, if its key or its room is still unknown, *parked*. Either way it is durable before the
+//! An event is *screened* (parsed, its signatures checked), and then either offered to its room's
+//! [door](Delivery) or, if its key or its room is still unknown, *parked*. Either way it is durable before the
 //! caller hears back.
 
-mod convoy;
 mod key_eviction;
 mod parked;
+mod redacted;
 mod release;
 mod screen;
 
@@ -22,13 +22,13 @@ use roomstate_protocol::budget::Cost;
 use roomstate_room::Inserted;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use self::convoy::Convoys;
 pub(crate) use self::key_eviction::keep_evicting;
 pub(crate) use self::parked::{Parked, Wanting};
+pub(crate) use self::redacted::Redacted;
 use self::screen::Screened;
 use crate::keys::Verified;
-use crate::rooms::Claim;
-use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Server, Settings, Source, errors};
+use crate::rooms::{Claim, Rooms};
+use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Settings, Source, errors};
 
 /// About what it takes to parse a small event and check its signature, good or bad.
 const SCREENING_TIME: Duration = Duration::from_micros(80);
@@ -84,7 +84,16 @@ pub struct Saved {
 /// What became of each event of a submission, in order. An error with a retry hint is not final.
 pub type Outcomes = Vec<Result<Saved, MatrixError>>;
 
-pub(crate) struct Intake {
+/// The events of one room whose signatures are good, each with its index in the submission.
+type Ready = VecDeque<(usize, Verified)>;
+
+/// The way in for events whose signatures are yet to be checked.
+pub struct Intake {
+    rooms: Rooms,
+    pub(crate) parked: Parked,
+    pub(crate) redacted: Redacted,
+    /// Whether the server knows of every room that it held before its start.
+    has_room_list: Box<dyn Fn() -> bool + Send + Sync>,
     /// One permit for each live event that awaits screening. Taken before any work is spent on it, so that
     /// under overload a refusal costs next to nothing.
     live: Arc<Semaphore>,
@@ -92,18 +101,25 @@ pub(crate) struct Intake {
     screening: Semaphore,
     /// Held while parked events are released, so that no two tasks release the same ones.
     releasing: tokio::sync::Mutex<()>,
-    convoys: Convoys,
 }
 
 impl Intake {
-    pub fn new(settings: &Settings) -> Self {
-        Self {
+    pub(crate) fn open(
+        rooms: Rooms,
+        has_room_list: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Result<Arc<Self>, MatrixError> {
+        let context = rooms.context().clone();
+        let settings = &context.settings;
+        Ok(Arc::new(Self {
             live: Arc::new(Semaphore::new(settings.limits.intake_events as usize)),
             bulk: Arc::new(Semaphore::new(BULK_BATCHES_AT_ONCE)),
             screening: Semaphore::new(settings.thread_count()),
             releasing: tokio::sync::Mutex::new(()),
-            convoys: Convoys::default(),
-        }
+            parked: Parked::load(context.clone(), rooms.clone())?,
+            redacted: Redacted::default(),
+            has_room_list: Box::new(has_room_list),
+            rooms,
+        }))
     }
 
     /// Waits for the batches that are queued for screening just now. They then reach their rooms
@@ -111,14 +127,13 @@ impl Intake {
     async fn let_others_catch_up(&self) {
         drop(self.screening.acquire().await);
     }
-}
 
-/// The events of one room whose signatures are good, each with its index in the submission.
-type Ready = VecDeque<(usize, Verified)>;
+    fn settings(&self) -> &Settings {
+        &self.rooms.context().settings
+    }
 
-impl Server {
     /// Takes in events of any rooms, in any order. They are durable *here* when this
-    /// returns; an acknowledgement also needs [`save_copies`](Self::save_copies).
+    /// returns; an acknowledgement also needs copies on the replicas.
     ///
     /// When the server is busy, `Live` events get 429 and `Bulk` ones wait for their turn.
     pub async fn submit(
@@ -134,35 +149,34 @@ impl Server {
             context.check_budget(sender)?;
             context.charge(sender, Cost { time, bytes: 0 });
         }
-        let permit = self.admit(priority, weight).await?;
-        let server = self.clone();
+        let permit = self.reserve(priority, weight).await?;
+        let intake = self.clone();
         errors::detached(async move {
-            let screened = server.screen(&source, priority, events.clone()).await?;
+            let screened = intake.screen(&source, priority, events.clone()).await?;
             if source == Source::Operator && priority == Priority::Live && events.len() > 1 {
-                server.intake.let_others_catch_up().await;
+                intake.let_others_catch_up().await;
             }
             // From here on each room's own queue is the bound, so a stuck room holds up no other.
             drop(permit);
-            let outcomes = server.take_in(source, priority, events, screened).await?;
-            outcomes.iter().for_each(|outcome| server.count(outcome));
+            let outcomes = intake.take_in(source, priority, events, screened).await?;
+            outcomes.iter().for_each(|outcome| intake.count(outcome));
             Ok(outcomes)
         })
         .await
     }
 
-    async fn admit(
+    /// Takes a place among the events that await screening.
+    async fn reserve(
         &self,
         priority: Priority,
         weight: usize,
     ) -> Result<Option<OwnedSemaphorePermit>, MatrixError> {
         Ok(match priority {
             Priority::Join => None,
-            Priority::Backlog | Priority::Bulk => {
-                self.intake.bulk.clone().acquire_owned().await.ok()
-            }
+            Priority::Backlog | Priority::Bulk => self.bulk.clone().acquire_owned().await.ok(),
             Priority::Live => {
                 let permits = weight.min(self.settings().limits.intake_events as usize) as u32;
-                let permit = self.intake.live.clone().try_acquire_many_owned(permits);
+                let permit = self.live.clone().try_acquire_many_owned(permits);
                 Some(
                     permit
                         .map_err(|_| errors::overloaded("too many events are on their way in"))?,
@@ -180,7 +194,7 @@ impl Server {
     ) -> Result<Outcomes, MatrixError> {
         let delivery = || Delivery::new(source.clone());
         let (mut outcomes, mut wanting) = insert(delivery, priority, screened).await?;
-        if self.stranger(&source).is_some() {
+        if self.remote_server(&source).is_some() {
             let mut admissible = Vec::new();
             for (index, it) in wanting {
                 match self.check_unverified(delivery(), priority, &it.event).await {
@@ -191,12 +205,12 @@ impl Server {
             wanting = admissible;
         }
         if !wanting.is_empty() {
-            let (server, indices) =
+            let (intake, indices) =
                 (self.clone(), wanting.iter().map(|it| it.0).collect::<Vec<_>>());
             let wanting =
                 wanting.into_iter().map(|(index, it)| (it, events[index].json())).collect();
-            let stranger = self.stranger(&source);
-            let parked = errors::blocking(move || server.parked.park(&source, stranger, wanting));
+            let stranger = self.remote_server(&source);
+            let parked = errors::blocking(move || intake.parked.park(&source, stranger, wanting));
             indices.into_iter().zip(parked.await?).for_each(|(index, it)| outcomes[index] = it);
         }
         if opened {
@@ -218,7 +232,8 @@ impl Server {
         room.run_admitted_as(sender, priority, 1, check).await
     }
 
-    fn stranger(&self, source: &Source) -> Option<Arc<str>> {
+    /// The deliverer, unless it is the operator or a replica. Only those can start a room.
+    fn remote_server(&self, source: &Source) -> Option<Arc<str>> {
         let name = &source.sender()?.name;
         (!self.settings().is_replica(name)).then(|| name.as_str().into())
     }
@@ -231,7 +246,7 @@ impl Server {
             Ok(None) => "parked",
             Err(_) => "refused",
         };
-        self.metrics().events.get_or_create(&[("outcome", outcome)]).inc();
+        self.rooms.context().metrics.events.get_or_create(&[("outcome", outcome)]).inc();
     }
 }
 

@@ -6,18 +6,18 @@ use roomstate_federation::MatrixError;
 use roomstate_protocol::{Backoff, Timers};
 use tokio::time::sleep;
 
-use super::Incoming;
-use crate::{Delivery, Priority, Server, errors};
+use super::{Incoming, Intake};
+use crate::{Delivery, Priority, errors};
 
 const EVENTS_AT_ONCE: usize = 1024;
 
-impl Server {
+impl Intake {
     /// Releases every parked event that is due. Each stays parked until it is durable in its room.
     pub(crate) async fn release_parked(self: &Arc<Self>) -> Result<(), MatrixError> {
-        let _alone = self.intake.releasing.lock().await;
+        let _alone = self.releasing.lock().await;
         while let Some((source, names)) = self.parked.due(EVENTS_AT_ONCE) {
-            let (server, wanted) = (self.clone(), names.clone());
-            let events = errors::blocking(move || server.parked.read(&wanted)).await?;
+            let (intake, wanted) = (self.clone(), names.clone());
+            let events = errors::blocking(move || intake.parked.read(&wanted)).await?;
             let events = events.into_iter().map(Incoming::Json).collect();
             let (screened, _) = self.screen(&source, Priority::Bulk, events).await?;
             let delivery = || Delivery::parked(source.clone());
@@ -28,8 +28,8 @@ impl Server {
                 // What still awaits the very thing that has come would be released for ever.
                 done[index].take_if(|name| self.parked.now_awaits(*name, wanting.awaits));
             }
-            let (server, done) = (self.clone(), Vec::from_iter(done.into_iter().flatten()));
-            errors::blocking(move || server.parked.remove(&done)).await?;
+            let (intake, done) = (self.clone(), Vec::from_iter(done.into_iter().flatten()));
+            errors::blocking(move || intake.parked.remove(&done)).await?;
         }
         Ok(())
     }
@@ -41,7 +41,8 @@ impl Server {
 
     /// Releases parked events whenever that may have become possible.
     pub(crate) async fn keep_releasing(self: Arc<Self>) {
-        let (mut keys, mut backoff) = (self.keys().changes(), Backoff::new(&Timers::DEFAULT.retry));
+        let (mut keys, mut backoff) =
+            (self.rooms.context().keys.changes(), Backoff::new(&Timers::DEFAULT.retry));
         loop {
             if let Err(error) = self.release_parked().await {
                 tracing::warn!(%error, "cannot release parked events yet");

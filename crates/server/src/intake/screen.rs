@@ -7,9 +7,9 @@ use roomstate_federation::MatrixError;
 use roomstate_room::HistoryError;
 
 use super::parked::{Awaits, Wanting};
-use super::{Incoming, Source};
+use super::{Incoming, Intake, Source};
 use crate::keys::{Unverified, Verified};
-use crate::{Priority, RoomHandle, Server, Standing, errors};
+use crate::{Priority, RoomHandle, Standing, errors};
 
 /// Fewer events than this are not worth another thread.
 const EVENTS_PER_THREAD: usize = 128;
@@ -20,7 +20,7 @@ pub(super) enum Screened {
     Refused(MatrixError),
 }
 
-impl Server {
+impl Intake {
     /// Screens each event, after starting the rooms whose create events are among them. Also says
     /// whether it started any.
     pub(super) async fn screen(
@@ -32,37 +32,33 @@ impl Server {
         let share = events.len().div_ceil(self.settings().thread_count()).max(EVENTS_PER_THREAD);
         let creates: Vec<_> = events.iter().filter(|it| may_be_create(it)).cloned().collect();
         let mut opened = false;
-        if !creates.is_empty() && self.may_start_rooms(source) {
-            let (server, source) = (self.clone(), source.clone());
-            opened = errors::blocking(move || server.start_rooms(&source, &creates)).await?;
+        if !creates.is_empty() && self.remote_server(source).is_none() {
+            let (intake, source) = (self.clone(), source.clone());
+            opened = errors::blocking(move || intake.start_rooms(&source, &creates)).await?;
         }
         // Handing one small event to another thread costs more than screening it.
         if let [event] = &events[..]
             && priority == Priority::Live
             && event.weight() == 1
-            && let Ok(_turn) = self.intake.screening.try_acquire()
+            && let Ok(_turn) = self.screening.try_acquire()
         {
             return Ok((vec![self.screen_one(source, event, priority)?], opened));
         }
         let shares = events.chunks(share).map(|share| {
-            let (server, source, share) = (self.clone(), source.clone(), share.to_vec());
+            let (intake, source, share) = (self.clone(), source.clone(), share.to_vec());
             async move {
                 let _turn = match priority {
                     Priority::Join => None,
-                    _ => Some(self.intake.screening.acquire().await),
+                    _ => Some(self.screening.acquire().await),
                 };
                 errors::blocking(move || {
-                    share.iter().map(|it| server.screen_one(&source, it, priority)).collect()
+                    share.iter().map(|it| intake.screen_one(&source, it, priority)).collect()
                 })
                 .await
             }
         });
         let shares: Vec<Vec<_>> = futures::future::try_join_all(shares).await?;
         Ok((shares.into_iter().flatten().collect(), opened))
-    }
-
-    fn may_start_rooms(&self, source: &Source) -> bool {
-        !matches!(source, Source::Pushed(from) | Source::Gossiped(from) if !self.settings().is_replica(&from.name))
     }
 
     fn start_rooms(&self, source: &Source, candidates: &[Incoming]) -> Result<bool, MatrixError> {
@@ -73,9 +69,9 @@ impl Server {
                 && crate::rooms::can_start_room(&event)
             {
                 let standing = match source {
-                    Source::Operator if self.replicas().has_room_list() => Standing::Current,
+                    Source::Operator if (self.has_room_list)() => Standing::Current,
                     // The room may be one that this server has lost.
-                    _ if !self.replicas().has_room_list() => Standing::Behind,
+                    _ if !(self.has_room_list)() => Standing::Behind,
                     _ => Standing::Joining,
                 };
                 self.rooms.add(event, standing)?;
@@ -115,7 +111,7 @@ impl Server {
         }
         let keys = match &room {
             Some(room) => room.keys().clone(),
-            None => self.keys().for_unheld_room(&event),
+            None => self.rooms.context().keys.for_unheld_room(&event),
         };
         let awaits = match (keys.verify(&event), room) {
             (Ok(event), Some(room)) => return Ok(Screened::Ready(room, event)),
@@ -142,7 +138,9 @@ impl Server {
         let mut readings = readings.map_err(MatrixError::bad_json)?;
         readings.dedup_by_key(|event| event.id());
         if readings.len() > 1 {
-            readings.retain(|it| it.verify_signer(it.origin(), &self.keyring().keys()).is_ok());
+            readings.retain(|it| {
+                it.verify_signer(it.origin(), &self.rooms.context().keys.keyring().keys()).is_ok()
+            });
         }
         readings.pop().ok_or_else(|| {
             MatrixError::invalid_param(
@@ -165,7 +163,7 @@ impl Server {
         if is_create && (room_id.is_none() || is_empty("prev_events") && is_empty("auth_events")) {
             return Ok(vec![RoomVersion::of_create_event(event)?]);
         }
-        // Only the IDs of older rooms name a server. Versions 10 and 11 differ in what is signed.
+        // Only the IDs of older rooms name a intake. Versions 10 and 11 differ in what is signed.
         let is_hash = !room_id.ok_or(EventError::Missing("room_id"))?.contains(':');
         Ok(RoomVersion::ALL.into_iter().filter(|it| it.room_id_is_create_id() == is_hash).collect())
     }

@@ -123,7 +123,7 @@ async fn serve_history(
     request: Signed,
 ) -> Result<Body, MatrixError> {
     let room = server.room(&room_id)?;
-    room.run_for(&request.origin, Priority::Live, |room| Ok(room.require_caught_up()?)).await?;
+    room.run_for(&request.origin, Priority::Live, |room| room.require_caught_up()).await?;
     let reader = Reader::Remote(request.origin.as_str().into());
     Ok(server.proving.stream_history(&room, At::Event(id), reader).await?)
 }

@@ -42,8 +42,10 @@ pub(super) async fn run(
         if summary.standing.is_serving() {
             room.set_unhurried(false);
             // Whoever we pulled from may lack the join, or have it only redacted.
-            let _ =
-                server.submit(Source::Operator, Priority::Live, vec![verified.join.clone()]).await;
+            let _ = server
+                .intake()
+                .submit(Source::Operator, Priority::Live, vec![verified.join.clone()])
+                .await;
             let at = at.clone();
             if let Ok(finding) =
                 room.run(Priority::Live, move |room: &mut LiveRoom| Ok(room.finding(&at)?)).await

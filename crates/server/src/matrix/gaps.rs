@@ -23,7 +23,7 @@ pub(crate) async fn fetch_missing(
     let archive = Archive { server: &server, room: &room, holder: &holder };
     let events = ancestry(&ids, archive.each_with_ancestors(&ids).await.unwrap_or_default());
     let source = Source::Fetched(holder.as_str().into());
-    let outcomes = server.submit(source, Priority::Live, events).await.unwrap_or_default();
+    let outcomes = server.intake().submit(source, Priority::Live, events).await.unwrap_or_default();
     let is_full = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()));
     if is_full && server.matrix.is_follower(&room, &holder) {
         room.spawn(bridge(server, room.clone(), holder));

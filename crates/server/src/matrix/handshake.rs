@@ -110,7 +110,7 @@ impl Server {
             };
             self.close_invites(room_id, user).await?;
             if let Some(room) = room.filter(|_| change == Change::Join) {
-                self.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
+                self.intake().submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
                 match by_roomstate {
                     true => self.sync.room(&room).add_contact(resident),
                     false => self.spawn(self.clone().come_back(room, resident.clone(), event.id())),
@@ -118,7 +118,7 @@ impl Server {
             }
             // The resident passes the event on to every server but ours.
             if change != Change::Join && self.is_in(room_id).await? {
-                self.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
+                self.intake().submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
             }
             let preview = (change == Change::Knock).then(|| stripped(&receipt.state));
             return Ok((event, preview.unwrap_or_default()));

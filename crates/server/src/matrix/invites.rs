@@ -240,7 +240,8 @@ impl Server {
         };
         let refused = |error: ClientError| all_failed("the invite", &[(invited, error)]);
         let event = deliver.await.map_err(refused)?;
-        let outcomes = self.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
+        let outcomes =
+            self.intake().submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
         outcomes.into_iter().try_for_each(|outcome| outcome.map(drop)).map(|()| event)
     }
 

@@ -112,7 +112,7 @@ fn begins(create: &Pdu, join: &Pdu) -> bool {
 async fn finish(server: &Arc<Server>, join: &Join, saved: &Saved) -> Result<(), MatrixError> {
     let (event, create) = saved.events()?;
     let room = server.hold_room(create, Standing::Joining).await?;
-    server.submit(Source::Operator, Priority::Bulk, vec![event.clone()]).await?;
+    server.intake().submit(Source::Operator, Priority::Bulk, vec![event.clone()]).await?;
     server.sync.room(&room).ask_for_ancestors(&saved.status.sender);
 
     let (mut pause, mut states_read) = (FIRST_PAUSE, HashSet::new());

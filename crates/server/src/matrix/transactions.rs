@@ -111,8 +111,10 @@ async fn take_in(
     if !is_roomstate && !server.matrix.is_follower(room, origin) {
         server.enrol(room, origin).await?;
     }
-    let outcomes =
-        server.submit(Source::Pushed(request.sender()), Priority::Live, events.clone()).await?;
+    let outcomes = server
+        .intake()
+        .submit(Source::Pushed(request.sender()), Priority::Live, events.clone())
+        .await?;
 
     let (sync, mut results, mut to_copy) = (server.sync.room(room), Results::new(), Vec::new());
     for (event, outcome) in events.iter().zip(outcomes) {
@@ -155,7 +157,8 @@ async fn fetch_unknown_join(
         return Ok(());
     }
     let chain = server.sync().keep_signed(chain, origin).await;
-    let outcomes = server.submit(Source::Fetched(request.sender()), Priority::Live, chain).await?;
+    let outcomes =
+        server.intake().submit(Source::Fetched(request.sender()), Priority::Live, chain).await?;
     let waiting = outcomes.iter().flatten().filter(|it| it.inserted == Some(Inserted::Waiting));
     let mut waiting: Vec<_> = waiting.map(|saved| saved.id).collect();
     if !waiting.is_empty() {

@@ -5,7 +5,6 @@ use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
 
 use roomstate_event::{EventId, Pdu};
-use roomstate_federation::MatrixError;
 use roomstate_room::{Room, StateId};
 use roomstate_store::Database;
 
@@ -14,7 +13,6 @@ use super::present::{self, Present, PresentMemory};
 use super::slots::Slots;
 use super::{Context, Source, Standing, Summary};
 use crate::JobError;
-use crate::errors;
 
 /// The [`Room`], to which it dereferences, and what the server keeps beside it.
 ///
@@ -94,27 +92,25 @@ impl LiveRoom {
     }
 
     /// Refuses with a retry hint while the room [consults](Standing::Consulting) others, or is behind.
-    pub fn require_may_witness(&self) -> Result<(), MatrixError> {
+    pub fn require_may_witness(&self) -> Result<(), JobError> {
         match self.standing {
             Standing::Current => Ok(()),
-            _ => Err(errors::unavailable("this server is catching up with the room")),
+            _ => Err(JobError::unavailable("this server is catching up with the room")),
         }
     }
 
     /// Refuses with a retry hint unless the room [is serving](Standing::is_serving). It guards joins, the current state
     /// and new events. The state at a given event needs no guard, since that never changes.
-    pub fn require_caught_up(&self) -> Result<(), MatrixError> {
+    pub fn require_caught_up(&self) -> Result<(), JobError> {
         match self.standing {
             Standing::Consulting | Standing::Current => Ok(()),
-            _ => Err(errors::unavailable("this server is catching up with the room")),
+            _ => Err(JobError::unavailable("this server is catching up with the room")),
         }
     }
 
     /// 404, or a retry hint if the event may be one that this server had and has yet to get back.
-    pub fn unknown_event(&self) -> MatrixError {
-        self.require_caught_up()
-            .err()
-            .unwrap_or_else(|| MatrixError::not_found("no such event here"))
+    pub fn unknown_event(&self) -> JobError {
+        self.require_caught_up().err().unwrap_or_else(|| JobError::not_found("no such event here"))
     }
 
     /// Positions hold from one job to the next only while this stays the same. It changes when the
@@ -124,10 +120,10 @@ impl LiveRoom {
     }
 
     /// Refuses if the [`incarnation`](Self::incarnation) has changed.
-    pub fn require_incarnation(&self, incarnation: u64) -> Result<(), MatrixError> {
+    pub fn require_incarnation(&self, incarnation: u64) -> Result<(), JobError> {
         match incarnation == self.incarnation {
             true => Ok(()),
-            false => Err(errors::unavailable("the room was repaired meanwhile")),
+            false => Err(JobError::unavailable("the room was repaired meanwhile")),
         }
     }
 

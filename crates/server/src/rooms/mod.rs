@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use roomstate_event::{Pdu, RoomId};
-use roomstate_federation::{MatrixError, now};
+use roomstate_federation::now;
 use roomstate_protocol::admission::Sender;
 pub use roomstate_protocol::admission::Source;
 use roomstate_protocol::budget::{Budget, Cost};
@@ -41,7 +41,7 @@ pub(crate) use self::present::{UNDECIDED, UP_TO};
 pub use self::queue::Priority;
 pub(crate) use self::redactions::{creators, keep_scrubbing};
 use crate::metrics::Metrics;
-use crate::{JobError, Records, Settings, Stop, errors, join};
+use crate::{JobError, Records, Settings, Stop};
 
 /// What every room needs from the server.
 pub(crate) struct Context {
@@ -98,12 +98,10 @@ struct Registry {
 
 impl Rooms {
     /// Finds the rooms in the data folder. Each is read from disk by its first job.
-    pub fn find(context: Arc<Context>) -> anyhow::Result<Self> {
+    pub fn find(context: Arc<Context>, is_joining: impl Fn(&str) -> bool) -> anyhow::Result<Self> {
         let rooms = Self { context, registry: Arc::default(), adding: Arc::default() };
-        let Context { room_files, records, .. } = &*rooms.context;
-        let unfinished = join::unfinished_rooms(records)?;
-        for create in room_files.find()? {
-            let is_joining = unfinished.contains(create.room_id());
+        for create in rooms.context.room_files.find()? {
+            let is_joining = is_joining(create.room_id());
             let standing = if is_joining { Standing::Joining } else { Standing::Consulting };
             let standing = standing.after_restart(&rooms.context, create.room_id());
             rooms.insert(create, standing);
@@ -171,17 +169,19 @@ impl Rooms {
     }
 
     /// The room with this create event's room ID, added durably if it is new. It blocks.
-    pub fn add(&self, create: Pdu, standing: Standing) -> Result<RoomHandle, MatrixError> {
+    pub fn add(&self, create: Pdu, standing: Standing) -> Result<RoomHandle, JobError> {
         let _adding = self.adding.lock();
         if let Some(handle) = self.get(create.room_id()) {
             return Ok(handle);
         }
         self.require_not_deleted(create.room_id())?;
         if !can_start_room(&create) {
-            return Err(MatrixError::invalid_param("that is not a valid create event"));
+            return Err(JobError::invalid("that is not a valid create event"));
         }
         if self.registry.read().handles.len() >= self.context.settings.limits.rooms {
-            return Err(errors::overloaded("this server holds as many rooms as it is allowed to"));
+            return Err(JobError::overloaded(
+                "this server holds as many rooms as it is allowed to",
+            ));
         }
         self.context
             .room_files

@@ -70,7 +70,7 @@ impl<'a> Backfill<'a> {
         let source = Source::Fetched(self.archive.holder.into());
         while let Some(seeds) = pages.pop().filter(|_| began.elapsed() < 2 * LONGEST_DESCENT) {
             let events = ancestry(&seeds, self.archive.backfill(&seeds).await?);
-            let saving = self.server.submit(source.clone(), Priority::Bulk, events);
+            let saving = self.server.intake().submit(source.clone(), Priority::Bulk, events);
             saving.await.map_err(ClientError::Refused)?;
         }
         Ok(())
@@ -119,7 +119,7 @@ impl<'a> Backfill<'a> {
     async fn absorb(&mut self, seeds: &[EventId], events: Vec<Pdu>) -> Result<bool, ClientError> {
         let events = ancestry(seeds, events);
         self.was_given_redacted |= events.iter().any(|it| it.needs_whole() && !it.is_whole());
-        self.server.redacted.note_among(&events);
+        self.server.intake().redacted.note_among(&events);
         self.pass(&events);
         let Archive { room, holder, .. } = self.archive;
         let events =
