@@ -14,9 +14,8 @@ groups:
         expr: increase(roomstate_copy_failures_total[5m]) > 0
         for: 10m
         labels: { severity: page }
-      # Not `increase`: most damage is found at the start, before the first scrape.
       - alert: RoomstateFoundDamage
-        expr: roomstate_damaged_files_total > 0
+        expr: roomstate_known_losses > 0
         labels: { severity: page }
       - alert: RoomstateHasFraudProof
         expr: roomstate_convicted_servers > 0

@@ -59,3 +59,6 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [present-state.md](present-state.md): why no fork or flood undoes a ban: stored parents, replayed restrictions, and what they cost.
 - [bursts.md](bursts.md): fewer packets and nearer disputes, and a fix for late notaries that made the federation collapse.
 - [storm-on-machines.md](storm-on-machines.md): the baseline, the heal that collapsed on real machines, and QUIC against TCP.
+- [known-losses.md](known-losses.md): counting commits outside each database, so that damage is never silent, and what that costs.
+- [redactions.md](redactions.md): erasing in the room's log, judging by the order of arrival, and a scrubber that SQLite had made needless.
+- [retries.md](retries.md): transaction IDs that outlive a disk, and retries that have none.

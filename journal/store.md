@@ -37,5 +37,5 @@ set aside with a rename. It costs two file descriptors a room, and rooms do not 
 **Checksums are ours.** SQLite has none outside its WAL. Each value carries a CRC-32 that is seeded with its
 place. A CRC cannot notice a row that has vanished (one bit of a page's cell count does that), so each commit also
 stores the number of records, and a scan checks it. `crates/store/tests/logs.rs` flips bits in every page header
-and throughout a file. A flipped bit in the WAL is the one case that goes unnoticed: SQLite takes it for a torn
-tail. The server then looks like one with an old disk, which is why every restart catches up with peers.
+and throughout a file. A flipped bit in the WAL went unnoticed at first, because SQLite takes it for a torn
+tail. [known-losses.md](known-losses.md) says how that was closed.

@@ -9,7 +9,8 @@
 //! joins/HASH        the state at a join, until the room has been recomputed
 //! damaged/          files that failed a checksum, kept for the operator to look at or delete
 //! rebuilding        from a backup, until the next start: it says that the folder is old
-//! backup-keys       from a backup, until the next start: the keys that were known when it ended
+//! backup-keys.json  from a backup: the keys that were known when it ended
+//! backup-keys.sum   their checksum
 //! ```
 
 use std::path::{Path, PathBuf};
@@ -44,6 +45,12 @@ impl Folder {
     /// The keys that come with a backup.
     pub fn restored_keys(&self) -> PathBuf {
         self.0.join("backup-keys.json")
+    }
+
+    /// The file that has the checksum of the [restored keys](Self::restored_keys), and what it
+    /// holds for these keys.
+    pub fn restored_keys_checksum(&self, keys: &[u8]) -> (PathBuf, Vec<u8>) {
+        (self.0.join("backup-keys.sum"), Sha256::digest(keys).to_vec())
     }
 
     /// The empty file that tells the next start that this folder was restored from a backup.

@@ -56,6 +56,7 @@ impl Store {
         format::stamp(&mut database, server_name)?;
         database.count_commits_in(count)?;
         files::create_private_folder(&folder.joins())?;
+        check_restored_keys(&folder)?;
         if is_restored {
             fs::remove_file(folder.restored_marker())?;
             sync_folder_of(&folder.restored_marker())?;
@@ -74,6 +75,19 @@ fn is_unused(folder: &Folder, format: Format) -> io::Result<bool> {
     Ok(format == Format::Unstamped
         && !folder.joins().exists()
         && folder.room_files(commit_count::EXTENSION)?.is_empty())
+}
+
+/// Sets a backup's keys aside if they are damaged. That is no further loss: either an earlier start
+/// has stored them, or the folder is only now known to be restored. Older backups have no checksum.
+fn check_restored_keys(folder: &Folder) -> io::Result<()> {
+    let Ok(keys) = fs::read(folder.restored_keys()) else { return Ok(()) };
+    let (checksum_file, checksum) = folder.restored_keys_checksum(&keys);
+    if fs::read(checksum_file).is_ok_and(|stored| stored != checksum) {
+        tracing::error!("the keys that came with the backup are damaged, and were set aside");
+        folder.keep_damaged(&folder.restored_keys())?;
+        fs::remove_file(folder.restored_keys())?;
+    }
+    Ok(())
 }
 
 fn open_or_repair(folder: &Folder) -> io::Result<Database> {

@@ -199,3 +199,62 @@ fn a_folder_refuses_another_server_name() {
     let expected = format!("it belongs to the server {}", node.name);
     assert!(String::from_utf8_lossy(&output.stderr).contains(&expected));
 }
+
+#[test]
+fn a_refilled_server_exports_no_blank_in_place_of_an_acknowledged_message() {
+    let [mut node, replica] = Node::replicas();
+    let room_id = node.create_room(json!({"creator": node.user("alice")}));
+    for number in 0..150 {
+        let (sender, content) = (node.user("alice"), json!({"body": number}));
+        let message = json!({"sender": sender, "type": "m.room.message", "content": content});
+        assert_eq!(node.in_room(&room_id, "send", message).status, 200);
+    }
+    let export = |node: &Node| String::from_utf8(node.get(&room_path(&room_id, "export")).bytes).unwrap();
+    let before = export(&node);
+    node.kill();
+    for path in paths_in(&node.path("data/rooms")) {
+        fs::remove_file(path).unwrap();
+    }
+
+    // Redacted copies get here first, as from a server that hides the room's history.
+    replica.signal("STOP");
+    node.arguments.extend(["--set".into(), "limits.copy_timeout_ms=100".into()]);
+    node.start();
+    let parse = |line: &str| Pdu::parse(line.as_bytes(), RoomVersion::V12).unwrap();
+    let blank = |it: Pdu| if it.state_key().is_none() { it.redacted() } else { it };
+    node.try_save(&Vec::from_iter(before.lines().map(parse).map(blank)));
+    assert_eq!(export(&node).matches(r#""content":{}"#).count(), 150);
+    replica.signal("CONT");
+    node.wait_until_ready();
+    assert_eq!(export(&node), before);
+}
+
+#[test]
+fn damage_to_an_unpacked_backup_is_a_known_loss_and_pins_no_wrong_key() {
+    let room = hostile::room(6, RoomVersion::V12);
+    let mut node = Node::new().with_keys(&room.keys).started();
+    node.save(&room.pdus);
+    let (keys, archive) = (node.get("/_roomstate/v1/keys").json, node.get("/_roomstate/v1/backup"));
+    node.kill();
+    let (data, unpacked) = (node.path("data"), node.path("unpacked"));
+    tar::Archive::new(&archive.bytes[..]).unpack(&unpacked).unwrap();
+    fs::rename(data.join("signing.key"), node.path("signing.key")).unwrap();
+    node.arguments = vec!["--trial".into(), "--signing-key".into()];
+    node.arguments.push(node.path("signing.key").to_str().unwrap().into());
+    for file in paths_in(&unpacked).iter().filter(|path| path.is_file()) {
+        let length = fs::metadata(file).unwrap().len() as usize;
+        let file = data.join(file.strip_prefix(&unpacked).unwrap());
+        for offset in [None, Some(0), Some(length / 3), Some(length / 2)] {
+            fs::remove_dir_all(&data).unwrap();
+            copy_folder(&unpacked, &data).unwrap();
+            match offset.filter(|_| length > 0) {
+                Some(offset) => flip_a_bit(&file, offset),
+                None => fs::remove_file(&file).unwrap(),
+            }
+            node.start();
+            assert!(!losses(&node).is_empty(), "{file:?} at {offset:?}");
+            assert_eq!(node.get("/_roomstate/v1/keys").json, keys, "{file:?} at {offset:?}");
+            node.kill();
+        }
+    }
+}

@@ -61,12 +61,20 @@ pub(super) async fn backup(
     let keys = stream::once(async move {
         drop(turn);
         let json = server.keys_snapshot().to_json().into_bytes();
-        let length = json.len() as u64;
-        // Whoever restores this has lost what came later, even if no peer in reach can say so.
-        let loss = head(server.folder().within(&server.folder().restored_marker()), 0)?;
-        let head = head(server.folder().within(&server.folder().restored_keys()), length)?;
-        let end = vec![0; 2 * BLOCK_BYTES as usize];
-        Ok([loss, head, json, padding(length), end].concat())
+        let folder = server.folder();
+        let small_files = [
+            // Whoever restores this has lost what came later, even if no replica in reach can say so.
+            (folder.restored_marker(), Vec::new()),
+            folder.restored_keys_checksum(&json),
+            (folder.restored_keys(), json),
+        ];
+        let mut rest = Vec::new();
+        for (file, bytes) in small_files {
+            let length = bytes.len() as u64;
+            rest.extend([head(folder.within(&file), length)?, bytes, padding(length)].concat());
+        }
+        rest.extend([0; 2 * BLOCK_BYTES as usize]);
+        Ok(rest)
     });
     let archive = records.chain(rooms.flatten()).chain(keys);
     Ok(([(header::CONTENT_TYPE, "application/x-tar")], Body::from_stream(archive)))
