@@ -8,9 +8,18 @@ before anything is acknowledged. A database that has fewer commits than its coun
 
 ## The cost
 
-    cargo run --release -p roomstate-store --example commit -- FOLDER
+    cargo run -p roomstate-store --example commit -- FOLDER
 
-FIGURES
+2,000 commits of one row each way, in turn; three runs. The disk was ext4 on a virtual device that other work kept busy, at a load of 80 to 96 on 32 cores.
+
+| A commit, in ms | p50 | p99 |
+|---|---|---|
+| Not counted | 4.0, 4.0, 3.6 | 9.4, 9.0, 8.4 |
+| Counted | 8.0, 7.7, 5.9 | 13.9, 13.6, 12.8 |
+
+In memory (tmpfs) it was 5 µs against 6. So the cost is one more fsync, which about doubles a commit. Jobs that wait meanwhile share the
+next one. An idle disk was not measured, nor was the effect on a storm of joins. The room could go on with its next jobs while
+the count is synced, since only the replies have to wait. That was not built.
 
 | Option | Why not |
 |---|---|
@@ -33,6 +42,8 @@ None of these was built.
 
 - **Rows.** Log records were counted, but a table's rows were not, and one bit of a page's cell count drops a row. The tally now has the sum of their checksums.
 - **The signing key.** A flipped bit in the seed is a valid key under the old ID. It is now compared with the key of the last run.
+- **Going back.** The counts were first added to the tally's row. Started on such a folder, version 0.1.0 called the longer row damage and
+  set `server.db` aside, before it had read the stamp that should have made it refuse. Only running the old program showed that. The counts have a row of their own.
 - **Inner nodes.** The test on real servers flipped a key in a B-tree's inner page. The scan at the start passed, the server was ready, and an export then broke off at
   "record 21 is gone". The test in the store had forgiven that case. Files of up to 64 MiB now get `PRAGMA quick_check`. In a
   larger one such damage becomes a known loss only when a look-up meets it.

@@ -80,6 +80,13 @@ impl<L: Log> Room<L> {
         self.dag.is_erased(event)
     }
 
+    /// Whether an obeyed redaction reaches the event at a position. Unlike
+    /// [`is_erased`](Self::is_erased), it holds for the events that are kept whole too.
+    pub fn is_redacted_at(&self, position: usize) -> bool {
+        let origin = self.dag.origin_of(Event::from_index(position));
+        self.dag.is_within_reach(&self.id_at(position), origin)
+    }
+
     /// How many events have had their content erased since the room was opened. Copies of events
     /// that are kept outside the room are stale once this has changed.
     pub fn erasures(&self) -> u64 {

@@ -2,10 +2,9 @@
 
 use std::io;
 
-use roomstate_federation::MatrixError;
 use roomstate_store::Database;
 
-use crate::errors;
+use crate::{JobError, blocking};
 
 /// The tables of `server.db`. Any failed transaction stops the server.
 #[derive(Clone)]
@@ -16,8 +15,8 @@ impl Records {
     pub fn transact<T>(
         &self,
         work: impl FnOnce(&mut Database) -> io::Result<T>,
-    ) -> Result<T, MatrixError> {
-        self.0.transact(work).map_err(|_| errors::unavailable("the server is stopping"))
+    ) -> Result<T, JobError> {
+        self.0.transact(work).map_err(|_| JobError::unavailable("the server is stopping"))
     }
 
     /// Writes a row that becomes durable with the next transaction, which also reports any error.
@@ -34,8 +33,8 @@ impl Records {
     pub async fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Database) -> io::Result<T> + Send + 'static,
-    ) -> Result<T, MatrixError> {
+    ) -> Result<T, JobError> {
         let records = self.clone();
-        errors::blocking(move || records.transact(work)).await
+        blocking::spawn(move || records.transact(work)).await.map_err(JobError::unavailable)?
     }
 }

@@ -355,7 +355,7 @@ impl Server {
         &self.sync
     }
 
-    /// Durable blobs that belong to no one room.
+    /// Durable tables that belong to no one room.
     pub fn records(&self) -> &Records {
         &self.context.records
     }

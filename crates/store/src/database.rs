@@ -12,7 +12,7 @@ use crate::checksum::{self, damage, place_of_record, place_of_row};
 use crate::commit_count::CommitCount;
 use crate::files::{close_to_others, private_file, sync_folder_of};
 use crate::frozen::{Freezer, Frozen};
-use crate::tally::Tally;
+use crate::tally::{self, Tally};
 
 /// The exclusive lock keeps a second process out, and spares the shared-memory file. The heap limit
 /// is on all open files together, whose caches would otherwise add up to 2 MiB a room.
@@ -104,7 +104,9 @@ impl Database {
             dirty: false,
             failure: None,
         };
-        if let Some(bytes) = database.get(TALLY_TABLE, b"")? {
+        let rows = tally::ROWS.iter().filter_map(|key| database.get(TALLY_TABLE, key).transpose());
+        let bytes = rows.collect::<io::Result<Vec<_>>>()?.concat();
+        if !bytes.is_empty() {
             database.tally = Tally::from_bytes(&bytes)?;
         }
         // Store format 1 kept no sum.
@@ -166,8 +168,10 @@ impl Database {
             return Ok(());
         }
         self.tally.commits += 1;
-        let tally = checksum::wrap(place_of_row(TALLY_TABLE, b""), &self.tally.to_bytes());
-        self.write(PUT, (TALLY_TABLE, b"", tally))?;
+        for (key, value) in tally::ROWS.iter().zip(self.tally.to_bytes().chunks(tally::ROW_BYTES)) {
+            let stored = checksum::wrap(place_of_row(TALLY_TABLE, key), value);
+            self.write(PUT, (TALLY_TABLE, key, stored))?;
+        }
         if self.freezer.thaw() {
             self.connection.execute_batch(RESUME_CHECKPOINTS).map_err(to_io)?;
         }
@@ -315,7 +319,7 @@ impl Database {
             // A flipped bit can change a column's type alone, which hides the row from look-ups.
             let table = row.get_ref(0).map_err(damage)?.as_str().map_err(damage)?;
             let (key, stored) = (blob(row, 1)?, blob(row, 2)?);
-            if table == TALLY_TABLE && key.is_empty() { Ok(()) } else { visit(table, key, stored) }
+            if table == TALLY_TABLE { Ok(()) } else { visit(table, key, stored) }
         })
     }
 

@@ -4,8 +4,13 @@ use std::io;
 
 use crate::checksum::damage;
 
+/// The keys of the tally's two rows, each with two of its numbers. Store format 1 has only the first
+/// row, which must keep its length: to version 0.1.0, any other is damage, and it would set
+/// `server.db` aside before it had read the folder's format.
+pub(crate) const ROWS: [&[u8]; 2] = [b"", b"commits"];
+pub(crate) const ROW_BYTES: usize = 16;
+
 /// Stored with every commit, as little-endian numbers of 8 bytes in the order of the fields.
-/// Store format 1 has only the first two.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Tally {
     /// The records that were ever appended to the log.

@@ -218,14 +218,11 @@ fn a_folder_of_store_format_1_is_upgraded_in_place_without_a_loss() {
             let stamp = format!("store format 1 and rule set {}", roomstate_room::RULE_SET);
             database.put("format", b"", stamp.as_bytes()).unwrap();
         }
-        // That format's tally has only the two counts of records.
-        let mut tally = database.get("tally", b"").unwrap().unwrap()[..16].to_vec();
+        let first_row = database.get("tally", b"").unwrap().unwrap();
+        assert_eq!(first_row.len(), 16, "version 0.1.0 would take this folder for a damaged one");
         database.close().unwrap();
-        let mut checksum = crc32fast::Hasher::new_with_initial(crc32fast::hash(b"tally\0"));
-        checksum.update(&tally);
-        tally.extend(checksum.finalize().to_le_bytes());
-        let sql = "UPDATE blobs SET value = ? WHERE shelf = 'tally'";
-        rusqlite::Connection::open(&file).unwrap().execute(sql, [tally]).unwrap();
+        let sql = "DELETE FROM blobs WHERE shelf = 'tally' AND length(name) > 0";
+        rusqlite::Connection::open(&file).unwrap().execute(sql, []).unwrap();
     }
     for _start in 0..2 {
         assert_eq!(inspect(folder.path(), &events), (true, vec![]));

@@ -47,16 +47,16 @@ fn all_logs_agree_and_a_committed_database_reopens() {
 
     let mut database = Database::open(&path).unwrap();
     assert!(exercise(&mut database) == expected);
-    database.put("shelf", b"kept", b"1").unwrap();
+    database.put("table", b"kept", b"1").unwrap();
     database.commit().unwrap();
     database.append(b"never committed").unwrap();
-    database.put("shelf", b"lost", b"2").unwrap();
+    database.put("table", b"lost", b"2").unwrap();
     drop(database);
 
     let mut database = Database::open(&path).unwrap();
     assert!(contents(&mut database).unwrap() == expected);
-    assert_eq!(database.get("shelf", b"kept").unwrap().unwrap(), b"1");
-    assert_eq!(database.get("shelf", b"lost").unwrap(), None);
+    assert_eq!(database.get("table", b"kept").unwrap().unwrap(), b"1");
+    assert_eq!(database.get("table", b"lost").unwrap(), None);
     assert_eq!(database.get("other", b"kept").unwrap(), None);
 }
 

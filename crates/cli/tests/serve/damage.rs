@@ -209,7 +209,8 @@ fn a_refilled_server_exports_no_blank_in_place_of_an_acknowledged_message() {
         let message = json!({"sender": sender, "type": "m.room.message", "content": content});
         assert_eq!(node.in_room(&room_id, "send", message).status, 200);
     }
-    let export = |node: &Node| String::from_utf8(node.get(&room_path(&room_id, "export")).bytes).unwrap();
+    let export =
+        |node: &Node| String::from_utf8(node.get(&room_path(&room_id, "export")).bytes).unwrap();
     let before = export(&node);
     node.kill();
     for path in paths_in(&node.path("data/rooms")) {

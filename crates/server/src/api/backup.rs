@@ -107,7 +107,7 @@ impl Owner {
         work: impl FnOnce(&mut Database) -> io::Result<T> + Send + 'static,
     ) -> Result<T, MatrixError> {
         match self {
-            Self::Server(server) => server.records().run(work).await,
+            Self::Server(server) => Ok(server.records().run(work).await?),
             Self::Room(room) => {
                 Ok(room.run_admitted(Priority::Bulk, 1, |room| Ok(work(room.log_mut())?)).await?)
             }

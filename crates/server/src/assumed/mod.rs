@@ -19,7 +19,7 @@ use self::fetch::Holder;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Server};
 
 /// In the room's file, beside its log.
-const SHELF: &str = "assumptions";
+const TABLE: &str = "assumptions";
 
 /// A room's assumptions. They are read from its file when they are first needed.
 #[derive(Default)]
@@ -144,13 +144,13 @@ pub(crate) fn withdraw_assumption(room: &mut LiveRoom, subject: Subject) -> Resu
     let (kept, room) = kept(room)?;
     kept.origins.remove(&subject).ok_or_else(|| not_assumed(subject))?;
     kept.assumptions.withdraw(subject);
-    Ok(room.log_mut().delete(SHELF, &name_of(subject))?)
+    Ok(room.log_mut().delete(TABLE, &name_of(subject))?)
 }
 
 fn keep(room: &mut LiveRoom, assumption: Assumption, origin: Origin) -> Result<Listed, JobError> {
     let ((kept, stored_room), subject) = (kept(room)?, assumption.subject());
     let stored = serde_json::to_vec(&Stored::of(&assumption, origin.clone()));
-    stored_room.log_mut().put(SHELF, &name_of(subject), &stored.map_err(MatrixError::internal)?)?;
+    stored_room.log_mut().put(TABLE, &name_of(subject), &stored.map_err(MatrixError::internal)?)?;
     kept.assumptions.make(assumption);
     kept.origins.insert(subject, origin);
     list_assumption(room, subject)
@@ -188,7 +188,7 @@ impl crate::rooms::Gaps for AssumedGaps {
 impl Kept {
     fn read(room: &mut Room<Database>) -> io::Result<Self> {
         let (mut kept, version) = (Self::default(), room.version());
-        room.log_mut().each(SHELF, |_, json| {
+        room.log_mut().each(TABLE, |_, json| {
             if let Some((assumption, origin)) = Stored::parse(json, version) {
                 kept.origins.insert(assumption.subject(), origin);
                 kept.assumptions.make(assumption);

@@ -25,7 +25,7 @@ use crate::keys::{MissingKey, RoomKeys};
 use crate::overview::ParkedOverview;
 use crate::rooms::{Context, Rooms};
 
-const SHELF: &str = "parked";
+const TABLE: &str = "parked";
 
 pub(crate) type Name = [u8; 32];
 
@@ -85,7 +85,7 @@ impl Parked {
     pub fn load(context: Arc<Context>, rooms: Rooms) -> Result<Self, MatrixError> {
         let mut index = Index::default();
         context.records.transact(|records| {
-            records.each(SHELF, |name, stored| {
+            records.each(TABLE, |name, stored| {
                 let entry =
                     split(stored).and_then(|(line, _)| serde_json::from_slice::<Entry>(line).ok());
                 if let (Ok(name), Some(entry)) = (name.try_into(), entry) {
@@ -133,7 +133,7 @@ impl Parked {
                         continue;
                     }
                     let line = serde_json::to_vec(&entry)?;
-                    records.put(SHELF, &name, &[&line, &b"\n"[..], &json].concat())?;
+                    records.put(TABLE, &name, &[&line, &b"\n"[..], &json].concat())?;
                     self.forget(&mut index, &name);
                     self.want_key_of(&entry);
                     index.insert(name, entry);
@@ -143,7 +143,7 @@ impl Parked {
             Ok(outcomes)
         });
         self.bell.notify_one();
-        outcomes
+        Ok(outcomes?)
     }
 
     fn charge(&self, index: &Index, entry: &Entry) -> bool {
@@ -163,12 +163,12 @@ impl Parked {
 
     /// Drops events that have entered their room or turned out bad. It blocks.
     pub fn remove(&self, names: &[Name]) -> Result<(), MatrixError> {
-        self.context.records.transact(|records| {
+        Ok(self.context.records.transact(|records| {
             names.iter().try_for_each(|name| {
                 self.forget(&mut self.index.lock(), name);
-                records.delete(SHELF, name)
+                records.delete(TABLE, name)
             })
-        })
+        })?)
     }
 
     /// The names of one room's events.
@@ -273,13 +273,13 @@ impl Parked {
 
     /// The events' JSON, or nothing in place of one that has gone. It blocks.
     pub fn read(&self, names: &[Name]) -> Result<Vec<Bytes>, MatrixError> {
-        self.context.records.transact(|records| {
+        Ok(self.context.records.transact(|records| {
             let read = |name: &Name| {
-                let stored = records.get(SHELF, name)?.unwrap_or_default();
+                let stored = records.get(TABLE, name)?.unwrap_or_default();
                 Ok(Bytes::copy_from_slice(split(&stored).unwrap_or_default().1))
             };
             names.iter().map(read).collect()
-        })
+        })?)
     }
 
     pub fn len(&self) -> usize {

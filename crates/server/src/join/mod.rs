@@ -143,7 +143,7 @@ impl Joins {
             Trail::delete(records, &key)?;
             saved::delete(records, &key)
         };
-        let was_stored = self.parts.records.run(delete).await?;
+        let was_stored = self.parts.records.run(delete).await.map_err(MatrixError::from)?;
         (was_stored || join.is_some()).then_some(()).ok_or(JoinError::NotFound)
     }
 

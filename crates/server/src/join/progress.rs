@@ -129,7 +129,7 @@ impl Join {
             Some(saved) if !ended.is_cancelled() => saved.store(records),
             _ => Ok(()),
         };
-        self.records.run(store).await
+        Ok(self.records.run(store).await?)
     }
 
     /// Says that the join no longer holds, and why. Its evidence stays in the status. Asking for

@@ -194,7 +194,7 @@ pub(super) async fn set_signed_joins(
             false => records.put(SIGNED_TABLE, room_id.as_bytes(), &serde_json::to_vec(&all)?),
         }
     };
-    records.run(replace).await
+    Ok(records.run(replace).await?)
 }
 
 fn read_signed_joins(records: &mut Database, room_id: &str) -> io::Result<Vec<Pdu>> {

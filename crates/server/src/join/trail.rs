@@ -12,7 +12,7 @@ use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
 /// Trails, by room ID.
-const SHELF: &str = "trails";
+const TABLE: &str = "trails";
 
 /// How far a newcomer has followed a room.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub(crate) struct Trail {
 
 impl Trail {
     pub fn load(records: &mut Database, room_id: &str) -> io::Result<Self> {
-        let stored = records.get(SHELF, room_id.as_bytes())?;
+        let stored = records.get(TABLE, room_id.as_bytes())?;
         Ok(stored.and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default())
     }
 
@@ -60,10 +60,10 @@ impl Trail {
     }
 
     pub fn delete(records: &mut Database, room_id: &str) -> io::Result<()> {
-        records.delete(SHELF, room_id.as_bytes())
+        records.delete(TABLE, room_id.as_bytes())
     }
 
     fn store(&self, records: &mut Database, room_id: &str) -> io::Result<()> {
-        records.put(SHELF, room_id.as_bytes(), &serde_json::to_vec(self)?)
+        records.put(TABLE, room_id.as_bytes(), &serde_json::to_vec(self)?)
     }
 }

@@ -23,8 +23,8 @@ use super::outbox;
 use crate::sync::{self, room_path};
 use crate::{Commit, JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
 
-const SHELF: &str = "followers";
-const TAKEN_SHELF: &str = "taken";
+const TABLE: &str = "followers";
+const TAKEN_TABLE: &str = "taken";
 /// In one room.
 const MAX_FOLLOWERS: usize = 4096;
 const MAX_TAKEN: usize = 4096;
@@ -75,14 +75,14 @@ pub(super) fn roster(room: &mut LiveRoom) -> Result<&mut Roster, JobError> {
 
 fn read_roster(room: &mut LiveRoom) -> Result<Roster, JobError> {
     let (mut roster, mut taken) = (Roster::default(), Vec::new());
-    room.log_mut().each(SHELF, |name, json| {
+    room.log_mut().each(TABLE, |name, json| {
         if let Ok(follower) = serde_json::from_slice(json) {
             roster.followers.insert(String::from_utf8_lossy(name).into(), follower);
             roster.digest ^= digest_of(name);
         }
     })?;
     room.log_mut()
-        .each(TAKEN_SHELF, |id, _| taken.extend(id.try_into().map(EventId::from_bytes)))?;
+        .each(TAKEN_TABLE, |id, _| taken.extend(id.try_into().map(EventId::from_bytes)))?;
     roster.taken.extend(taken.into_iter().filter_map(|id| Some((room.position(&id)?, id))));
     Ok(roster)
 }
@@ -101,9 +101,9 @@ pub(super) fn note_taken(room: &mut LiveRoom, id: EventId) -> Result<(), JobErro
     }
     taken.insert(position, id);
     if let Some((_, oldest)) = (taken.len() > MAX_TAKEN).then(|| taken.pop_first()).flatten() {
-        room.log_mut().delete(TAKEN_SHELF, oldest.as_bytes())?;
+        room.log_mut().delete(TAKEN_TABLE, oldest.as_bytes())?;
     }
-    Ok(room.log_mut().put(TAKEN_SHELF, id.as_bytes(), &[])?)
+    Ok(room.log_mut().put(TAKEN_TABLE, id.as_bytes(), &[])?)
 }
 
 pub(super) fn store_follower(
@@ -117,7 +117,7 @@ pub(super) fn store_follower(
         roster.mistaken.remove(name);
     }
     let json = serde_json::to_vec(&it).map_err(MatrixError::internal)?;
-    Ok(room.log_mut().put(SHELF, name.as_bytes(), &json)?)
+    Ok(room.log_mut().put(TABLE, name.as_bytes(), &json)?)
 }
 
 pub(super) fn drop_follower(
@@ -130,7 +130,7 @@ pub(super) fn drop_follower(
         roster.digest ^= digest_of(name.as_bytes());
     }
     roster.mistaken.extend(mistaken.then(|| name.to_owned()));
-    Ok(room.log_mut().delete(SHELF, name.as_bytes())?)
+    Ok(room.log_mut().delete(TABLE, name.as_bytes())?)
 }
 
 fn follower_names(room: &mut LiveRoom) -> Result<Vec<String>, JobError> {

@@ -23,7 +23,7 @@ use crate::{
     Draft, JobError, LiveRoom, Memberships, Priority, Records, RoomHandle, Server, Source, errors,
 };
 
-const SHELF: &str = "invites";
+const TABLE: &str = "invites";
 /// Past this, the oldest is forgotten.
 const MAX_INVITES: usize = 4096;
 /// Past this, a server's invites are refused.
@@ -77,7 +77,7 @@ impl Invites {
     pub fn load(records: &Records) -> Result<Self, MatrixError> {
         let mut stored = Vec::<Invite>::new();
         records
-            .transact(|it| it.each(SHELF, |_, json| stored.extend(serde_json::from_slice(json))))?;
+            .transact(|it| it.each(TABLE, |_, json| stored.extend(serde_json::from_slice(json))))?;
         Ok(Self(Mutex::new(stored.into_iter().map(|it| (it.key(), it)).collect())))
     }
 
@@ -170,7 +170,7 @@ impl Server {
             let all = invites.values().filter(|_| invites.len() > MAX_INVITES);
             all.min_by_key(|it| it.received_ts).map(Invite::key)
         };
-        self.records().run(move |it| it.put(SHELF, key.join("\n").as_bytes(), &json)).await?;
+        self.records().run(move |it| it.put(TABLE, key.join("\n").as_bytes(), &json)).await?;
         self.forget(Vec::from_iter(oldest)).await
     }
 
@@ -206,7 +206,7 @@ impl Server {
     async fn forget(&self, keys: Vec<Key>) -> Result<(), MatrixError> {
         for key in keys {
             self.matrix.invites.0.lock().remove(&key);
-            self.records().run(move |it| it.delete(SHELF, key.join("\n").as_bytes())).await?;
+            self.records().run(move |it| it.delete(TABLE, key.join("\n").as_bytes())).await?;
         }
         Ok(())
     }

@@ -98,6 +98,6 @@ impl Generations {
             }
             Ok(held)
         });
-        Ok(swap.await?)
+        swap.await
     }
 }

@@ -16,7 +16,7 @@ use crate::JobError;
 
 /// The [`Room`], to which it dereferences, and what the server keeps beside it.
 ///
-/// `log_mut()` is the room's database. Blobs put there are committed together with the events.
+/// `log_mut()` is the room's database. Rows put there are committed together with the events.
 pub struct LiveRoom {
     pub(super) room: Room<Database>,
     standing: Standing,

@@ -190,15 +190,16 @@ async fn validate(
     Ok(Validation::Ignore)
 }
 
-/// Waits until the events have resolved, and has them relayed if all are accepted.
+/// Waits until the events have resolved, and has them relayed if all are accepted. A message is
+/// relayed as it came, so none of them may have been redacted.
 async fn when_resolved(sync: &RoomSync, ids: &[EventId]) -> Result<Validation, MatrixError> {
     let mut changes = sync.room.watch();
     loop {
         let (ids, mesh) = (ids.to_vec(), sync.mesh());
         let decide = move |room: &mut LiveRoom| {
             mesh.iter().for_each(|mesh| expel_unwelcome(room, mesh));
-            let is_accepted = |id| room.position(id).map(|at| room.verdict_at(at).is_ok());
-            Ok(ids.iter().try_fold(true, |all, id| Some(all & is_accepted(id)?)))
+            let may_relay = |at| room.verdict_at(at).is_ok() && !room.is_redacted_at(at);
+            Ok(ids.iter().try_fold(true, |all, id| Some(all & may_relay(room.position(id)?))))
         };
         match sync.room.run(Priority::Live, decide).await? {
             Some(true) => return Ok(Validation::Relay),

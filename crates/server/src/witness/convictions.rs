@@ -58,7 +58,7 @@ impl Convictions {
     /// The stored proof that a server has lied.
     pub async fn proof_against(&self, server: &str) -> Result<Option<Vec<u8>>, MatrixError> {
         let server = server.to_owned();
-        self.records.run(move |records| records.get(PROOFS_TABLE, server.as_bytes())).await
+        Ok(self.records.run(move |records| records.get(PROOFS_TABLE, server.as_bytes())).await?)
     }
 
     /// Waits until `find` finds something among the convictions.
@@ -101,9 +101,9 @@ impl Convictions {
         let (server, event) = (conviction.server(), conviction.event());
         tracing::warn!(server, %event, "convicted of fraud; the proof is kept");
         let row = [&(proof.len() as u32).to_le_bytes()[..], &conviction.to_own_record()].concat();
-        self.records.transact(|records: &mut Database| {
+        Ok(self.records.transact(|records: &mut Database| {
             records.put(PROOFS_TABLE, server.as_bytes(), proof)?;
             records.put(CONVICTIONS_TABLE, server.as_bytes(), &row)
-        })
+        })?)
     }
 }
