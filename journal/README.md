@@ -49,6 +49,7 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [replicas-and-readiness.md](replicas-and-readiness.md): why only replicas count, one rule for being caught up, and a transfer that a hostile member cannot hold.
 - [room-notaries.md](room-notaries.md): how the servers of a room come to believe the same keys, and what that costs a join.
 - [abuse.md](abuse.md): a budget for merges with ancient parents, and what else fake servers could use up.
+- [admission.md](admission.md): one door into a room, dropping rejected events without splitting it, and a budget that is one number.
 - [fuzzing.md](fuzzing.md): thirteen targets for what a server reads, and what they do not cover.
 - [inspector.md](inspector.md): browsing two million events without holding up a join; backups, new keys and upgrades.
 - [assumed.md](assumed.md): answers over a gap, kept apart from the real ones, and the one place where they leaked.

@@ -10,11 +10,14 @@ use std::time::Duration;
 
 use roomstate_event::ServerName;
 
-use crate::admission::Sender;
+use crate::admission::{Sender, Source};
 use crate::{Time, Timers};
 
 /// One address has the budget of this many server names, since honest servers share machines too.
 const NAMES_PER_ADDRESS: u32 = 2;
+/// A server pays this fraction of the cost of other servers' events that it relays. An honest relay
+/// must be able to pass on all that a hostile address gets in at its end, and the honest events too.
+const RELAY_DIVISOR: u32 = 2 * NAMES_PER_ADDRESS;
 /// The rest after a costly merge, as a multiple of the time that it took: for all origins together,
 /// and for the event's own.
 const SHARED_MERGE_REST: u32 = 9;
@@ -73,6 +76,24 @@ impl Budget {
         if self.paid_off_at.len() > self.tidy_at {
             self.paid_off_at.retain(|_, paid_off_at| *paid_off_at > now);
             self.tidy_at = 2 * self.paid_off_at.len() + 64;
+        }
+    }
+
+    /// Charges for a new event that `origin` has signed, and that a source has delivered.
+    ///
+    /// Gossip is charged to the origin too, so that a flood counts at every server and not only at
+    /// the first. But only the deliverer's account ever holds an event up: an origin could
+    /// otherwise spend its budget at one server, and so stop all that others have built on it.
+    pub fn charge_event(&mut self, now: Time, source: &Source, origin: &str, cost: Cost) {
+        let Some(sender) = source.sender() else { return };
+        if matches!(source, Source::Pushed(_)) || sender.name == *origin {
+            return self.charge(now, sender, cost);
+        }
+        let share =
+            Cost { time: cost.time / RELAY_DIVISOR, bytes: cost.bytes / RELAY_DIVISOR as usize };
+        self.charge(now, sender, share);
+        if matches!(source, Source::Gossiped(_)) {
+            self.charge(now, &origin.into(), cost);
         }
     }
 
@@ -150,6 +171,23 @@ mod tests {
             let with_many_names = done_in_an_hour(cost, |count| sender(&count.to_string(), 1));
             assert_eq!(with_many_names, 3600 * NAMES_PER_ADDRESS - 1);
         }
+    }
+
+    #[test]
+    fn an_honest_relay_keeps_up_with_a_flood_whose_origins_it_makes_pay() {
+        let mut budget = Budget::new(RATES, &Timers::DEFAULT);
+        let (relay, cost) = (Sender::from("relay"), Cost { time: Duration::ZERO, bytes: 1000 });
+        let mut now = Time::ZERO;
+        // Each second brings all that one hostile address can get in, and an honest server's share.
+        for _ in 0..3600 {
+            for origin in ["hostile", "hostile", "honest"] {
+                assert_eq!(budget.wait(now, &relay), None);
+                budget.charge_event(now, &Source::Gossiped(relay.clone()), origin, cost);
+            }
+            now = now + Duration::from_secs(1);
+        }
+        assert!(budget.wait(now, &"hostile".into()).is_some());
+        assert_eq!(budget.wait(now, &"honest".into()), None);
     }
 
     #[test]

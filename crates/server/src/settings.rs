@@ -127,7 +127,7 @@ pub struct Limits {
     pub stranger_keys_mib: usize,
     /// Events from the operator and `replicas` that wait for a key or for their create event.
     pub parked_mib: usize,
-    /// A parent is ancient if its state lacks this many entries. Events on those are rationed.
+    /// A parent is ancient if its state lacks this many entries. Events on those take turns.
     pub ancient_entries: u64,
     /// How long an acknowledgement may wait for its copies.
     pub copy_timeout_ms: u64,

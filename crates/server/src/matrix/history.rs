@@ -7,6 +7,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{MatrixError, Signed};
+use roomstate_protocol::admission::Sender;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -25,7 +26,7 @@ pub(super) async fn event(
     let room = server.matrix.event_finder.find(&server.rooms, &request.sender(), id).await?;
     let room = room.ok_or_else(|| MatrixError::not_found("no such event"))?;
     let choose = move |room: &mut LiveRoom| Ok(Vec::from_iter(room.position(&id)));
-    let pdus = copies(&room, &request.origin, Priority::Bulk, choose).await?;
+    let pdus = copies(&room, request.sender(), Priority::Bulk, choose).await?;
     Ok(Json(Transaction::new(&server, pdus)))
 }
 
@@ -33,13 +34,13 @@ pub(super) async fn backfill(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
     Query(query): Query<Vec<(String, String)>>,
-    Signed { origin, .. }: Signed,
+    request: Signed,
 ) -> Result<Json<Transaction>, MatrixError> {
     let limit = repeated(&query, "limit").find_map(|limit| limit.parse().ok());
     let limit = limit.ok_or_else(|| MatrixError::invalid_param("limit must be a number"))?;
     let from: Vec<EventId> = repeated(&query, "v").filter_map(|id| id.parse().ok()).collect();
     let walk = move |room: &mut LiveRoom| walk_back(room, &from, &HashSet::new(), limit);
-    let pdus = copies(&server.room(&room_id)?, &origin, Priority::Bulk, walk).await?;
+    let pdus = copies(&server.room(&room_id)?, request.sender(), Priority::Bulk, walk).await?;
     Ok(Json(Transaction::new(&server, pdus)))
 }
 
@@ -70,7 +71,7 @@ pub(super) async fn missing_events(
         let positions = walk_back(room, &from, &known, limit.unwrap_or(10))?;
         Ok(positions.into_iter().rev().collect())
     };
-    let events = copies(&server.room(&room_id)?, &request.origin, Priority::Live, walk).await?;
+    let events = copies(&server.room(&room_id)?, request.sender(), Priority::Live, walk).await?;
     Ok(Json(Events { events }))
 }
 
@@ -99,11 +100,11 @@ fn walk_back(
 /// The events at the positions that a job chooses, as far as the reader may see them.
 async fn copies(
     room: &RoomHandle,
-    reader: &str,
+    reader: Sender,
     priority: Priority,
     choose: impl FnOnce(&mut LiveRoom) -> Result<Vec<usize>, JobError> + Send + 'static,
 ) -> Result<Vec<Box<RawValue>>, MatrixError> {
-    let name = reader.to_owned();
+    let name = reader.name.clone();
     let read = move |room: &mut LiveRoom| {
         room.present().admit_reader(&name)?;
         let (mut copies, positions) = (Vec::new(), choose(room)?);
@@ -118,5 +119,5 @@ async fn copies(
         }
         Ok(copies)
     };
-    Ok(room.run(priority, read).await?)
+    Ok(room.run_as(reader, priority, read).await?)
 }

@@ -69,7 +69,10 @@ impl Server {
         require_user_of(&sender.name, join.sender())?;
         let join = room.keys().verify_seeking(join, None).await?;
 
-        let (server, handle, payer) = (self.clone(), room.clone(), sender.clone());
+        // Anybody who has seen a join can send it again, so a request's cost goes to its address and
+        // to the event, and not to the server's name. The door charges that once.
+        let payer = Sender { name: join.id().to_string().into(), address: sender.address };
+        let (server, handle) = (self.clone(), room.clone());
         errors::detached(async move {
             let insert = move |room: &mut LiveRoom| {
                 let first = room.len();

@@ -75,7 +75,7 @@ pub struct Summary {
     pub resolved: usize,
     /// Events that wait for ancestors.
     pub waiting: usize,
-    /// Those of them that only wait for their turn, because they have ancient parents.
+    /// Those of them that only wait for their turn, as a costly merge or in their sender's budget.
     pub postponed: usize,
     /// Whether its files may still hold remains of content that a redaction has erased.
     pub needs_scrub: bool,

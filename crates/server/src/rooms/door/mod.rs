@@ -172,15 +172,15 @@ impl Delivery {
         if self.kind != Kind::Parked {
             room.context.check_budget(&sender)?;
         }
-        // An origin that gives its events to many servers at once is charged at all of them.
-        let origin = matches!(self.source, Source::Gossiped(_)).then(|| event.origin());
-        let origin = origin.filter(|origin| sender.name != **origin).map(Sender::from);
+        let origin = ServerName::from(event.origin());
         let (began, stored_before) = (now().time, self.bytes_stored);
         let outcome = self.admit_unmetered(room, event);
         let cost = Cost { time: now().since(began), bytes: self.bytes_stored - stored_before };
-        room.context.charge(&sender, cost);
-        if let (Some(origin), Ok(Inserted::Resolved)) = (origin, &outcome) {
-            room.context.charge(&origin, cost);
+        match outcome {
+            Ok(_) => {
+                room.context.budget.lock().charge_event(now().time, &self.source, &origin, cost)
+            }
+            Err(_) => room.context.charge(&sender, cost),
         }
         outcome
     }
@@ -332,7 +332,7 @@ impl Delivery {
         let may_queue = matches!(self.kind, Kind::AnyOrder | Kind::Parked);
         if is_complete && !(is_costly && may_queue) {
             if let Some(retry_after) = merge_wait(room, event, is_costly) {
-                let reason = "events on ancient parents are rationed".into();
+                let reason = "merges with ancient parents take turns".into();
                 return Err(JobError::Overloaded { reason, retry_after });
             }
             return in_merge_budget(room, event, is_costly, |room| {
