@@ -21,7 +21,7 @@ fn simulate(first: u64, seeds: u64, more: &[&str]) -> Value {
 #[test]
 fn every_promise_is_kept_under_every_kind_of_fault() {
     let summary = simulate(1, 48, &[]);
-    assert_eq!(summary["faults"].as_object().unwrap().len(), 17, "{summary}");
+    assert_eq!(summary["faults"].as_object().unwrap().len(), 21, "{summary}");
     assert!(summary["joins"].as_u64().unwrap() >= 48, "{summary}");
 }
 

@@ -49,7 +49,7 @@ impl Channel<'_> {
             Path::Gossip => self.gossip(events).await,
             Path::Backfill => self.send(std::slice::from_ref(last)).await,
             Path::Pull => {
-                self.attacker.memory.lock().log.extend(events.iter().map(Pdu::id));
+                self.attacker.memory.lock().publish(events);
                 self.announce(last.id()).await;
             }
             Path::SendJoin | Path::VerifiedJoin => {

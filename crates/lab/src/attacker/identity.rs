@@ -131,7 +131,7 @@ impl Identity {
     }
 }
 
-fn make_key(name: &str, id: u32, number: u32) -> SigningKey {
+pub fn make_key(name: &str, id: u32, number: u32) -> SigningKey {
     let seed = Sha256::digest(format!("{name} {number}")).into();
     SigningKey::from_seed(name, &format!("k{id}"), seed)
 }

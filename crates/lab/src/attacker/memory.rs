@@ -45,6 +45,13 @@ impl Memory {
         self.events.insert(event.id(), event.clone());
     }
 
+    /// Adds a batch to the log, unless the log ends with it.
+    pub fn publish(&mut self, events: &[Pdu]) {
+        if self.log.last().copied() != events.last().map(Pdu::id) {
+            self.log.extend(events.iter().map(Pdu::id));
+        }
+    }
+
     /// Lets later events cite this one as an auth event. The attacker never cites a ban.
     pub fn make_citable(&mut self, event: &Pdu) {
         let is_removal = ["\"ban\"", "\"leave\""].iter().any(|it| event.content().contains(it))

@@ -24,7 +24,7 @@ use axum::body::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng as Random;
-use roomstate_event::RoomVersion;
+use roomstate_event::{RoomVersion, SigningKey};
 use roomstate_federation::{ClientError, ClientSettings, Request, escape};
 use tokio::time::Instant;
 
@@ -89,6 +89,11 @@ impl Attacker {
     /// The user as whom one of the attacker's server names mostly acts.
     pub fn user_of(name: &str) -> String {
         format!("@mallory:{name}")
+    }
+
+    /// The key that one of the attacker's server names shows while it shows everybody the same.
+    pub fn shared_key(name: &str) -> SigningKey {
+        identity::make_key(name, 0, 0)
     }
 
     /// What the honest servers have done for the attacker so far.

@@ -3,6 +3,8 @@
 //! Each seed first draws a [`Style`], which leaves out about half of every list of choices. An
 //! attack that needs one kind of move ten times, and another not at all, would otherwise be rare.
 
+use std::time::Duration;
+
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use roomstate_event::EventId;
@@ -14,6 +16,7 @@ use super::{Attacker, Channel, Random};
 
 /// How many events the attacker makes at most, so that a run stays cheap.
 const MOST_EVENTS: usize = 3000;
+const VISIT: Duration = Duration::from_secs(2);
 const MOST_LARGE_MESSAGES: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -111,6 +114,24 @@ impl Attacker {
     pub async fn eavesdrop(&self) {
         let random = &mut self.fork_random();
         self.any_channel(random).play(Move::Read, random, &drop).await;
+    }
+
+    /// Does no harm: it joins as a roomstate server, stays a moment, perhaps leaves, and vanishes.
+    pub async fn visit(&self, leaves: bool) {
+        let random = &mut self.fork_random();
+        let channel = self.any_channel(random);
+        channel.identity.conduct.lock().presence = Presence::Answers;
+        if channel.join(channel.victim, Path::VerifiedJoin).await.is_some() {
+            let newest = self.memory.lock().extremities[0];
+            channel.announce(newest).await;
+            tokio::time::sleep(VISIT.mul_f64(random.random())).await;
+            let (key, parents) = (&channel.identity.key_for(channel.victim), vec![newest]);
+            let leave = Forge { attacker: self, memory: &mut self.memory.lock(), key, random }
+                .event(parents, Content::Leave, Clock::Present);
+            channel.deliver(leave.filter(|_| leaves).as_slice(), Path::Send, random).await;
+        }
+        channel.identity.conduct.lock().presence =
+            pick(&[Presence::Silent, Presence::Gone], random);
     }
 
     /// All of the attacker's names stop answering, for good.

@@ -71,7 +71,7 @@ impl Channel<'_> {
             10 => self.post(self.room_path("statement")).json(&json!({"heads": others})),
             11 => self.post(self.room_path("testimony")).json(&others),
             12 => self.get(format!("{ROOMSTATE}/copies?after=")),
-            _ => self.get(format!("{ROOMSTATE}/rooms")),
+            _ => self.get(format!("{ROOMSTATE}/rooms?after=")),
         }
     }
 

@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 use super::answer::{Answer, Verifier};
 use super::cast::Cast;
 use super::record::{Asked, Call, Got, Micros, Proof, Record};
-use super::reply::{acknowledgement, nonsense, parse, require_ok};
+use super::reply::{acknowledgement, claimed_copies, nonsense, parse, require_ok};
 use super::rooms::TestRoom;
 use super::waiting::within;
 use crate::api::{Api, Reply, room_path};
@@ -59,7 +59,12 @@ impl Clients {
         let witnesses = cast.replicas().map(|server| servers[server].name.clone());
         let mut clients = Self {
             policy: Policy::new(witnesses, cast.threshold()).map_err(|error| anyhow!(error))?,
-            record: Mutex::new(Record { residents: cast.residents, ..Record::default() }),
+            record: Mutex::new(Record {
+                residents: cast.residents,
+                replicas: cast.residents,
+                names: servers.iter().map(|api| api.name.clone()).collect(),
+                ..Record::default()
+            }),
             began: Instant::now(),
             made: Mutex::default(),
             hostile: Vec::new(),
@@ -89,7 +94,7 @@ impl Clients {
         join_rule: &str,
     ) -> Result<()> {
         let creator = self.user("admin", home);
-        let request = json!({"creator": creator, "room_version": version, "join_rule": join_rule});
+        let request = json!({"creator": creator, "room_version": version, "join_rule": join_rule, "txn_id": rand::random::<u64>().to_string()});
         let mut created = Err(Got::Silence);
         let began = Instant::now();
         while matches!(created, Err(Got::Silence | Got::Busy { .. }))
@@ -156,7 +161,7 @@ impl Clients {
             event.verify(&self.keys).map_err(nonsense)?;
             let saved = vec![event.id()];
             self.made().push((room, event));
-            Ok(Got::Saved { saved, refused: Vec::new() })
+            Ok(Got::Saved { saved, refused: Vec::new(), copies: claimed_copies(&json)? })
         };
         self.call(server, room, Asked::Send, sending).await
     }
@@ -194,7 +199,8 @@ impl Clients {
             Ok(_) if !self.hostile.is_empty() => Proof::Unseen,
             Ok(certificate) => blocking(|| answer.check(certificate, self.verifier())),
             Err(Got::Nonsense(what)) => Proof::Failed(what),
-            Err(_) => Proof::Unseen,
+            Err(Got::Busy { .. } | Got::Silence) => Proof::Unseen,
+            Err(_) => Proof::Denied,
         }
     }
 
@@ -219,6 +225,14 @@ impl Clients {
             Err(Got::Silence)
         };
         self.call(server, room, Asked::Join, in_time(patience, joining)).await
+    }
+
+    /// The causes of the losses that a server names. One that does not answer names none.
+    pub async fn losses(&self, server: usize) -> Vec<String> {
+        let status = self.fetch(server, "/_roomstate/v1/status", None).await;
+        let status = status.and_then(|body| parse(&body)).unwrap_or_default();
+        let losses = status["losses"].as_array().into_iter().flatten();
+        losses.filter_map(|loss| loss["cause"].as_str().map(Into::into)).collect()
     }
 
     /// Whether a path, such as `/ready`, gives 200 just now.

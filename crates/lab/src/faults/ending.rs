@@ -22,8 +22,6 @@ const LINES_AT_ONCE: usize = 1 << 14;
 pub struct Ending<'a> {
     pub clients: &'a Clients,
     pub export_patience: Duration,
-    /// Whether rejected events must get everywhere too, as they do among replicas.
-    pub shares_rejected_events: bool,
 }
 
 impl Ending<'_> {
@@ -102,13 +100,16 @@ impl Ending<'_> {
         outcome
     }
 
-    /// Each export must have every acknowledged event, and none twice.
+    /// Each export must have every acknowledged event, and none twice. Rejected events are in
+    /// nobody's forward extremities, and must get to every replica too.
     fn compare(&self, room: usize, exports: &[Holding]) -> Result<(), String> {
         let record = self.clients.record();
         let saved = record.calls.iter().filter(|call| call.room == room).flat_map(Call::saved);
-        let held = exports.iter().filter(|_| self.shares_rejected_events).flat_map(|it| &it.events);
-        let wanted: BTreeSet<&EventId> = saved.chain(held).collect();
+        let saved: BTreeSet<&EventId> = saved.collect();
+        let at_replicas = exports.iter().filter(|it| it.server < record.replicas);
+        let replicated = at_replicas.flat_map(|it| &it.events).chain(saved.clone()).collect();
         for Holding { server, events, .. } in exports {
+            let wanted = if *server < record.replicas { &replicated } else { &saved };
             let has = BTreeSet::from_iter(events);
             if let Some(lacking) = wanted.difference(&has).next() {
                 return Err(format!("in room {room}, server {server} has not resolved {lacking}"));
@@ -127,7 +128,7 @@ impl Ending<'_> {
         let made = made.iter().filter(|(number, _)| *number == room).map(|(_, event)| event);
         let known: HashMap<_, _> =
             test_room.events.iter().chain(made).map(|it| (it.id(), it)).collect();
-        let mut holding = Holding { server, room, events: Vec::new(), damaged: Vec::new() };
+        let mut holding = Holding { server, room, ..Holding::default() };
         let (mut lines, mut has_ended) = (Vec::new(), false);
         while !has_ended {
             let line = reply.line().await?;
@@ -146,15 +147,13 @@ impl Ending<'_> {
             let event = Pdu::parse(line.as_bytes(), clients.rooms[room].version)?;
             let is_as_sent = known.get(&event.id()).is_some_and(|sent| sent.to_json() == *line);
             if !is_as_sent && !clients.hostile.iter().any(|name| name == event.origin()) {
-                event.verify_signer(event.origin(), &clients.keys)?;
-                if clients.hostile.is_empty() {
-                    event.verify(&clients.keys)?;
-                }
+                event.verify(&clients.keys)?;
             }
             Ok(event)
         };
         for (event, line) in lines.par_iter().map(check).collect::<Vec<_>>().into_iter().zip(lines)
         {
+            holding.blank.extend(event.iter().filter(|it| !it.is_whole()).map(Pdu::id));
             match event {
                 Ok(event) if known.contains_key(&event.id()) => holding.events.push(event.id()),
                 Ok(event) => {

@@ -26,6 +26,7 @@ const SMALL_ROOM: usize = 200_000;
 /// After a post of this many events, the poster does not pause.
 const LARGE_POST: usize = 64;
 const THINK_BETWEEN_MERGES_MS: f64 = 1000.0;
+const THINK_BETWEEN_REDACTIONS_MS: f64 = 1000.0;
 /// How often a client that waits for its time looks whether it need wait no longer.
 const LOOK_AGAIN: Duration = Duration::from_millis(200);
 
@@ -80,6 +81,10 @@ impl Load {
         }
         for server in 0..self.clients.cast.honest() {
             running.spawn(self.clone().author(server, fork()));
+        }
+        let last = self.clients.rooms.len() - 1;
+        if let Some(home) = self.clients.rooms[last].home {
+            running.spawn(self.clone().redact(last, home, fork()));
         }
         for (server, room) in self.unjoined.lock().clone() {
             running.spawn(self.clone().join(server, room, fork()));
@@ -165,8 +170,46 @@ impl Load {
             let room = rooms[random.random_range(0..rooms.len())];
             let at_home = clients.rooms[room].home == Some(server);
             let event = invent_event(names, profile.users_per_server, at_home, random);
-            clients.send(server, room, &event).await;
-            self.think(leisure * profile.think_between_sends, random).await;
+            self.send(server, room, event, leisure * profile.think_between_sends, random).await;
+        }
+    }
+
+    /// The creator of a room says things, and takes half of them back.
+    async fn redact(self: Arc<Self>, room: usize, home: usize, mut random: Random) {
+        let (sender, random) = (self.clients.user("admin", home), &mut random);
+        while !self.is_healed() {
+            let content = json!({"body": random.random::<u64>().to_string()});
+            let message = json!({"sender": sender, "type": "m.room.message", "content": content});
+            let sent = self.send(home, room, message, THINK_BETWEEN_REDACTIONS_MS, random).await;
+            if let Some(target) = sent.filter(|_| random.random()) {
+                let content = json!({"redacts": target, "reason": target});
+                let redaction =
+                    json!({"sender": sender, "type": "m.room.redaction", "content": content});
+                self.send(home, room, redaction, THINK_BETWEEN_REDACTIONS_MS, random).await;
+            }
+        }
+    }
+
+    /// Sends an event, and thinks. After a failure, half the time it tries again under the same
+    /// transaction ID.
+    async fn send(
+        &self,
+        server: usize,
+        room: usize,
+        mut event: Value,
+        think_ms: f64,
+        random: &mut Random,
+    ) -> Option<EventId> {
+        event["txn_id"] = random.random::<u64>().to_string().into();
+        loop {
+            let got = self.clients.send(server, room, &event).await;
+            self.think(think_ms, random).await;
+            if !matches!(got, Got::Busy { .. } | Got::Silence)
+                || self.is_healed()
+                || random.random()
+            {
+                return got.saved().first().copied();
+            }
         }
     }
 
@@ -246,7 +289,7 @@ fn rooms_where(clients: &Clients, main_is_wanted: bool) -> Vec<usize> {
 fn invent_event(servers: [&str; 2], users: usize, at_home: bool, random: &mut impl Rng) -> Value {
     let [own, other] =
         servers.map(|server| format!("@u{}:{server}", random.random_range(0..users)));
-    let (admin, text) = (format!("@admin:{}", servers[0]), random.random::<u32>().to_string());
+    let (admin, text) = (format!("@admin:{}", servers[0]), random.random::<u64>().to_string());
     let member = |sender: &str, target: &str, membership: &str| {
         let content = json!({"membership": membership, "displayname": text});
         json!({"sender": sender, "type": "m.room.member", "state_key": target, "content": content})

@@ -3,7 +3,8 @@
 //! The `scenario` is the same here and in `roomstate-lab simulate`, but for the numbers in its
 //! `profile`. `load` keeps `clients` busy, which write all that they send and get into a `record`.
 //! Meanwhile the `nemesis` disturbs the network, `strikes` the machines of the `cast`, and sends
-//! `abuse`. After the `ending`, `check` holds the record against `docs/promises.md`. `attack` is a
+//! `abuse`. A `lone` server on default settings has faults of its own.
+//! After the `ending`, `check` holds the record against `docs/promises.md`. `attack` is a
 //! second scenario, with a hostile server in the place of the faults.
 //!
 //! A seed fixes the rooms and the draws of each client and lane of faults. It cannot fix the timing
@@ -17,6 +18,7 @@ mod check;
 mod clients;
 mod ending;
 mod load;
+pub(crate) mod lone;
 pub(crate) mod nemesis;
 mod overload;
 pub(crate) mod profile;
@@ -200,7 +202,7 @@ impl Trial<'_> {
         let Args { residents, newcomers, liars, ref only, .. } = *self.args;
         let cast =
             Cast { residents: residents.into(), newcomers: newcomers.into(), liars: liars.into() };
-        let ((plan, random), testbed) = (self.plan(cast)?, self.testbed(cast.all())?);
+        let ((plan, random), testbed) = (self.plan(cast)?, self.testbed(cast.all() + lone::NAMES)?);
         let setup = |server| cast.setup(server, testbed.names(), server % 2 == 1, Conduct::Forge);
         let setups = (0..cast.all()).map(setup).collect();
         let servers = Servers::start(&*testbed, setups, Some(&plan.rooms.keys))?;
@@ -211,7 +213,7 @@ impl Trial<'_> {
             }
         };
         self.runtime.block_on(async {
-            let run = Run::begin(plan, &servers, random).await?;
+            let run = Run::begin(plan, &servers, testbed.names(), random).await?;
             let clients = run.clients.clone();
             if self.args.overload {
                 Supervisor::new(&clients, &testbed, servers.machines).during(overload(run)).await?;
@@ -232,10 +234,14 @@ impl Trial<'_> {
         let apis = resident.iter().chain(newcomer).map(api).collect::<Result<_>>()?;
         let (plan, random) = self.plan(cast)?;
         self.runtime.block_on(async {
-            let run = Run::begin(plan, &Servers { apis, machines: Vec::new() }, random).await?;
+            let run =
+                Run::begin(plan, &Servers { apis, machines: Vec::new() }, &[], random).await?;
             let clients = run.clients.clone();
-            let losses =
-                may_lose_disk.iter().map(|&server| DiskLoss { server, time: 0..Micros::MAX });
+            let losses = may_lose_disk.iter().map(|&server| DiskLoss {
+                server,
+                is_total: false,
+                time: 0..Micros::MAX,
+            });
             clients.record().disk_losses.extend(losses);
             if self.args.overload {
                 overload(run).await?;

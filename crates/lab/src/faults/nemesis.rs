@@ -51,6 +51,8 @@ pub enum Fault {
     FlippedBits,
     /// A machine and its disk are gone just after an acknowledgement.
     DestroyAfterAck,
+    /// The same, after it has sent events while it could reach every server but its replicas.
+    WipeAfterCutOff,
     Partition,
     OneWayPartition,
     Delay,
@@ -59,6 +61,12 @@ pub enum Fault {
     Flood,
     AncientMerge,
     SlowReaders,
+    /// A stranger joins, promises to keep copies, perhaps leaves, and vanishes.
+    Visit,
+    /// The server on default settings loses power in the middle of a request.
+    KillMidSend,
+    /// The same, and then one of its files has one bit flipped, is cut short or is emptied.
+    QuietDamage,
 }
 
 /// Faults of one lane follow each other, and the lanes run side by side.
@@ -68,13 +76,16 @@ pub enum Lane {
     Disk,
     Network,
     Abuse,
+    /// The server on default settings, and strangers.
+    Lone,
 }
 
 impl Fault {
     pub fn lane(self) -> Lane {
         use Fault::*;
         match self {
-            EmptyDisk | OldDisk | FlippedBits | DestroyAfterAck => Lane::Disk,
+            EmptyDisk | OldDisk | FlippedBits | DestroyAfterAck | WipeAfterCutOff => Lane::Disk,
+            Visit | KillMidSend | QuietDamage => Lane::Lone,
             Partition | OneWayPartition | Delay | Loss => Lane::Network,
             Flood | AncientMerge | SlowReaders => Lane::Abuse,
             _ => Lane::Process,
@@ -104,6 +115,22 @@ pub struct Nemesis {
     pub(super) testbed: Arc<dyn Testbed>,
     pub(super) supervisor: Arc<Supervisor>,
     pub(super) dealing: Dealing,
+}
+
+impl Dealing {
+    /// The faults of the lane that [`Lone`](super::lone::Lone) plays.
+    pub fn lone_faults(&self, profile: &Profile, random: &mut Random) -> Vec<Fault> {
+        let mut faults = match self {
+            Self::InTurn(faults) => faults.clone(),
+            Self::SomeKinds => {
+                profile.faults.iter().copied().filter(|_| random.random_bool(0.6)).collect()
+            }
+            Self::LongPartition => Vec::new(),
+        };
+        faults.retain(|fault| fault.lane() == Lane::Lone);
+        faults.shuffle(random);
+        faults
+    }
 }
 
 impl Nemesis {
@@ -221,7 +248,7 @@ impl Nemesis {
             (Fault::KillMidJoin, _) => servers = strikes.kill_mid_join(servers[0], random).await?,
             (_, Lane::Process) => strikes.strike(fault, servers[0], random).await?,
             (_, Lane::Disk) => strikes.lose_disk(fault, servers[0], random).await?,
-            (_, Lane::Abuse) => self.abuse.inject(fault, servers[0], random).await?,
+            (_, Lane::Abuse | Lane::Lone) => self.abuse.inject(fault, servers[0], random).await?,
             (_, Lane::Network) => {
                 let lengths = &self.profile.trouble[usize::from(random.random_bool(0.1))];
                 let length = Duration::from_millis(random.random_range(lengths.clone()));

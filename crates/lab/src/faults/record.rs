@@ -2,7 +2,7 @@
 //!
 //! Servers and rooms go by their numbers. Times are microseconds since the run began.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::ops::Range;
@@ -11,6 +11,7 @@ use std::path::Path;
 use roomstate_event::EventId;
 use serde::Serialize;
 
+use super::check::Promise;
 use super::nemesis::Fault;
 use super::overload::Figures;
 
@@ -21,6 +22,9 @@ pub type Micros = u64;
 pub struct Record {
     /// Servers below this number hold every room. The others are newcomers.
     pub residents: usize,
+    /// Servers below this number have replicas.
+    pub replicas: usize,
+    pub names: Vec<String>,
     pub calls: Vec<Call>,
     pub faults: Vec<Injected>,
     /// How often an attacker made each kind of move.
@@ -28,6 +32,8 @@ pub struct Record {
     pub disk_losses: Vec<DiskLoss>,
     /// Panics, and ends of a process that no fault explains.
     pub crashes: Vec<String>,
+    /// What was found broken while the run went on.
+    pub breaches: Vec<(Promise, String)>,
     pub overload: Option<Figures>,
     /// When the last fault was over.
     pub healed: Micros,
@@ -62,6 +68,8 @@ pub enum Got {
     Saved {
         saved: Vec<EventId>,
         refused: Vec<String>,
+        /// How many lost disks the events are said to survive.
+        copies: usize,
     },
     State(Box<State>),
     NotYetResolvable {
@@ -109,6 +117,8 @@ pub enum Proof {
     Unseen,
     /// It proves the answer, and a tampered copy proved nothing else.
     Verified,
+    /// Its server denies that there is one.
+    Denied,
     Failed(String),
 }
 
@@ -123,14 +133,19 @@ pub struct Injected {
 #[derive(Clone, Debug, Serialize)]
 pub struct DiskLoss {
     pub server: usize,
+    /// Whether the disk was left empty.
+    pub is_total: bool,
     pub time: Range<Micros>,
 }
 
 /// One server's export of one room.
+#[derive(Default)]
 pub struct Holding {
     pub server: usize,
     pub room: usize,
     pub events: Vec<EventId>,
+    /// Those of the events that have no content.
+    pub blank: HashSet<EventId>,
     /// Lines that are no validly signed event.
     pub damaged: Vec<String>,
 }

@@ -42,7 +42,13 @@ pub fn acknowledgement(json: &Value) -> Result<Got, Got> {
     Ok(Got::Saved {
         saved: serde_json::from_value(json["saved"].clone()).map_err(nonsense)?,
         refused: refused.iter().map(Value::to_string).collect(),
+        copies: claimed_copies(json)?,
     })
+}
+
+pub fn claimed_copies(acknowledgement: &Value) -> Result<usize, Got> {
+    let copies = acknowledgement["copies"].as_u64();
+    Ok(copies.ok_or_else(|| nonsense("an acknowledgement without `copies`"))? as usize)
 }
 
 pub fn nonsense(what: impl ToString) -> Got {

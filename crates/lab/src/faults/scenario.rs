@@ -13,15 +13,17 @@ use tokio::time::{Instant, timeout_at};
 
 use super::abuse::Abuse;
 use super::cast::{Cast, Servers};
-use super::check::{self, Findings, Oracle};
-use super::clients::Clients;
+use super::check::{self, Findings, Oracle, Promise};
+use super::clients::{Clients, Wanted};
 use super::ending::Ending;
 use super::load::Load;
+use super::lone::Lone;
 use super::nemesis::{Dealing, Nemesis};
 use super::profile::Profile;
-use super::record::{Call, Record};
+use super::record::{Call, Micros, Record};
 use super::rooms::{Due, MAIN, Rooms, TestRoom};
 use super::supervisor::Supervisor;
+use crate::attacker::Attacker;
 use crate::testbed::{Machine, Testbed};
 
 /// A run that has shown too little goes on with other faults, in so many acts at most.
@@ -54,10 +56,19 @@ pub struct Run {
 }
 
 impl Run {
-    /// Waits for the servers, has them create rooms, and starts the clients.
-    pub async fn begin(plan: Plan, servers: &Servers, mut random: Random) -> Result<Self> {
+    /// Waits for the servers, has them create rooms, and starts the clients. Those of the
+    /// testbed's `names` that are beyond the cast may come to visit.
+    pub async fn begin(
+        plan: Plan,
+        servers: &Servers,
+        names: &[String],
+        mut random: Random,
+    ) -> Result<Self> {
         let Plan { profile, cast, rooms, schedule, versions, length, patience } = plan;
-        let Rooms { rooms, keys, founder } = rooms;
+        let Rooms { rooms, mut keys, founder } = rooms;
+        for key in names.iter().skip(cast.all()).map(|name| Attacker::shared_key(name)) {
+            keys.insert(key.server(), key.key_id(), key.verifying_key());
+        }
         let mut clients = Clients::new(cast, servers.apis.clone(), rooms, keys).await?;
         for (number, version) in versions.into_iter().enumerate() {
             clients.create_room(number % cast.residents, version, "public").await?;
@@ -76,6 +87,16 @@ impl Run {
         machines: Vec<Arc<dyn Machine>>,
         dealing: Dealing,
     ) -> Result<usize> {
+        let lone_faults = dealing.lone_faults(self.abuse.profile, &mut self.random);
+        let (mut random, length) = (Random::from_rng(&mut self.random), self.length);
+        let (lone_testbed, clients) = (testbed.clone(), self.clients.clone());
+        let lone = async move {
+            if lone_faults.is_empty() {
+                return Ok(());
+            }
+            let lone = Lone::start(lone_testbed, clients, &mut random).await?;
+            lone.play(lone_faults, length, random).await
+        };
         let supervisor = Supervisor::new(&self.clients, &testbed, machines);
         let nemesis = Arc::new(Nemesis {
             clients: self.clients.clone(),
@@ -87,8 +108,11 @@ impl Run {
             dealing,
         });
         let story = async {
-            let acts = self.play(&nemesis).await?;
-            self.end().await.map(|()| acts)
+            let story = async {
+                let acts = self.play(&nemesis).await?;
+                self.end().await.map(|()| acts)
+            };
+            Ok(tokio::try_join!(story, lone)?.0)
         };
         supervisor.during(story).await
     }
@@ -131,19 +155,42 @@ impl Run {
         let all_is_in = all_is_in.await.ok().transpose()?;
         self.running.shutdown().await;
         let export_patience = self.abuse.profile.export_patience;
-        let ending =
-            Ending { clients: &self.clients, export_patience, shares_rejected_events: true };
+        let ending = Ending { clients: &self.clients, export_patience };
         let converged = ending.converge(deadline).await;
+        Self::last_questions(&self.clients).await;
         let all_is_in = all_is_in.ok_or_else(|| "some posts or joins never succeeded".to_owned());
         self.clients.record().converged = Some(converged.and_then(|time| all_is_in.map(|()| time)));
         Ok(())
+    }
+
+    /// No server names damage that its disk never had, and the present has a certificate.
+    async fn last_questions(clients: &Clients) {
+        for server in 0..clients.cast.honest() {
+            let is_damage = |cause: &String| cause == "damaged" || cause == "commits_missing";
+            let damage = clients.losses(server).await.into_iter().find(is_damage);
+            let mut record = clients.record();
+            if let Some(cause) = damage.filter(|_| !record.disk_lost(server, 0, Micros::MAX)) {
+                let what = format!("server {server} names a loss ({cause}), and has lost no disk");
+                record.breaches.push((Promise::NothingLost, what));
+            }
+        }
+        for (room, home) in clients.rooms.iter().map(|room| room.home).enumerate() {
+            if let Some(home) = home {
+                clients.ask(home, room, None, Wanted::History).await;
+            }
+        }
     }
 }
 
 /// Holds the record of a finished run against every promise.
 pub fn judge(clients: &Clients) -> Result<Findings> {
-    let record = clients.record();
-    Ok(check::check(&record, &mut oracles(&record, &clients.rooms, &clients.made())?))
+    let (record, made) = (clients.record(), clients.made());
+    let mut findings = check::check(&record, &mut oracles(&record, &clients.rooms, &made)?);
+    for room in (0..clients.rooms.len()).filter(|room| clients.rooms[*room].home.is_some()) {
+        let made = Vec::from_iter(made.iter().filter(|it| it.0 == room).map(|(_, event)| event));
+        check::events::are_as_asked_for(&record, room, &made, &mut findings);
+    }
+    Ok(findings)
 }
 
 /// The offline resolution of each room, with the events that were `made` during the run.

@@ -8,6 +8,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng as Random;
 use roomstate_event::EventId;
+use serde_json::json;
 use tokio::time::timeout;
 
 use super::clients::Wanted;
@@ -131,10 +132,15 @@ impl Strikes<'_> {
                 false => abuse.orphans(1, random).remove(0),
             };
             clients.save(server, MAIN, &[&event]).await;
+        } else if fault == Fault::WipeAfterCutOff {
+            self.send_without_replicas(server, random).await;
         }
         self.switch_off(server)?;
         machine.with_disk(&mut |data| match fault {
             Fault::OldDisk => disk::go_back(data),
+            Fault::FlippedBits if random.random_bool(0.3) => {
+                disk::flip_bits(data, random).and_then(|()| disk::damage_quietly(data, random))
+            }
             Fault::FlippedBits => disk::flip_bits(data, random),
             _ => disk::wipe(data),
         })?;
@@ -142,11 +148,35 @@ impl Strikes<'_> {
         let (now, is_damaged) = (clients.now(), fault == Fault::FlippedBits);
         turn.disk_is_bad |= is_damaged;
         let time = now..if is_damaged { Micros::MAX } else { now };
-        clients.record().disk_losses.push(DiskLoss { server, time });
+        let is_total = !is_damaged && fault != Fault::OldDisk;
+        clients.record().disk_losses.push(DiskLoss { server, is_total, time });
         if random.random_bool(0.3) {
             self.interrupt_recovery(server, random).await?;
         }
-        self.bring_back(server, random).await
+        if fault == Fault::WipeAfterCutOff {
+            // Only its replicas can now give back what it has acknowledged.
+            self.cut_links(server, clients.cast.newcomer_numbers());
+        }
+        self.bring_back(server, random).await?;
+        self.cut_links(server, []);
+        Ok(())
+    }
+
+    /// A copy at a server that is no replica must not count.
+    async fn send_without_replicas(&self, server: usize, random: &mut Random) {
+        let clients = &self.0.clients;
+        self.cut_links(server, clients.cast.replicas());
+        let user = clients.user("last", server);
+        let content =
+            json!({"membership": "join", "displayname": random.random::<u64>().to_string()});
+        let join =
+            json!({"sender": user, "type": "m.room.member", "state_key": user, "content": content});
+        clients.send(server, clients.rooms.len() - 1, &join).await;
+    }
+
+    fn cut_links(&self, server: usize, others: impl IntoIterator<Item = usize>) {
+        let links = others.into_iter().flat_map(|other| [(server, other), (other, server)]);
+        self.0.testbed.conditions().cut_links = links.collect();
     }
 
     /// Each start ends early, and some at a write.

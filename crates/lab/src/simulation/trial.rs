@@ -12,6 +12,7 @@ use serde_json::Value;
 
 use crate::faults::attack::Plot;
 use crate::faults::cast::{Cast, Servers};
+use crate::faults::lone;
 use crate::faults::nemesis::Dealing;
 use crate::faults::profile::SIMULATION;
 use crate::faults::report::Report;
@@ -54,7 +55,9 @@ pub fn run(seed: u64, is_attack: bool) -> Result<Outcome> {
         })
     } else {
         let cast = draw_cast(&mut random);
-        simulate(cast.all(), &mut clock, async |testbed| suffer(seed, cast, testbed, random).await)
+        simulate(cast.all() + lone::NAMES, &mut clock, async |testbed| {
+            suffer(seed, cast, testbed, random).await
+        })
     };
     let text = trace::take_text();
     fs::write(TRACE_FILE, &text)?;
@@ -100,7 +103,7 @@ async fn suffer(
         length: LENGTH,
         patience: PATIENCE,
     };
-    let run = Run::begin(plan, &servers, random).await?;
+    let run = Run::begin(plan, &servers, testbed.names(), random).await?;
     let clients = run.clients.clone();
     let acts = run.suffer(testbed, servers.machines, Dealing::SomeKinds).await?;
     let findings = judge(&clients)?;

@@ -14,6 +14,8 @@ pub struct Conditions {
     pub side: Vec<usize>,
     /// Servers that are cut off from all, whatever else goes on.
     pub isolated: HashSet<usize>,
+    /// Nothing gets from the first server of each pair to the second.
+    pub cut_links: HashSet<(usize, usize)>,
 }
 
 /// What can be wrong between two sides.
@@ -34,7 +36,10 @@ pub enum Trouble {
 impl Conditions {
     /// What becomes of something on its way, in an exchange that `caller` began.
     pub fn fate(&self, caller: usize, from: usize, to: usize) -> Fate {
-        if self.isolated.contains(&from) || self.isolated.contains(&to) {
+        if self.isolated.contains(&from)
+            || self.isolated.contains(&to)
+            || self.cut_links.contains(&(from, to))
+        {
             return Fate::Drop;
         }
         match self.trouble.filter(|_| self.side.contains(&from) != self.side.contains(&to)) {

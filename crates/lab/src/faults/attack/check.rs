@@ -35,14 +35,14 @@ struct Case<'a> {
 /// Checks the promises that hold under any fault, and then those about hostile servers.
 pub fn judge(story: &Story) -> Result<Findings> {
     let (clients, diary) = (&story.clients, story.attacker.diary());
-    let (mut record, made, mut minutes) = (clients.record(), clients.made(), story.minutes.lock());
+    let (mut record, made, minutes) = (clients.record(), clients.made(), story.minutes.lock());
     record.moves = diary.moves.clone();
     let mut oracles = oracles(&record, &clients.rooms, &made)?;
     let mut findings = check::check_answers(&record, &mut oracles);
-    findings.broken.append(&mut minutes.findings.broken);
     let oracle = oracles.remove(ROOM);
     let held = made.iter().map(|(_, event)| (event.id(), event));
-    let events = held.filter(|(id, _)| oracle.position(id).is_some()).collect();
+    let events: HashMap<_, _> = held.filter(|(id, _)| oracle.position(id).is_some()).collect();
+    check::events::joins_leave_few_events(&record, ROOM, events.values().copied(), &mut findings);
     let mut case = Case {
         clients,
         record: &record,

@@ -108,6 +108,7 @@ impl Plot {
         let setups = (0..honest.len()).map(|server| self.setup(server, honest, &mut random));
         let Servers { machines, apis } = Servers::start(&*testbed, setups.collect(), None)?;
         let mut clients = Clients::new(self.cast, apis, Vec::new(), Keys::default()).await?;
+        clients.record().replicas = 0;
         clients.hostile = hostile.to_vec();
         clients
             .create_room(HOME, self.version, if self.is_public { "public" } else { "invite" })

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::{HOME, MODERATED, Plot, ROOM, Sanction};
 use crate::api::room_path;
 use crate::attacker::{Attacker, canary};
-use crate::faults::check::{Findings, Promise, seconds};
+use crate::faults::check::{Promise, seconds};
 use crate::faults::clients::{Clients, Wanted};
 use crate::faults::ending::Ending;
 use crate::faults::record::{Got, Micros};
@@ -63,8 +63,6 @@ pub struct Minutes {
     /// Each canary's server, and when that was first asked to send it.
     pub canaries: Vec<(usize, Micros)>,
     pub restrictions: Vec<Restriction>,
-    /// What was found broken while the story went on.
-    pub findings: Findings,
 }
 
 /// A ban or an ACL.
@@ -111,11 +109,11 @@ impl Story {
             tasks.spawn(self.clone().partition(Random::from_rng(random)));
         }
         rest(1000..5000, random).await;
-        let thrown_out_at = self.throw_out(&mut tasks).await;
+        let has_thrown_out = self.throw_out(&mut tasks).await;
         rest(5000..8000, random).await;
 
         self.slowness.store(LULL, Relaxed);
-        if thrown_out_at.is_some() {
+        if has_thrown_out {
             sleep(BAN_DELAY).await;
         }
         within(PATIENCE, || async { self.testbed.conditions().trouble.is_none() }).await;
@@ -195,8 +193,7 @@ impl Story {
             self.set_state("m.room.topic", json!({"topic": text})).await;
         } else {
             let sender = self.speaker(server);
-            let event =
-                json!({"sender": sender, "type": "m.room.message", "content": {"body": text}});
+            let event = json!({"sender": sender, "type": "m.room.message", "content": {"body": text}, "txn_id": text});
             self.insist(server, || self.clients.send(server, ROOM, &event)).await;
         }
     }
@@ -213,8 +210,8 @@ impl Story {
         self.testbed.note("the partition is over");
     }
 
-    /// Carries out the sanctions, and tells when, if there were any.
-    async fn throw_out(self: &Arc<Self>, tasks: &mut JoinSet<()>) -> Option<Instant> {
+    /// Carries out the sanctions, and tells whether there were any.
+    async fn throw_out(self: &Arc<Self>, tasks: &mut JoinSet<()>) -> bool {
         let (mut denied, mut moderator_has_banned) = (Vec::new(), false);
         for (career, name) in self.plot.careers.iter().zip(&self.clients.hostile) {
             let Some(sanction) = career.sanction else { continue };
@@ -240,7 +237,7 @@ impl Story {
                 self.set_state("m.room.server_acl", json!({"allow": ["*"], "deny": hosts})).await;
             self.track(acl, denied, true, tasks);
         }
-        (!self.minutes.lock().restrictions.is_empty()).then(Instant::now)
+        !self.minutes.lock().restrictions.is_empty()
     }
 
     /// Keeps looking from when on each server holds a restriction.
@@ -343,7 +340,7 @@ impl Story {
         let (clients, servers) = (&self.clients, 0..self.plot.cast.honest());
         join_all(servers.clone().map(|server| self.say_something(server, false))).await;
         clients.record().healed = clients.now();
-        let ending = Ending { clients, export_patience: PATIENCE, shares_rejected_events: false };
+        let ending = Ending { clients, export_patience: PATIENCE };
         let eavesdropping = async {
             loop {
                 let next = Instant::now() + Duration::from_millis(THINK_BETWEEN_MOVES_MS as u64);
@@ -441,6 +438,6 @@ impl Story {
     fn blame(&self, promise: Promise, server: usize, what: String) {
         let what = format!("at {:.3} s, server {server} {what}", seconds(self.clients.now()));
         self.testbed.note(&format!("BROKEN: {what}"));
-        self.minutes.lock().findings.add(promise, what);
+        self.clients.record().breaches.push((promise, what));
     }
 }

@@ -6,6 +6,7 @@ use roomstate_event::EventId;
 
 use super::{Findings, Oracle, Promise, seconds};
 use crate::faults::record::{Asked, Call, Got, Micros, Place, Proof, Record};
+use crate::faults::rooms::MAIN;
 
 /// Every state is the offline one, and every certificate holds. So no state changes, either.
 pub fn are_right(record: &Record, calls: &[&Call], oracle: &mut Oracle, findings: &mut Findings) {
@@ -13,6 +14,11 @@ pub fn are_right(record: &Record, calls: &[&Call], oracle: &mut Oracle, findings
         let at = &state.at;
         if let Proof::Failed(why) = &state.proof {
             findings.blame(Promise::Certificates, call, format!("{at:?}: {why}"));
+        }
+        if state.proof == Proof::Denied
+            && !record.disk_lost(call.server, call.time.start, call.time.end)
+        {
+            findings.blame(Promise::Certificates, call, format!("{at:?} has no certificate"));
         }
         if matches!(call.asked, Asked::StateAt(event) if *at != Place::Before(event)) {
             findings.blame(Promise::RightState, call, format!("{at:?} was not asked for"));
@@ -89,13 +95,19 @@ pub fn are_no_guesses(calls: &[&Call], oracle: &Oracle, findings: &mut Findings)
 }
 
 /// Whatever is no answer is a refusal that the interface allows, and says when to try again.
-pub fn are_well_formed(calls: &[Call], findings: &mut Findings) {
-    for call in calls {
+pub fn are_well_formed(record: &Record, findings: &mut Findings) {
+    for call in &record.calls {
         let what = match (&call.asked, &call.got) {
             (_, Got::Nonsense(what)) => what.clone(),
             (_, Got::Busy { retry_hint: false }) => "a refusal without Retry-After".into(),
-            (Asked::Save(events), Got::Saved { saved, refused }) if events != saved => {
+            (Asked::Save(events), Got::Saved { saved, refused, .. }) if events != saved => {
                 format!("of {} good events, {} were saved: {refused:?}", events.len(), saved.len())
+            }
+            // The main room's own story may undo a newcomer's join, which is then withdrawn.
+            (Asked::Current, Got::Forbidden)
+                if call.server >= record.residents && call.room == MAIN =>
+            {
+                continue;
             }
             (Asked::Save(_), Got::Forbidden | Got::Unknown | Got::NoContact(_))
             | (Asked::StateAt(_) | Asked::Current, Got::Forbidden | Got::NoContact(_)) => {

@@ -2,8 +2,10 @@
 //!
 //! It knows the public interface and nothing of how a server works. `answers` judges each call by
 //! itself, `memory` by what came before it, and `refusals` by the faults that might excuse it.
+//! `events` looks at the copies that were claimed, and at the events that requests have left.
 
 mod answers;
+pub mod events;
 mod memory;
 mod oracle;
 mod refusals;
@@ -32,6 +34,10 @@ pub enum Promise {
     CatchesUpFirst,
     Converges,
     StaysUp,
+    /// A retry sends nothing twice, and a join leaves two events at most.
+    SentOnce,
+    /// A redaction erases.
+    Erased,
     /// No promise to users: a run in which little was answered has shown nothing, and a server that
     /// refuses without need would keep all the others.
     EnoughAnswered,
@@ -82,7 +88,9 @@ pub fn check_answers(record: &Record, oracles: &mut [Oracle]) -> Findings {
         memory::catches_up_first(record, &calls, oracle, &mut findings);
         memory::ends_whole(record, room, &calls, oracle, &mut findings);
     }
-    answers::are_well_formed(&record.calls, &mut findings);
+    events::copies_are_as_claimed(record, &mut findings);
+    findings.broken.extend(record.breaches.iter().cloned());
+    answers::are_well_formed(record, &mut findings);
     if let Some(Err(difference)) = &record.converged {
         findings.add(Promise::Converges, difference);
     }

@@ -18,16 +18,25 @@ impl Story {
     fn new() -> Self {
         let events = hostile::room_of(1).pdus;
         let oracle = Oracle::new(events.iter()).unwrap();
-        let record =
-            Record { residents: 3, healed: 1000, converged: Some(Ok(1000)), ..Record::default() };
+        let record = Record {
+            residents: 3,
+            replicas: 3,
+            healed: 1000,
+            converged: Some(Ok(1000)),
+            ..Record::default()
+        };
         let mut story = Self { events, oracle, record };
         let ids: Vec<_> = story.events.iter().map(Pdu::id).collect();
         story.call(
             0,
             Asked::Save(ids.clone()),
-            Got::Saved { saved: ids.clone(), refused: Vec::new() },
+            Got::Saved { saved: ids.clone(), refused: Vec::new(), copies: 1 },
         );
-        story.call(0, Asked::Send, Got::Saved { saved: Vec::new(), refused: Vec::new() });
+        story.call(
+            0,
+            Asked::Send,
+            Got::Saved { saved: Vec::new(), refused: Vec::new(), copies: 1 },
+        );
         story.answer(0, Place::Before(story.last()));
         for server in 0..3 {
             story.answer(server, story.oracle.heads());
@@ -35,7 +44,7 @@ impl Story {
                 server,
                 room: 0,
                 events: ids.clone(),
-                damaged: Vec::new(),
+                ..Holding::default()
             });
         }
         story
@@ -78,7 +87,11 @@ impl Story {
     }
 
     fn lose_disk(&mut self) {
-        self.record.disk_losses.push(DiskLoss { server: 0, time: self.now()..self.now() });
+        self.record.disk_losses.push(DiskLoss {
+            server: 0,
+            is_total: false,
+            time: self.now()..self.now(),
+        });
     }
 
     fn waits(&mut self, server: usize, event: usize, missing: &[usize]) {
@@ -118,6 +131,7 @@ fn wrong_answers_and_bad_certificates_are_noticed() {
     });
     expect(&[Promise::RightState], |it| it.record.holdings[1].damaged.push("{".into()));
     expect(&[Promise::Certificates], |it| it.answer_at_last().proof = Proof::Failed("no".into()));
+    expect(&[Promise::Certificates], |it| it.answer_at_last().proof = Proof::Denied);
 }
 
 #[test]
@@ -147,6 +161,33 @@ fn forgetting_is_noticed() {
     expect(&[Promise::NothingLost], |it| {
         it.record.holdings.iter_mut().for_each(|it| _ = it.events.pop())
     });
+}
+
+#[test]
+fn an_acknowledgement_is_held_to_its_copies() {
+    let claim = |copies| Got::Saved { saved: Vec::new(), refused: Vec::new(), copies };
+    expect(&[Promise::NothingLost], |it| it.call(0, Asked::Send, claim(0)));
+    expect(&[Promise::NothingLost], |it| it.call(3, Asked::Send, claim(1)));
+    let deny_after = |lost_disks: &[usize], broken: &[Promise]| {
+        expect(broken, |it| {
+            // Without a current state from the others, promise 6 demands nothing.
+            it.record.calls.retain(|call| call.server == 0);
+            for &server in lost_disks {
+                let time = it.record.calls[0].time.end + 50..it.record.calls[0].time.end + 50;
+                it.record.disk_losses.push(DiskLoss { server, is_total: true, time });
+            }
+            let asked = Asked::StateAt(it.events[3].id());
+            it.record.calls.push(Call {
+                server: 0,
+                room: 0,
+                time: 90..95,
+                asked,
+                got: Got::Unknown,
+            });
+        })
+    };
+    deny_after(&[0], &[Promise::NothingLost]);
+    deny_after(&[0, 1], &[]);
 }
 
 #[test]
