@@ -1,7 +1,7 @@
 //! The real server that a suite measures.
 
 use std::net::TcpListener;
-use std::process::{Child, Command};
+use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -9,12 +9,14 @@ use anyhow::{Context, Result, ensure};
 use roomstate_event::Keys;
 use tempfile::TempDir;
 
+use crate::loopback::Process;
+
 /// The last processors are for two servers. Neighbours are often two threads of one core.
 const RESERVED: usize = 4;
 
 /// A `roomstate serve` process on one core. It is killed when this is dropped.
 pub struct Server {
-    child: Child,
+    process: Process,
     /// Of its local API.
     pub url: String,
     _folder: TempDir,
@@ -40,14 +42,20 @@ impl Server {
         let mut command = pinned(core)?;
         command.args(["serve", "--name", name]).args(arguments);
         command.args(["--api-listen", &api.to_string(), "--keys", "keys.json"]);
-        let child = command.args(["--set", "log.level=warn"]).current_dir(&folder).spawn()?;
-        Ok(Self { child, url: format!("http://{api}"), _folder: folder })
+        command.args(["--set", "log.level=warn"]).current_dir(&folder);
+        let process = Process::start(command, &folder.path().join("log"))?;
+        Ok(Self { process, url: format!("http://{api}"), _folder: folder })
     }
 
     /// Waits until it is ready.
     pub fn ready(mut self) -> Result<Self> {
         while self.get("/ready").is_err() {
-            ensure!(self.child.try_wait()?.is_none(), "the server has exited");
+            let has_ended = self.process.has_ended();
+            ensure!(
+                !has_ended,
+                "the server has exited: {}",
+                fs::read_to_string(self.process.log())?
+            );
             thread::sleep(Duration::from_millis(1));
         }
         Ok(self)
@@ -55,7 +63,7 @@ impl Server {
 
     /// The processor time that it has used, where the system tells.
     pub fn busy(&self) -> Option<Duration> {
-        let stat = fs::read_to_string(format!("/proc/{}/stat", self.child.id())).ok()?;
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.process.id()?)).ok()?;
         let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
         let ticks: u32 = user_and_system.filter_map(|ticks| ticks.parse::<u32>().ok()).sum();
         Some(Duration::from_secs(ticks.into()) / rustix::param::clock_ticks_per_second() as u32)
@@ -74,12 +82,6 @@ impl Server {
             .find_map(|line| line.strip_prefix(&prefix))
             .context("no such metric")?
             .parse()?)
-    }
-}
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        let _ = self.child.kill().and_then(|()| self.child.wait());
     }
 }
 

@@ -3,48 +3,46 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use reqwest::{Client, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::api::{self, Reply, room_path};
 
 /// For everything but a join, whose answer lasts as long as its stages do.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Api {
-    client: Client,
-    root: String,
-    room: String,
+    api: api::Api,
+    room_id: String,
 }
 
 /// A response, line by line as it comes.
 pub struct Lines {
-    response: Response,
-    buffer: Vec<u8>,
+    reply: Reply,
+    deadline: Option<Instant>,
 }
 
 impl Api {
     pub fn new(address: &str, room_id: &str) -> Result<Self> {
-        let root = format!("http://{address}");
-        let room = format!("{root}/_roomstate/v1/rooms/{room_id}");
         // Idle connections would count among the server's.
-        let client = Client::builder().no_proxy().pool_max_idle_per_host(1).build()?;
-        Ok(Self { client, root, room })
+        let api = api::Api::over_http(address, &format!("http://{address}"), None, 1)?;
+        Ok(Self { api, room_id: room_id.into() })
     }
 
     pub async fn is_ready(&self) -> bool {
-        send(self.client.get(format!("{}/ready", self.root)).timeout(TIMEOUT)).await.is_ok()
+        matches!(timeout(TIMEOUT, self.open("/ready", None)).await, Ok(Ok(_)))
     }
 
     /// How many events of its one room the server has resolved. Asking costs the room nothing.
     pub async fn resolved(&self) -> Option<usize> {
-        let request = self.client.get(format!("{}/_roomstate/v1/rooms", self.root));
-        let list: Value = json(request).await.ok()?;
+        let list: Value = self.json("/_roomstate/v1/rooms", None).await.ok()?;
         list["rooms"][0]["resolved"].as_u64().map(|count| count as usize)
     }
 
     pub async fn import(&self, lines: String) -> Result<()> {
-        let request = self.client.post(format!("{}/_roomstate/v1/import", self.root)).body(lines);
-        let outcome: Value = send(request).await?.json().await?;
+        let reply = self.open("/_roomstate/v1/import", Some(lines)).await?;
+        let outcome: Value = serde_json::from_slice(&reply.bytes().await?)?;
         match outcome["refused"].get(0) {
             Some(refusal) => bail!("an event was refused: {refusal}"),
             None => Ok(()),
@@ -52,56 +50,52 @@ impl Api {
     }
 
     pub async fn add_key_documents(&self, lines: String) -> Result<()> {
-        send(self.client.post(format!("{}/keys", self.room)).body(lines)).await.map(drop)
+        self.open(&room_path(&self.room_id, "keys"), Some(lines)).await.map(drop)
     }
 
     /// `path` is below the room's.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        json(self.client.get(format!("{}/{path}", self.room))).await
+        self.json(&room_path(&self.room_id, path), None).await
     }
 
     pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &Value) -> Result<T> {
-        json(self.client.post(format!("{}/{path}", self.room)).json(body)).await
+        self.json(&room_path(&self.room_id, path), Some(body.to_string())).await
     }
 
     pub async fn join(&self, body: &Value) -> Result<Lines> {
-        Lines::of(self.client.post(format!("{}/join", self.room)).json(body)).await
+        let reply = self.open(&room_path(&self.room_id, "join"), Some(body.to_string())).await?;
+        Ok(Lines { reply, deadline: None })
     }
 
     pub async fn export(&self, from: usize) -> Result<Lines> {
-        Lines::of(self.client.get(format!("{}/export?from={from}", self.room)).timeout(TIMEOUT))
-            .await
+        let (path, deadline) =
+            (room_path(&self.room_id, &format!("export?from={from}")), Instant::now() + TIMEOUT);
+        let reply = timeout_at(deadline, self.open(&path, None)).await.context("no answer")??;
+        Ok(Lines { reply, deadline: Some(deadline) })
+    }
+
+    async fn json<T: DeserializeOwned>(&self, path: &str, body: Option<String>) -> Result<T> {
+        let reading = async { anyhow::Ok(self.open(path, body).await?.bytes().await?) };
+        Ok(serde_json::from_slice(&timeout(TIMEOUT, reading).await.context("no answer")??)?)
+    }
+
+    async fn open(&self, path: &str, body: Option<String>) -> Result<Reply> {
+        let reply = self.api.open(path, body).await?;
+        let status = reply.status;
+        if (200..300).contains(&status) {
+            return Ok(reply);
+        }
+        let body = reply.bytes().await.unwrap_or_default();
+        let body: Value = serde_json::from_slice(&body).unwrap_or_default();
+        bail!("{status}: {}", body["error"].as_str().unwrap_or_default())
     }
 }
 
 impl Lines {
-    async fn of(request: RequestBuilder) -> Result<Self> {
-        Ok(Self { response: send(request).await?, buffer: Vec::new() })
-    }
-
     pub async fn next(&mut self) -> Result<Option<Vec<u8>>> {
-        loop {
-            if let Some(end) = self.buffer.iter().position(|&byte| byte == b'\n') {
-                return Ok(Some(self.buffer.drain(..=end).collect()));
-            }
-            match self.response.chunk().await? {
-                Some(chunk) => self.buffer.extend(chunk),
-                None => return Ok(None),
-            }
-        }
+        Ok(match self.deadline {
+            Some(deadline) => timeout_at(deadline, self.reply.line()).await??,
+            None => self.reply.line().await?,
+        })
     }
-}
-
-async fn json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T> {
-    Ok(send(request.timeout(TIMEOUT)).await?.json().await?)
-}
-
-async fn send(request: RequestBuilder) -> Result<Response> {
-    let response = request.send().await.context("no answer")?;
-    let status = response.status();
-    if status.is_success() {
-        return Ok(response);
-    }
-    let body: Value = response.json().await.unwrap_or_default();
-    bail!("{}: {}", status.as_u16(), body["error"].as_str().unwrap_or_default())
 }

@@ -1,15 +1,15 @@
 //! One server process, and what it uses.
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
 
 use super::api::Api;
 use super::records::Usage;
+use crate::loopback::{self, Signal};
 
 const MIB: f64 = (1 << 20) as f64;
 
@@ -17,13 +17,11 @@ const MIB: f64 = (1 << 20) as f64;
 pub struct Process {
     pub api: Api,
     data: PathBuf,
-    log: PathBuf,
     life: Mutex<Life>,
 }
 
 struct Life {
-    command: Command,
-    child: Option<Child>,
+    process: loopback::Process,
     usage: Usage,
     /// The running process's processor time at the last look.
     cpu_seconds: f64,
@@ -31,46 +29,41 @@ struct Life {
 
 impl Process {
     pub fn new(command: Command, api: Api, data: PathBuf, log: PathBuf) -> Self {
-        let life = Life { command, child: None, usage: Usage::default(), cpu_seconds: 0.0 };
-        Self { api, data, log, life: Mutex::new(life) }
+        let process = loopback::Process::new(command, &log);
+        Self {
+            api,
+            data,
+            life: Mutex::new(Life { process, usage: Usage::default(), cpu_seconds: 0.0 }),
+        }
     }
 
     pub fn start(&self) -> Result<()> {
-        let log = File::options().create(true).append(true).open(&self.log)?;
-        let Life { command, child, cpu_seconds, .. } = &mut *self.life.lock();
-        let spawned = command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).spawn();
-        *child = Some(spawned.with_context(|| format!("cannot run {:?}", command.get_program()))?);
-        *cpu_seconds = 0.0;
-        Ok(())
+        let mut life = self.life.lock();
+        life.cpu_seconds = 0.0;
+        life.process.restart()
     }
 
     pub fn kill(&self) {
-        if let Some(mut child) = self.life.lock().child.take() {
-            // Both fail only if it is gone already.
-            let _ = child.kill();
-            let _ = child.wait();
-        }
+        self.life.lock().process.kill();
     }
 
+    /// A server that has crashed is reported by [`crash`](Self::crash).
     pub fn signal(&self, signal: Signal) {
-        if self.crash().is_none()
-            && let Some(child) = &self.life.lock().child
-        {
-            let _ = kill_process(Pid::from_child(child), signal);
-        }
+        let _ = self.life.lock().process.signal(signal);
     }
 
     /// How it ended and its last words, if it has ended without being killed.
     pub fn crash(&self) -> Option<String> {
-        let status = self.life.lock().child.as_mut()?.try_wait().ok()??;
-        let log = fs::read_to_string(&self.log).unwrap_or_default();
+        let process = &mut self.life.lock().process;
+        let status = process.exit_status()?;
+        let log = fs::read_to_string(process.log()).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
         Some(format!("{status}: {}", lines[lines.len().saturating_sub(3)..].join(" / ")))
     }
 
     /// Takes a look, and returns the usage so far. It needs Linux's `/proc`, and is 0 elsewhere.
     pub fn measure(&self) -> Usage {
-        let pid = self.life.lock().child.as_ref().map(Child::id);
+        let pid = self.life.lock().process.id();
         let look = pid.and_then(|pid| look_at(&Path::new("/proc").join(pid.to_string())));
         let disk_mib = bytes_in(&self.data) as f64 / MIB;
         let Life { usage, cpu_seconds, .. } = &mut *self.life.lock();
@@ -88,12 +81,6 @@ impl Process {
     pub fn forget_cpu_time(&self) {
         self.measure();
         self.life.lock().usage.cpu_seconds = 0.0;
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        self.kill();
     }
 }
 
