@@ -193,6 +193,8 @@ timers! {
     wait_after_refusal: Duration = secs(2),
     /// By now even the furthest contact has had its two round trips, so other residents may help.
     contact_overdue: Duration = millis(550),
+    /// If the only contact is a needed witness, it gets this long to name another resident.
+    wait_for_helper: Duration = secs(2),
     /// A join event that the witnesses or the contacts have not confirmed by now may be on parents
     /// that they lack, so a second template is sought.
     join_doubt: Duration = millis(300),
@@ -215,6 +217,13 @@ timers! {
     join_spreading: RangeInclusive<Duration> = secs(2)..=secs(600),
     /// A server that has joined looks this often, at most, whether its user is still in the room.
     membership_check: Duration = secs(1),
+    /// A resident asks the witnesses that its newcomers name this often. Their signatures count for
+    /// `stale_join`, so this is how much of that time is gone when a witness goes down.
+    kept_statements_round: Duration = secs(5),
+    /// A witness that has not answered that question by now is taken to be down.
+    kept_statements_timeout: Duration = secs(2),
+    /// A resident stops asking a witness that no newcomer has named for this long.
+    witness_interest: Duration = secs(60),
 
     // Answers and their certificates.
 

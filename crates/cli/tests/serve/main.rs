@@ -23,6 +23,7 @@ mod plain;
 mod proving;
 mod rebuilding;
 mod redacting;
+mod rejoining;
 mod replicating;
 mod retrying;
 mod rogue;

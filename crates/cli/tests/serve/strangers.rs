@@ -67,6 +67,11 @@ impl Stranger {
         self.runtime.block_on(request.send()).err().map(|error| error.to_string())
     }
 
+    /// An answer that is not JSON.
+    pub fn fetch(&self, request: Request) -> Result<axum::body::Bytes, ClientError> {
+        self.runtime.block_on(async { request.send().await?.bytes().await })
+    }
+
     /// Whether it gets an answer, which need not be JSON.
     pub fn is_answered(&self, request: Request) -> bool {
         self.runtime.block_on(request.send()).is_ok()

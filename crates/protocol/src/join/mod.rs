@@ -10,6 +10,7 @@
 
 mod attempt;
 mod failure;
+mod kept;
 mod newcomer;
 mod quorum;
 mod request;
@@ -25,6 +26,7 @@ use roomstate_certificate::{At, Policy, Signed, Statement};
 use roomstate_event::{EventId, Pdu, ServerName, SigningKey};
 
 pub use self::failure::{Failure, Refusal};
+pub use self::kept::{KeptStatements, SignedParents};
 pub use self::newcomer::Newcomer;
 pub use self::template::{
     AUTHORISER, JoinTemplate, MAX_REFERRALS, MAX_TEMPLATE_BYTES, MAX_WITNESSES_NAMED, Referral,

@@ -377,6 +377,9 @@ impl Newcomer {
                     let named = self.templates().flat_map(|(.., it)| self.helpers_named_by(it));
                     helpers.extend(named.take(MAX_REFERRALS));
                 }
+                if helpers.is_empty() {
+                    self.ask_contacts_again();
+                }
                 let attempt = &mut self.attempts[index];
                 helpers.iter().for_each(|name| attempt.add_sender(name, &self.config.timers));
             }
@@ -436,11 +439,12 @@ impl Newcomer {
             return true;
         };
         let hopeful = attempt.senders.iter().filter(|(_, it)| !it.request.has_failed_for_good());
-        let mut senders = hopeful.map(|(name, _)| name).chain(&attempt.helpers).peekable();
-        let is_impossible = match senders.peek() {
-            Some(_) => !senders.any(|name| quorum.is_possible_without(name)),
-            None => !quorum.is_possible_without(""),
-        };
+        let mut senders = hopeful.map(|(name, _)| name).chain(&attempt.helpers);
+        // A contact that is a needed witness may be about to meet another resident.
+        let is_impossible = !quorum.is_possible_without("")
+            || !senders.any(|name| quorum.is_possible_without(name))
+                && attempt.is_welcomed()
+                && self.clock.has_reached(attempt.began + self.config.timers.wait_for_helper);
         let mut sizes = self.contacts().filter_map(|(_, remote)| remote.template.as_ref()?.events);
         is_impossible && sizes.any(|events| events <= SMALL_ROOM_EVENTS)
             || self.clock.has_reached(self.began + self.config.timers.history_after)

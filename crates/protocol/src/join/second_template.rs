@@ -23,6 +23,8 @@ pub(super) struct Search {
     /// The pauses between two rounds of asking for templates.
     rounds: Backoff,
     next_round: Time,
+    /// When the contacts may next be asked for the names of other residents.
+    next_names: Time,
     /// When the witnesses may next be asked about a contact's template, and about a witness's.
     next_vetting: [Time; 2],
 }
@@ -45,6 +47,7 @@ impl Search {
             wants_signed: false,
             rounds: Backoff::new(&timers.template_rounds),
             next_round: Time::ZERO,
+            next_names: Time::ZERO,
             next_vetting: [Time::ZERO; 2],
         }
     }
@@ -147,6 +150,16 @@ impl Newcomer {
         self.search.next_round =
             self.clock.now.time + self.search.rounds.fail(&mut self.config.random);
         self.clock.has_reached(self.search.next_round);
+    }
+
+    /// Asks the contacts for templates again, for the sake of the residents that those name.
+    pub(super) fn ask_contacts_again(&mut self) {
+        if self.clock.has_reached(self.search.next_names) {
+            let contacts = self.servers.values_mut().filter(|remote| remote.contact_of.is_some());
+            contacts.for_each(|remote| remote.request.repeat());
+            self.search.next_names = self.clock.now.time + self.config.timers.template_patience / 2;
+            self.clock.has_reached(self.search.next_names);
+        }
     }
 
     /// The servers whose templates could be the second, the most trustworthy first.

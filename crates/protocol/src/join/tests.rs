@@ -86,7 +86,7 @@ fn refusal(status: u16) -> Failure {
     Failure::Refused(Refusal { status, errcode: "M_UNKNOWN".into(), message: "no".into() })
 }
 
-fn id(byte: u8) -> EventId {
+pub(super) fn id(byte: u8) -> EventId {
     EventId::from_bytes([byte; 32])
 }
 
@@ -94,13 +94,13 @@ fn key(server: &str) -> SigningKey {
     SigningKey::from_seed(server, "a", [7; 32])
 }
 
-fn statement(parent: EventId, lies: bool) -> Statement {
+pub(super) fn statement(parent: EventId, lies: bool) -> Statement {
     let roots = Roots { state: Hash([lies.into(); 32]), closure: Hash([0; 32]), entries: 1 };
     let parents = vec![Link { id: parent, seal: Hash([0; 32]) }];
     Statement { create: id(0), claim: Claim::Resolution { parents, roots } }
 }
 
-fn signed(witness: &str, statement: Statement, until_ms: u64) -> Signed {
+pub(super) fn signed(witness: &str, statement: Statement, until_ms: u64) -> Signed {
     let times = Freshness { complete_until_ms: until_ms, restrictions_until_ms: until_ms };
     statement.sign_with(times, &key(witness))
 }

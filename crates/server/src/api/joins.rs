@@ -72,8 +72,8 @@ pub(super) async fn status(
 /// Forget a join
 ///
 /// It stops the join and deletes what is stored of it, the join events of failed requests included,
-/// so that the next request starts afresh. The user does not leave the room by this, and events
-/// that were fetched stay until the room is deleted.
+/// so that the next request starts afresh. The user does not leave the room by this. A history
+/// that is only partly fetched goes with the join, and a room that has caught up stays.
 #[utoipa::path(
     delete,
     path = "/_roomstate/v1/rooms/{room_id}/join",

@@ -19,7 +19,8 @@ use super::verified::invalid;
 const MAX_BYTES: usize = 1 << 30;
 const MAX_DURATION: Duration = Duration::from_secs(20 * 60);
 const MAX_SILENCE: Duration = Duration::from_secs(30);
-const MAX_SIGNERS_BYTES: usize = 2 << 20;
+/// The size of the largest page of the names of keys.
+pub(super) const SIGNERS_PAGE_BYTES: usize = 2 << 20;
 const PIECES_AHEAD: usize = 64;
 
 /// The verified answer at `join`, and the size of the certificate.
@@ -52,11 +53,17 @@ async fn obtain_keys(
         signed.map_err(|_| Failure::UnknownKey(create.origin().into()))?;
         return room.fetch_all_from(sender).await.map(Some).map_err(failure);
     }
-    let request = get(parts, sender, join, "signers").max_response_bytes(MAX_SIGNERS_BYTES);
-    let response = request.send().await.map_err(failure)?;
-    let signers: Vec<KeyName> = response.json().await.map_err(failure)?;
-    parts.keys.keyring().obtain(signers, Some(sender)).await;
-    Ok(None)
+    let mut from = 0;
+    loop {
+        let request = get(parts, sender, join, &format!("signers?from={from}"));
+        let response = request.max_response_bytes(SIGNERS_PAGE_BYTES).send().await;
+        let page: Vec<KeyName> = response.map_err(failure)?.json().await.map_err(failure)?;
+        if page.is_empty() {
+            return Ok(None);
+        }
+        from += page.len();
+        parts.keys.keyring().obtain(page, Some(sender)).await;
+    }
 }
 
 async fn stream(

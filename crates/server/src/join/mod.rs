@@ -42,7 +42,7 @@ pub use self::status::{JoinRequest, JoinStatus, Stage, Withdrawal};
 pub(crate) use self::trail::Trail;
 pub use self::verified::{SealedJoin, VerifiedJoin};
 use crate::rooms::{Rooms, has_lost_its_place};
-use crate::{JobError, Priority, Server, errors};
+use crate::{JobError, Priority, Server, Standing, errors};
 
 const MAX_CONTACTS: usize = 16;
 /// How many joins may be in stage 1 at once.
@@ -130,12 +130,21 @@ impl Joins {
     }
 
     /// Stops a join and deletes what is stored of it, so that the next request starts afresh. The
-    /// user does not leave the room by this, and a room that this server holds stays.
+    /// user does not leave the room by this, and a room that has caught up stays.
     pub async fn forget(&self, room_id: &str) -> Result<(), JoinError> {
         let join = self.by_room.lock().remove(room_id);
         if let Some(join) = &join {
             join.update(|saved| saved.status.error = Some("the join is forgotten".into()));
             join.ended.cancel();
+        }
+        // Without its join, half a history would pass for the room after a restart.
+        if self.rooms.get(room_id).is_some_and(|it| it.summary().standing == Standing::Joining) {
+            let (rooms, room_id) = (self.rooms.clone(), room_id.to_owned());
+            let delete = move || {
+                rooms.delete(&room_id)?;
+                rooms.context().room_files.undelete(&room_id).map(drop).map_err(errors::unavailable)
+            };
+            errors::blocking(delete).await?;
         }
         let (key, file) = (room_id.to_owned(), self.rooms.context().folder.state_file(room_id));
         let delete = move |records: &mut _| {
@@ -183,6 +192,7 @@ impl Joins {
         if !user.starts_with('@') || server_of(user) != Some(self.name()) {
             return Err(JoinError::ForeignUser(self.name().into()));
         }
+        self.rooms.require_not_deleted(room_id).map_err(MatrixError::from)?;
         let mut joins = self.by_room.lock();
         let earlier = joins.get(room_id).cloned();
         let stands = |join: &&Arc<Join>| join.status().is_none_or(|it| !it.gives_way_to(&request));
@@ -230,7 +240,7 @@ impl From<JoinError> for MatrixError {
             JoinError::Failed(error) => error,
             JoinError::NotFound => Self::not_found(error),
             JoinError::TooMany => errors::overloaded(error),
-            JoinError::Withdrawn(_) => Self::forbidden(error),
+            JoinError::Withdrawn(_) => errors::unavailable(error),
             _ => Self::invalid_param(error),
         }
     }

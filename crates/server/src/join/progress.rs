@@ -23,6 +23,8 @@ pub(crate) struct Join {
     began: Instant,
     /// Empty until stage 1 has passed or failed.
     progress: watch::Sender<Option<Result<Saved, MatrixError>>>,
+    /// Held from reading the status until its change is stored and shown.
+    saving: tokio::sync::Mutex<()>,
     /// The entries of stage 2, for as long as there is no room to ask instead.
     pub(super) state: Mutex<Option<Arc<StateFile>>>,
     pub(super) holders: Holders,
@@ -37,6 +39,7 @@ impl Join {
             records,
             began: Instant::now(),
             progress: watch::Sender::new(None),
+            saving: Default::default(),
             state: Mutex::default(),
             holders: Holders::default(),
             ended: CancellationToken::new(),
@@ -112,22 +115,19 @@ impl Join {
         });
     }
 
-    /// Changes the status, and then stores it. If a crash comes between, the work is done again.
-    pub async fn save(&self, change: impl FnOnce(&mut Saved)) -> Result<(), MatrixError> {
-        self.update(change);
-        // The transaction reads the status, so that the newest wins if two tasks save at once.
-        let progress = self.progress.subscribe();
-        self.store(move || progress.borrow().clone()?.ok()).await
+    /// Changes the status durably. Nobody sees the change before it is on disk.
+    pub async fn save(&self, change: impl Fn(&mut Saved)) -> Result<(), MatrixError> {
+        let _turn = self.saving.lock().await;
+        let Some(mut saved) = self.saved() else { return Ok(()) };
+        change(&mut saved);
+        self.store(saved).await.map(|()| self.update(change))
     }
 
-    pub(super) async fn store(
-        &self,
-        saved: impl FnOnce() -> Option<Saved> + Send + 'static,
-    ) -> Result<(), MatrixError> {
+    pub(super) async fn store(&self, saved: Saved) -> Result<(), MatrixError> {
         let ended = self.ended.clone();
-        let store = move |records: &mut Database| match saved() {
-            Some(saved) if !ended.is_cancelled() => saved.store(records),
-            _ => Ok(()),
+        let store = move |records: &mut Database| match ended.is_cancelled() {
+            true => Ok(()),
+            false => saved.store(records),
         };
         Ok(self.records.run(store).await?)
     }
@@ -147,7 +147,7 @@ impl Join {
         }
         let error = (withdrawal != Withdrawal::Left).then_some(reason);
         let record = |Saved { status, .. }: &mut Saved| {
-            (status.withdrawn, status.error) = (Some(withdrawal), error);
+            (status.withdrawn, status.error) = (Some(withdrawal), error.clone());
         };
         let _ = self.save(record).await;
     }

@@ -100,8 +100,7 @@ impl Begun {
             earlier.update(|it| it.status.error = Some("the join has been made anew".into()));
             earlier.ended.cancel();
         }
-        let copy = saved.clone();
-        join.store(|| Some(copy)).await.map(|()| saved)
+        join.store(saved.clone()).await.map(|()| saved)
     }
 
     async fn save_verified(&self, server: &Server, mut saved: Saved) -> Result<Saved, MatrixError> {

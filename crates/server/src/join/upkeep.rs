@@ -10,7 +10,7 @@ use roomstate_protocol::{Backoff, Timers};
 use tokio::time::sleep;
 
 use super::newcomer::{Parts, holders_of};
-use super::{Join, JoinStatus, Stage, VerifiedJoin, Withdrawal, client};
+use super::{Join, JoinStatus, Saved, Stage, VerifiedJoin, Withdrawal, client};
 use crate::rooms::membership_of;
 use crate::witness::Convictions;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
@@ -64,7 +64,10 @@ async fn report(join: &Join, held_by: Vec<String>, refused_by: Vec<String>) {
     if !refused_by.is_empty() {
         tracing::warn!(room = %join.room_id, ?held_by, ?refused_by, "residents refuse our join");
     }
-    let _ = join.save(|it| (it.status.held_by, it.status.refused_by) = (held_by, refused_by)).await;
+    let record = |Saved { status, .. }: &mut Saved| {
+        (status.held_by, status.refused_by) = (held_by.clone(), refused_by.clone());
+    };
+    let _ = join.save(record).await;
 }
 
 /// Withdraws the join if fraud proofs leave it without a basis before stage 3 has confirmed it.

@@ -12,47 +12,15 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
 use super::invites::{Stripped, stripped};
-use super::{MEMBER, V1, V2, escaped, raw};
+use super::{Change, V1, V2, escaped, raw};
 use crate::join::client::ask_for_template;
 use crate::sync::Backfill;
-use crate::{Draft, Priority, RoomHandle, Server, Source};
+use crate::{Priority, RoomHandle, Server, Source};
 
 const MAX_RESIDENTS: usize = 16;
 /// A state without its members, and its auth chain.
 const MAX_RECEIPT_BYTES: usize = 64 << 20;
 const SEND_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// The memberships that a server can ask another to make for its own users.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Change {
-    Join,
-    Knock,
-    Leave,
-}
-
-impl Change {
-    pub fn named(membership: &str) -> Option<Self> {
-        [Self::Join, Self::Knock, Self::Leave].into_iter().find(|it| it.as_str() == membership)
-    }
-
-    pub fn draft(self, user: &str) -> Draft {
-        let content = format!(r#"{{"membership":"{}"}}"#, self.as_str());
-        Draft {
-            sender: user.into(),
-            event_type: MEMBER.into(),
-            state_key: Some(user.into()),
-            content,
-        }
-    }
-
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Join => "join",
-            Self::Knock => "knock",
-            Self::Leave => "leave",
-        }
-    }
-}
 
 /// One of our users' changes, and the server in the room that is to take it.
 pub(crate) struct Handshake<'a> {

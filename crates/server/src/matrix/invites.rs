@@ -298,7 +298,7 @@ impl Memberships for Arc<Server> {
         draft: Draft,
         refused: JobError,
     ) -> Result<Draft, JobError> {
-        Ok(self.authorise(room, draft, refused.into()).await?)
+        Ok(crate::rooms::restricted::authorise(&self.rooms, room, draft, refused.into()).await?)
     }
 
     async fn settle_invites(&self, room: &RoomHandle, event: &Pdu) -> Result<(), JobError> {

@@ -11,8 +11,9 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
-use super::join::{require_user_of, require_version, unhashed};
+use super::join::require_version;
 use super::{Change, MEMBER, raw};
+use crate::join::resident::{require_user_of, take_membership, unhashed};
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle, Server};
 
 /// What somebody who is invited, or knocks, is shown of a room.
@@ -90,7 +91,8 @@ async fn take(
     request: &Signed,
 ) -> Result<(), MatrixError> {
     let event = read_event(&request.body, room, id)?;
-    server.accept(room, request.sender(), change, &event, |_, _| Ok(())).await?;
+    take_membership((room, server.clone()), request.sender(), (change, &event), |_, _| Ok(()))
+        .await?;
     server.replicas().save_copies_with_past(&event).await?;
     Ok(())
 }
@@ -105,7 +107,7 @@ pub(super) fn read_event(json: &[u8], room: &RoomHandle, id: EventId) -> Result<
 }
 
 /// The unsigned event of one of `origin`'s users, or Matrix's error if it would not be taken.
-pub(super) fn template(room: &mut LiveRoom, origin: &str, draft: Draft) -> Result<Pdu, JobError> {
+fn template(room: &mut LiveRoom, origin: &str, draft: Draft) -> Result<Pdu, JobError> {
     require_user_of(origin, &draft.sender)?;
     room.present().check_acl(origin)?;
     room.present().draft(draft)

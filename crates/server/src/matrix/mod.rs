@@ -12,7 +12,6 @@ mod membership;
 mod outbox;
 mod plain_join;
 mod reply;
-mod restricted;
 mod state;
 mod transactions;
 
@@ -22,7 +21,6 @@ use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{MatrixError, escape};
-use roomstate_protocol::join::AUTHORISER;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
@@ -30,12 +28,11 @@ use tokio::sync::Semaphore;
 pub(crate) use self::archive::Archive;
 pub(crate) use self::followers::followers_digest;
 pub(crate) use self::gaps::fetch_missing;
-pub(crate) use self::handshake::Change;
 use self::handshake::all_failed;
 pub(crate) use self::invites::{Invite, Stripped};
-use crate::rooms::membership_of;
-use crate::{AppState, JobError, LiveRoom, Records, RoomHandle, Server};
-use roomstate_room::StateId;
+pub(crate) use crate::join::resident::Change;
+use crate::rooms::{membership_in, membership_of};
+use crate::{AppState, Records, RoomHandle, Server};
 
 const V1: &str = "/_matrix/federation/v1";
 const V2: &str = "/_matrix/federation/v2";
@@ -103,16 +100,6 @@ pub(crate) fn start(server: &Arc<Server>) {
 
 async fn version() -> Json<Value> {
     Json(json!({"server": {"name": "roomstate", "version": env!("CARGO_PKG_VERSION")}}))
-}
-
-/// A user's membership in a state, if there is any.
-fn membership_in(
-    room: &mut LiveRoom,
-    state: StateId,
-    user: &str,
-) -> Result<Option<String>, JobError> {
-    let event = room.get(state, MEMBER, user).map(|id| room.held(&id)).transpose()?;
-    Ok(event.as_ref().and_then(membership_of).map(Into::into))
 }
 
 /// An event ID as a part of a path or a query.

@@ -16,7 +16,8 @@ use roomstate_federation::{ClientError, HostPort, MatrixError};
 use roomstate_protocol::join::MAX_RESIDENTS;
 use tokio::time::{sleep, timeout};
 
-use super::handshake::{Change, Handshake, Proposal, Receipt, all_failed};
+use super::handshake::{Handshake, Proposal, Receipt, all_failed};
+use crate::join::resident::Change;
 use crate::join::{Join, PlainJoins, Saved, Stage};
 use crate::rooms::can_start_room;
 use crate::sync::Backfill;

@@ -9,10 +9,12 @@ mod door;
 mod freshness;
 mod handle;
 mod live;
+mod membership;
 mod preload;
 mod present;
 mod queue;
 mod redactions;
+pub(crate) mod restricted;
 mod slots;
 mod worker;
 
@@ -35,6 +37,7 @@ pub(crate) use self::door::{Allowance, Claim, Gaps, keep_resuming};
 pub(crate) use self::freshness::{freshness_of, has_lost_its_place};
 pub use self::handle::{RoomHandle, Standing, Summary};
 pub use self::live::LiveRoom;
+pub(crate) use self::membership::{membership_in, membership_of};
 pub use self::preload::preload;
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
 pub(crate) use self::present::{UNDECIDED, UP_TO};
@@ -204,14 +207,6 @@ impl Rooms {
         registry.listeners.retain(|listener| listener.send(handle.clone()).is_ok());
         handle
     }
-}
-
-/// The `membership` of a member event.
-pub(crate) fn membership_of(event: &Pdu) -> Option<std::borrow::Cow<'_, str>> {
-    let membership = roomstate_event::json::get(event.content(), "membership");
-    membership
-        .filter(|_| event.event_type() == "m.room.member")
-        .and_then(roomstate_event::json::string)
 }
 
 /// Whether the event is a create event that the rules accept.

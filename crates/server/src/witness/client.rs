@@ -109,7 +109,7 @@ impl WitnessClient {
         (None, replies)
     }
 
-    pub(super) fn own_name(&self) -> &str {
+    pub(crate) fn own_name(&self) -> &str {
         self.client.signing_key().server()
     }
 

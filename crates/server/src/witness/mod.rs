@@ -7,13 +7,13 @@ mod signing;
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::routing::post;
+use axum::{Extension, Router};
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Policy};
-use roomstate_federation::{MatrixError, read_body};
+use roomstate_federation::{ClientAddress, MatrixError, read_body};
 use roomstate_protocol::Timers;
 use roomstate_protocol::witness::{MAX_QUESTION_BYTES, Question};
 use serde::Deserialize;
@@ -41,12 +41,14 @@ async fn serve_statement(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
     Query(hint): Query<Hint>,
+    asker: Option<Extension<ClientAddress>>,
     body: Body,
 ) -> Result<Vec<u8>, MatrixError> {
     let body = read_body(body, MAX_QUESTION_BYTES).await?;
     let question: Question = serde_json::from_slice(&body).map_err(MatrixError::bad_json)?;
     let room = server.room(&room_id)?;
-    let mut answering = std::pin::pin!(server.witnessing.answer(&room, question.into()));
+    let asker = asker.map_or(ClientAddress(None), |Extension(address)| address);
+    let mut answering = std::pin::pin!(server.witnessing.answer(&room, question.into(), asker));
     if let Ok(reply) = timeout(Timers::DEFAULT.witness_pull, &mut answering).await {
         return Ok(reply?.to_bytes());
     }

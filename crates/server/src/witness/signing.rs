@@ -7,7 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roomstate_certificate::{At, Freshness, Signed, Statement};
 use roomstate_event::{MAX_PREV_EVENTS, SigningKey};
-use roomstate_federation::now_ms;
+use roomstate_federation::{ClientAddress, now_ms};
+use roomstate_protocol::admission::Sender;
 use roomstate_protocol::witness::{MAX_QUESTION_HEADS, WitnessReply};
 use roomstate_protocol::{Backoff, Timers};
 use tokio::sync::Semaphore;
@@ -82,10 +83,19 @@ impl Witness {
     }
 
     /// The reply to another server's question.
-    pub async fn answer(&self, room: &RoomHandle, at: At) -> Result<WitnessReply, JobError> {
+    ///
+    /// Anybody may ask, so the work is charged to the asker's address, unless that is a proxy's.
+    pub async fn answer(
+        &self,
+        room: &RoomHandle,
+        at: At,
+        asker: ClientAddress,
+    ) -> Result<WitnessReply, JobError> {
         let place = self.0.questions.try_acquire();
         let _place = place.map_err(|_| JobError::overloaded("too many questions are waiting"))?;
-        let Observation { statement, freshness, behind } = self.observe(room, at).await?;
+        let payer = asker.0.map(|address| asker.sender(&address.to_string()));
+        let Observation { statement, freshness, behind } =
+            self.observe_for(payer, room, at).await?;
         // Anybody can ask, and so keep readers of history away. Only what a newcomer asks counts.
         if behind < BEHIND_WINDOW && room.summary().is_large() {
             let mut asked = self.0.asked.lock();
@@ -117,6 +127,15 @@ impl Witness {
 
     /// What this server computes about `at`. It waits a little for events that are on their way.
     pub async fn observe(&self, room: &RoomHandle, at: At) -> Result<Observation, JobError> {
+        self.observe_for(None, room, at).await
+    }
+
+    async fn observe_for(
+        &self,
+        payer: Option<Sender>,
+        room: &RoomHandle,
+        at: At,
+    ) -> Result<Observation, JobError> {
         if at.events().len() > MAX_QUESTION_HEADS {
             let limit = format!("a witness resolves {MAX_QUESTION_HEADS} heads at most");
             return Err(JobError::invalid(limit));
@@ -126,7 +145,12 @@ impl Witness {
             let (mut priority, mut pauses) = (Priority::Join, Backoff::new(&timers.witness_looks));
             loop {
                 let at = at.clone();
-                match room.run(priority, move |room| try_to_observe(room, &at, priority)).await? {
+                let job = move |room: &mut LiveRoom| try_to_observe(room, &at, priority);
+                let outcome = match payer.clone() {
+                    Some(payer) => room.run_as(payer, priority, job).await,
+                    None => room.run(priority, job).await,
+                };
+                match outcome? {
                     Outcome::Observed(observation) => return Ok(observation),
                     Outcome::Unresolved => {
                         let pause = pauses.fail(&mut rand::rng());

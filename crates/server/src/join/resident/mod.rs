@@ -1,5 +1,8 @@
 //! The resident's side of the three stages.
 
+mod membership;
+mod template;
+
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -12,12 +15,15 @@ use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Freshness, Kind};
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{KeyName, MatrixError, Signed, Unchecked};
+use roomstate_protocol::join::{MAX_RESIDENTS, Welcome, first_entries, read_statements};
 use serde::Deserialize;
 
-use crate::matrix::Change;
+pub(crate) use self::membership::{Change, MatrixRelay, require_user_of, take_membership};
+pub(crate) use self::template::{Asker, offer_template, unhashed};
+use super::history::SIGNERS_PAGE_BYTES;
 use crate::proving::Reader;
+use crate::rooms::restricted;
 use crate::{AppState, JobError, LiveRoom, Priority, Server, errors};
-use roomstate_protocol::join::{MAX_RESIDENTS, Welcome, first_entries, read_statements};
 
 pub(crate) fn routes() -> Router<AppState> {
     Router::new()
@@ -40,44 +46,46 @@ async fn serve_join(
     if !join.signatures().any(|it| (it.server, it.key_id) == (&origin, &key_id)) {
         return Err(MatrixError::forbidden("the join is not signed with the request's key"));
     }
-    let join = server.countersign(&room, join).await?;
+    let join = restricted::countersign((&server.rooms, server.signing_key()), &room, join).await?;
     let residents = server.sync.room(&room).residents(MAX_RESIDENTS);
     let (prover, create) = (server.clone(), room.create().to_json());
     let welcome =
-        move |room: &mut LiveRoom, join: &Pdu| room.welcome(&prover, join, create, residents);
-    let welcome =
-        server.accept(&room, address.sender(&origin), Change::Join, &join, welcome).await?;
+        move |room: &mut LiveRoom, join: &Pdu| welcome(room, &prover, join, create, residents);
+    let welcome = take_membership(
+        (&room, server.clone()),
+        address.sender(&origin),
+        (Change::Join, &join),
+        welcome,
+    )
+    .await?;
     server.replicas().save_copies_with_past(&join).await?;
     Ok(welcome.to_bytes())
 }
 
-impl LiveRoom {
-    /// It walks no auth chain and reads no state but a few paths of the tries.
-    fn welcome(
-        &mut self,
-        server: &Server,
-        join: &Pdu,
-        create: String,
-        residents: Vec<String>,
-    ) -> Result<Welcome, JobError> {
-        let (key, at) = (server.signing_key(), At::Event(join.id()));
-        let statement = self.statement(&At::heads(join.prev_events().iter().copied()))?;
-        let anchor = Anchor { claim: statement.claim.clone(), signatures: Vec::new() };
-        let certificate =
-            self.prove_steps(Kind::Witnesses, &at, vec![anchor], &server.keyring().keys(), key)?;
-        let (state, mut entries) = (self.state_at(&at)?, <[Vec<u8>; 4]>::default());
-        for (proof, (event_type, state_key)) in entries.iter_mut().zip(first_entries(join.sender()))
-        {
-            *proof = self.prove_entry(state, event_type, state_key)?;
-        }
-        Ok(Welcome {
-            certificate,
-            statement: server.witnessing.sign(statement, Freshness::UNKNOWN),
-            entries,
-            create,
-            residents,
-        })
+/// It walks no auth chain and reads no state but a few paths of the tries.
+fn welcome(
+    room: &mut LiveRoom,
+    server: &Server,
+    join: &Pdu,
+    create: String,
+    residents: Vec<String>,
+) -> Result<Welcome, JobError> {
+    let (key, at) = (server.signing_key(), At::Event(join.id()));
+    let statement = room.statement(&At::heads(join.prev_events().iter().copied()))?;
+    let anchor = Anchor { claim: statement.claim.clone(), signatures: Vec::new() };
+    let certificate =
+        room.prove_steps(Kind::Witnesses, &at, vec![anchor], &server.keyring().keys(), key)?;
+    let (state, mut entries) = (room.state_at(&at)?, <[Vec<u8>; 4]>::default());
+    for (proof, (event_type, state_key)) in entries.iter_mut().zip(first_entries(join.sender())) {
+        *proof = room.prove_entry(state, event_type, state_key)?;
     }
+    Ok(Welcome {
+        certificate,
+        statement: server.witnessing.sign(statement, Freshness::UNKNOWN),
+        entries,
+        create,
+        residents,
+    })
 }
 
 /// Staples the statements that a newcomer has gathered to a certificate, if we say the same.
@@ -102,17 +110,35 @@ async fn serve_certificate(
     Ok(room.run(Priority::Live, prove).await?)
 }
 
-/// The names of the keys that a `history` certificate may need. The keys themselves must come
-/// from their servers or from the verifier's notaries.
+#[derive(Deserialize)]
+struct SignersQuery {
+    /// How many names to pass over.
+    #[serde(default)]
+    from: usize,
+}
+
+/// A page of the names of the keys that a `history` certificate may need. The keys themselves must
+/// come from their servers or from the verifier's notaries. The page after the last is empty.
 async fn serve_signers(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
+    Query(SignersQuery { from }): Query<SignersQuery>,
     request: Signed,
 ) -> Result<Json<Vec<KeyName>>, MatrixError> {
     let keys = server.keys_snapshot();
     let list = move |room: &mut LiveRoom| {
         let signers = keys.iter().filter(|(server, ..)| room.has_heard_of(server));
-        Ok(Json(signers.map(|(server, key_id, _)| (server.into(), key_id.into())).collect()))
+        let mut signers = Vec::from_iter(signers.map(|(server, key_id, _)| (server, key_id)));
+        signers.sort_unstable();
+        signers.dedup();
+        let mut bytes = 0;
+        let page = signers.into_iter().skip(from).take_while(|(server, key_id)| {
+            // JSON takes six bytes at most for one.
+            let is_full = bytes > SIGNERS_PAGE_BYTES / 2;
+            bytes += 6 * (server.len() + key_id.len()) + 8;
+            !is_full
+        });
+        Ok(Json(page.map(|(server, key_id)| (server.into(), key_id.into())).collect()))
     };
     server.room(&room_id)?.run_for(&request.origin, Priority::Bulk, list).await
 }
