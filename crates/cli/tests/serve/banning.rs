@@ -232,14 +232,50 @@ fn an_honest_backlog_with_bans_is_merged_and_no_ban_of_either_side_lapses() {
         }
         holds(0, tip) && scene.template_parents(0).contains(&tip)
     });
-    assert!(backlog_since.is_none_or(|since| since.elapsed() < PROMISE));
     scene.converge();
+    let whole = scene.sketch(0);
+    eventually(|| whole.descends(&scene.template_parents(1), our_ban));
+    assert!(backlog_since.is_none_or(|since| since.elapsed() < PROMISE));
     for restarts in [false, true] {
         if restarts {
             scene.restart_all();
         }
         assert_holds(&scene, &banned_here, our_ban);
         assert_holds(&scene, &banned_there, their_ban);
+    }
+}
+
+#[test]
+fn a_server_that_was_invited_and_joined_on_the_far_side_gets_back_in_alone() {
+    for restarts in [false, true] {
+        let mut scene = Scene::new(2);
+        let talker = scene.add_player();
+        scene.set_join_rule("invite");
+        scene.converge();
+        let mut ours = scene.sketch(1);
+        ours.messages(&talker, ours.head(), 2000);
+
+        let newcomer = scene.new_server();
+        // The far side has the room's notary, without which no new server gets in.
+        scene.network.split([scene.residents[0].name.as_str(), &newcomer.name]);
+        scene.deliver(1, &mut ours);
+        scene.set_membership(0, &newcomer.user("admin"), "invite");
+        scene.join_as_resident(newcomer, 0);
+        let far_message = scene.say(2);
+        drop(scene.residents.remove(0));
+        if restarts {
+            scene.residents.iter_mut().for_each(|node| node.kill());
+            scene.residents.iter_mut().for_each(|node| node.start());
+        }
+
+        scene.split(&[]);
+        scene.converge();
+        eventually(|| {
+            let event = scene.say(0);
+            scene.sketch(0).descends(&[event], far_message)
+        });
+        scene.say(1);
+        scene.converge();
     }
 }
 
@@ -420,6 +456,29 @@ fn a_state_reset_is_reported_and_the_server_that_it_removes_may_read_up_to_it() 
         assert_eq!((resets.as_array().unwrap().len(), &resets[0]["undone"]), (1, &undone));
         assert!(scene.shows(0, &removed, old) && !scene.shows(0, &removed, secret));
     }
+}
+
+#[test]
+fn a_reset_from_a_far_branch_is_reported_once_as_soon_as_the_current_state_shows_it() {
+    let scene = Scene::new(1);
+    let [target, moderator] = [(); 2].map(|()| scene.add_player());
+    scene.set_power(0, json!({&moderator.user: 50}));
+    let mut sketch = scene.sketch(0);
+    let fork = sketch.head();
+    let ban = sketch.set_membership(&moderator, fork, &target.user, "ban");
+    sketch.messages(&moderator, ban, 2000);
+    scene.deliver(0, &mut sketch);
+    scene.set_power(0, json!({}));
+    let old = sketch.messages(&target, fork, 1);
+    scene.deliver(0, &mut sketch);
+
+    assert_ne!(scene.membership(0, &target.user), json!(ban));
+    assert_eq!(scene.detail(0)["state_resets"][0]["undone"][0]["event_id"], json!(ban));
+    eventually(|| {
+        let event = scene.say(0);
+        scene.sketch(0).descends(&[event], old)
+    });
+    assert_eq!(metric(&scene.residents[0], "state_resets_total"), 1);
 }
 
 #[test]

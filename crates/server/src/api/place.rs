@@ -93,7 +93,10 @@ impl Place {
         }
         let patience = Timers::DEFAULT.whole_state_patience;
         match tokio::time::timeout(patience, located.work_out(server)).await {
-            Ok(outcome) => outcome.map(|()| located),
+            Ok(outcome) => {
+                outcome?;
+                located.look_for_state_reset().await.map(|()| located)
+            }
             Err(_) => located.on_chosen_parents().await,
         }
     }
@@ -129,6 +132,19 @@ impl Located {
     pub async fn work_out(&self, server: &Server) -> Result<(), MatrixError> {
         if self.is_costly {
             server.proving.merge_beside(&self.room, self.at.events().into()).await?;
+        }
+        Ok(())
+    }
+
+    /// Has the room report a state reset that this current state shows, unless it has moved on.
+    async fn look_for_state_reset(&self) -> Result<(), MatrixError> {
+        let moment = self.moment;
+        let look = move |room: &mut LiveRoom| match moment == Some(room.len()) {
+            true => room.present().note_current_state(),
+            false => Ok(()),
+        };
+        if self.at.events().len() > 1 {
+            self.room.run(Priority::Live, look).await?;
         }
         Ok(())
     }

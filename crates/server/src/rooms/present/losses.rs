@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use roomstate_event::{EventId, server_of};
+use roomstate_event::{EventId, MAX_PREV_EVENTS, server_of};
 use roomstate_federation::now;
 use roomstate_protocol::parents::Position;
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,7 @@ const MAX_ENTRIES_NAMED: usize = 10;
 pub struct StateReset {
     /// When it was noticed, in milliseconds since 1970.
     pub noticed_ms: i64,
-    /// The events after which the state was first found to be reset.
+    /// The events after which the state was first found to be reset, or the newest 20 of them.
     #[schema(value_type = Vec<String>)]
     pub parents: Vec<EventId>,
     /// How many entries were undone.
@@ -32,7 +32,7 @@ pub struct StateReset {
 }
 
 /// A state entry that a reset has undone.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct UndoneEntry {
     /// Its type.
     #[serde(rename = "type")]
@@ -51,6 +51,22 @@ impl Present<'_> {
             self.renew_view()?;
         }
         read(self.room, TABLE, RESETS_KEY)
+    }
+
+    /// Reports a reset that only the resolution of all forward extremities has so far, because it
+    /// comes from a branch that is not merged. Call it once that resolution is at hand.
+    pub fn note_current_state(&mut self) -> Result<(), JobError> {
+        self.renew_view()?;
+        let (view, room) = self.view()?;
+        let extremities: Vec<_> = room.head_positions().collect();
+        if extremities == view.parents
+            || std::mem::replace(&mut view.compared_at, room.len()) == room.len()
+        {
+            return Ok(());
+        }
+        let states = [view.state, room.state_after(&room.heads())?];
+        let change = room.losses(states, [&|it| view.merged.contains(it), &|_| true]);
+        self.report_reset(&change.reset, &extremities)
     }
 
     /// Reports and stores what was lost from one view to the next.
@@ -76,14 +92,13 @@ impl Present<'_> {
                 write(self.room, REMOVED_TABLE, &server, &tips)?;
             }
         }
-        if change.reset.is_empty() {
-            Ok(())
-        } else {
-            self.report_reset(&change.reset, &new.parents)
-        }
+        self.report_reset(&change.reset, &new.parents)
     }
 
     fn report_reset(&mut self, lost: &[Position], parents: &[Position]) -> Result<(), JobError> {
+        if lost.is_empty() {
+            return Ok(());
+        }
         let name = |&event: &Position| {
             let (event_type, state_key) = self.room.key_at(event).unwrap_or_default();
             let (event_type, state_key) = (event_type.to_owned(), state_key.to_owned());
@@ -91,9 +106,13 @@ impl Present<'_> {
         };
         let undone: Vec<_> = lost.iter().take(MAX_ENTRIES_NAMED).map(name).collect();
         let mut resets: Vec<StateReset> = read(self.room, TABLE, RESETS_KEY)?;
+        // The current state may have shown the same reset before its branch was merged.
+        if resets.iter().any(|reset| reset.undone == undone) {
+            return Ok(());
+        }
         let reset = StateReset {
             noticed_ms: now().unix_ms,
-            parents: self.ids(parents),
+            parents: self.ids(&parents[parents.len().saturating_sub(MAX_PREV_EVENTS)..]),
             entries: lost.len(),
             undone,
         };

@@ -70,6 +70,8 @@ struct View {
     acls: Option<Vec<(Position, String)>>,
     /// The last server that asked, the room's length then, and what it may read.
     last_access: Option<(String, usize, Access)>,
+    /// The room's length when this state was last compared with that of all forward extremities.
+    compared_at: usize,
     /// Whether the room was still fetching its history, so that this state was never its present.
     is_past: bool,
 }
@@ -107,6 +109,7 @@ impl View {
             restrictions: graph.restrictions_of(parents)?,
             acls: None,
             last_access: None,
+            compared_at: 0,
             is_past: false,
         })
     }
