@@ -344,7 +344,11 @@ impl Parents {
     /// The `prev_events` for a new event that merges the far branches, whether or not that is due.
     pub fn for_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.choose(now, room);
-        self.deferred.note_merge(now);
+        // One merge is enough for lagging branches. But these parents may never be used, and a
+        // restriction must not wait another quiet period for that.
+        if self.restrictions(room).is_empty() {
+            self.deferred.note_merge(now);
+        }
         self.extend(now, room, MAX_PREV_EVENTS, true)
     }
 

@@ -245,6 +245,19 @@ fn no_backlog_and_no_growing_branch_keeps_a_far_ban_out_for_30_seconds() {
 }
 
 #[test]
+fn one_template_merges_a_lagging_branch_but_all_do_if_it_has_a_ban() {
+    for (effect, merging) in [(Effect::Message, 1), (Effect::Restricts, 5)] {
+        let mut server = Server::new(1);
+        server.room.chain(&[99], 5000);
+        server.choose();
+        let lagging = server.push(&[99], HONEST, effect);
+        server.wait(*TIMERS.merge_quiet_period.end());
+        let templates = (0..5).map(|_| server.for_template(Joiner::Trusting));
+        assert_eq!(templates.filter(|parents| parents.contains(&lagging)).count(), merging);
+    }
+}
+
+#[test]
 fn an_ancient_branch_waits_for_minutes_but_a_restriction_on_it_does_not() {
     let mut server = Server::new(1);
     let main = server.room.chain(&[99], 5000);
