@@ -76,6 +76,8 @@ event would tell each other of news for ever.
   the first contact's sync began before the second was added.
 - The last server of a far side got back into a public room and not into an invite-only one. Its invite waited, so its join was
   refused, and only a waiting *join* made us ask it for ancestors.
+- A newcomer that was banned before its history was complete fetched its ban, and then stayed `joining` for ever, since
+  a refusal did not count as being up to date.
 - Accepting a loss at first fell back to the rule for a restart, which never ends while the only replica is silent.
 
 ## What it cost

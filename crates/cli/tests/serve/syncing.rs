@@ -155,7 +155,10 @@ fn the_last_server_of_a_far_side_gets_back_in() {
     for join_rule in ["public", "invite"] {
         let network = Network::new(|_, _| Duration::ZERO).unwrap();
         let [home, mut far, last] = [(); 3].map(|()| through(&network, Node::new()).started());
-        let room_id = create(&home, join_rule);
+        let notaries = [&home.name, &far.name];
+        let room_id = home.create_room(
+            json!({"creator": home.user("ada"), "join_rule": join_rule, "notaries": notaries}),
+        );
         let invite_and_join = |host: &Node, guest: &Node| {
             let invite = json!({"user_id": guest.user("ada"), "sender": host.user("ada"), "membership": "invite"});
             assert_eq!(host.in_room(&room_id, "membership", invite).status, 200);

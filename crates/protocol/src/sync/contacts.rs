@@ -61,12 +61,12 @@ impl Contacts {
 
     /// Some contacts to name to others. One that has only made claims is not among them.
     pub fn recommended(&self, count: usize, random: &mut impl Rng) -> Vec<ServerName> {
-        self.named(|it| it.is_proven && it.is_sharing()).choose_multiple(random, count)
+        self.named(Contact::is_recommended).choose_multiple(random, count)
     }
 
     /// Some of the nearest of those. They are the likeliest to have the same events as we do.
     pub fn near(&self, count: usize, random: &mut impl Rng) -> Vec<ServerName> {
-        let mut names = Vec::from_iter(self.named(|it| it.is_proven && it.is_sharing()));
+        let mut names = Vec::from_iter(self.named(Contact::is_recommended));
         names.sort_by_key(|name| self.0[name].round_trip.unwrap_or(Duration::MAX));
         names.into_iter().take(2 * count).choose_multiple(random, count)
     }
@@ -234,7 +234,7 @@ impl Contact {
     /// Records that it has shown itself alive, which ends the pause that its silence had earned.
     pub fn heard(&mut self, now: Now, has_news: bool, timers: &Timers) {
         (self.heard_at, self.is_guess) = (Some(now.time), false);
-        self.is_urgent |= has_news;
+        self.is_urgent |= has_news || (self.is_replica && !self.is_sharing());
         if let Some(synced_at) = self.synced_at.filter(|_| self.outcome != Some(Outcome::Unhelpful))
         {
             self.not_before = self.not_before.min(synced_at + timers.sync_pause);
@@ -252,6 +252,12 @@ impl Contact {
     pub fn start_over(&mut self) {
         (self.cursor, self.outcome, self.is_syncing) = (None, None, false);
         self.not_before = Time::ZERO;
+    }
+
+    /// A replica holds all our rooms, or soon will, even if it lacked this one when last asked.
+    fn is_recommended(&self) -> bool {
+        let is_getting_it = self.is_replica && matches!(self.outcome, None | Some(Outcome::Absent));
+        (self.is_proven && self.is_sharing()) || is_getting_it
     }
 
     pub fn is_partner(&self) -> bool {

@@ -94,6 +94,9 @@ impl Driver {
             self.replicas.0.context.losses.outstanding().iter().map(|loss| loss.serial).max();
         let is_new = newest > self.loss && !replicas.all().is_empty();
         if is_new || (newest.is_none() && self.loss.is_some() && !*replicas.0.are_heard.borrow()) {
+            if !is_new {
+                replicas.0.syncing.note_accepted_loss();
+            }
             replicas.0.are_heard.send_replace(false);
             let mut inventory = replicas.0.inventory.lock();
             let stale = Vec::from_iter(std::iter::from_fn(|| inventory.poll_action()));

@@ -16,6 +16,7 @@ mod spread;
 
 use std::collections::HashMap;
 use std::ops::Deref;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
@@ -55,6 +56,8 @@ pub struct Shared {
     host: OnceLock<Box<dyn Host>>,
     /// Whether enough replicas have handed over their lists of rooms.
     replicas_heard: watch::Receiver<bool>,
+    /// Whether the operator has accepted a loss that silent replicas were being waited for.
+    has_accepted_loss: AtomicBool,
     syncs: Mutex<HashMap<RoomId, Arc<RoomSync>>>,
     meshes: Mutex<Meshes>,
     remote_syncs: Semaphore,
@@ -121,6 +124,7 @@ impl Syncing {
             keyring,
             host: OnceLock::new(),
             replicas_heard,
+            has_accepted_loss: AtomicBool::new(false),
             syncs: Mutex::default(),
             meshes: Mutex::new(Meshes::new(settings.limits.gossip_rooms)),
             remote_syncs: Semaphore::new(MAX_SYNCS),
@@ -164,6 +168,11 @@ impl Syncing {
     /// Resolves when some room has caught up. It is for one listener only.
     pub(crate) async fn a_room_recovered(&self) {
         self.recovery.notified().await;
+    }
+
+    /// Has every room stop waiting for silent replicas, because the operator has given them up.
+    pub(crate) fn note_accepted_loss(&self) {
+        self.has_accepted_loss.store(true, Ordering::Release);
     }
 
     fn forget(&self, sync: &RoomSync) {

@@ -73,10 +73,12 @@ async fn after_refusal(
             // The refusal is not believed. If we have been removed, the event will show it.
             if error.has(crate::rooms::UP_TO)
                 && let Ok(theirs) = remote.heads_as_removed().await
-                && let Ok(Ending::Later) =
-                    Driver::new(remote, sync, request, theirs).take_steps().await
             {
-                return Outcome::Ahead;
+                let outcome = Driver::new(remote, sync, request, theirs).run().await;
+                // A room that is catching up has all that it can get once it holds its removal.
+                if outcome == Outcome::Ahead || !sync.room.summary().standing.is_serving() {
+                    return outcome;
+                }
             }
             let _ = offer::offer_join(remote).await;
             Outcome::Refused

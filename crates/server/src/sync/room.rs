@@ -218,15 +218,19 @@ impl Driver {
         let mut losses = self.syncing.context().losses.outstanding_in(self.sync.room.room_id());
         losses.retain(|loss| loss.serial > self.sync.recovered.load(Ordering::Acquire));
         let newest = losses.iter().map(|loss| loss.serial).max().unwrap_or(0);
+        let was_waiting_after_loss =
+            self.need.is_some_and(|(it, _)| it.is_loss() || it == Need::AcceptedLoss);
         let need = match standing {
             Standing::Joining => Need::History,
             _ if losses.iter().any(|loss| loss.cause != Cause::Restored) => Need::Loss,
             _ if !losses.is_empty() => Need::Restore,
-            Standing::Behind | Standing::Consulting => match self.need {
-                Some((Need::Loss | Need::Restore | Need::AcceptedLoss, _)) => Need::AcceptedLoss,
-                _ => Need::Restart,
-            },
             Standing::Current => return None,
+            _ if was_waiting_after_loss
+                || self.syncing.has_accepted_loss.load(Ordering::Acquire) =>
+            {
+                Need::AcceptedLoss
+            }
+            Standing::Behind | Standing::Consulting => Need::Restart,
         };
         Some((need, newest))
     }
