@@ -331,7 +331,8 @@ fn a_banned_server_reads_its_ban_and_that_ban_s_ancestors_on_no_path_more() {
         if restarts {
             scene.restart_all();
         }
-        assert_eq!(paths_that_answer(&scene, &member, secret, last).len(), 11);
+        // A server that has just restarted gives no testimony until it has consulted the others.
+        eventually(|| paths_that_answer(&scene, &member, secret, last).len() == 11);
         assert_eq!(listings_with(&scene, &member, last), [true; 4]);
         for hidden in [secret, last] {
             assert_eq!(listings_with(&scene, &banned, hidden), [false; 4]);
