@@ -80,6 +80,9 @@ event would tell each other of news for ever.
   a refusal did not count as being up to date.
 - Accepting a loss at first fell back to the rule for a restart, which never ends while the only replica is silent.
 
+The tests of a rejected event, of a ban while away and of a mirror's newcomer (`cli/tests/serve/syncing.rs`) were each seen to fail
+with the server of `39f9425`, which had the new rule for readiness and the old pull.
+
 ## What it cost
 
 It did not come out smaller. Without their tests, the old modules had 3,457 lines. The state machines now have about 2,100 and their

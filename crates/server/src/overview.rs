@@ -38,7 +38,7 @@ pub struct Overview {
     /// What its disk is known to have lost, until the operator accepts it.
     #[serde(default)]
     pub losses: Vec<KnownLoss>,
-    /// If its disk has lost events: the peers that it has yet to hear from.
+    /// If its disk has lost events: the replicas that it has yet to hear from.
     pub awaited_peers: Vec<String>,
     /// Up to 100 rooms: first those that are behind or have waiting events, then the largest.
     pub rooms: Vec<RoomOverview>,

@@ -62,7 +62,7 @@ pub struct FederationSettings {
     pub tls_key: Option<PathBuf>,
     /// More certificate authorities to trust, in PEM.
     pub ca_file: Option<PathBuf>,
-    /// Whether peers may present certificates that no authority signed. For trials.
+    /// Whether other servers may present certificates that no authority signed. For trials.
     pub accept_self_signed: bool,
     /// Whether to connect to loopback and private addresses.
     pub allow_private_addresses: bool,
@@ -76,7 +76,7 @@ pub struct FederationSettings {
     pub believe_room_notaries: bool,
     /// The IDs of rooms in which this server uses its own sources of keys all the same.
     pub ignore_notaries_in: Vec<String>,
-    /// Whether, without notaries, peers and witnesses may vouch for a vanished server's keys.
+    /// Whether, without notaries, replicas and witnesses may vouch for a vanished server's keys.
     pub borrow_keys: bool,
     /// Whether a join may go through a server that speaks only Matrix, and so has no certificates.
     pub plain_joins: bool,
