@@ -27,6 +27,10 @@ groups:
         expr: roomstate_waiting_events + roomstate_parked_events > 0
         for: 1h
         labels: { severity: ticket }
+      - alert: RoomstateNoNotaryInReach
+        expr: roomstate_rooms_without_notary_in_reach > 0
+        for: 15m
+        labels: { severity: ticket }
       - alert: RoomstateRoomsAreBusy
         expr: histogram_quantile(0.99, rate(roomstate_queue_seconds_bucket[5m])) > 1
         for: 15m

@@ -33,6 +33,7 @@ pub struct Request {
     lane: Lane,
     timeout: Duration,
     max_response_bytes: usize,
+    stapled: Option<header::HeaderValue>,
 }
 
 impl Request {
@@ -47,6 +48,7 @@ impl Request {
             lane: Lane::Interactive,
             timeout: DEFAULT_TIMEOUT,
             max_response_bytes: DEFAULT_MAX_RESPONSE_BYTES,
+            stapled: None,
         }
     }
 
@@ -85,6 +87,12 @@ impl Request {
     /// Limits the response's body. The default is 4 MiB.
     pub fn max_response_bytes(mut self, bytes: usize) -> Self {
         self.max_response_bytes = bytes;
+        self
+    }
+
+    /// Sends this key document along, in place of the one that [`Client::staple`] has set.
+    pub fn staple(mut self, document: &crate::KeyDocument) -> Self {
+        self.stapled = header::HeaderValue::from_str(document.json()).ok();
         self
     }
 
@@ -167,7 +175,9 @@ impl Request {
         if let Some(content_type) = content_type {
             request = request.header(header::CONTENT_TYPE, content_type);
         }
-        if let Some(document) = self.client.0.stapled.read().clone() {
+        if let Some(document) =
+            self.stapled.clone().or_else(|| self.client.0.stapled.read().clone())
+        {
             request = request.header(STAPLED_KEY, document);
         }
         request.body(Full::new(body)).map_err(|error| ClientError::BadRequest(error.to_string()))

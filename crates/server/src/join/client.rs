@@ -2,12 +2,14 @@
 
 use axum::http::StatusCode;
 use roomstate_event::Pdu;
-use roomstate_federation::{Client, ClientError, Lane, MatrixError, escape};
+use roomstate_federation::{Client, ClientError, Lane, MatrixError, Request, Response, escape};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::{
     Failure, MAX_TEMPLATE_BYTES, MAX_WELCOME_BYTES, Referral, Refusal, TemplateQuery,
     TemplateResponse, Welcome,
 };
+
+use crate::keys::{RoomKeys, Unverified};
 
 /// The field of a resident's 503 that names an event which the join cites and the resident lacks.
 pub(crate) const MISSING: &str = "missing";
@@ -33,11 +35,36 @@ pub(crate) async fn send_join(
     resident: &str,
     join: &Pdu,
 ) -> Result<Welcome, Failure> {
+    welcome_in(join_request(client, resident, join).send().await).await
+}
+
+/// The same for a room whose keys we know. If the resident cannot have our key signed, as when it is
+/// cut off from the room's notaries, we ask them ourselves and try once more with their signature.
+pub(super) async fn send_join_certifying(
+    client: &Client,
+    resident: &str,
+    join: &Pdu,
+    room_keys: impl FnOnce() -> Option<RoomKeys>,
+) -> Result<Welcome, Failure> {
+    let mut response = join_request(client, resident, join).send().await;
+    if matches!(&response, Err(ClientError::Refused(error)) if error.has(Unverified::UNSIGNED_KEY))
+        && let Some(keys) = room_keys()
+        && keys.certify_own_key().await.is_ok()
+        && let Some(document) = keys.latest_document_of(join.origin())
+    {
+        response = join_request(client, resident, join).staple(&document).send().await;
+    }
+    welcome_in(response).await
+}
+
+fn join_request(client: &Client, resident: &str, join: &Pdu) -> Request {
     let path = format!("/_roomstate/v1/rooms/{}/join", escape(join.room_id()));
     let request = client.put(resident, path).lane(Lane::Join).bytes(join.to_json());
-    let request = request.timeout(Timers::DEFAULT.join_request);
-    let response = request.max_response_bytes(MAX_WELCOME_BYTES).send().await.map_err(failure)?;
-    Ok(Welcome::from_bytes(&response.bytes().await.map_err(failure)?)?)
+    request.timeout(Timers::DEFAULT.join_request).max_response_bytes(MAX_WELCOME_BYTES)
+}
+
+async fn welcome_in(response: Result<Response, ClientError>) -> Result<Welcome, Failure> {
+    Ok(Welcome::from_bytes(&response.map_err(failure)?.bytes().await.map_err(failure)?)?)
 }
 
 /// What a failed request means for a join.

@@ -71,6 +71,8 @@ struct Evidence {
     verified: BTreeMap<Delivery, (VerifiedJoin, u64)>,
     /// Everything that a witness or a sender has signed, with the parents that it was asked about.
     statements: Vec<(At, Signed)>,
+    /// The create event that each contact's template came with. Nothing vouches for it yet.
+    creates: BTreeMap<ServerName, String>,
     /// Templates whose kept statements have yet to be checked.
     unchecked: Vec<TemplateResponse>,
 }
@@ -228,7 +230,9 @@ impl Errand {
         let template = response.map_err(failure).and_then(|response| {
             let content = [("membership".into(), "join".into())].into_iter().collect();
             let template = response.template_for(&server, (&self.room_id, &self.user), content)?;
-            self.evidence.lock().unchecked.push(response);
+            let mut evidence = self.evidence.lock();
+            evidence.creates.extend(response.create.clone().map(|create| (server.clone(), create)));
+            evidence.unchecked.push(response);
             Ok(Box::new(template))
         });
         Input::Template(server, template)
@@ -265,7 +269,13 @@ impl Errand {
         let welcomed = async {
             self.stapled.clone().await;
             let (keyring, sender) = (self.parts.keys.keyring(), delivery.sender.as_str());
-            let welcome = client::send_join(&self.parts.client, sender, &join).await?;
+            let room_keys = || {
+                let create = self.evidence.lock().creates.get(sender)?.clone();
+                let create = Pdu::parse(create.as_bytes(), join.version()).ok()?;
+                (create.room_id() == join.room_id()).then(|| self.parts.keys.room(&create))
+            };
+            let welcome =
+                client::send_join_certifying(&self.parts.client, sender, &join, room_keys).await?;
             let signed = welcome.statement.clone();
             if signed.signature.server != sender {
                 return Err(invalid("its statement is another server's"));

@@ -176,14 +176,16 @@ impl RoomKeys {
         key: MissingKey,
         deliverer: Option<&str>,
     ) -> Result<(), Unverified> {
-        let seeking = self.seek(vec![key.clone()], deliverer);
         let Some(shared) = self.shared.as_ref().filter(|_| self.has_notaries()) else {
-            return seeking.await.pop().map_or(Ok(()), |key| Err(Unverified::Lacking(key)));
+            let missing = self.seek(vec![key], deliverer).await.pop();
+            return missing.map_or(Ok(()), |key| Err(Unverified::Lacking(key)));
         };
-        if timeout(TIMERS.key_for_request, seeking).await.is_err() {
-            shared.is_out_of_reach.store(true, Ordering::Relaxed);
-            self.note_missing(&key, deliverer);
-        }
+        // A notary may be waiting for a server that stalls on purpose. Only the end of the search
+        // tells whether it is in reach, so that goes on without the request.
+        let (room, wanted, deliverer) =
+            (self.clone(), vec![key.clone()], deliverer.map(String::from));
+        let seeking = tokio::spawn(async move { room.seek(wanted, deliverer.as_deref()).await });
+        let _ = timeout(TIMERS.key_for_request, seeking).await;
         match (self.has(&key), shared.is_out_of_reach.load(Ordering::Relaxed)) {
             (true, _) => Ok(()),
             (false, true) => Err(Unverified::NoNotary(key)),

@@ -31,11 +31,17 @@ pub enum Unverified {
         "none of the room's notaries is in reach, so the key {} of {} cannot be signed", .0.key_id, .0.server
     )]
     NoNotary(MissingKey),
-    /// The room's notaries were asked for the key, and those that answered did not have it.
+    /// The room's notaries were asked for the key, and did not have it or did not answer in time.
     #[error(
-        "none of the room's notaries has signed the key {} of {}: can they reach that server?", .0.key_id, .0.server
+        "none of the room's notaries has signed the key {} of {}: are they in reach, and can \
+         they reach that server?", .0.key_id, .0.server
     )]
     NotNotarised(MissingKey),
+}
+
+impl Unverified {
+    /// The field of a 503 that tells its receiver to get the key signed by a notary itself.
+    pub(crate) const UNSIGNED_KEY: &str = "org.roomstate.unsigned_key";
 }
 
 impl Verified {
@@ -78,6 +84,7 @@ impl From<Unverified> for MatrixError {
             Unverified::Lacking(_) | Unverified::Bad(_) => Self::forbidden(error),
             Unverified::NoNotary(_) | Unverified::NotNotarised(_) => {
                 Self::unavailable(error, Timers::DEFAULT.retry_hint)
+                    .with(Unverified::UNSIGNED_KEY, true)
             }
         }
     }

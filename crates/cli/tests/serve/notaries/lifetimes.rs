@@ -1,13 +1,15 @@
 //! Notaries go down, change their keys, hand over to others, and lose their names.
 
 use std::fs;
+use std::time::Duration;
 
 use roomstate_event::SigningKey;
+use roomstate_lab::loopback::{Fate, Network};
 use serde_json::json;
 
 use super::cast::*;
 use super::nodes;
-use crate::federating::metric;
+use crate::federating::{metric, start, through};
 use crate::harness::{Node, eventually, room_path};
 use crate::replicating::{has, join, restart, say};
 
@@ -93,4 +95,19 @@ fn a_wiped_server_comes_back_with_a_new_key_and_admits_its_own_old_events() {
     let documents = String::from_utf8(nodes[1].get(&room_path(&room_id, "keys")).bytes).unwrap();
     let own = documents.lines().filter(|line| value(line)["server_name"] == nodes[1].name.as_str());
     assert_eq!(own.count(), 2);
+}
+
+#[test]
+fn a_newcomer_gets_its_own_key_signed_if_its_contact_is_cut_off_from_the_notary() {
+    let network = Network::new(|_, _| Duration::ZERO).unwrap();
+    let nodes = start((0..3).map(|_| through(&network, Node::new())));
+    let room_id = room_of(&nodes[..2], None);
+    let apart = [nodes[0].name.clone(), nodes[1].name.clone()];
+    let is_apart = move |name: &str| apart.iter().any(|it| it == name);
+    network.impair(
+        move |hop| if is_apart(hop.from) && is_apart(hop.to) { Fate::Reset } else { Fate::Pass },
+    );
+    let request = json!({"via": [nodes[1].name], "until": "verified"});
+    let status = crate::joining::last_status(&nodes[2].in_room(&room_id, "join", request));
+    assert_eq!(status["sender"], nodes[1].name, "{status}");
 }
