@@ -35,11 +35,11 @@ pub(super) struct Filed {
 /// Why we believe a document.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Source {
-    /// Its own server gave it to us.
+    /// Its own server gave it to us, or to one of our replicas.
     Direct,
     /// One of our own notaries has signed it.
     Notarised,
-    /// A replica or our witnesses gave it to us. We do not sign it as a notary.
+    /// Our witnesses gave it to us. We do not sign it as a notary.
     Borrowed,
 }
 

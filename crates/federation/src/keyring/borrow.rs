@@ -75,7 +75,9 @@ impl Keyring {
                 let claim = (document.server().to_owned(), keys.collect::<Vec<_>>());
                 let supporters = support.entry(claim).or_default();
                 supporters.insert(lender);
-                if lenders.peers.contains(lender) || supporters.len() >= lenders.threshold {
+                if lenders.peers.contains(lender) {
+                    self.learn(&document, Source::Direct);
+                } else if supporters.len() >= lenders.threshold {
                     self.learn(&document, Source::Borrowed);
                 }
             }

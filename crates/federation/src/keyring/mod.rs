@@ -48,6 +48,8 @@ struct Inner {
     keys: RwLock<Keys>,
     /// Those of `keys` that the operator has pinned or approved, and our own.
     pinned: RwLock<Keys>,
+    /// Those that were pinned at the start. No document adds another key under one of their IDs.
+    exclusive: Keys,
     /// The appointments that we have made as a notary.
     appointments: Mutex<Vec<Appointment>>,
     /// By ID, when our own earlier keys went out of use.
@@ -76,7 +78,8 @@ impl Keyring {
             notaries,
             lenders: OnceLock::new(),
             keys: RwLock::new(pinned.clone()),
-            pinned: RwLock::new(pinned),
+            pinned: RwLock::new(pinned.clone()),
+            exclusive: pinned,
             appointments: Mutex::default(),
             retirements: Mutex::default(),
             archive: Mutex::default(),
@@ -101,7 +104,7 @@ impl Keyring {
         }
     }
 
-    /// Takes the operator's word for one more key, as if it had been pinned.
+    /// Takes the operator's word for one more key, beside any others under its ID.
     pub fn approve(&self, server: &str, key_id: &str, key: VerifyingKey) {
         self.0.pinned.write().insert(server, key_id, key);
         self.0.keys.write().insert(server, key_id, key);
@@ -233,10 +236,9 @@ impl Keyring {
 
     fn file(&self, name: String, document: KeyDocument, was_saved: bool) -> bool {
         let server = document.server();
-        let (pinned, known) =
-            (self.0.pinned.read().only_of([server]), self.keys().only_of([server]));
+        let known = self.keys().only_of([server]);
         let contradicts = |listed: &ListedKey| {
-            pinned.get(server, &listed.id).is_some()
+            self.0.exclusive.get(server, &listed.id).is_some()
                 && !known.contains(server, &listed.id, &listed.key)
         };
         if document.keys().iter().any(contradicts) {
