@@ -20,7 +20,7 @@ mod tls;
 
 pub use addresses::{BadProxy, ClientAddress, Proxies};
 pub use client::{
-    Carrier, Carry, Client, ClientError, ClientSettings, Lane, Request, Response, escape,
+    Carrier, Carry, Client, ClientError, ClientSettings, Lane, Request, Response, escape, unescape,
 };
 pub use clock::{now, now_ms, sleep_until};
 pub use error::MatrixError;

@@ -194,6 +194,12 @@ pub struct Claim {
 }
 
 impl Claim {
+    /// The server, the key ID and the stapled key document, or "", that a request claims.
+    pub fn key_of(headers: &HeaderMap) -> Option<(crate::KeyName, &str)> {
+        let claim = Self::parse(text(headers, header::AUTHORIZATION.as_str()))?;
+        Some(((claim.origin, claim.key_id), text(headers, STAPLED_KEY)))
+    }
+
     /// Reads the header's value, in any style that servers send.
     pub fn parse(header: &str) -> Option<Self> {
         let (scheme, parameters) = header.split_once(' ')?;

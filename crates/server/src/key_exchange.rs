@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
 use axum::routing::post;
 use axum::{Json, Router};
-use roomstate_federation::{MatrixError, Signed};
+use roomstate_federation::{Claim, MatrixError, Signed, unescape};
 use roomstate_protocol::{Backoff, Timers};
 
 use crate::keys::{DocumentPage, DocumentQuery, KeyStore, MissingKey};
+use crate::rooms::Rooms;
 use crate::{AppState, JobError, Priority, RoomHandle, Server};
 
 /// A room has no more notary keys than this, so no honest server sends more appointments.
@@ -18,6 +21,23 @@ const TOLD_RESIDENTS: usize = 16;
 
 pub(crate) fn routes() -> Router<AppState> {
     Router::new().route("/_roomstate/v1/rooms/{room_id}/keys", post(serve_documents))
+}
+
+/// A layer that has a joining server's key signed. It comes before the request is checked, because
+/// that takes a fetch of the same key, and the notaries' fetch should not wait for ours.
+pub(crate) async fn prepare_for_join(
+    State(rooms): State<Rooms>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let (parts, body) = request.into_parts();
+    if let Some(rest) = parts.uri.path().strip_prefix("/_matrix/federation/v1/make_join/")
+        && let Some(room) = rest.split('/').next().and_then(|room_id| rooms.get(&unescape(room_id)))
+        && let Some(((server, key_id), stapled)) = Claim::key_of(&parts.headers)
+    {
+        room.keys().prepare_for(MissingKey::from((server.into(), key_id)), stapled).await;
+    }
+    next.run(Request::from_parts(parts, body)).await
 }
 
 /// The documents show which servers are in the room, so only those who may read it get them.

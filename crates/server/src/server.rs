@@ -146,6 +146,10 @@ impl Server {
             .merge(witness::routes())
             .merge(self.disputes.routes())
             .merge(join::resident::routes())
+            .layer(axum::middleware::from_fn_with_state(
+                self.rooms.clone(),
+                crate::key_exchange::prepare_for_join,
+            ))
     }
 
     /// Serves until [`stop`](Self::stop) is requested, with `federation` as the routes for other

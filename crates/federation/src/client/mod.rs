@@ -186,3 +186,8 @@ pub fn escape(text: &str) -> impl std::fmt::Display + '_ {
         &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
     utf8_percent_encode(text, RESERVED)
 }
+
+/// The reverse of [`escape`].
+pub fn unescape(segment: &str) -> std::borrow::Cow<'_, str> {
+    percent_encoding::percent_decode_str(segment).decode_utf8_lossy()
+}

@@ -53,6 +53,8 @@ struct Store {
     missing: Mutex<MissingKeys>,
     /// Changes whenever some room's notaries are found to have signed another key.
     notarised: watch::Sender<()>,
+    /// The searches that requests have begun, the oldest first.
+    searches: Mutex<Vec<tokio::task::AbortHandle>>,
     snapshot: Mutex<(watch::Receiver<()>, Option<Arc<Keys>>)>,
     to_compare: mpsc::Sender<KeyDocument>,
     uncompared: Mutex<Option<mpsc::Receiver<KeyDocument>>>,
@@ -92,6 +94,7 @@ impl KeyStore {
             default_notaries: default_notaries.map(|name| name.as_str().into()).collect(),
             rooms: Mutex::default(),
             missing: Mutex::default(),
+            searches: Mutex::default(),
             notarised: watch::Sender::default(),
             to_compare,
             uncompared: Mutex::new(Some(uncompared)),

@@ -14,6 +14,7 @@ use roomstate_federation::{ClientError, KeyDocument, Lane, escape};
 use roomstate_protocol::Timers;
 use roomstate_protocol::keys::Appointment;
 use serde::{Deserialize, Serialize};
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::{MissingKey, RoomKeys, Unverified, Verified};
@@ -23,6 +24,7 @@ const TIMERS: Timers = Timers::DEFAULT;
 const PAGE_BYTES: usize = 1 << 20;
 /// A hostile server could otherwise hand out pages for ever.
 const MAX_PAGES: usize = 256;
+const MAX_SEARCHES_FOR_REQUESTS: usize = 128;
 const DISPUTES_AT_ONCE: usize = 16;
 
 /// The body of `POST /_roomstate/v1/rooms/{room_id}/keys` between servers.
@@ -89,18 +91,17 @@ impl RoomKeys {
         self.with_keys(|keys| keys.contains(own.server(), own.key_id(), &own.verifying_key()))
     }
 
-    /// Begins to have the key signed with which a server has just asked for a template, so that the
-    /// notaries work while the template and the signed event are on their way.
-    pub fn prepare_for(&self, server: &str) {
-        if !self.has_notaries() || self.with_keys(|keys| keys.knows(server)) {
+    /// Begins to have the key signed with which a server asks for a template. The notaries then
+    /// fetch it while we do, and while the template and the signed event are on their way.
+    pub(crate) async fn prepare_for(&self, key: MissingKey, stapled: &str) {
+        // A notary signs the key that it fetches to check the request.
+        if !self.has_notaries() || self.has(&key) || self.is_own_notary() {
             return;
         }
-        let current = self.store.keyring().current_keys(server);
-        let wanted = Vec::from_iter(
-            current.of(server).map(|(id, _)| MissingKey::from((server.into(), id.into()))),
-        );
-        let room = self.clone();
-        tokio::spawn(async move { room.seek_from_notaries(&wanted, None).await });
+        if self.offer(&[stapled]).await == 0 {
+            let room = self.clone();
+            self.spawn_search(async move { room.seek_from_notaries(&[key], None).await });
+        }
     }
 
     /// Asks for keys, beginning with the server that delivered their events. It returns those that
@@ -184,13 +185,33 @@ impl RoomKeys {
         // tells whether it is in reach, so that goes on without the request.
         let (room, wanted, deliverer) =
             (self.clone(), vec![key.clone()], deliverer.map(String::from));
-        let seeking = tokio::spawn(async move { room.seek(wanted, deliverer.as_deref()).await });
+        let seeking =
+            self.spawn_search(async move { drop(room.seek(wanted, deliverer.as_deref()).await) });
         let _ = timeout(TIMERS.key_for_request, seeking).await;
         match (self.has(&key), shared.is_out_of_reach.load(Ordering::Relaxed)) {
             (true, _) => Ok(()),
             (false, true) => Err(Unverified::NoNotary(key)),
             (false, false) => Err(Unverified::NotNotarised(key)),
         }
+    }
+
+    /// A stranger can make a search hang at a notary, which lets our address have only so many
+    /// requests. So a new search displaces the oldest, as a new fetch does.
+    fn spawn_search(&self, search: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
+        let (task, mut running) = (tokio::spawn(search), self.store.0.searches.lock());
+        running.retain(|search| !search.is_finished());
+        if running.len() >= MAX_SEARCHES_FOR_REQUESTS {
+            running.remove(0).abort();
+        }
+        running.push(task.abort_handle());
+        task
+    }
+
+    fn is_own_notary(&self) -> bool {
+        let own = self.store.keyring().signing_key();
+        let is_notary =
+            |keys: &Keys| keys.contains(own.server(), own.key_id(), &own.verifying_key());
+        self.notarised().is_some_and(|room| is_notary(room.read().notaries()))
     }
 
     async fn seek_from_own_sources(&self, wanted: &[MissingKey], deliverer: Option<&str>) {
@@ -242,8 +263,7 @@ impl RoomKeys {
     /// would sign ourselves. Each counts only if its signer is among the room's notaries.
     fn documents_at_hand(&self, server: &str) -> Vec<String> {
         let keyring = self.store.keyring();
-        let is_notary = self.notary_names().iter().any(|it| it == keyring.signing_key().server());
-        let own = if is_notary { keyring.vouch_for(server, true) } else { Vec::new() };
+        let own = if self.is_own_notary() { keyring.vouch_for(server, true) } else { Vec::new() };
         let documents = keyring.stapled_by(server).into_iter().chain(keyring.notarised(server));
         documents.chain(own).map(|document| document.json().to_owned()).collect()
     }

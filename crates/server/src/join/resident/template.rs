@@ -57,7 +57,6 @@ pub(crate) async fn offer_template(
             room.run(Priority::Join, make).await?
         }
     };
-    room.keys().prepare_for(&origin);
     let (is_roomstate, keyring) = (joiner != Joiner::Trusting, rooms.context().keys.keyring());
     let documents =
         statements.iter().filter_map(|it| keyring.notarised(&it.signature.server).pop());
