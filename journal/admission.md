@@ -83,6 +83,22 @@ The noise is larger than any difference, so this shows only that neither change 
 live jobs for joins to compete with. The rest was removed in `4f12673`, as a mechanism that moves no figure here. It may be worth a tenth of the
 processor time on a quiet machine, where it should be measured again.
 
+A small storm does have live events and a heal. It ran once in each way, side by side, with `d49102e`'s code and a load of 50:
+
+    roomstate-lab storm --seed 7 --residents 12 --newcomers 100 --room-scale 0.02 --duration 90 --patience 20 \
+        --until verified --users-per-hour 60000 --set threads=1
+
+| In ms | Strict priority | Turns |
+|---|---|---|
+| Verified join, p50 and worst of 92 | 360, 9,427 | 364, 9,224 |
+| The worst of the 63 whose first contact was honest and in reach | 854 | 855 |
+| A user's join is acknowledged, p99 | 182 | 184 |
+| An event reaches 99% of the residents, p99 | 223 | 232 |
+| The last resident has merged both sides | 2,695 | 3,191 |
+
+Neither lost an event or left servers in disagreement. The worst join came after the heal in both, and was not looked into. Residents
+used about 4 seconds of processor time each, so their queues were short, and a full-size storm could still tell the two apart.
+
 ## Addresses
 
 Private addresses had no limit, since they might be a proxy's. In a container every caller can be private, so the operator now
