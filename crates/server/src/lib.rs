@@ -2,7 +2,7 @@
 //!
 //! [`run`] is `roomstate serve`. Everything hangs off a shared [`Server`]:
 //!
-//! - events come in through [`Intake::submit`], whoever sends them, and are acknowledged after
+//! - events come in through [`Delivery::admit`], whoever sends them, and are acknowledged after
 //!   [`Replicas::save_copies`];
 //! - a room is reached through its [`RoomHandle`], by queueing a job. A job's result is held back
 //!   until all that it saw is durable, so nothing is reported that a crash could take back.

@@ -1,4 +1,4 @@
-//! How much memory and disk strangers may take up with events that cannot be resolved.
+//! How much memory and disk remote servers may take up with events that cannot be resolved.
 
 use std::collections::HashMap;
 
@@ -9,12 +9,12 @@ use crate::settings::Limits;
 /// What a server that is in the room may leave whatever the others have taken. The largest event fits.
 const RESERVED_BYTES: usize = 128 << 10;
 
-/// How good a stranger's claim to room is.
+/// How good a remote server's claim to that space is.
 #[derive(Clone, Copy)]
 pub(crate) enum Claim {
     /// Nothing is known of it.
     Unknown,
-    /// It has events in the room already, so fake servers must not be able to shut it out.
+    /// It is in the room or on its way in, so fake servers must not be able to shut it out.
     Member,
     /// Its event was acknowledged earlier. It is too late to refuse.
     Saved,
@@ -42,10 +42,10 @@ impl Allowance {
         }
     }
 
-    /// Takes from a stranger's allowance, if its claim goes that far.
-    pub fn charge(&self, stranger: &str, bytes: usize, claim: Claim) -> bool {
+    /// Takes from a remote server's allowance, if its claim goes that far.
+    pub fn charge(&self, server: &str, bytes: usize, claim: Claim) -> bool {
         let mut used = self.used.lock();
-        let own = used.by_server.get(stranger).copied().unwrap_or(0) + bytes;
+        let own = used.by_server.get(server).copied().unwrap_or(0) + bytes;
         let is_left = used.together + bytes <= self.bytes_together;
         let fits = match claim {
             Claim::Unknown => own <= self.bytes_each && is_left,
@@ -53,20 +53,20 @@ impl Allowance {
             Claim::Saved => true,
         };
         if fits {
-            used.by_server.insert(stranger.into(), own);
+            used.by_server.insert(server.into(), own);
             used.together += bytes;
         }
         fits
     }
 
-    pub fn refund(&self, stranger: &str, bytes: usize) {
+    pub fn refund(&self, server: &str, bytes: usize) {
         let used = &mut *self.used.lock();
-        let Some(own) = used.by_server.get_mut(stranger) else { return };
+        let Some(own) = used.by_server.get_mut(server) else { return };
         let bytes = bytes.min(*own);
         *own -= bytes;
         used.together -= bytes;
         if *own == 0 {
-            used.by_server.remove(stranger);
+            used.by_server.remove(server);
         }
     }
 }
