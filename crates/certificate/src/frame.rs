@@ -102,13 +102,8 @@ impl SealedEvent {
 /// Packs `events`, which are in order with ancestors first. The `source` has their records and the
 /// current state. The result may be larger than [`MAX_BYTES`], and must then not be sent.
 pub fn pack(context: Context, events: &[Pdu], source: &mut dyn Source) -> Result<Vec<u8>, Invalid> {
-    let mut sealed = Vec::new();
-    for pdu in events {
-        let record = source.record(&pdu.id());
-        let record = record.ok_or_else(|| Invalid::Incomplete(format!("{}'s record", pdu.id())))?;
-        let pdu = pdu.clone().retain_signatures(|_, _| false);
-        sealed.push(SealedEvent { pdu, record, is_shown: false });
-    }
+    let unsigned = events.iter().map(|pdu| pdu.clone().retain_signatures(|_, _| false));
+    let sealed = with_records(unsigned, source)?;
     let mut recorder = Recorder { source, transcript: Transcript::default() };
     let frame = judge(context, sealed, &mut recorder)?;
     let mut out = Encoder::after(Kind::Frame.prefix());
@@ -118,6 +113,15 @@ pub fn pack(context: Context, events: &[Pdu], source: &mut dyn Source) -> Result
     });
     recorder.transcript.write(&mut out);
     Ok(out.out)
+}
+
+/// What a member would make of a frame of these events, for a server that holds the whole room.
+pub fn judge_locally(
+    context: Context,
+    events: &[Pdu],
+    source: &mut dyn Source,
+) -> Result<Frame, Invalid> {
+    judge(context, with_records(events.iter().cloned(), source)?, source)
 }
 
 /// Checks a frame, each of whose events must be in `trusted` or an ancestor of one that is.
@@ -145,6 +149,17 @@ pub fn verify(bytes: &[u8], context: Context, trusted: &[Link]) -> Result<Frame,
     }
     let frame = judge(context, events, &mut transcript)?;
     transcript.check_all_read().map(|()| frame)
+}
+
+fn with_records(
+    events: impl Iterator<Item = Pdu>,
+    source: &mut dyn Source,
+) -> Result<Vec<SealedEvent>, Invalid> {
+    let seal = |pdu: Pdu| match source.record(&pdu.id()) {
+        Some(record) => Ok(SealedEvent { pdu, record, is_shown: false }),
+        None => Err(Invalid::Incomplete(format!("the record of {}", pdu.id()))),
+    };
+    events.map(seal).collect()
 }
 
 /// Decides which events are shown. The prover runs this too, to find out what it must prove.

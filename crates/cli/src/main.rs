@@ -13,6 +13,7 @@ mod diff;
 mod entries;
 mod explain;
 mod files;
+mod follow;
 mod forget_join;
 mod import;
 mod input;
@@ -23,6 +24,7 @@ mod place;
 mod progress;
 mod prove;
 mod resolve;
+mod send;
 mod serve;
 mod source;
 mod status;
@@ -64,6 +66,10 @@ enum Command {
     Join(join::Args),
     /// Have a running server forget a join, so that the next one starts afresh.
     ForgetJoin(forget_join::Args),
+    /// Print a room's events as they reach a running server.
+    Follow(follow::Args),
+    /// Send an event into a room through a running server.
+    Send(send::Args),
     /// Put a room into a server's data folder, offline.
     Import(import::Args),
     /// Have a running server assume a state after a gap, or a redacted copy.
@@ -107,6 +113,8 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args),
         Command::Join(args) => join::run(args),
         Command::ForgetJoin(args) => forget_join::run(args),
+        Command::Follow(args) => follow::run(args),
+        Command::Send(args) => send::run(args),
         Command::Assume(args) => assume::run(args),
         Command::Import(args) => import::run(args),
         Command::DeleteRoom(args) => delete_room::run(args),

@@ -136,7 +136,7 @@ const ACL: (&str, &str) = ("m.room.server_acl", "");
 
 /// The rules read more of some events than redaction leaves. A create event names the room's
 /// version and its notaries, and a redacted ACL would shut every server out.
-fn is_kept_whole(event: &Pdu) -> bool {
+pub fn is_kept_whole(event: &Pdu) -> bool {
     event.needs_whole()
         || event.is_create()
         || event.state_key().is_some_and(|state_key| (event.event_type(), state_key) == ACL)

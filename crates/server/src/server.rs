@@ -16,7 +16,9 @@ use tokio::sync::{Semaphore, SetOnce};
 
 use crate::api::write_batch::WriteBatches;
 use crate::author::Author;
+use crate::feed::Feeds;
 use crate::intake::Intake;
+use crate::member::Members;
 use crate::metrics::Metrics;
 use crate::replicas::Replicas;
 use crate::rooms::{Allowance, Context, Rooms};
@@ -39,6 +41,8 @@ pub struct Server {
     intake: Arc<Intake>,
     pub(crate) write_batches: WriteBatches,
     pub(crate) sync: sync::Syncing,
+    feeds: Feeds,
+    pub(crate) members: Members,
     pub(crate) matrix: matrix::Matrix,
     pub(crate) joins: join::Joins,
     pub(crate) witnessing: witness::Witness,
@@ -112,6 +116,19 @@ impl Server {
         let sync = replicas.syncing().clone();
         let inventory = replicas.clone();
         let intake = Intake::open(rooms.clone(), move || inventory.has_room_list())?;
+        let feeds = Feeds::new(
+            rooms.clone(),
+            client.clone(),
+            witness_client.clone(),
+            replicas.clone(),
+            sync.clone(),
+        );
+        let members = Members::load(
+            context.clone(),
+            client.clone(),
+            witness_client.clone(),
+            witnessing.convictions().clone(),
+        )?;
         Ok(Arc::new(Self {
             write_batches: WriteBatches::new(intake.clone(), replicas.clone()),
             intake,
@@ -121,13 +138,15 @@ impl Server {
             witnessing,
             witness_client,
             disputes,
-            joins: join::Joins::new(join_parts, rooms.clone()),
+            joins: join::Joins::new(join_parts, rooms.clone(), members.clone()),
+            members,
             keyring,
             author: Author::new(rooms.clone(), replicas.clone(), client.signing_key().clone()),
             replicas,
             client,
             rooms,
             sync,
+            feeds,
             matrix: matrix::Matrix::load(&context.records)?,
             listening: SetOnce::new(),
             context,
@@ -141,6 +160,7 @@ impl Server {
             .merge(crate::key_exchange::routes())
             .merge(self.replicas.routes())
             .merge(self.proving.routes())
+            .merge(self.feeds.routes())
             .merge(matrix::routes())
             .merge(self.sync.routes())
             .merge(witness::routes())
@@ -198,6 +218,7 @@ impl Server {
 
     /// Sets the server to work without any socket. [`serve`](Self::serve) does this by itself.
     pub fn start(self: &Arc<Self>, federation: Router<AppState>) -> Result<Routers> {
+        self.members.start();
         self.joins.resume(self)?;
         self.start_tasks();
         let _ = self.listening.set(());
@@ -251,6 +272,9 @@ impl Server {
             _ if self.context.room_files.is_deleted(room_id) => {
                 MatrixError::not_found("this server's operator has deleted that room")
             }
+            _ if self.members.get(room_id).is_some() => MatrixError::not_found(
+                "this server is a member of that room, and only a resident can do that",
+            ),
             true => MatrixError::not_found("this server does not hold that room"),
             false => errors::unavailable("this server is catching up with its replicas"),
         })

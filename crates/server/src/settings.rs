@@ -109,6 +109,10 @@ pub struct Limits {
     pub rooms: usize,
     /// Rooms that get a gossip mesh, with connections of its own. The others only compare and pull.
     pub gossip_rooms: usize,
+    /// The members that this server feeds in each room. It refers others to other residents.
+    pub members: usize,
+    /// The newest events that a member keeps of each room. It fetches older ones when asked.
+    pub timeline_events: u64,
     /// Requests or events that may queue for one room, at each priority.
     pub room_queue: usize,
     /// Events that may wait to have their signatures checked, in all rooms together.
@@ -328,6 +332,8 @@ impl Default for Limits {
             proxies: Vec::new(),
             rooms: 10_000,
             gossip_rooms: 128,
+            members: 100,
+            timeline_events: 50_000,
             room_queue: 4096,
             intake_events: 8192,
             sender_cpu_percent: 20,

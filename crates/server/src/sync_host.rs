@@ -7,7 +7,6 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use roomstate_event::{EventId, Pdu, base64};
 
-use crate::join::Trail;
 use crate::sync::Host;
 use crate::{
     JobError, LiveRoom, Outcomes, Priority, RoomHandle, Server, Source, Standing, matrix, replicas,
@@ -39,8 +38,7 @@ impl Host for SyncHost {
         let join = self.server()?.joins.get(room.room_id()).ok().and_then(|it| it.status());
         let Some(join) = join.filter(|it| it.error.is_none()) else { return Ok(true) };
         let has = |id: &EventId| room.position(id).is_some();
-        let end_trail = |records: &mut _| Trail::end(records, room.room_id(), has);
-        Ok(join.prev_events.iter().all(has) && room.context.records.transact(end_trail)?)
+        Ok(join.prev_events.iter().all(has))
     }
 
     fn unknown_room_mentioned_by(&self, name: &str) {

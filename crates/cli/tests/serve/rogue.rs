@@ -7,13 +7,14 @@ use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use roomstate_event::{EventId, RoomVersion};
 use roomstate_lab::generate::{GeneratedRoom, Recipe, Shape, generate};
 use roomstate_lab::loopback::{Embedded, copy_folder};
 use roomstate_lab::misbehave::{self, Conduct};
+use roomstate_protocol::feed::wire::{Message, Messages};
 use roomstate_room::Room;
 use roomstate_server::Server;
 use serde_json::{Value, json};
@@ -235,6 +236,24 @@ impl Exchange {
         let mut bytes = to_bytes(answer.into_body(), usize::MAX).await.unwrap().to_vec();
         change(&mut bytes).await;
         bytes.into_response()
+    }
+
+    /// A feed with each message changed, unless the answer is an error.
+    pub async fn feed(
+        self,
+        mut change: impl FnMut(Message) -> Message + Send + 'static,
+    ) -> Response {
+        let answer = self.answer().await;
+        if !answer.status().is_success() {
+            return answer;
+        }
+        let mut messages = Messages::default();
+        let changed = answer.into_body().into_data_stream().map_ok(move |bytes| {
+            messages.push(&bytes);
+            let whole = std::iter::from_fn(|| messages.pop().unwrap());
+            whole.flat_map(|message| change(message).to_bytes()).collect::<Vec<u8>>()
+        });
+        Body::from_stream(changed).into_response()
     }
 }
 

@@ -1,19 +1,15 @@
-//! Stages 2 and 3 of the join, and how a newcomer follows the room meanwhile.
+//! Stages 2 and 3 of the join.
 
 use std::collections::HashSet;
-use std::fs;
-use std::process::Command;
 use std::sync::Arc;
 
 use axum::response::{IntoResponse, Response};
-use roomstate_certificate::steps::Draft;
 use roomstate_event::EventId;
 use roomstate_federation::MatrixError;
-use roomstate_lab::misbehave::Conduct;
 use serde_json::{Value, json};
 
-use crate::harness::{BINARY, Node, eventually};
-use crate::rogue::{Asked, Cast, Exchange, Rogue, room_of};
+use crate::harness::{Node, eventually};
+use crate::rogue::{Asked, Cast, Rogue, room_of};
 
 /// Enough for five chunks of state, and several of events.
 const MEMBERS: usize = 9000;
@@ -133,7 +129,7 @@ fn a_restart_in_the_middle_of_stage_2_or_3_fetches_only_the_rest() {
     let is_read = |rogue: &&Rogue| rogue.script.asked("packed").iter().any(is_bulk);
     assert!(cast.rogues.iter().filter(is_read).count() > 1);
     assert!(!chunks.is_empty() && !chunks.iter().any(is_early));
-    eventually(|| node.get(&cast.path("state")).json["behind"] == 0);
+    eventually(|| node.get(&cast.path("state")).json["member"]["stale"] == false);
     node.kill();
 
     cast.rogues.iter().for_each(|rogue| rogue.script.start_over());
@@ -152,79 +148,4 @@ fn assert_settled(node: &Node, cast: &Cast, verified: &Value) {
     let export = String::from_utf8(node.get(&cast.path("export")).bytes).unwrap();
     let held: HashSet<_> = export.lines().collect();
     assert!(cast.room.events.iter().all(|event| held.contains(&*event.to_json())));
-}
-
-#[test]
-fn until_stage_3_a_newcomer_follows_the_room_through_certificates() {
-    let cast = Cast::new(room_of(20), 2, &[None, None, Some(Conduct::Lie)]);
-    let [forger, stale, liar] = &cast.rogues[..] else { panic!() };
-    let (host, witnesses) = (&cast.honest[0], [&cast.honest[1].name, &stale.name, &liar.name]);
-    let node = cast.newcomer(&witnesses, 2);
-    cast.join(&node, &[&host.name, &forger.name, &stale.name], "verified");
-    let key = forger.server().signing_key().clone();
-    forger.on("certificate", move |exchange| {
-        let key = key.clone();
-        exchange.changed(async move |bytes| {
-            let mut draft = Draft::from_bytes(bytes).unwrap().0;
-            draft.finding.entries += 1;
-            *bytes = draft.sign(&key);
-        })
-    });
-    let ancient = json!([cast.room.events[10].id()]);
-    stale.on("heads", move |exchange: Exchange| {
-        let ancient = ancient.clone();
-        exchange.changed(async move |bytes| {
-            let mut heads: Value = serde_json::from_slice(bytes).unwrap();
-            heads["heads"] = ancient;
-            *bytes = heads.to_string().into();
-        })
-    });
-
-    let (path, mut truths) = (cast.path("state"), Vec::new());
-    let gist = |it: &Value| json!([it["heads"], it["state_hash"], it["entries"]]);
-    for user in ["late", "later"] {
-        let join = json!({"user_id": host.user(user), "membership": "join"}).to_string();
-        assert_eq!(host.post(&cast.path("membership"), &join).status, 200);
-        truths.push(gist(&host.get(&path).json));
-        eventually(|| {
-            let answer = node.get(&path).json;
-            if let Some(heads) = answer["heads"].as_array() {
-                let heads: Vec<_> = heads.iter().filter_map(Value::as_str).collect();
-                let truth = host.get(&format!("{path}?heads={}", heads.join(","))).json;
-                assert_eq!(gist(&answer), gist(&truth));
-                assert_eq!(answer["basis"], "witnesses");
-            }
-            // The honest resident may win a race before the forger is asked. Every answer is checked.
-            let has_forged = !forger.script.asked("certificate").is_empty();
-            has_forged && answer["behind"] == 0 && Some(&gist(&answer)) == truths.last()
-        });
-    }
-    assert_ne!(truths[0], truths[1]);
-    assert_eq!(node.get("/_roomstate/v1/rooms").json["rooms"], json!([]));
-
-    let answer = node.get(&path);
-    let policy = json!({"witnesses": witnesses, "threshold": 2}).to_string();
-    let keys = node.get("/_roomstate/v1/keys").bytes;
-    for (name, bytes) in [("answer", answer.bytes), ("policy", policy.into()), ("known", keys)] {
-        fs::write(node.path(name), bytes).unwrap();
-    }
-    let mut verify = Command::new(BINARY);
-    verify.current_dir(node.folder.path());
-    verify.args(["verify", "answer", "--keys", "known", "--policy", "policy", "--after"]);
-    verify.args(answer.json["heads"].as_array().unwrap().iter().filter_map(Value::as_str));
-    let output = verify.output().unwrap();
-    assert!(output.status.success(), "{output:?}");
-}
-
-#[test]
-fn a_newcomer_whose_witnesses_are_silent_or_absent_gives_no_current_state() {
-    let mut cast = Cast::new(room_of(20), 2, &[]);
-    let nodes = [cast.newcomer(&[&cast.honest[1].name], 1), cast.newcomer(&[], 0)];
-    for node in &nodes {
-        cast.join(node, &[&cast.honest[0].name], "verified");
-    }
-    cast.honest[1].kill();
-    for node in &nodes {
-        assert_eq!(node.get(&cast.path("state")).status, 503);
-    }
 }

@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use roomstate_event::EventId;
-use roomstate_federation::{MatrixError, escape};
+use roomstate_federation::MatrixError;
 use roomstate_lab::loopback::copy_folder;
 use roomstate_room::Log;
 use roomstate_server::{Draft, LiveRoom, Priority};
@@ -68,32 +68,9 @@ fn a_copy_does_not_count_on_a_server_that_would_never_give_it_back() {
 }
 
 #[test]
-fn a_newcomer_takes_no_heads_older_than_those_it_gave_before_a_restart() {
-    let cast = Cast::new(room_of(20), 0, &[None, None]);
-    let [contact, witness] = &cast.rogues[..] else { panic!() };
-    let mut node = cast.newcomer(&[&witness.name], 1);
-    cast.join(&node, &[&contact.name], "verified");
-    eventually(|| node.get(&cast.path("state")).status == 200);
-    let given = node.get(&cast.path("state")).ids("heads")[0];
-    node.kill();
-    node.start();
-    contact.script.start_over();
-    assert_eq!(node.get(&cast.path("state")).status, 200);
-    let after = |id: EventId| format!("after={}", escape(&id.to_string()));
-    assert!(contact.script.asked("heads").iter().any(|asked| asked.query == after(given)));
-
-    let runtime = Runtime::new().unwrap();
-    for (id, is_resolved) in [(given, true), (EventId::from_bytes([7; 32]), false)] {
-        let path = cast.path(&format!("heads?{}", after(id)));
-        let request = witness.server().client().get(&contact.name, path);
-        assert_eq!(runtime.block_on(request.send()).is_ok(), is_resolved);
-    }
-}
-
-#[test]
 fn a_join_goes_on_by_itself_once_its_disk_takes_writes_again() {
-    let cast = Cast::new(room_of(20), 0, &[None]);
-    let node = cast.newcomer(&[], 0);
+    let cast = Cast::new(room_of(20), 0, &[None, None]);
+    let node = cast.newcomer(&[&cast.rogues[1].name], 1);
     cast.join(&node, &[&cast.rogues[0].name], "verified");
     fs::remove_dir(node.path("data/joins")).unwrap();
     fs::write(node.path("data/joins"), "in the way").unwrap();
@@ -108,16 +85,18 @@ fn a_join_goes_on_by_itself_once_its_disk_takes_writes_again() {
 
 #[test]
 fn a_join_that_cannot_finish_does_not_keep_a_restarted_server_from_being_ready() {
-    let cast = Cast::new(room_of(20), 0, &[None]);
-    let mut node = cast.newcomer(&[], 0);
+    let cast = Cast::new(room_of(20), 0, &[None, None]);
+    let mut node = cast.newcomer(&[&cast.rogues[1].name], 1);
     cast.join(&node, &[&cast.rogues[0].name], "verified");
-    cast.rogues[0].on("packed", async |_| not_now());
+    cast.rogues.iter().for_each(|rogue| rogue.on("packed", async |_| not_now()));
     let_it_go_on(&cast, &node);
     eventually(|| node.get("/_roomstate/v1/rooms").json["rooms"][0]["standing"] == "joining");
     node.kill();
     node.start();
     node.wait_until_ready();
-    assert_eq!(node.get(&cast.path("state")).status, 503);
+    // The room, which is not whole, gives nothing. The membership answers.
+    assert_eq!(node.get(&cast.path("export")).status, 503);
+    assert!(node.get(&cast.path("state")).json["member"].is_object());
 }
 
 #[test]

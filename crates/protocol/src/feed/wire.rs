@@ -15,6 +15,8 @@ pub const MAX_WITNESSES: usize = 16;
 pub const MAX_STEPS_BYTES: usize = 256 << 10;
 /// The most events that a page may start from.
 pub const MAX_PAGE_STARTS: usize = 1024;
+/// The most entries that one request asks for.
+pub const MAX_CHUNKS: usize = 16;
 /// The most events that a member delivers in one request.
 pub const MAX_DELIVERED: usize = 64;
 
@@ -135,6 +137,13 @@ impl Message {
         let length = (out.len() - LENGTH_BYTES + update_bytes) as u32;
         out[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
         out
+    }
+
+    /// Its encoding. A feeder sends the header and the update apart, as members share the update.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let Self::Update(signatures, update) = self else { return Self::HEARTBEAT.into() };
+        let update = update.to_bytes();
+        [Self::header(signatures.iter(), update.len()), update].concat()
     }
 
     fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {

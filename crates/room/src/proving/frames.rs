@@ -1,6 +1,8 @@
 //! Frames for members: which events one lacks, and the proof of them.
 
-use roomstate_certificate::frame::{self, Age, Context};
+use roomstate_certificate::Invalid;
+use roomstate_certificate::frame::{self, Age, Context, SealedEvent};
+use roomstate_certificate::steps::Source;
 use roomstate_event::{EventId, Pdu};
 
 use super::oracle::Oracle;
@@ -54,22 +56,42 @@ impl<L: Log> Room<L> {
         mut events: Vec<Pdu>,
         age: Age,
     ) -> Result<Vec<u8>, RoomError> {
-        let (create, roots) = (self.event_at(0)?, self.roots_after(heads)?);
-        let state = self.state_after(heads)?;
-        let context = Context { create: &create, state_hash: roots.state, age };
         events.truncate(frame::MAX_EVENTS);
         events.reverse();
         let mut events = &events[..];
         loop {
-            let mut oracle = Oracle::new(self);
-            oracle.read_only_from(state, &roots);
-            let packed = frame::pack(context, events, &mut oracle);
-            let packed = oracle.finish(packed)?;
+            let packed =
+                self.under_state(heads, age, |context, it| frame::pack(context, events, it))?;
             if packed.len() <= frame::MAX_BYTES || events.is_empty() {
                 return Ok(packed);
             }
             events = &events[events.len().div_ceil(4)..];
         }
+    }
+
+    /// Resolved events as a member would show them, if `heads` were its own.
+    pub fn judge_frame(
+        &mut self,
+        heads: &[EventId],
+        events: &[Pdu],
+        age: Age,
+    ) -> Result<Vec<SealedEvent>, RoomError> {
+        Ok(self
+            .under_state(heads, age, |context, it| frame::judge_locally(context, events, it))?
+            .events)
+    }
+
+    fn under_state<T>(
+        &mut self,
+        heads: &[EventId],
+        age: Age,
+        work: impl FnOnce(Context, &mut dyn Source) -> Result<T, Invalid>,
+    ) -> Result<T, RoomError> {
+        let (create, roots) = (self.event_at(0)?, self.roots_after(heads)?);
+        let (state, mut oracle) = (self.state_after(heads)?, Oracle::new(self));
+        oracle.read_only_from(state, &roots);
+        let outcome = work(Context { create: &create, state_hash: roots.state, age }, &mut oracle);
+        oracle.finish(outcome)
     }
 }
 

@@ -63,7 +63,7 @@ impl<'a, L: Log> Oracle<'a, L> {
     }
 
     /// What the prover made, unless the room failed it.
-    pub fn finish(self, proof: Result<Vec<u8>, Invalid>) -> Result<Vec<u8>, RoomError> {
+    pub fn finish<T>(self, proof: Result<T, Invalid>) -> Result<T, RoomError> {
         match (self.failure, proof) {
             (Some(failure), _) => Err(failure),
             (None, Err(Invalid::TooCostly)) => Err(RoomError::TooFar),

@@ -12,7 +12,7 @@ use serde_json::json;
 use utoipa::{IntoParams, ToSchema};
 
 use super::place::{Located, MAX_HEADS_IN_LINK, Present, link, parse_event_ids};
-use crate::join::Followed;
+use crate::member::{MemberStatus, Proven};
 use crate::proving::{InlineError, Start};
 use crate::{JobError, LiveRoom, RoomHandle, Server};
 
@@ -60,10 +60,12 @@ pub(super) struct Resolved {
     /// Only in an answer about the present.
     #[serde(flatten)]
     present: Option<Present>,
-    /// Only from a newcomer, which has not computed this but verified a resident's answer: how many
-    /// of its witnesses' newest 1,024 events `heads` do not lead to.
+    /// Only from a member: how long ago its witnesses found that the anchor lacked nothing.
     #[serde(skip_serializing_if = "Option::is_none")]
-    behind: Option<usize>,
+    age_ms: Option<u64>,
+    /// Only from a member, about the present: how up to date it is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    member: Option<MemberStatus>,
 }
 
 /// The event is saved, and has no state yet.
@@ -81,7 +83,7 @@ pub(super) struct NotYetResolvable {
     only_redacted: Option<Vec<String>>,
 }
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Wishes {
     /// Events whose seals the client holds, separated by commas. The inline certificate is then on
@@ -121,30 +123,51 @@ impl Resolved {
             checkpoint: None,
             history: place.link("history"),
             present: place.present.clone(),
-            behind: None,
+            age_ms: None,
+            member: None,
             at,
         })
     }
 
-    /// The answer of a newcomer. Its `history` link works once it is a resident.
-    pub fn followed(Followed { finding, certificate, behind }: Followed, wishes: Wishes) -> Self {
-        Self {
-            event_id: None,
-            heads: Some(finding.at.events().into()),
-            status: None,
+    /// The answer of a member. Its `history` link works once it is a resident.
+    pub fn of_member(
+        proven: Proven,
+        member: Option<MemberStatus>,
+        wishes: &Wishes,
+    ) -> Result<Self, MatrixError> {
+        if wishes.since.is_some() {
+            return Err(MatrixError::invalid_param(
+                "a member holds no history to prove steps `since`",
+            ));
+        }
+        let Proven { finding, seal, certificate, checkpoint, age } = proven;
+        let (event_id, heads) = match &finding.at {
+            At::Event(id) => (Some(*id), None),
+            At::Heads(heads) => (None, Some(heads.clone())),
+        };
+        Ok(Self {
+            status: event_id.map(|_| if finding.accepted { "accepted" } else { "rejected" }),
+            event_id,
+            heads,
             reason: None,
             key_contradicted: false,
             state_hash: finding.state_hash.to_string(),
             entries: finding.entries,
-            seal: None,
+            seal: seal.map(|seal| seal.to_string()),
             certificate: (wishes.inline != Some(false)).then(|| padded_base64(&certificate)),
-            basis: Some("witnesses"),
-            checkpoint: None,
+            basis: Some(if checkpoint.is_some() { "checkpoint" } else { "witnesses" }),
+            checkpoint,
             history: link(&finding.room.room_id, "history", &finding.at),
-            present: Some(Present::default()),
-            behind: Some(behind),
+            present: member.is_some().then(Present::default),
+            age_ms: age.map(|age| age.as_millis() as u64),
+            member,
             at: finding.at,
-        }
+        })
+    }
+
+    /// The link to something else about the same state, which spells out its place.
+    pub fn link(&self, room_id: &str, endpoint: &str) -> String {
+        link(room_id, endpoint, &self.at)
     }
 
     /// Adds the inline certificate.

@@ -16,6 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::answer::{NotYetResolvable, Resolved, Wishes, padded_base64};
 use super::place::Place;
 use super::{Error, raw_json};
+use crate::member::Chunk;
 use crate::{JobError, LiveRoom, Priority, Server, errors};
 
 #[derive(Deserialize, IntoParams)]
@@ -86,8 +87,16 @@ pub(super) async fn one(
     Query(place): Query<Place>,
     Query(wishes): Query<Wishes>,
 ) -> Result<Json<Entry>, MatrixError> {
+    let state_key = state_key.unwrap_or_default();
+    if let Some(member) = server.members.in_charge(&room_id) {
+        let range = Range::entry(&r#type, &state_key);
+        let (answer, _, mut chunk) =
+            super::member::chunk(&member, &place, &wishes, |_| range).await?;
+        let event = chunk.events.pop().map(|event| (event.id(), event.to_json()));
+        return Entry::new(answer, (r#type, state_key), event, &chunk.proof);
+    }
     let place = place.resolve(&server, &room_id).await?;
-    let (room, state_key) = (place.room.clone(), state_key.unwrap_or_default());
+    let room = place.room.clone();
     let name = (r#type.clone(), state_key.clone());
     let job = move |room: &mut LiveRoom| {
         let state = room.state_at(&place.at)?;
@@ -95,15 +104,21 @@ pub(super) async fn one(
         Ok((Resolved::new(room, &place)?, event, room.prove_entry(state, &r#type, &state_key)?))
     };
     let (answer, event, proof) = room.run(Priority::Live, job).await?;
-    let shown = event.as_ref().map(|it| RawValue::from_string(room.keys().json_with_mark(it)));
-    Ok(Json(Entry {
-        answer: answer.certified(&server, &room, wishes).await?,
-        r#type: name.0,
-        state_key: name.1,
-        entry: event.as_ref().map(Pdu::id),
-        event: shown.transpose().map_err(MatrixError::internal)?,
-        proof: padded_base64(&proof),
-    }))
+    let event = event.map(|event| (event.id(), room.keys().json_with_mark(&event)));
+    Entry::new(answer.certified(&server, &room, wishes).await?, name, event, &proof)
+}
+
+impl Entry {
+    fn new(
+        answer: Resolved,
+        (r#type, state_key): (String, String),
+        event: Option<(EventId, String)>,
+        proof: &[u8],
+    ) -> Result<Json<Self>, MatrixError> {
+        let (entry, json) = event.unzip();
+        let event = json.map(RawValue::from_string).transpose().map_err(MatrixError::internal)?;
+        Ok(Json(Self { answer, r#type, state_key, entry, event, proof: padded_base64(proof) }))
+    }
 }
 
 /// A whole state, in pages
@@ -121,7 +136,13 @@ pub(super) async fn page(
 ) -> Result<Json<Page>, MatrixError> {
     let from =
         wishes.from.as_deref().unwrap_or_default().parse().map_err(MatrixError::invalid_param)?;
-    let (with_events, with_proof) = (wishes.events == Some(true), wishes.proof == Some(true));
+    if let Some(member) = server.members.in_charge(&room_id) {
+        let (defaults, choose) = (Wishes::default(), |entries| usual_range(entries, from));
+        let (answer, range, chunk) =
+            super::member::chunk(&member, &place, &defaults, choose).await?;
+        let same_state = answer.link(&room_id, "entries");
+        return wishes.page(answer, &same_state, range, chunk);
+    }
     let place = place.resolve(&server, &room_id).await?;
     let (room, same_state) = (place.room.clone(), place.link("entries"));
     let job = move |room: &mut LiveRoom| {
@@ -129,10 +150,24 @@ pub(super) async fn page(
         let (range, chunk) = first_chunk(room, state, from)?;
         Ok((Resolved::new(room, &place)?, room.state_hash(state), range, chunk))
     };
-    let (answer, state_hash, range, chunk) = room.run(Priority::Bulk, job).await?;
+    let (answer, state_hash, range, proof) = room.run(Priority::Bulk, job).await?;
     errors::blocking(move || {
-        let events = chunk::check(&chunk, &RoomRef::of(room.create()), state_hash, range);
+        let events = chunk::check(&proof, &RoomRef::of(room.create()), state_hash, range);
         let events = events.map_err(MatrixError::internal)?;
+        wishes.page(answer, &same_state, range, Chunk { events, proof })
+    })
+    .await
+}
+
+impl PageWishes {
+    fn page(
+        &self,
+        answer: Resolved,
+        same_state: &str,
+        range: Range,
+        Chunk { events, proof }: Chunk,
+    ) -> Result<Json<Page>, MatrixError> {
+        let (with_events, with_proof) = (self.events == Some(true), self.proof == Some(true));
         let entry =
             |it: &Pdu| (it.event_type().into(), it.state_key().unwrap_or("").into(), it.id());
         let next =
@@ -141,12 +176,17 @@ pub(super) async fn page(
             state: events.iter().map(entry).collect(),
             events: with_events.then(|| events.iter().map(raw_json).collect()).transpose()?,
             range: range.to_string(),
-            proof: with_proof.then(|| padded_base64(&chunk)),
+            proof: with_proof.then(|| padded_base64(&proof)),
             next: following(range).map(next),
             answer,
         }))
-    })
-    .await
+    }
+}
+
+/// A range of a handy size that begins where `from` does.
+fn usual_range(entries: u64, from: Range) -> Range {
+    let mut usual = Range::cover(entries).into_iter();
+    usual.find(|it| it.path() == from.path() && it.depth() > from.depth()).unwrap_or(from)
 }
 
 /// The chunk of a range that begins where `from` does, and is narrow enough to fit in one.
@@ -155,9 +195,7 @@ fn first_chunk(
     state: StateId,
     from: Range,
 ) -> Result<(Range, Vec<u8>), JobError> {
-    let mut usual = Range::cover(room.entries(state)).into_iter();
-    let mut range =
-        usual.find(|it| it.path() == from.path() && it.depth() > from.depth()).unwrap_or(from);
+    let mut range = usual_range(room.entries(state), from);
     loop {
         if let Some(chunk) = room.chunk(state, range)? {
             return Ok((range, chunk));

@@ -170,6 +170,10 @@ pub(super) async fn one(
     Path((room_id, event_id)): Path<(String, String)>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let id = super::place::parse_event_id(&event_id)?;
+    if let Some(member) = server.members.in_charge(&room_id) {
+        let json = member.event(id).await?.pdu.to_json();
+        return Ok(([(header::CONTENT_TYPE, "application/json")], json));
+    }
     let job = move |room: &mut crate::LiveRoom| match room.event(&id)? {
         Some(event) => Ok(event),
         None => Err(room.unknown_event()),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
-use super::rooms::Sent;
+use super::rooms::{Sent, send_draft};
 use super::{Error, json_body};
 use crate::matrix::{Change, Invite, MEMBER};
 use crate::{AuthorError, Draft, Server};
@@ -79,9 +79,7 @@ pub(super) async fn change(
     if via.is_empty() {
         let (event_type, content) = (MEMBER.into(), Value::Object(content).to_string());
         let draft = Draft { sender, event_type, state_key: Some(user_id), content };
-        let room = server.room(&room_id)?;
-        let event = server.author().send(&room, draft, txn_id.as_deref(), &server).await?;
-        return Sent::of(&server, &event, Vec::new());
+        return send_draft(&server, &room_id, draft, txn_id.as_deref()).await;
     }
     let change = own_change.ok_or_else(|| {
         MatrixError::invalid_param(

@@ -15,12 +15,14 @@ mod joins;
 mod keys;
 mod lines;
 mod losses;
+mod member;
 mod members;
 mod overview;
 mod place;
 mod rooms;
 mod state;
 mod status;
+mod timeline;
 pub(crate) mod write_batch;
 
 use std::sync::Arc;
@@ -78,6 +80,8 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(rooms::send))
         .routes(routes!(deletion::delete_room))
         .routes(routes!(deletion::undelete_room))
+        .routes(routes!(timeline::follow))
+        .routes(routes!(timeline::scroll_back))
         .routes(routes!(members::change))
         .routes(routes!(members::invites))
         .routes(routes!(state::current))

@@ -62,6 +62,23 @@ impl Place {
         self.at.is_none() && self.heads.is_none() && self.extremities.is_none()
     }
 
+    /// The events that the question names, unless it is about the present.
+    pub fn spelt_out(&self) -> Result<Option<At>, MatrixError> {
+        Ok(match (&self.at, &self.heads, &self.extremities) {
+            (Some(id), None, None) => Some(At::Event(parse_event_id(id)?)),
+            (None, Some(heads), None) => Some(At::heads(parse_event_ids(heads)?)),
+            (None, None, None) => None,
+            (None, None, Some(_)) => {
+                return Err(MatrixError::not_found("that link is a resident's"));
+            }
+            _ => {
+                return Err(MatrixError::invalid_param(
+                    "give only one of `at`, `heads` and `extremities`",
+                ));
+            }
+        })
+    }
+
     /// The place. Its state may still be costly to work out.
     pub async fn locate(self, server: &Server, room_id: &str) -> Result<Located, MatrixError> {
         // Parked events first: one leaves there only after it has entered its room.
@@ -102,15 +119,12 @@ impl Place {
     }
 
     fn find(&self, room: &mut LiveRoom) -> Result<(At, Option<usize>), JobError> {
-        let at = match (&self.at, &self.heads, &self.extremities) {
-            (Some(id), None, None) => At::Event(parse_event_id(id)?),
-            (None, Some(heads), None) => At::heads(parse_event_ids(heads)?),
-            (None, None, Some(name)) => return find_extremities(room, name),
-            (None, None, None) => {
-                room.require_caught_up()?;
-                return Ok((At::Heads(room.heads()), Some(room.len())));
-            }
-            _ => return Err(JobError::invalid("give only one of `at`, `heads` and `extremities`")),
+        if let (None, None, Some(name)) = (&self.at, &self.heads, &self.extremities) {
+            return find_extremities(room, name);
+        }
+        let Some(at) = self.spelt_out()? else {
+            room.require_caught_up()?;
+            return Ok((At::Heads(room.heads()), Some(room.len())));
         };
         let Some(id) = at.events().iter().find(|id| room.position(id).is_none()) else {
             return Ok((at, None));

@@ -15,6 +15,7 @@ use utoipa::ToSchema;
 
 use super::{Error, json_body, raw_json};
 use crate::matrix::Stripped;
+use crate::member::MemberError;
 use crate::{Draft, NewRoom, RoomHandle, Server, Standing};
 
 #[derive(Serialize, ToSchema)]
@@ -193,9 +194,29 @@ pub(super) async fn send(
 ) -> Result<Json<Sent>, MatrixError> {
     let SendEvent { sender, event_type, state_key, content, txn_id } = json_body(body).await?;
     let draft = Draft { sender, event_type, state_key, content: content.get().into() };
-    let room = server.room(&room_id)?;
-    let event = server.author().send(&room, draft, txn_id.as_deref(), &server).await?;
-    Sent::of(&server, &event, Vec::new())
+    send_draft(&server, &room_id, draft, txn_id.as_deref()).await
+}
+
+/// Sends as a member or as a resident, whichever this server is in that room.
+pub(super) async fn send_draft(
+    server: &Arc<Server>,
+    room_id: &str,
+    draft: Draft,
+    txn_id: Option<&str>,
+) -> Result<Json<Sent>, MatrixError> {
+    // A former member is asked too, because it may know the transaction.
+    if let Some(member) = server.members.get(room_id) {
+        server.author().require_own_user(&draft.sender)?;
+        match member.send(draft.clone(), txn_id).await {
+            Err(MemberError::Resident) => {}
+            sent => {
+                let Json(sent) = Sent::of(server, &sent?, Vec::new())?;
+                return Ok(Json(Sent { copies: 0, ..sent }));
+            }
+        }
+    }
+    let event = server.author().send(&server.room(room_id)?, draft, txn_id, server).await?;
+    Sent::of(server, &event, Vec::new())
 }
 
 impl Sent {

@@ -27,8 +27,7 @@ const MAX_HEADS_BYTES: usize = 64 << 20;
 
 /// The current state, with the heads that it resolves
 ///
-/// A server that has joined the room and is no resident yet gives a resident's, once its own
-/// witnesses have vouched for it.
+/// A member gives the state after the heads of its feed, which its witnesses have signed.
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/state",
@@ -46,13 +45,11 @@ pub(super) async fn current(
     Query(place): Query<Place>,
     Query(wishes): Query<Wishes>,
 ) -> Result<Json<Resolved>, MatrixError> {
+    if let Some(member) = server.members.in_charge(&room_id) {
+        return super::member::state(&member, &place, &wishes).await.map(Json);
+    }
     if place.is_present() {
         server.joins.require_not_resolved_away(&room_id).await?;
-    }
-    if place.is_present()
-        && let Some(followed) = server.follow(&room_id).await?
-    {
-        return Ok(Json(Resolved::followed(followed, wishes)));
     }
     let place = place.resolve(&server, &room_id).await?;
     let room = place.room.clone();
@@ -76,6 +73,10 @@ pub(super) async fn at_event(
     Path((room_id, event_id)): Path<(String, String)>,
     Query(wishes): Query<Wishes>,
 ) -> Result<Json<Resolved>, MatrixError> {
+    if let Some(member) = server.members.in_charge(&room_id) {
+        let place = Place { at: Some(event_id), ..Place::default() };
+        return super::member::state(&member, &place, &wishes).await.map(Json);
+    }
     let answer = resolved(&server, &room_id, parse_event_id(&event_id)?).await?;
     answer.certified(&server, &server.room(&room_id)?, wishes).await.map(Json)
 }

@@ -67,6 +67,9 @@ pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoRespo
     metrics.known_losses.set(losses.len() as i64);
     let damaged = losses.iter().filter(|loss| loss.cause == Cause::Damaged).count() as u64;
     metrics.damaged_files.inner().fetch_max(damaged, std::sync::atomic::Ordering::Relaxed);
+    let stale =
+        server.members.all().into_iter().filter(|it| it.ending().is_none() && it.status().stale);
+    metrics.stale_members.set(stale.count() as i64);
     metrics.ready.set(server.is_ready().into());
     let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     ([(header::CONTENT_TYPE, kind)], metrics.encode())

@@ -5,11 +5,11 @@
 //! 3. `settle`: all history is fetched and recomputed, and must give the same hash.
 //!
 //! `stages` takes a join through them, and `upkeep` looks after it meanwhile and afterwards. Until
-//! stage 3 has passed, `follow` gives the current state. `resident` is the contact's side.
+//! stage 3 has passed, the server takes part by its `membership`. `resident` is the contact's side.
 
 pub(crate) mod client;
-mod follow;
 mod history;
+mod membership;
 mod newcomer;
 mod progress;
 pub(crate) mod resident;
@@ -18,7 +18,6 @@ mod settle;
 mod stages;
 mod state_file;
 mod status;
-mod trail;
 mod upkeep;
 mod verified;
 mod whole_state;
@@ -32,15 +31,14 @@ use roomstate_event::{RoomId, server_of};
 use roomstate_federation::{HostPort, MatrixError};
 use tokio::sync::Semaphore;
 
-pub(crate) use self::follow::Followed;
 pub(crate) use self::newcomer::Parts;
 pub(crate) use self::progress::Join;
 pub(crate) use self::saved::{Saved, unfinished_rooms};
 pub(crate) use self::stages::PlainJoins;
 pub(crate) use self::state_file::StateFile;
 pub use self::status::{JoinRequest, JoinStatus, Stage, Withdrawal};
-pub(crate) use self::trail::Trail;
 pub use self::verified::{SealedJoin, VerifiedJoin};
+use crate::member::Members;
 use crate::rooms::{Rooms, has_lost_its_place};
 use crate::{JobError, Priority, Server, Standing, errors};
 
@@ -54,6 +52,7 @@ const MAX_UPLOADS: usize = 32;
 pub(crate) struct Joins {
     parts: Parts,
     rooms: Rooms,
+    members: Members,
     by_room: Mutex<BTreeMap<RoomId, Arc<Join>>>,
     uploads: Semaphore,
 }
@@ -65,7 +64,7 @@ pub(crate) enum JoinError {
     NotFound,
     #[error("the user must be of the form @name:{0}")]
     ForeignUser(String),
-    #[error("{0} is joining that room; others can join once this server is a resident")]
+    #[error("{0} has joined that room already: further users join by a change of `membership`")]
     OtherUser(String),
     #[error("this server holds that room already: change the user's membership instead")]
     Held,
@@ -81,8 +80,14 @@ pub(crate) enum JoinError {
 }
 
 impl Joins {
-    pub fn new(parts: Parts, rooms: Rooms) -> Self {
-        Self { parts, rooms, by_room: Mutex::default(), uploads: Semaphore::new(MAX_UPLOADS) }
+    pub fn new(parts: Parts, rooms: Rooms, members: Members) -> Self {
+        Self {
+            parts,
+            rooms,
+            members,
+            by_room: Mutex::default(),
+            uploads: Semaphore::new(MAX_UPLOADS),
+        }
     }
 
     pub fn get(&self, room_id: &str) -> Result<Arc<Join>, JoinError> {
@@ -105,13 +110,14 @@ impl Joins {
         room_id: &str,
         request: JoinRequest,
     ) -> Result<impl Stream<Item = JoinStatus> + use<>, JoinError> {
-        let until = request.until;
+        let wish = request.until;
         let user = request.user.clone().unwrap_or_else(|| format!("@roomstate:{}", self.name()));
         let join = self.find_or_begin(server, room_id, &user, request)?;
         let saved = join.stage_1().await?;
         if saved.status.user != user {
             return Err(JoinError::OtherUser(saved.status.user));
         }
+        let until = wish.unwrap_or(stages::last_stage(&saved.status, None).max(saved.until));
         if saved.until < until {
             join.save(|saved| saved.until = until).await?;
         }
@@ -146,10 +152,10 @@ impl Joins {
             };
             errors::blocking(delete).await?;
         }
+        self.members.forget(room_id).await.map_err(MatrixError::from)?;
         let (key, file) = (room_id.to_owned(), self.rooms.context().folder.state_file(room_id));
         let delete = move |records: &mut _| {
             roomstate_store::remove_if_there(&file)?;
-            Trail::delete(records, &key)?;
             saved::delete(records, &key)
         };
         let was_stored = self.parts.records.run(delete).await.map_err(MatrixError::from)?;

@@ -16,7 +16,7 @@ use crate::{LiveRoom, Priority, Server, Source, Standing};
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_secs(2);
 /// The history behind a state of this many entries takes seconds at least.
-const LARGE_STATE: u64 = 20_000;
+pub(super) const LARGE_STATE: u64 = 20_000;
 
 /// Says whether the result is what stage 1 was told.
 pub(super) async fn run(

@@ -11,9 +11,11 @@ use roomstate_protocol::join::{Failure, NotJoined, Refusal};
 use roomstate_protocol::{Backoff, Timers};
 use tokio::time::{sleep, timeout};
 
+use super::membership;
 use super::newcomer::holders_of;
-use super::{Join, JoinRequest, Saved, Stage, VerifiedJoin, Withdrawal};
+use super::{Join, JoinRequest, JoinStatus, Saved, Stage, VerifiedJoin, Withdrawal};
 use super::{newcomer, settle, upkeep, whole_state};
+use crate::member::Beginning;
 use crate::{Server, errors};
 
 /// Stage 3 begins beside stage 2 once that has taken this long, or got nothing for a `STALL`.
@@ -85,8 +87,12 @@ impl Begun {
         let (parts, plain): (_, &dyn PlainJoins) = (&server.joins.parts, server);
         let contacts = Vec::from_iter(request.via.iter().map(|name| name.as_str().into()));
         let subject = (&join.room_id, user.as_str());
+        let mut beginning = None;
         let mut saved = match newcomer::run(parts, subject, contacts, join.holders.clone()).await? {
-            Ok(passed) => self.save_verified(server, Saved::verified(passed)).await?,
+            Ok(passed) => {
+                beginning = membership::beginning(&passed.verified, Some(parts.witnesses.clocks()));
+                self.save_verified(server, Saved::verified(passed)).await?
+            }
             Err(failed)
                 if server.settings().federation.plain_joins && has_plain_contact(&failed) =>
             {
@@ -99,6 +105,13 @@ impl Begun {
         if let Some(earlier) = earlier {
             earlier.update(|it| it.status.error = Some("the join has been made anew".into()));
             earlier.ended.cancel();
+        }
+        match beginning {
+            Some(beginning) => {
+                let residents = saved.residents.clone();
+                server.joins.members.begin(Beginning { residents, ..beginning }).await?;
+            }
+            None => drop(server.joins.members.forget(&join.room_id).await?),
         }
         join.store(saved.clone()).await.map(|()| saved)
     }
@@ -115,8 +128,20 @@ impl Begun {
         saved.status.held_by = holders.iter().map(ToString::to_string).collect();
         saved.status.copies =
             server.replicas().save_copies(&[saved.events()?.0.to_json().into()]).await.unwrap_or(0);
-        saved.until = self.request.until;
+        saved.until = last_stage(&saved.status, self.request.until);
         Ok(saved)
+    }
+}
+
+/// How far a join goes, given its user's wish.
+pub(super) fn last_stage(status: &JoinStatus, wish: Option<Stage>) -> Stage {
+    match wish {
+        // A member goes on from seals, and only witnesses give those.
+        _ if status.witnesses.is_empty() => Stage::Resident,
+        Some(stage) => stage,
+        // A small room needs residents, and its history costs little.
+        None if status.entries < settle::LARGE_STATE => Stage::Resident,
+        None => Stage::Verified,
     }
 }
 
@@ -141,7 +166,16 @@ pub(super) async fn carry_on(server: Arc<Server>, join: Arc<Join>) {
             tokio::join!(upkeep::spread(parts, &join, &verified), fraud);
         }
     };
-    join.ended.run_until_cancelled(async { tokio::join!(stages, upkeep) }).await;
+    let membership = async {
+        let members = &server.joins.members;
+        let beginning = saved.verified_join().ok().and_then(|it| membership::beginning(&it, None));
+        if let Some(beginning) = beginning.filter(|_| saved.status.stage < Stage::Resident)
+            && let Ok(Some(member)) = members.begin(beginning).await
+        {
+            membership::look_after(&member, &join, &server.rooms).await;
+        }
+    };
+    join.ended.run_until_cancelled(async { tokio::join!(stages, upkeep, membership) }).await;
 }
 
 async fn later_stages(server: &Arc<Server>, join: &Join) {
@@ -192,6 +226,9 @@ async fn stages_2_and_3(
     let remove = move || roomstate_store::remove_if_there(&path).map_err(errors::unavailable);
     errors::blocking(remove).await?;
     if is_right {
+        if let Some(member) = server.joins.members.get(&join.room_id) {
+            member.handed_over().await;
+        }
         reach(join, Stage::Resident).await?;
     }
     *join.state.lock() = None;

@@ -15,9 +15,10 @@ pub struct JoinRequest {
     pub user: Option<String>,
     /// Servers that hold the room. None of them is trusted.
     pub via: Vec<String>,
-    /// How far to go.
+    /// How far to go. By default this server becomes a resident of a room with fewer than 20,000
+    /// state entries, and stays a member of a larger one. Without witnesses it is always a resident.
     #[serde(default)]
-    pub until: Stage,
+    pub until: Option<Stage>,
 }
 
 /// How much of a room a newcomer holds.

@@ -69,7 +69,7 @@ impl RoomKeys {
     }
 
     /// The keys for which one of the events has no candidate. No signature is checked.
-    pub(super) fn unknown_keys(&self, events: Vec<&Pdu>) -> Vec<MissingKey> {
+    pub fn unknown_keys(&self, events: Vec<&Pdu>) -> Vec<MissingKey> {
         /// A server that is asked for any one key gives all that it has.
         const MOST_PER_SIGNER: usize = 4;
         let mut unknown = Vec::new();

@@ -42,7 +42,7 @@ pub use self::preload::preload;
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
 pub(crate) use self::present::{UNDECIDED, UP_TO};
 pub use self::queue::Priority;
-pub(crate) use self::redactions::{creators, keep_scrubbing};
+pub(crate) use self::redactions::{creators, keep_scrubbing, reach_under};
 use crate::metrics::Metrics;
 use crate::{JobError, Records, Settings, Stop};
 

@@ -82,7 +82,7 @@ fn cited(room: &Room<Database>, position: usize, key: (&str, &str)) -> Option<us
 }
 
 /// How far the redactions of a joined user reach under these power levels.
-fn reach_under(levels: Option<&Pdu>, create: &Pdu, user: &str) -> Reach {
+pub(crate) fn reach_under(levels: Option<&Pdu>, create: &Pdu, user: &str) -> Reach {
     let outranks_levels = levels.is_none() || create.version().privileged_creators();
     if outranks_levels && creators(create).iter().any(|creator| creator == user) {
         return Reach::Anybody;

@@ -221,7 +221,7 @@ impl Present<'_> {
 
     /// Whether any event has tried to hide history. If none has, no old state needs to be recalled,
     /// which costs far more than reading an event.
-    fn was_ever_hidden(&mut self) -> Result<bool, JobError> {
+    pub fn was_ever_hidden(&mut self) -> Result<bool, JobError> {
         let secrecy = &mut self.memory.secrecy;
         for position in self.room.positions_of(VISIBILITY, "", secrecy.searched) {
             secrecy.ever_hidden |= hides(&visibility_in(Some(self.room.event_at(position)?)));

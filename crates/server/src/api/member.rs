@@ -1,0 +1,48 @@
+//! The answers of a member, which has verified what a resident computes.
+
+use roomstate_certificate::chunk::Range;
+use roomstate_federation::MatrixError;
+
+use super::answer::{Resolved, Wishes};
+use super::place::Place;
+use crate::member::{Chunk, Member, Proven};
+
+/// The state at a place.
+pub(super) async fn state(
+    member: &Member,
+    place: &Place,
+    wishes: &Wishes,
+) -> Result<Resolved, MatrixError> {
+    let (proven, is_present) = (prove(member, place).await?, place.is_present());
+    Resolved::of_member(proven, is_present.then(|| member.status()), wishes)
+}
+
+/// The state at a place, and a range of it. That begins where `choose` says for a state of so many
+/// entries, and is narrow enough to fit in one chunk.
+pub(super) async fn chunk(
+    member: &Member,
+    place: &Place,
+    wishes: &Wishes,
+    choose: impl FnOnce(u64) -> Range,
+) -> Result<(Resolved, Range, Chunk), MatrixError> {
+    let proven = prove(member, place).await?;
+    let (finding, status) = (proven.finding.clone(), place.is_present().then(|| member.status()));
+    let (answer, mut range) =
+        (Resolved::of_member(proven, status, wishes)?, choose(finding.entries));
+    loop {
+        if let Some(chunk) =
+            member.chunks(&finding.at, finding.state_hash, &[range]).await?.pop().flatten()
+        {
+            return Ok((answer, range, chunk));
+        }
+        [range, _] =
+            range.halves().ok_or_else(|| MatrixError::internal("an entry is too large"))?;
+    }
+}
+
+async fn prove(member: &Member, place: &Place) -> Result<Proven, MatrixError> {
+    Ok(match place.spelt_out()? {
+        Some(at) => member.state_at(&at).await?,
+        None => member.current().await?,
+    })
+}

@@ -1,0 +1,242 @@
+//! The endpoints that members use. Their bodies are in [`roomstate_protocol::feed::wire`].
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::net::{IpAddr, Ipv6Addr};
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Path, State};
+use axum::response::IntoResponse;
+use futures::{StreamExt, stream};
+use roomstate_certificate::At;
+use roomstate_certificate::chunk::Range;
+use roomstate_event::codec::Write;
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::{MatrixError, Signed};
+use roomstate_protocol::Timers;
+use roomstate_protocol::admission::{Sender, Source};
+use roomstate_protocol::feed::publisher::Subscriber;
+use roomstate_protocol::feed::wire::{
+    self, ChunksRequest, MAX_CHUNKS, MAX_DELIVERED, MAX_PAGE_STARTS, MAX_WITNESSES, PageRequest,
+    Place, PlaceRequest, Receipt, Subscription,
+};
+use roomstate_protocol::witness::MAX_QUESTION_HEADS;
+use roomstate_room::Budget;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use super::publishing::Application;
+use super::{Feeds, packing};
+use crate::keys::Verified;
+use crate::rooms::{Access, Delivery};
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
+
+const TIMERS: Timers = Timers::DEFAULT;
+/// The most work that resolving a member's heads may take. They were some resident's parents, so
+/// they lie close together.
+const HEADS_BUDGET: Budget = Budget::of_steps(2048);
+
+/// Streams the feed, for as long as the member reads it and may.
+pub(super) async fn feed(
+    State(feeds): State<Feeds>,
+    Path(room_id): Path<String>,
+    request: Signed,
+) -> Result<impl IntoResponse, MatrixError> {
+    let Subscription { join, held, witnesses, threshold } = request.json()?;
+    require_at_most(witnesses.len(), MAX_WITNESSES, "witnesses")?;
+    require_at_most(held.len(), MAX_QUESTION_HEADS, "heads")?;
+    let (room, sender) = (feeds.room(&room_id)?, request.sender());
+    until_resolved(&room, vec![join]).await?;
+
+    // Otherwise a member could have us ask any server in the world, every second.
+    let mut witnesses = BTreeSet::from_iter(witnesses);
+    witnesses.remove(feeds.client.signing_key().server());
+    let those_in_room = move |room: &mut LiveRoom| {
+        room.require_caught_up()?;
+        witnesses.retain(|name| room.present().admit(name).is_ok());
+        Ok(Vec::from_iter(witnesses))
+    };
+    let witnesses = room.run_for(&sender.name, Priority::Live, those_in_room).await?;
+
+    let address = sender.address.unwrap_or(IpAddr::V6(Ipv6Addr::UNSPECIFIED));
+    let subscriber = Subscriber { address, witnesses, threshold: threshold.max(1) };
+    let (granted, grant) = oneshot::channel();
+    let application = Application { sender, subscriber, held: held.into(), granted };
+    let _ = feeds.publisher(&room).try_send(application);
+    let Ok(mut messages) = grant.await else {
+        let full = MatrixError::from(JobError::overloaded("this resident feeds all that it can"));
+        return Err(full.with("residents", serde_json::json!(feeds.referrals(&room))));
+    };
+    let pieces = stream::poll_fn(move |context| messages.poll_recv(context)).flat_map(stream::iter);
+    let pieces = pieces.filter(|piece| std::future::ready(!piece.is_empty()));
+    let body = Body::from_stream(pieces.map(Ok::<_, Infallible>));
+    // Without this header nginx would hold the stream back.
+    Ok(([("x-accel-buffering", "no")], body))
+}
+
+/// Answers with a frame of old events.
+pub(super) async fn page(
+    State(feeds): State<Feeds>,
+    Path(room_id): Path<String>,
+    request: Signed,
+) -> Result<Vec<u8>, MatrixError> {
+    let (page, room): (PageRequest, _) = (request.json()?, feeds.room(&room_id)?);
+    require_at_most(page.from.len(), MAX_PAGE_STARTS, "events to start from")?;
+    require_at_most(page.held.len().max(page.heads.len()), MAX_QUESTION_HEADS, "heads")?;
+    until_resolved(&room, [&page.from[..], &page.heads].concat()).await?;
+    let (sender, at) = (request.sender(), At::heads(page.heads.iter().copied()));
+    let job = move |room: &mut LiveRoom| {
+        require_readable(room, &sender, &at)?;
+        packing::page(room, &sender.name, &page)
+    };
+    Ok(room.run_as(request.sender(), Priority::Backlog, job).await?)
+}
+
+/// Answers with proofs of entries or ranges of a state. One that is too large is empty.
+pub(super) async fn chunks(
+    State(feeds): State<Feeds>,
+    Path(room_id): Path<String>,
+    request: Signed,
+) -> Result<Vec<u8>, MatrixError> {
+    let (ChunksRequest { at, ranges }, room) = (request.json()?, feeds.room(&room_id)?);
+    let ranges: Result<Vec<Range>, _> = ranges.iter().map(|bits| bits.parse()).collect();
+    let (at, ranges) = (At::from(at), ranges.map_err(MatrixError::invalid_param)?);
+    let are_entries = ranges.iter().all(|range| range.halves().is_none());
+    require_at_most(ranges.len(), if are_entries { MAX_CHUNKS } else { 1 }, "ranges")?;
+    require_at_most(at.events().len(), MAX_QUESTION_HEADS, "heads")?;
+    until_resolved(&room, at.events().into()).await?;
+    let sender = request.sender();
+    let job = move |room: &mut LiveRoom| {
+        require_readable(room, &sender, &at)?;
+        let (state, mut out) = (room.state_at(&at)?, Vec::new());
+        for range in ranges {
+            out.put_bytes(&room.chunk(state, range)?.unwrap_or_default());
+        }
+        Ok(out)
+    };
+    let priority = if are_entries { Priority::Live } else { Priority::Bulk };
+    Ok(room.run_as(request.sender(), priority, job).await?)
+}
+
+/// Tells a member whether it is still in the room, and who else could feed it.
+pub(super) async fn place(
+    State(feeds): State<Feeds>,
+    Path(room_id): Path<String>,
+    request: Signed,
+) -> Result<Json<Place>, MatrixError> {
+    let (PlaceRequest { join }, room) = (request.json()?, feeds.room(&room_id)?);
+    until_resolved(&room, vec![join]).await?;
+    let sender = request.sender();
+    let job = move |room: &mut LiveRoom| {
+        room.require_may_witness()?;
+        room.present().access(&sender.name)
+    };
+    Ok(Json(match room.run(Priority::Live, job).await? {
+        Access::Whole => Place::Residents(feeds.referrals(&room)),
+        Access::UpTo(last) => Place::Removed(last),
+        Access::None => Place::Removed(Vec::new()),
+    }))
+}
+
+/// Saves a member's own events, as far as the rules allow them now.
+pub(super) async fn deliver(
+    State(feeds): State<Feeds>,
+    Path(room_id): Path<String>,
+    request: Signed,
+) -> Result<Json<Receipt>, MatrixError> {
+    let (wire::Delivery { events }, room) = (request.json()?, feeds.room(&room_id)?);
+    require_at_most(events.len(), MAX_DELIVERED, "events")?;
+    let (sender, mut verified) = (request.sender(), Vec::<Verified>::new());
+    for json in events {
+        let event = Pdu::parse(json.get().as_bytes(), room.version()).map_err(JobError::from)?;
+        if sender.name != *event.origin() {
+            return Err(MatrixError::forbidden("a member delivers only its own events"));
+        }
+        verified.push(room.keys().verify_seeking(&event, Some(&sender.name)).await?);
+    }
+    let mut cited = Vec::from_iter(verified.iter().flat_map(|it| it.prev_events()).copied());
+    cited.retain(|id| verified.iter().all(|event| event.id() != *id));
+    until_resolved(&room, cited).await?;
+
+    let mut events = Vec::from_iter(verified.iter().map(|event| Pdu::clone(event)));
+    let receipt = room.run(Priority::Live, move |room| admit_all(room, sender, verified)).await?;
+    events.truncate(receipt.saved);
+    if let Some(last) = events.last() {
+        feeds.replicas.save_copies_with_past(last).await?;
+    }
+    Ok(Json(receipt))
+}
+
+fn admit_all(
+    room: &mut LiveRoom,
+    sender: Sender,
+    events: Vec<Verified>,
+) -> Result<Receipt, JobError> {
+    room.require_caught_up()?;
+    let mut delivery = Delivery::in_order(Source::Pushed(sender));
+    let mut receipt = Receipt { saved: 0, refusal: None };
+    for event in events {
+        match admit_one(room, &mut delivery, event) {
+            Ok(()) => receipt.saved += 1,
+            Err(error) if error.retry_after().is_some() => return Err(error),
+            Err(error) => return Ok(Receipt { refusal: Some(error.to_string()), ..receipt }),
+        }
+    }
+    Ok(receipt)
+}
+
+/// Unlike an event that another resident has taken, a member's is refused if it would soft-fail.
+/// Its user is then told, and nobody has to merge it.
+fn admit_one(
+    room: &mut LiveRoom,
+    delivery: &mut Delivery,
+    event: Verified,
+) -> Result<(), JobError> {
+    let id = event.id();
+    if room.position(&id).is_none() {
+        room.present().check_acl(event.origin())?;
+        room.present().check(&event)?;
+        delivery.admit(room, event)??;
+    }
+    let position = room.position(&id).ok_or_else(|| JobError::unavailable(LACKING))?;
+    room.verdict_at(position).map_err(JobError::forbidden)
+}
+
+const LACKING: &str = "this resident does not have all of those events yet";
+
+/// Waits a moment for events that gossip may be about to bring.
+async fn until_resolved(room: &RoomHandle, mut ids: Vec<EventId>) -> Result<(), JobError> {
+    let mut changes = room.watch();
+    let waiting = async {
+        while !ids.is_empty() {
+            changes.mark_unchanged();
+            let keep_unresolved = move |room: &mut LiveRoom| {
+                ids.retain(|id| room.position(id).is_none());
+                Ok(ids)
+            };
+            ids = room.run(Priority::Live, keep_unresolved).await?;
+            if !ids.is_empty() {
+                changes.changed().await.map_err(JobError::unavailable)?;
+            }
+        }
+        Ok(())
+    };
+    timeout(TIMERS.feed_silence, waiting).await.map_err(|_| JobError::unavailable(LACKING))?
+}
+
+fn require_readable(room: &mut LiveRoom, sender: &Sender, at: &At) -> Result<(), JobError> {
+    for id in at.events() {
+        if !room.present().may_read(&sender.name, id)? {
+            return Err(JobError::forbidden("your server may not read that state"));
+        }
+    }
+    Ok(room.check_budget(at, at.events(), HEADS_BUDGET)?)
+}
+
+fn require_at_most(count: usize, most: usize, what: &str) -> Result<(), JobError> {
+    match count <= most {
+        true => Ok(()),
+        false => Err(JobError::invalid(format!("the request names more than {most} {what}"))),
+    }
+}

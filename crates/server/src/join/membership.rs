@@ -1,0 +1,81 @@
+//! The membership that a verified join begins, and that ends with it or when stage 3 has passed.
+
+use roomstate_certificate::Claim;
+use roomstate_federation::now;
+use roomstate_protocol::witness::Clocks;
+
+use super::{Join, VerifiedJoin, Withdrawal};
+use crate::member::{Beginning, Ending, Member};
+use crate::rooms::Rooms;
+
+/// What a member starts from. A join that rests on `history` has no seals, and makes none.
+/// With the witnesses' `clocks`, the join has just been verified and its user may send at once.
+pub(super) fn beginning(verified: &VerifiedJoin, clocks: Option<Clocks>) -> Option<Beginning> {
+    let statements = &verified.sealed.as_ref()?.statements;
+    let Claim::Resolution { parents, roots } = &statements.first()?.statement.claim else {
+        return None;
+    };
+    let signatures = statements.iter().map(|signed| &signed.signature);
+    let roomstate_certificate::Basis::Witnesses { threshold, .. } = verified.basis else {
+        return None;
+    };
+    Some(Beginning {
+        create: verified.create.clone(),
+        join: verified.join.clone(),
+        parents: parents.clone(),
+        state_hash: roots.state,
+        entries: roots.entries,
+        age: clocks.map(|clocks| clocks.age(signatures, threshold, now())),
+        power_levels: verified
+            .entries
+            .iter()
+            .find(|it| it.event_type() == "m.room.power_levels")
+            .cloned(),
+        sender: verified.sender.clone(),
+        residents: verified.residents.clone(),
+    })
+}
+
+/// Keeps a join and its member in step, until the room has taken over from the member.
+pub(super) async fn look_after(member: &Member, join: &Join, rooms: &Rooms) {
+    let report_removal = async {
+        let Ending::Removed(by) = member.ended().await else { return };
+        let Some(status) = join.status().filter(|status| status.withdrawn.is_none()) else {
+            return;
+        };
+        let (withdrawal, reason) = match by {
+            Some(by)
+                if roomstate_event::server_of(&by) == roomstate_event::server_of(&status.user) =>
+            {
+                (Withdrawal::Left, format!("{by} has left the room"))
+            }
+            Some(by) => {
+                (Withdrawal::Removed, format!("{by} has removed this server from the room"))
+            }
+            None => (
+                Withdrawal::ResolvedAway,
+                "the witnesses say that this server is not in the room".into(),
+            ),
+        };
+        join.withdraw(withdrawal, reason).await;
+    };
+    let obey_refutation = async {
+        join.until(|saved| saved.status.withdrawn == Some(Withdrawal::Refuted)).await;
+        member.refute().await;
+    };
+    let hand_over = async {
+        let mut added = rooms.subscribe();
+        while let Some(room) = added.recv().await {
+            if room.create().id() == member.create().id() {
+                tokio::select! {
+                    () = member.hand_over_to(&room) => return,
+                    () = room.closed() => {}
+                }
+            }
+        }
+    };
+    tokio::select! {
+        () = hand_over => {}
+        _ = async { tokio::join!(report_removal, obey_refutation, std::future::pending::<()>()) } => {}
+    }
+}

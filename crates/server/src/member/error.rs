@@ -1,0 +1,97 @@
+//! Why a member cannot do what was asked, and the response for each case.
+
+use std::fmt::Display;
+
+use roomstate_event::{EventError, EventId};
+use roomstate_federation::MatrixError;
+use roomstate_protocol::feed::Hold;
+
+use super::{Ending, TIMERS};
+use crate::JobError;
+
+/// Why a member cannot do what was asked.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum MemberError {
+    /// The member's view is too old for that. It becomes a 503.
+    #[error(transparent)]
+    Held(#[from] Hold),
+    /// No resident or witness has given what was needed. It becomes a 503.
+    #[error("{0}")]
+    Unanswered(String),
+    /// The event is made, and no resident has said that it has saved it. It becomes a 503.
+    #[error("no resident has saved the event yet, and this server goes on offering it: {1}")]
+    Undelivered(EventId, String),
+    /// Too many events are on their way. It becomes a 429.
+    #[error("too many of this server's events are on their way into that room")]
+    OutboxFull,
+    /// The witnesses have said that this server has lost its place. It becomes a 403.
+    #[error("this server is no longer in that room")]
+    Removed,
+    /// The join has been shown to be wrong. It becomes a 403.
+    #[error("this server's join of that room was wrong, and is withdrawn. It can join again")]
+    Refuted,
+    /// The room has taken over, and should be asked instead. It becomes a 503.
+    #[error("this server has just become a resident of that room")]
+    Resident,
+    /// The rules do not allow the event. It becomes a 403.
+    #[error("{0}")]
+    Forbidden(String),
+    /// The request cannot be used. It becomes a 400.
+    #[error("{0}")]
+    Invalid(String),
+    /// The event is not known. It becomes a 404.
+    #[error("neither this server nor its witnesses know that event")]
+    UnknownEvent,
+    /// The server is stopping, or the membership has been forgotten. It becomes a 503.
+    #[error("this server is stopping, or has just left that room")]
+    Stopping,
+}
+
+impl MemberError {
+    pub(super) fn unanswered(reason: impl Display) -> Self {
+        Self::Unanswered(reason.to_string())
+    }
+}
+
+impl From<&Ending> for MemberError {
+    fn from(ending: &Ending) -> Self {
+        match ending {
+            Ending::Removed(_) => Self::Removed,
+            Ending::Refuted => Self::Refuted,
+            Ending::Resident(_) => Self::Resident,
+        }
+    }
+}
+
+impl From<EventError> for MemberError {
+    fn from(error: EventError) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
+
+/// A failed transaction has stopped the server.
+impl From<JobError> for MemberError {
+    fn from(_: JobError) -> Self {
+        Self::Stopping
+    }
+}
+
+impl From<MemberError> for MatrixError {
+    fn from(error: MemberError) -> Self {
+        match &error {
+            MemberError::Held(_)
+            | MemberError::Unanswered(_)
+            | MemberError::Stopping
+            | MemberError::Resident => Self::unavailable(error, TIMERS.retry_hint),
+            MemberError::Undelivered(id, _) => {
+                Self::unavailable(&error, TIMERS.retry_hint).with("event_id", id.to_string())
+            }
+            MemberError::OutboxFull => Self::overloaded(error, TIMERS.retry_hint),
+            MemberError::Removed | MemberError::Refuted | MemberError::Forbidden(_) => {
+                Self::forbidden(error)
+            }
+            MemberError::Invalid(_) => Self::invalid_param(error),
+            MemberError::UnknownEvent => Self::not_found(error),
+        }
+    }
+}

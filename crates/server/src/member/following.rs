@@ -1,0 +1,337 @@
+//! Following a feed: the task that drives the [`Follower`], and the checking of each update.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{AbortHandle, BoxFuture, abortable};
+use futures::stream::FuturesUnordered;
+use rand::SeedableRng;
+use roomstate_certificate::frame::{self, Age as FrameAge, Frame};
+use roomstate_certificate::steps::Draft;
+use roomstate_certificate::{
+    At, Checkpoint, Invalid, Kind, Link, Signed, Statement, StatementSignature, Trust, Verified,
+    verify,
+};
+use roomstate_event::codec::DecodeError;
+use roomstate_event::{EventId, ServerName, base64};
+use roomstate_federation::{ClientError, Lane, now, sleep_until};
+use roomstate_protocol::Random;
+use roomstate_protocol::feed::follower::{Action, Follower, Input};
+use roomstate_protocol::feed::wire::{
+    MAX_HEADS, MAX_WITNESSES, Message, Messages, Place, PlaceRequest, Subscription, Update,
+};
+use roomstate_protocol::join::Referral;
+use roomstate_protocol::witness::Age;
+use roomstate_store::Database;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use super::progress::ids_of;
+use super::residents::Miss;
+use super::{Inner, Member, TIMERS, View, paging, timeline};
+
+/// A feeder gets no more of a member's line than this, nor more than a fifth of its core.
+const BYTES_A_SECOND: u32 = 1 << 20;
+const REST_AFTER_WORK: u32 = 4;
+const SHORTEST_REST: Duration = Duration::from_millis(2);
+
+/// An update whose proofs hold.
+struct Checked {
+    verified: Verified,
+    /// The certificate of the heads, which needs nothing beside it.
+    certificate: Vec<u8>,
+    /// The age of the heads, if the witnesses have signed them.
+    age: Option<Age>,
+    frame: Frame,
+}
+
+/// What has come of a request beside the follower.
+enum Outcome {
+    Input(Input),
+    Removed(ServerName, Vec<EventId>),
+    Nothing,
+}
+
+/// Follows the room until the witnesses say that this server is no longer in it.
+pub(super) async fn keep_following(member: &Member) {
+    let witnesses = member.policy.witnesses().iter().map(|name| ServerName::from(name.as_str()));
+    let (policy, random) =
+        ((witnesses.collect(), member.policy.threshold()), Random::from_rng(&mut rand::rng()));
+    let residents = member.contacts.lock().residents.clone();
+    let mut follower = Follower::new(now().time, TIMERS, random, policy, residents);
+    let (news, mut heard) = mpsc::unbounded_channel();
+    let (mut feeds, mut last_readable) = (HashMap::<_, AbortHandle>::new(), Vec::new());
+    let mut requests = FuturesUnordered::<BoxFuture<Outcome>>::new();
+    if member.view.borrow().recency.is_read_only(now().time, &TIMERS) {
+        requests.push(Box::pin(learn_clocks(member)));
+    }
+    loop {
+        while let Some(action) = follower.poll_action() {
+            match action {
+                Action::Open(resident) => {
+                    let (feed, handle) = abortable(follow(member, resident.clone(), &news));
+                    feeds.insert(resident, handle);
+                    requests.push(Box::pin(async { feed.await.unwrap_or(Outcome::Nothing) }));
+                }
+                Action::Close(resident) => {
+                    feeds.remove(&resident).iter().for_each(AbortHandle::abort)
+                }
+                Action::AskWitnesses => {
+                    for witness in member.policy.witnesses() {
+                        requests.push(Box::pin(ask_for_place(member, witness.as_str().into())));
+                    }
+                }
+                Action::Removed => {
+                    drop(requests);
+                    return paging::read_to_the_end(member, last_readable).await;
+                }
+            }
+        }
+        member.note_residents(&follower);
+        let input = tokio::select! {
+            biased;
+            Some(input) = heard.recv() => input,
+            Some(outcome) = requests.next() => match outcome {
+                Outcome::Input(input) => input,
+                Outcome::Removed(witness, last) => {
+                    last_readable.push(last);
+                    Input::CalledRemoved(witness)
+                }
+                Outcome::Nothing => continue,
+            },
+            () = sleep_until(follower.poll_timeout()) => Input::Timeout,
+        };
+        if let Input::Ended(resident, _) = &input {
+            feeds.remove(resident);
+        }
+        follower.handle(now().time, input);
+    }
+}
+
+impl Inner {
+    fn note_residents(&self, follower: &Follower) {
+        let mut contacts = self.contacts.lock();
+        contacts.feeder = follower.feeder(now().time).cloned();
+        contacts.residents = follower.residents();
+    }
+}
+
+/// Each time that a witness signs is read by its own clock, which a restart has forgotten.
+async fn learn_clocks(member: &Member) -> Outcome {
+    let at = At::Event(member.join());
+    let _ = member.ask_witnesses(&at).await;
+    Outcome::Nothing
+}
+
+async fn ask_for_place(member: &Member, witness: ServerName) -> Outcome {
+    let request = member.post(&witness, "place", &PlaceRequest { join: member.join() });
+    let request = request.timeout(TIMERS.feed_trial).max_response_bytes(64 << 10);
+    match async { request.send().await?.json().await }.await {
+        Ok(Place::Residents(residents)) => {
+            Outcome::Input(Input::Referred(witness, member.others(residents)))
+        }
+        Ok(Place::Removed(last)) => Outcome::Removed(witness, last),
+        Err(_) => Outcome::Nothing,
+    }
+}
+
+/// Reads one resident's feed, until it ends or brings something false.
+async fn follow(
+    member: &Member,
+    feeder: ServerName,
+    news: &mpsc::UnboundedSender<Input>,
+) -> Outcome {
+    let held = member.view.borrow().progress.heads.clone();
+    let witnesses = member.policy.witnesses().iter().take(MAX_WITNESSES);
+    let subscription = Subscription {
+        join: member.join(),
+        held: ids_of(&held.seals),
+        witnesses: witnesses.map(|name| name.as_str().into()).collect(),
+        threshold: member.policy.threshold(),
+    };
+    let request = member.post(&feeder, "feed", &subscription).lane(Lane::Interactive);
+    let (reason, referrals) = match request.max_response_bytes(usize::MAX).send().await {
+        Ok(response) => {
+            let ended = read_feed(member, &feeder, response, held, news).await;
+            (ended.map_or_else(|Miss(reason)| reason, |()| "it has ended".into()), Vec::new())
+        }
+        Err(ClientError::Refused(error)) => {
+            (error.to_string(), error.fields().map(|it: Referral| it.residents).unwrap_or_default())
+        }
+        Err(error) => (error.to_string(), Vec::new()),
+    };
+    tracing::debug!(room = member.room_id(), %feeder, reason, "a feed has ended");
+    Outcome::Input(Input::Ended(feeder, member.others(referrals)))
+}
+
+async fn read_feed(
+    member: &Member,
+    feeder: &ServerName,
+    mut response: roomstate_federation::Response,
+    mut held: Checkpoint,
+    news: &mpsc::UnboundedSender<Input>,
+) -> Result<(), Miss> {
+    let mut messages = Messages::default();
+    while let Some(bytes) = response.chunk().await? {
+        let _ = news.send(Input::Heard(feeder.clone()));
+        member.services.context.metrics.feed_bytes.inc_by(bytes.len() as u64);
+        let mut rest = Duration::from_secs(bytes.len() as u64) / BYTES_A_SECOND;
+        messages.push(&bytes);
+        while let Some(message) = messages.pop()? {
+            let Message::Update(signatures, update) = message else { continue };
+            let (checked, took) = check(member, feeder, signatures, update, &held).await?;
+            rest += took * REST_AFTER_WORK;
+            held.seals.clone_from(&checked.verified.seals);
+            let finding = &checked.verified.finding;
+            member.prepare_for_redactions(&finding.at, finding.state_hash, &checked.frame).await?;
+            let age = checked.age;
+            let is_taken = member
+                .write(|member, database, view| take(member, database, view, checked))
+                .await?;
+            if let Some(age) = age.filter(|_| is_taken) {
+                let _ = news.send(Input::Proven(feeder.clone(), age.complete));
+            }
+        }
+        sleep(rest.max(SHORTEST_REST)).await;
+    }
+    Ok(())
+}
+
+/// Checks an update, and says how long that took once the keys were at hand.
+async fn check(
+    member: &Member,
+    feeder: &ServerName,
+    signatures: Vec<StatementSignature>,
+    update: Update,
+    held: &Checkpoint,
+) -> Result<(Checked, Duration), Miss> {
+    let (draft, _) = Draft::from_bytes(&update.certificate)?;
+    let keyring = member.services.context.keys.keyring();
+    keyring.get_acquainted(feeder).await;
+    for signature in signatures.iter().filter(|it| member.policy.witnesses().contains(&it.server)) {
+        keyring.obtain_one(&signature.server, &signature.key_id).await;
+    }
+    let lacking = member.keys.unknown_keys(draft.plan.steps.iter().collect());
+    member.keys.seek(lacking, Some(feeder)).await;
+
+    let (member, feeder, held) = (member.clone(), feeder.clone(), held.clone());
+    let checking = crate::blocking::spawn(move || {
+        let began = now().time;
+        let checked = member.check_update(&feeder, signatures, update, draft, &held)?;
+        Ok((checked, now().since(began)))
+    });
+    checking.await?
+}
+
+impl Inner {
+    fn check_update(
+        &self,
+        feeder: &ServerName,
+        mut signatures: Vec<StatementSignature>,
+        update: Update,
+        mut draft: Draft,
+        held: &Checkpoint,
+    ) -> Result<Checked, Invalid> {
+        let is_sealed = draft.kind == Kind::Witnesses;
+        let at = draft.finding.at.clone();
+        let is_anchored_at_heads = matches!(&draft.plan.anchors[..], [it] if it.claim.at() == at);
+        let is_well_formed = matches!(&at, At::Heads(heads) if heads.len() <= MAX_HEADS)
+            && (!is_sealed || is_anchored_at_heads && draft.plan.steps.is_empty());
+        if !is_well_formed {
+            return Err(DecodeError("the certificate is not about the heads of a feed").into());
+        }
+        let (create, keys) = (self.create.id(), self.services.context.keys.keyring().keys());
+        let statement =
+            draft.plan.anchors.first().map(|it| Statement { create, claim: it.claim.clone() });
+        let statement = statement.ok_or(Invalid::NotInCheckpoint)?;
+        // Each witness has one signature here, so the ones that count are the ones whose times do.
+        let mut signers = HashSet::new();
+        signatures.retain(|signature| signers.insert(signature.server.clone()));
+        draft.plan.anchors[0].signatures.is_empty().then_some(()).ok_or(Invalid::Surplus)?;
+        let sign = |signature: &StatementSignature| Signed {
+            statement: statement.clone(),
+            signature: signature.clone(),
+        };
+        let statements = Vec::from_iter(signatures.iter().map(sign));
+
+        let (convictions, event_keys) = (self.services.convictions.all(), self.keys.event_keys());
+        let trust = Trust {
+            create: Some(create),
+            policy: Some(&self.policy),
+            checkpoint: Some(held),
+            statements: &statements,
+            convictions: &convictions,
+            event_keys: Some(&event_keys),
+            ..Trust::new(&at, &keys)
+        };
+        let verified = verify(&update.certificate, trust)?;
+        if verified.sender.as_deref() != Some(feeder) {
+            return Err(DecodeError("the certificate is not the feeder's own").into());
+        }
+        let state_hash = verified.finding.state_hash;
+        let context = frame::Context { create: &self.create, state_hash, age: FrameAge::New };
+        let frame = frame::verify(&update.frame, context, &verified.seals)?;
+
+        let roomstate_certificate::Basis::Witnesses { witnesses, threshold } = &verified.basis
+        else {
+            return Ok(Checked { verified, certificate: update.certificate, age: None, frame });
+        };
+        signatures.retain(|signature| witnesses.contains(&signature.server));
+        let age = self.services.witnesses.clocks().age(&signatures, *threshold, now());
+        draft.plan.anchors[0].signatures = signatures;
+        let certificate = draft.sign(self.services.client.signing_key());
+        Ok(Checked { verified, certificate, age: Some(age), frame })
+    }
+
+    fn others(&self, mut names: Vec<ServerName>) -> Vec<ServerName> {
+        let own_name = self.services.client.signing_key().server();
+        names.retain(|name| **name != *own_name && !self.services.convictions.names(name));
+        names
+    }
+}
+
+/// Moves the member to the heads of an update, unless they may be an old branch.
+fn take(
+    member: &Inner,
+    database: &mut Database,
+    view: &mut View,
+    checked: Checked,
+) -> io::Result<bool> {
+    let Checked { verified: Verified { finding, seals, .. }, certificate, age, frame } = checked;
+    let (held, events) = (view.progress.head_ids(), frame.events);
+    let cited = events.iter().flat_map(|event| event.pdu.prev_events());
+    let below: HashSet<_> = cited.chain(finding.at.events()).copied().collect();
+    let descends = held.iter().all(|id| below.contains(id));
+    let Some(recency) = view.recency.after_move(now().time, age, descends) else {
+        return Ok(false);
+    };
+    if view.progress.ending.is_some() {
+        return Ok(false);
+    }
+
+    let heads = events.iter().filter(|event| finding.at.events().contains(&event.pdu.id()));
+    let depth = heads.map(|event| event.pdu.depth()).fold(view.progress.depth, u64::max);
+    let blank = events.iter().filter(|event| event.is_shown && !event.pdu.is_whole());
+    let blank = Vec::from_iter(blank.map(|event| event.record.link()));
+    let anchor = age.is_some().then_some(&certificate[..]);
+    let mut lacking = timeline::append(member, database, view, events, anchor)?;
+    lacking.extend(timeline::unknown_among(member, database, seals.iter().copied())?);
+    lacking.retain(|link: &Link| !held.contains(&link.id));
+    for link in blank {
+        let entry = timeline::entry_of(member, database, &link.id)?;
+        lacking.extend(entry.filter(|(_, entry)| entry.is_blank()).map(|_| link));
+    }
+    view.confirm(member, database, |id| below.contains(id))?;
+    view.progress.widen_gap(lacking, held);
+
+    view.recency = recency;
+    let progress = &mut view.progress;
+    (progress.heads.seals, progress.depth, progress.power_levels) =
+        (seals, depth, frame.power_levels);
+    (progress.state_hash, progress.entries) = (finding.state_hash.to_string(), finding.entries);
+    progress.certificate = Some(base64::encode(certificate));
+    progress.residents = member.contacts.lock().in_order(&[]);
+    Ok(true)
+}

@@ -1,0 +1,231 @@
+//! Pages of old events: for the gaps in the timeline, for scrolling back, and after a removal.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::Duration;
+
+use roomstate_certificate::frame::{self, Age, Frame, SealedEvent};
+use roomstate_certificate::{At, Checkpoint, Claim, Hash, Link};
+use roomstate_event::{EventId, ServerName};
+use roomstate_protocol::feed::wire::{MAX_PAGE_STARTS, PageRequest};
+use roomstate_protocol::witness::MAX_QUESTION_HEADS;
+use roomstate_store::Database;
+use tokio::time::sleep;
+
+use super::progress::{Ending, Gap, Progress, ids_of};
+use super::{Inner, Member, MemberError, TIMERS, View, timeline};
+
+/// A gap of more events than this is left unfilled. The backlog of a long partition fits.
+const LARGEST_GAP: usize = 40_000;
+/// The gap after a large one waits, so that gaps take no more of the line than this on average.
+const BYTES_A_SECOND: u32 = 1 << 20;
+
+/// Which old events are wanted, and under which state.
+pub(super) struct Wanted<'a> {
+    pub from: &'a [Link],
+    pub held: &'a [EventId],
+    pub limit: usize,
+    pub at: &'a At,
+    pub state_hash: Hash,
+}
+
+impl Progress {
+    /// Notes events that the heads after `held` lead to, and that the timeline lacks.
+    pub(super) fn widen_gap(&mut self, lacking: BTreeSet<Link>, held: Vec<EventId>) {
+        if !lacking.is_empty() {
+            let from = Checkpoint { create: self.heads.create, seals: Vec::new() };
+            let from = &mut self.gap.get_or_insert(Gap { from, held, fetched: 0 }).from.seals;
+            *from = lacking
+                .into_iter()
+                .chain(from.drain(..))
+                .collect::<BTreeSet<_>>()
+                .into_iter()
+                .collect();
+        }
+    }
+
+    pub(super) fn parsed_state_hash(&self) -> Result<Hash, MemberError> {
+        self.state_hash.parse().map_err(MemberError::unanswered)
+    }
+}
+
+impl Member {
+    /// Up to `limit` of the events `from` and their ancestors, the newest first, and where the next
+    /// page begins. Without `from`, it begins at the heads.
+    pub async fn scroll_back(
+        &self,
+        from: Option<Vec<Link>>,
+        limit: usize,
+    ) -> Result<(Vec<SealedEvent>, Vec<Link>), MemberError> {
+        let progress = self.current_progress().await?;
+        let from = from.unwrap_or_else(|| progress.heads.seals.clone());
+        let (at, state_hash) = (&progress.at(), progress.parsed_state_hash()?);
+        let wanted = Wanted { from: &from, held: &[], limit, at, state_hash };
+        let events = self.page(wanted, &[]).await?.0.events;
+        Ok(going_back(from, events))
+    }
+
+    /// A checked page, and its size. Residents that are `doubted` are asked last.
+    pub(super) async fn page(
+        &self,
+        Wanted { from, held, limit, at, state_hash }: Wanted<'_>,
+        doubted: &[ServerName],
+    ) -> Result<(Frame, usize), MemberError> {
+        let from = &from[..from.len().min(MAX_PAGE_STARTS)];
+        let request = &PageRequest {
+            from: ids_of(from),
+            held: held.into(),
+            heads: at.events().into(),
+            limit,
+        };
+        let ask = async |resident: ServerName| {
+            let request =
+                self.post(&resident, "page", request).max_response_bytes(frame::MAX_BYTES);
+            let bytes = request.send().await?.bytes().await?;
+            self.services.context.metrics.feed_bytes.inc_by(bytes.len() as u64);
+            let context = frame::Context { create: &self.create, state_hash, age: Age::Old };
+            let page = frame::verify(&bytes, context, from)?;
+            if page.events.is_empty() && held.is_empty() && !from.is_empty() {
+                return Err("it has left out events that the heads lead to".into());
+            }
+            Ok((page, bytes.len()))
+        };
+        Ok(self.ask_residents(doubted, ask).await?.1)
+    }
+
+    /// Makes sure that the power levels are at hand, if a frame has redactions to be judged.
+    pub(super) async fn prepare_for_redactions(
+        &self,
+        at: &At,
+        state_hash: Hash,
+        frame: &Frame,
+    ) -> Result<(), MemberError> {
+        let mut events = frame.events.iter();
+        if let Some(levels) = events.clone().find(|it| Some(it.pdu.id()) == frame.power_levels) {
+            self.remember_entry(levels.pdu.clone());
+        }
+        let known = self.known_entry("m.room.power_levels", "").map(|levels| levels.id());
+        if known != frame.power_levels && events.any(|it| it.is_shown && it.pdu.redacts().is_some())
+        {
+            self.fetch_entries(at, state_hash, &[("m.room.power_levels".into(), String::new())])
+                .await?;
+        }
+        Ok(())
+    }
+}
+
+/// The events of a page that began at `from`, newest first, and where the next page begins.
+pub(crate) fn going_back(
+    from: Vec<Link>,
+    mut events: Vec<SealedEvent>,
+) -> (Vec<SealedEvent>, Vec<Link>) {
+    let mut next = BTreeSet::from_iter(from);
+    events.reverse();
+    for event in &events {
+        next.remove(&event.record.link());
+        next.extend(event.record.prev.iter().copied());
+    }
+    (events, next.into_iter().collect())
+}
+
+/// Fills each gap that the feed leaves. It asks another resident than the feeder, which may have
+/// left the events out on purpose.
+pub(super) async fn keep_filling_gaps(member: &Member) {
+    loop {
+        member.until(|view| view.progress.gap.as_ref().map(drop)).await;
+        let mut bytes = 0;
+        while let Some(fetched) = fill_some(member).await {
+            bytes += fetched;
+        }
+        sleep(TIMERS.member_gap.max(Duration::from_secs(bytes as u64) / BYTES_A_SECOND)).await;
+    }
+}
+
+/// Fetches one page of the gap, and returns its size if there may be more.
+async fn fill_some(member: &Member) -> Option<usize> {
+    let progress = member.view.borrow().progress.clone();
+    let (gap, at) = (progress.gap.as_ref()?, &progress.at());
+    let (from, state_hash) = (&gap.from.seals, progress.parsed_state_hash().ok()?);
+    let wanted = Wanted { from, held: &gap.held, limit: frame::MAX_EVENTS, at, state_hash };
+    let feeder = Vec::from_iter(member.contacts.lock().feeder.clone());
+    let (page, bytes) = member.page(wanted, &feeder).await.ok()?;
+    member.prepare_for_redactions(at, state_hash, &page).await.ok()?;
+    let asked = Vec::from_iter(from.iter().take(MAX_PAGE_STARTS).copied());
+    let is_last = page.events.is_empty();
+    let narrow = move |member: &Inner, database: &mut Database, view: &mut View| {
+        narrow_gap(member, database, view, &asked, page.events)
+    };
+    member.write(narrow).await.ok().filter(|()| !is_last).map(|()| bytes)
+}
+
+fn narrow_gap(
+    member: &Inner,
+    database: &mut Database,
+    view: &mut View,
+    asked: &[Link],
+    events: Vec<SealedEvent>,
+) -> io::Result<()> {
+    let Some(mut gap) = view.progress.gap.take() else { return Ok(()) };
+    // An empty page says that all of those are older than the gap.
+    let mut settled = BTreeSet::from_iter(events.iter().map(|event| event.record.link()));
+    settled.extend(asked.iter().filter(|_| events.is_empty()));
+    gap.from.seals.retain(|link| !settled.contains(link));
+    gap.fetched += events.len();
+    let mut lacking = timeline::append(member, database, view, events, None)?;
+    lacking.retain(|link| !gap.held.contains(&link.id) && !gap.from.seals.contains(link));
+    gap.from.seals.extend(lacking);
+
+    if gap.fetched > LARGEST_GAP || gap.from.seals.len() > LARGEST_GAP {
+        // The gap may hold redactions of anything before it, so those contents must not be kept.
+        tracing::warn!(
+            room = member.create.room_id(),
+            "leaving a large gap in the timeline unfilled"
+        );
+        let extent = &mut view.progress.timeline;
+        timeline::prune(member, database, extent, 0)?;
+        (extent.first, extent.next) = (extent.first + 1, extent.next + 1);
+    } else if !gap.from.seals.is_empty() {
+        view.progress.gap = Some(gap);
+    }
+    Ok(())
+}
+
+/// Ends a membership, after fetching the events up to the one that removed this server. Each
+/// witness has said which those are.
+pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<EventId>>) {
+    tracing::warn!(
+        room = member.room_id(),
+        "the witnesses say that this server is no longer in the room"
+    );
+    last_readable.retain(|last| (1..=MAX_QUESTION_HEADS).contains(&last.len()));
+    last_readable.dedup();
+    let mut events = Vec::new();
+    while events.is_empty()
+        && let Some(last) = last_readable.pop()
+    {
+        events = last_events(member, &At::heads(last)).await.unwrap_or_default();
+    }
+    let own_name = member.services.client.signing_key().server();
+    let is_removal = |pdu: &&roomstate_event::Pdu| {
+        pdu.event_type() == "m.room.server_acl"
+            || pdu.state_key().and_then(roomstate_event::server_of) == Some(own_name)
+    };
+    let removed_by =
+        events.last().map(|event| &event.pdu).filter(is_removal).map(|pdu| pdu.sender().to_owned());
+    let end = |member: &Inner, database: &mut Database, view: &mut View| {
+        timeline::append(member, database, view, events, None)?;
+        view.progress.ending.get_or_insert(Ending::Removed(removed_by));
+        view.progress.gap = None;
+        Ok(())
+    };
+    let _ = member.write(end).await;
+}
+
+async fn last_events(member: &Member, at: &At) -> Option<Vec<SealedEvent>> {
+    let anchor = member.ask_witnesses(at).await.ok()?;
+    let Claim::Resolution { parents, roots } = anchor.claim else { return None };
+    let held = &member.view.borrow().progress.head_ids();
+    let wanted =
+        Wanted { from: &parents, held, limit: frame::MAX_EVENTS, at, state_hash: roots.state };
+    Some(member.page(wanted, &[]).await.ok()?.0.events)
+}

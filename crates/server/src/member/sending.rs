@@ -1,0 +1,341 @@
+//! A member's own events: making them on the heads, and offering them until the feed brings them.
+
+use std::io;
+
+use rand::SeedableRng;
+use roomstate_certificate::{At, Hash};
+use roomstate_event::{EventId, Pdu, ServerName, Template};
+use roomstate_federation::{now, now_ms};
+use roomstate_protocol::feed::wire::{Delivery, MAX_DELIVERED, Receipt};
+use roomstate_protocol::{Backoff, Random};
+use roomstate_room::{auth_keys_of, check_with};
+use roomstate_store::Database;
+use serde_json::value::RawValue;
+use tokio::time::{sleep, timeout};
+
+use super::progress::{OUTBOX, TRANSACTIONS};
+use super::residents::Miss;
+use super::{Inner, Member, MemberError, TIMERS, View};
+use crate::Draft;
+
+const MAX_DEPTH: u64 = (1 << 53) - 1;
+/// The most events that may be on their way. They all fit in one delivery.
+const MAX_OUTBOX_BYTES: usize = 2 << 20;
+/// One resident's refusal may be a lie, so an event is given up only after this many.
+const REFUSALS: usize = 3;
+/// A transaction ID is remembered for a day. Older ones are cleared out at one send in so many.
+const TRANSACTION_MS: i64 = 24 * 60 * 60 * 1000;
+const SENDS_BETWEEN_CLEARINGS: u32 = 1024;
+
+/// One of our events that the feed has not brought yet.
+#[derive(Clone)]
+pub(super) struct Outgoing {
+    pub pdu: Pdu,
+    /// The residents that have said in this run that they have saved it.
+    saved_by: Vec<ServerName>,
+}
+
+impl Outgoing {
+    pub fn new(pdu: Pdu) -> Self {
+        Self { pdu, saved_by: Vec::new() }
+    }
+
+    pub fn saved(pdu: Pdu, by: ServerName) -> Self {
+        Self { pdu, saved_by: vec![by] }
+    }
+
+    /// Each cites the one before it, so it is the deeper one.
+    pub fn in_order(mut outbox: Vec<Self>) -> Vec<Self> {
+        outbox.sort_by_key(|event| (event.pdu.depth(), event.pdu.origin_server_ts()));
+        outbox
+    }
+}
+
+impl View {
+    /// Takes the events that `is_proven` finds under the heads out of the outbox, with the earlier
+    /// ones that they cite.
+    pub(super) fn confirm(
+        &mut self,
+        member: &Inner,
+        database: &mut Database,
+        is_proven: impl Fn(&EventId) -> bool,
+    ) -> io::Result<()> {
+        let last = self.outbox.iter().rposition(|event| is_proven(&event.pdu.id()));
+        let confirmed = self.outbox.drain(..last.map_or(0, |last| last + 1));
+        Vec::from_iter(confirmed).iter().try_for_each(|event| forget(member, database, event))
+    }
+
+    fn outgoing(&self, id: &EventId) -> Option<&Outgoing> {
+        self.outbox.iter().find(|event| event.pdu.id() == *id)
+    }
+}
+
+impl Member {
+    /// Sends an event as one of this server's users, and returns it once it is durable here and a
+    /// resident has saved it. A request that repeats a `transaction` gets the earlier event.
+    pub async fn send(&self, draft: Draft, transaction: Option<&str>) -> Result<Pdu, MemberError> {
+        if let (None, Some(ending)) = (transaction, self.ending()) {
+            return Err((&ending).into());
+        }
+        let scope = |id: &str| [&draft.sender, &draft.event_type, id].join("\0");
+        let transaction = transaction.map(|id| Hash::of(&[scope(id).as_bytes()]));
+        let turn = self.authoring.lock().await;
+        let event = match self.event_of(transaction).await? {
+            Some(earlier) => earlier,
+            None => match self.make(draft).await? {
+                Made::InForce(event) => event,
+                Made::New(event) => self.enqueue(event, transaction).await?,
+            },
+        };
+        drop(turn);
+        self.deliver(&event.id()).await.map(|()| event)
+    }
+
+    async fn event_of(&self, transaction: Option<Hash>) -> Result<Option<Pdu>, MemberError> {
+        let Some(key) = transaction.map(|hash| self.tables.key(hash.0)) else { return Ok(None) };
+        let stored = self.read(move |_, database, _| database.get(TRANSACTIONS, &key)).await?;
+        let Some(id) =
+            stored.as_deref().and_then(<[u8]>::last_chunk).map(|id| EventId::from_bytes(*id))
+        else {
+            return Ok(None);
+        };
+        let outgoing = self.view.borrow().outgoing(&id).map(|event| event.pdu.clone());
+        match outgoing {
+            Some(event) => Ok(Some(event)),
+            None => Ok(Some(self.event(id).await?.pdu)),
+        }
+    }
+
+    /// Builds and signs an event on the heads and on our own last event.
+    async fn make(&self, draft: Draft) -> Result<Made, MemberError> {
+        let Draft { sender, event_type, state_key, content } = draft;
+        let room_id = self.room_id().into();
+        let mut template =
+            Template { room_id, sender, event_type, state_key, content, ..Template::default() };
+        let sketch = template.build(self.create.version())?;
+        let view = self.view_that_allows(&sketch).await?;
+
+        let entries = self.entries_for(&sketch, &view).await?;
+        let is_same = |entry: &&Pdu| {
+            (entry.event_type(), entry.state_key(), entry.sender(), entry.content())
+                == (sketch.event_type(), sketch.state_key(), sketch.sender(), sketch.content())
+        };
+        if let Some(in_force) = entries.iter().find(is_same) {
+            return Ok(Made::InForce(in_force.clone()));
+        }
+        template.auth_events = check_with(&sketch, &self.create, &entries)
+            .map_err(|rule| MemberError::Forbidden(rule.to_string()))?;
+
+        // Until the feed has brought any heads, they are the join's parents.
+        let (progress, own_last) = (&view.progress, view.outbox.last().map(|event| &event.pdu));
+        template.prev_events.extend(own_last.map(Pdu::id));
+        if progress.certificate.is_some() || own_last.is_none() {
+            template.prev_events.extend(progress.head_ids());
+        }
+        template.depth = MAX_DEPTH.min(progress.depth.max(own_last.map_or(0, Pdu::depth)) + 1);
+        template.origin_server_ts = now_ms();
+        // Parsing it as others will catches an event that its signature made too large.
+        let signed =
+            template.build(self.create.version())?.sign(self.services.client.signing_key());
+        Ok(Made::New(Pdu::parse(signed.to_json().as_bytes(), self.create.version())?))
+    }
+
+    /// Waits a little for heads that are recent enough for an event of this kind.
+    async fn view_that_allows(&self, event: &Pdu) -> Result<View, MemberError> {
+        let check = |view: &View| match &view.progress.ending {
+            Some(ending) => Err(ending.into()),
+            None => Ok(view.recency.allows(event, now().time, &TIMERS)?),
+        };
+        let is_settled = |view: &View| !matches!(check(view), Err(MemberError::Held(_)));
+        let _ =
+            timeout(TIMERS.member_stale, self.until(|view| is_settled(view).then_some(()))).await;
+        let view = self.view.borrow().clone();
+        check(&view).map(|()| view)
+    }
+
+    /// The entries that an event is checked against, and that which it would replace. A message
+    /// that passes against the entries at hand costs no request, so the first needs only the join.
+    async fn entries_for(&self, event: &Pdu, view: &View) -> Result<Vec<Pdu>, MemberError> {
+        let mut keys = auth_keys_of(event, &self.create);
+        keys.extend(event.state_key().map(|key| (event.event_type().into(), key.into())));
+        keys.sort_unstable();
+        keys.dedup();
+        let mut entries = Vec::new();
+        keys.retain(|(event_type, state_key)| {
+            let is_entry =
+                |it: &&Pdu| it.event_type() == event_type && it.state_key() == Some(state_key);
+            let own = view
+                .outbox
+                .iter()
+                .rev()
+                .map(|event| &event.pdu)
+                .chain([&self.create])
+                .find(is_entry);
+            entries.extend(own.cloned());
+            own.is_none()
+        });
+
+        let is_current = |it: &Pdu| {
+            it.event_type() != "m.room.power_levels" || Some(it.id()) == view.progress.power_levels
+        };
+        let known = keys.iter().map(|(kind, key)| self.known_entry(kind, key).filter(is_current));
+        if let Some(known) =
+            known.collect::<Option<Vec<_>>>().filter(|_| event.state_key().is_none())
+        {
+            let at_hand = [&entries[..], &known].concat();
+            if check_with(event, &self.create, &at_hand).is_ok() {
+                return Ok(at_hand);
+            }
+        }
+        let (at, state_hash) = (view.progress.at(), view.progress.parsed_state_hash()?);
+        entries.extend(self.fetch_entries(&at, state_hash, &keys).await?);
+        Ok(entries)
+    }
+
+    async fn enqueue(&self, event: Pdu, transaction: Option<Hash>) -> Result<Pdu, MemberError> {
+        let outbox = self.view.borrow().outbox.clone();
+        let bytes: usize = outbox.iter().map(|event| event.pdu.content().len()).sum();
+        if outbox.len() >= MAX_DELIVERED || bytes > MAX_OUTBOX_BYTES {
+            return Err(MemberError::OutboxFull);
+        }
+        self.write(move |member, database, view| {
+            let id = event.id();
+            database.put(OUTBOX, &member.tables.key(id.as_bytes()), event.to_json().as_bytes())?;
+            if let Some(transaction) = transaction {
+                let value = [&now_ms().to_be_bytes()[..], id.as_bytes()].concat();
+                database.put(TRANSACTIONS, &member.tables.key(transaction.0), &value)?;
+            }
+            if rand::random_ratio(1, SENDS_BETWEEN_CLEARINGS) {
+                let used_at = |value: &[u8]| value.first_chunk().map(|ms| i64::from_be_bytes(*ms));
+                member.tables.retain(database, TRANSACTIONS, |it| {
+                    used_at(it) > Some(now_ms() - TRANSACTION_MS)
+                })?;
+            }
+            view.outbox.push(Outgoing::new(event.clone()));
+            Ok(event)
+        })
+        .await
+    }
+
+    /// Returns once a resident has saved an event of the outbox, or the feed has brought it.
+    async fn deliver(&self, id: &EventId) -> Result<(), MemberError> {
+        if self.view.borrow().outgoing(id).is_none_or(|event| !event.saved_by.is_empty()) {
+            return Ok(());
+        }
+        self.offer(id).await
+    }
+
+    /// Has one more resident save an event of the outbox, with the earlier ones that it may lack.
+    async fn offer(&self, id: &EventId) -> Result<(), MemberError> {
+        let mut outbox = self.view.borrow().outbox.clone();
+        let Some(last) = outbox.iter().position(|event| event.pdu.id() == *id) else {
+            return Ok(());
+        };
+        outbox.truncate(last + 1);
+        let (mut doubted, mut refusals) = (outbox[last].saved_by.clone(), Vec::new());
+        while refusals.len() < REFUSALS {
+            let answer =
+                self.ask_residents(&doubted, |resident| self.hand_to(resident, &outbox)).await;
+            match answer {
+                Ok((resident, None)) => {
+                    self.view.send_modify(|view| {
+                        let earlier = view
+                            .outbox
+                            .iter_mut()
+                            .filter(|it| outbox.iter().any(|other| other.pdu.id() == it.pdu.id()));
+                        earlier.for_each(|event| event.saved_by.push(resident.clone()));
+                    });
+                    return Ok(());
+                }
+                Ok((resident, Some(refusal))) => {
+                    let has_asked_all = doubted.contains(&resident);
+                    refusals.push(refusal);
+                    doubted.push(resident);
+                    if has_asked_all {
+                        break;
+                    }
+                }
+                Err(_) if !refusals.is_empty() => break,
+                Err(error) => return Err(MemberError::Undelivered(*id, error.to_string())),
+            }
+        }
+        let (refused, reason) = refusals.swap_remove(0);
+        self.write(move |member, database, view| give_up(member, database, view, &refused)).await?;
+        Err(MemberError::Forbidden(reason))
+    }
+
+    /// Delivers events to one resident. The answer is the event that it refuses, and why.
+    async fn hand_to(
+        &self,
+        resident: ServerName,
+        outbox: &[Outgoing],
+    ) -> Result<Option<(EventId, String)>, Miss> {
+        let lacking = Vec::from_iter(outbox.iter().filter(|it| !it.saved_by.contains(&resident)));
+        let json = lacking.iter().map(|event| RawValue::from_string(event.pdu.to_json()));
+        let request =
+            self.post(&resident, "deliver", &Delivery { events: json.collect::<Result<_, _>>()? });
+        let Receipt { saved, refusal } =
+            request.max_response_bytes(16 << 10).send().await?.json().await?;
+        Ok(lacking.get(saved).map(|event| (event.pdu.id(), refusal.unwrap_or_default())))
+    }
+}
+
+enum Made {
+    New(Pdu),
+    /// The state has the same content from the same sender already.
+    InForce(Pdu),
+}
+
+/// Drops a refused event, and the later ones, which cite it. Their transaction IDs are free again.
+fn give_up(
+    member: &Inner,
+    database: &mut Database,
+    view: &mut View,
+    refused: &EventId,
+) -> io::Result<()> {
+    let first = view.outbox.iter().position(|event| event.pdu.id() == *refused);
+    for event in view.outbox.split_off(first.unwrap_or(view.outbox.len())) {
+        forget(member, database, &event)?;
+        member
+            .tables
+            .retain(database, TRANSACTIONS, |it| !it.ends_with(event.pdu.id().as_bytes()))?;
+    }
+    Ok(())
+}
+
+fn forget(member: &Inner, database: &mut Database, event: &Outgoing) -> io::Result<()> {
+    database.delete(OUTBOX, &member.tables.key(event.pdu.id().as_bytes()))
+}
+
+/// A resident's word that it has saved an event is worth nothing, so each event is offered to one
+/// resident after another until the witnesses have it.
+pub(super) async fn keep_offering(member: Member) {
+    let (mut backoff, mut random) =
+        (Backoff::new(&TIMERS.member_offer), Random::from_rng(&mut rand::rng()));
+    loop {
+        let oldest = member.until(|view| view.outbox.first().map(|event| event.pdu.id())).await;
+        let is_brought = member.until(|view| view.outgoing(&oldest).is_none().then_some(()));
+        tokio::select! {
+            () = is_brought => backoff.reset(),
+            () = sleep(backoff.fail(&mut random)) => offer_again(&member, oldest).await,
+        }
+    }
+}
+
+async fn offer_again(member: &Member, oldest: EventId) {
+    let Some(newest) = member.view.borrow().outbox.last().map(|event| event.pdu.id()) else {
+        return;
+    };
+    if member.ask_witnesses(&At::Event(oldest)).await.is_err() {
+        let _ = member.offer(&newest).await;
+        return;
+    }
+    // The witnesses have it. A feed that is not stale has passed it, in a gap. Under a stale one,
+    // later events must go on citing it.
+    let confirm = move |member: &Inner, database: &mut Database, view: &mut View| {
+        let has_passed =
+            view.progress.ending.is_some() || !view.recency.is_stale(now().time, &TIMERS);
+        view.confirm(member, database, |id| has_passed && *id == oldest)
+    };
+    let _ = member.write(confirm).await;
+}
