@@ -18,7 +18,7 @@ pub(super) struct Attempt {
     /// Whose template it was made of, unless an earlier request has signed it.
     pub proposer: Option<ServerName>,
     pub began: Time,
-    /// Residents that the proposer has named, and that have not been sent the join.
+    /// Residents that the proposer has named. They are sent the join if the contacts need help.
     pub helpers: Vec<ServerName>,
     pub senders: BTreeMap<ServerName, Sender>,
 }

@@ -10,8 +10,10 @@
 
 mod attempt;
 mod failure;
+mod fallback;
 mod kept;
 mod newcomer;
+mod outcome;
 mod quorum;
 mod request;
 mod second_template;

@@ -3,27 +3,21 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use roomstate_certificate::{At, Signed, Statement};
-use roomstate_event::{Pdu, ServerName};
+use roomstate_event::ServerName;
 
 use super::attempt::{Attempt, Basis, Sender};
 use super::quorum::{Quorum, Vote};
 use super::request::{Clock, Request};
 use super::second_template::Search;
-use super::{
-    Action, Config, Delivery, Failure, Input, JoinTemplate, Joined, MAX_REFERRALS, NotJoined,
-    Referral,
-};
+use super::{Action, Config, Delivery, Failure, Input, JoinTemplate, MAX_REFERRALS, Referral};
 use crate::witness::{Clocks, WitnessReply};
 use crate::{Now, Time};
-
-/// A history of up to this many events is checked in about a second.
-const SMALL_ROOM_EVENTS: usize = 100_000;
 
 /// A server that is joining a room.
 pub struct Newcomer {
     pub(super) config: Config,
     pub(super) clock: Clock,
-    began: Time,
+    pub(super) began: Time,
     /// The contacts and the witnesses.
     pub(super) servers: BTreeMap<ServerName, Remote>,
     pub(super) attempts: Vec<Attempt>,
@@ -31,11 +25,11 @@ pub struct Newcomer {
     pub(super) witness_clocks: Clocks,
     pub(super) search: Search,
     /// When the first check of a history began.
-    history_since: Option<Time>,
+    pub(super) history_since: Option<Time>,
     /// When the first join was verified that the witnesses find stale.
-    stale_since: Option<Time>,
+    pub(super) stale_since: Option<Time>,
     /// When most contacts had said no.
-    refused_since: Option<Time>,
+    pub(super) refused_since: Option<Time>,
     pub(super) actions: VecDeque<Action>,
     is_finished: bool,
 }
@@ -215,7 +209,7 @@ impl Newcomer {
         }
     }
 
-    fn fail_sender(&mut self, delivery: &Delivery, failure: Failure) {
+    pub(super) fn fail_sender(&mut self, delivery: &Delivery, failure: Failure) {
         let Some(attempt) = self.attempts.iter_mut().find(|it| it.join.id() == delivery.join)
         else {
             return;
@@ -350,207 +344,6 @@ impl Newcomer {
         }
         overruled.iter().for_each(|delivery| self.fail_sender(delivery, Failure::Overruled));
     }
-
-    /// Sends a join to the residents that its proposer has named, once a contact has done what it
-    /// could: it is itself a needed witness, or lacks the parents, or is slow to save the join.
-    fn enlist_helpers(&mut self) {
-        let overdue_at = self.began + self.config.timers.contact_overdue;
-        let has_live_contact = self.contacts().any(|(_, remote)| remote.template.is_some());
-        for index in 0..self.attempts.len() {
-            let attempt = &self.attempts[index];
-            let Some(quorum) = self.quorum(&attempt.parents) else { continue };
-            let Some(upheld) = quorum.upheld() else { continue };
-            let right = attempt.welcomes().filter(|(_, statement)| *statement == upheld);
-            let are_needed = Vec::from_iter(right.map(|(name, _)| !quorum.upholds(upheld, name)));
-            let is_slow =
-                attempt.is_awaited() || attempt.has_failure(|it| matches!(it, Failure::Busy(..)));
-            let needs_help = match are_needed.is_empty() {
-                true => {
-                    attempt.is_lacked()
-                        || has_live_contact && is_slow && self.clock.has_reached(overdue_at)
-                }
-                false => !are_needed.contains(&false),
-            };
-            if needs_help {
-                let mut helpers = attempt.helpers.clone();
-                if attempt.proposer.is_none() || helpers.is_empty() {
-                    let named = self.templates().flat_map(|(.., it)| self.helpers_named_by(it));
-                    helpers.extend(named.take(MAX_REFERRALS));
-                }
-                if helpers.is_empty() {
-                    self.ask_contacts_again();
-                }
-                let attempt = &mut self.attempts[index];
-                helpers.iter().for_each(|name| attempt.add_sender(name, &self.config.timers));
-            }
-        }
-    }
-
-    /// Begins with one history, and checks each further contact's beside it once an honest check
-    /// could have finished. So liars cannot take up the places, however many they are.
-    fn check_histories(&mut self) {
-        if !self.needs_history() {
-            return;
-        }
-        let welcomes = self
-            .attempts
-            .iter()
-            .flat_map(|attempt| attempt.welcomes().map(|(name, _)| attempt.delivery(name)));
-        for delivery in Vec::from_iter(welcomes) {
-            // A member's referrals share its place, and all helpers share one.
-            let group = |name| self.servers.get(name).and_then(|it| it.contact_of.as_ref());
-            let senders = self.attempts.iter().flat_map(|attempt| &attempt.senders);
-            let mut checking = senders.filter(|(_, sender)| sender.is_checking_history());
-            if checking.any(|(name, _)| group(name) == group(&delivery.sender))
-                || !self.is_history_overdue_for(&delivery.sender)
-            {
-                continue;
-            }
-            let attempt = self.attempts.iter_mut().find(|it| it.join.id() == delivery.join);
-            let Some(sender) = attempt.and_then(|it| it.senders.get_mut(&delivery.sender)) else {
-                continue;
-            };
-            let history = sender.history.get_or_insert_with(|| Request::new(&self.config.timers));
-            if history.take_if_due(&self.clock) {
-                self.history_since.get_or_insert(self.clock.now.time);
-                self.actions.push_back(Action::CheckHistory(delivery));
-            }
-        }
-    }
-
-    /// Whether no history is being checked, or the first check has taken longer than the room
-    /// needs by the size that this contact gives. A liar's figure delays nobody but the liar.
-    pub(super) fn is_history_overdue_for(&self, contact: &str) -> bool {
-        let events = self.template_of(contact).and_then(|template| template.events).unwrap_or(0);
-        let timers = &self.config.timers;
-        let checking =
-            timers.history_per_event.saturating_mul(events.try_into().unwrap_or(u32::MAX));
-        let since = self.history_since.filter(|_| self.senders().any(Sender::is_checking_history));
-        since.is_none_or(|since| {
-            self.clock.has_reached(since + timers.history_head_start + checking)
-        })
-    }
-
-    /// Whether the witnesses cannot be waited for. They are still asked, and may end the check.
-    pub(super) fn needs_history(&self) -> bool {
-        let Some(attempt) = self.attempts.last() else { return false };
-        let Some(quorum) = self.quorum(&attempt.parents).filter(|_| self.config.policy.is_some())
-        else {
-            return true;
-        };
-        let hopeful = attempt.senders.iter().filter(|(_, it)| !it.request.has_failed_for_good());
-        let mut senders = hopeful.map(|(name, _)| name).chain(&attempt.helpers);
-        // A contact that is a needed witness may be about to meet another resident.
-        let is_impossible = !quorum.is_possible_without("")
-            || !senders.any(|name| quorum.is_possible_without(name))
-                && attempt.is_welcomed()
-                && self.clock.has_reached(attempt.began + self.config.timers.wait_for_helper);
-        let mut sizes = self.contacts().filter_map(|(_, remote)| remote.template.as_ref()?.events);
-        is_impossible && sizes.any(|events| events <= SMALL_ROOM_EVENTS)
-            || self.clock.has_reached(self.began + self.config.timers.history_after)
-    }
-
-    /// The best verified join. A stale one is held back while a fresher one is in sight.
-    fn joined(&mut self) -> Option<Joined> {
-        let verified = self.attempts.iter().flat_map(|attempt| {
-            attempt.senders.keys().filter_map(|name| self.describe(attempt, name))
-        });
-        let best = verified.min_by_key(|joined| (joined.is_stale, joined.behind))?;
-        if best.is_stale {
-            let since = *self.stale_since.get_or_insert(self.clock.now.time);
-            let has_waited = self.clock.has_reached(since + self.config.timers.wait_for_fresher);
-            if !has_waited && self.may_become_fresh() {
-                return None;
-            }
-        }
-        Some(Joined { passed_over: self.failures(|name| *name != best.delivery.sender), ..best })
-    }
-
-    fn describe(&self, attempt: &Attempt, name: &ServerName) -> Option<Joined> {
-        let sender = attempt.senders.get(name)?;
-        let (basis, statement) = (sender.verified_on?, sender.statement.as_ref()?);
-        let quorum = self.quorum(&attempt.parents).filter(|_| basis == Basis::Witnesses);
-        let votes = quorum.iter().flat_map(|quorum| quorum.supporting(statement, name));
-        let mut behind = Vec::from_iter(votes.filter_map(|vote| vote.behind));
-        behind.sort_unstable();
-        Some(Joined {
-            delivery: attempt.delivery(name),
-            is_stale: quorum.is_some_and(|quorum| self.is_stale(quorum, statement, name)),
-            behind: behind.get(behind.len() / 2).copied(),
-            passed_over: Vec::new(),
-        })
-    }
-
-    pub(super) fn is_stale(&self, quorum: &Quorum, statement: &Statement, sender: &str) -> bool {
-        quorum.age(statement, sender, &self.witness_clocks, self.clock.now)
-            >= self.config.timers.stale_join
-    }
-
-    pub(super) fn is_verified(&self) -> bool {
-        self.senders().any(|sender| sender.verified_on.is_some())
-    }
-
-    /// The failure to report, if there is nothing left to wait for.
-    fn not_joined(&mut self) -> Option<NotJoined> {
-        let is_busy = |it: &Sender| it.is_being_checked || it.is_checking_history();
-        if self.is_verified() || self.senders().any(is_busy) {
-            return None;
-        }
-        let has_no_chance = |name: &ServerName| self.has_refused_every_chance(name);
-        let is_hopeless = self.contacts().all(|(name, _)| has_no_chance(name))
-            && !self.senders().any(|it| it.statement.is_some() || it.request.is_in_flight());
-        let is_late = self.clock.has_reached(self.began + self.config.timers.join_deadline);
-        if !is_hopeless && !is_late && !self.is_refused_by_most() {
-            return None;
-        }
-        let kept = self.attempts.iter().filter(|it| it.may_be_saved() || it.proposer.is_none());
-        let maybe_saved: Vec<Pdu> = kept.map(|attempt| attempt.join.clone()).collect();
-        Some(NotJoined { contacts: self.failures(|_| true), maybe_saved })
-    }
-
-    /// Whether a contact has refused every join, and none on its own template can follow.
-    fn has_refused_every_chance(&self, name: &ServerName) -> bool {
-        let has_refused = |attempt: &Attempt| {
-            attempt.senders.get(name).is_some_and(|it| it.request.has_failed_for_good())
-        };
-        let is_tried = |template: &JoinTemplate| {
-            self.attempts.iter().any(|attempt| template.is_place_of(&attempt.join))
-        };
-        !self.attempts.is_empty()
-            && self.attempts.iter().all(has_refused)
-            && (self.template_of(name).is_some_and(is_tried) || !self.may_sign_another())
-    }
-
-    /// A refusal is faster than any template, so the contacts that have not said no get a moment.
-    fn is_refused_by_most(&mut self) -> bool {
-        let has_refused = |name: &&ServerName| {
-            let failure = self.servers.get(*name).and_then(|it| it.request.failure.as_ref());
-            matches!(failure, Some(Failure::Refused(_) | Failure::OnlyMatrix))
-        };
-        let refusals = self.config.contacts.iter().filter(has_refused).count();
-        let has_hope = self.contacts().any(|(_, remote)| remote.template.is_some())
-            || self.attempts.iter().any(Attempt::is_welcomed);
-        if 2 * refusals <= self.config.contacts.len() || has_hope {
-            return false;
-        }
-        let since = *self.refused_since.get_or_insert(self.clock.now.time);
-        self.clock.has_reached(since + self.config.timers.wait_after_refusal)
-    }
-
-    /// What became of the contacts that `filter` picks, if anything went wrong with them.
-    fn failures(&self, filter: impl Fn(&ServerName) -> bool) -> Vec<(ServerName, Failure)> {
-        let failure_of = |name: &ServerName, remote: &Remote| {
-            let sender = self.attempts.last().and_then(|attempt| attempt.senders.get(name));
-            let history = sender.and_then(|it| it.history.as_ref());
-            let requests = [Some(&remote.request), history, sender.map(|it| &it.request)];
-            let failure = requests.into_iter().flatten().find_map(|it| it.failure.clone());
-            let is_welcomed = sender.is_some_and(|it| it.statement.is_some());
-            let silence = if is_welcomed { Failure::Unvouched } else { Failure::TimedOut };
-            failure.or((!self.is_verified()).then_some(silence))
-        };
-        let contacts = self.servers.iter().filter(|it| it.1.contact_of.is_some() && filter(it.0));
-        contacts.filter_map(|(name, it)| Some((name.clone(), failure_of(name, it)?))).collect()
-    }
 }
 
 /// Look-ups.
@@ -581,7 +374,7 @@ impl Newcomer {
     }
 
     /// The residents in a template that could be senders. A witness could not vouch for itself.
-    fn helpers_named_by(&self, template: &JoinTemplate) -> Vec<ServerName> {
+    pub(super) fn helpers_named_by(&self, template: &JoinTemplate) -> Vec<ServerName> {
         let is_new = |name: &&ServerName| self.may_use(name) && !self.servers.contains_key(*name);
         let named = template.residents.iter().filter(|_| self.config.policy.is_some());
         named.filter(is_new).take(MAX_REFERRALS).cloned().collect()
@@ -598,11 +391,11 @@ impl Newcomer {
         usable.filter_map(|(name, remote)| Some((name, remote, remote.template.as_ref()?)))
     }
 
-    fn template_of(&self, name: &str) -> Option<&JoinTemplate> {
+    pub(super) fn template_of(&self, name: &str) -> Option<&JoinTemplate> {
         self.servers.get(name)?.template.as_ref()
     }
 
-    fn senders(&self) -> impl Iterator<Item = &Sender> {
+    pub(super) fn senders(&self) -> impl Iterator<Item = &Sender> {
         self.attempts.iter().flat_map(|attempt| attempt.senders.values())
     }
 

@@ -1,0 +1,117 @@
+//! What a newcomer does when its contacts and witnesses are not enough: it turns to other residents,
+//! or checks the whole history.
+
+use super::attempt::{Attempt, Sender};
+use super::request::Request;
+use super::{Action, Failure, MAX_REFERRALS, Newcomer};
+
+/// A history of up to this many events is checked in about a second.
+const SMALL_ROOM_EVENTS: usize = 100_000;
+
+impl Newcomer {
+    /// Sends each join that needs it to the residents that its proposer has named.
+    pub(super) fn enlist_helpers(&mut self) {
+        for index in 0..self.attempts.len() {
+            if !self.needs_helpers(&self.attempts[index]) {
+                continue;
+            }
+            let mut helpers = self.attempts[index].helpers.clone();
+            if helpers.is_empty() {
+                let named = self.templates().flat_map(|(.., it)| self.helpers_named_by(it));
+                helpers.extend(named.take(MAX_REFERRALS));
+            }
+            if helpers.is_empty() {
+                self.ask_contacts_again();
+            }
+            let attempt = &mut self.attempts[index];
+            helpers.iter().for_each(|name| attempt.add_sender(name, &self.config.timers));
+        }
+    }
+
+    /// Whether a contact has done what it could: it is itself a needed witness, or it lacks the
+    /// parents, or it has given a template and is slow to save the join.
+    fn needs_helpers(&self, attempt: &Attempt) -> bool {
+        let is_stuck = || {
+            let is_busy = attempt.has_failure(|failure| matches!(failure, Failure::Busy(..)));
+            attempt.is_lacked()
+                || (attempt.is_awaited() || is_busy)
+                    && self.contacts().any(|(_, remote)| remote.template.is_some())
+                    && self.clock.has_reached(self.began + self.config.timers.contact_overdue)
+        };
+        let quorum = self.quorum(&attempt.parents).filter(|_| self.config.policy.is_some());
+        let Some(quorum) = quorum else { return false };
+        let Some(upheld) = quorum.upheld() else {
+            return !attempt.is_welcomed() && self.needs_history() && is_stuck();
+        };
+        let mut senders =
+            attempt.welcomes().filter(|(_, statement)| *statement == upheld).peekable();
+        match senders.peek() {
+            Some(_) => senders.all(|(name, _)| !quorum.upholds(upheld, name)),
+            None => is_stuck(),
+        }
+    }
+
+    /// Begins with one history, and checks each further contact's beside it once an honest check
+    /// could have finished. So liars cannot take up the places, however many they are.
+    pub(super) fn check_histories(&mut self) {
+        if !self.needs_history() {
+            return;
+        }
+        let welcomes = self
+            .attempts
+            .iter()
+            .flat_map(|attempt| attempt.welcomes().map(|(name, _)| attempt.delivery(name)));
+        for delivery in Vec::from_iter(welcomes) {
+            // A member's referrals share its place, and all helpers share one.
+            let group = |name| self.servers.get(name).and_then(|it| it.contact_of.as_ref());
+            let senders = self.attempts.iter().flat_map(|attempt| &attempt.senders);
+            let mut checking = senders.filter(|(_, sender)| sender.is_checking_history());
+            if checking.any(|(name, _)| group(name) == group(&delivery.sender))
+                || !self.is_history_overdue_for(&delivery.sender)
+            {
+                continue;
+            }
+            let attempt = self.attempts.iter_mut().find(|it| it.join.id() == delivery.join);
+            let Some(sender) = attempt.and_then(|it| it.senders.get_mut(&delivery.sender)) else {
+                continue;
+            };
+            let history = sender.history.get_or_insert_with(|| Request::new(&self.config.timers));
+            if history.take_if_due(&self.clock) {
+                self.history_since.get_or_insert(self.clock.now.time);
+                self.actions.push_back(Action::CheckHistory(delivery));
+            }
+        }
+    }
+
+    /// Whether no history is being checked, or the first check has taken longer than the room
+    /// needs by the size that this contact gives. A liar's figure delays nobody but the liar.
+    pub(super) fn is_history_overdue_for(&self, contact: &str) -> bool {
+        let events = self.template_of(contact).and_then(|template| template.events).unwrap_or(0);
+        let timers = &self.config.timers;
+        let checking =
+            timers.history_per_event.saturating_mul(events.try_into().unwrap_or(u32::MAX));
+        let since = self.history_since.filter(|_| self.senders().any(Sender::is_checking_history));
+        since.is_none_or(|since| {
+            self.clock.has_reached(since + timers.history_head_start + checking)
+        })
+    }
+
+    /// Whether the witnesses cannot be waited for. They are still asked, and may end the check.
+    pub(super) fn needs_history(&self) -> bool {
+        let Some(attempt) = self.attempts.last() else { return false };
+        let Some(quorum) = self.quorum(&attempt.parents).filter(|_| self.config.policy.is_some())
+        else {
+            return true;
+        };
+        let hopeful = attempt.senders.iter().filter(|(_, it)| !it.request.has_failed_for_good());
+        let mut senders = hopeful.map(|(name, _)| name).chain(&attempt.helpers);
+        // A contact that is a needed witness may be about to meet another resident.
+        let is_impossible = !quorum.is_possible_without("")
+            || !senders.any(|name| quorum.is_possible_without(name))
+                && attempt.is_welcomed()
+                && self.clock.has_reached(attempt.began + self.config.timers.wait_for_helper);
+        let mut sizes = self.contacts().filter_map(|(_, remote)| remote.template.as_ref()?.events);
+        is_impossible && sizes.any(|events| events <= SMALL_ROOM_EVENTS)
+            || self.clock.has_reached(self.began + self.config.timers.history_after)
+    }
+}

@@ -1,0 +1,113 @@
+//! When stage 1 is over, and what it reports.
+
+use roomstate_certificate::Statement;
+use roomstate_event::{Pdu, ServerName};
+
+use super::attempt::{Attempt, Basis, Sender};
+use super::newcomer::Remote;
+use super::quorum::Quorum;
+use super::{Failure, JoinTemplate, Joined, Newcomer, NotJoined};
+
+impl Newcomer {
+    /// The best verified join. A stale one is held back while a fresher one is in sight.
+    pub(super) fn joined(&mut self) -> Option<Joined> {
+        let verified = self.attempts.iter().flat_map(|attempt| {
+            attempt.senders.keys().filter_map(|name| self.describe(attempt, name))
+        });
+        let best = verified.min_by_key(|joined| (joined.is_stale, joined.behind))?;
+        if best.is_stale {
+            let since = *self.stale_since.get_or_insert(self.clock.now.time);
+            let has_waited = self.clock.has_reached(since + self.config.timers.wait_for_fresher);
+            if !has_waited && self.may_become_fresh() {
+                return None;
+            }
+        }
+        Some(Joined { passed_over: self.failures(|name| *name != best.delivery.sender), ..best })
+    }
+
+    fn describe(&self, attempt: &Attempt, name: &ServerName) -> Option<Joined> {
+        let sender = attempt.senders.get(name)?;
+        let (basis, statement) = (sender.verified_on?, sender.statement.as_ref()?);
+        let quorum = self.quorum(&attempt.parents).filter(|_| basis == Basis::Witnesses);
+        let votes = quorum.iter().flat_map(|quorum| quorum.supporting(statement, name));
+        let mut behind = Vec::from_iter(votes.filter_map(|vote| vote.behind));
+        behind.sort_unstable();
+        Some(Joined {
+            delivery: attempt.delivery(name),
+            is_stale: quorum.is_some_and(|quorum| self.is_stale(quorum, statement, name)),
+            behind: behind.get(behind.len() / 2).copied(),
+            passed_over: Vec::new(),
+        })
+    }
+
+    pub(super) fn is_stale(&self, quorum: &Quorum, statement: &Statement, sender: &str) -> bool {
+        quorum.age(statement, sender, &self.witness_clocks, self.clock.now)
+            >= self.config.timers.stale_join
+    }
+
+    pub(super) fn is_verified(&self) -> bool {
+        self.senders().any(|sender| sender.verified_on.is_some())
+    }
+
+    /// The failure to report, if there is nothing left to wait for.
+    pub(super) fn not_joined(&mut self) -> Option<NotJoined> {
+        let is_busy = |it: &Sender| it.is_being_checked || it.is_checking_history();
+        if self.is_verified() || self.senders().any(is_busy) {
+            return None;
+        }
+        let has_no_chance = |name: &ServerName| self.has_refused_every_chance(name);
+        let is_hopeless = self.contacts().all(|(name, _)| has_no_chance(name))
+            && !self.senders().any(|it| it.statement.is_some() || it.request.is_in_flight());
+        let is_late = self.clock.has_reached(self.began + self.config.timers.join_deadline);
+        if !is_hopeless && !is_late && !self.is_refused_by_most() {
+            return None;
+        }
+        let kept = self.attempts.iter().filter(|it| it.may_be_saved() || it.proposer.is_none());
+        let maybe_saved: Vec<Pdu> = kept.map(|attempt| attempt.join.clone()).collect();
+        Some(NotJoined { contacts: self.failures(|_| true), maybe_saved })
+    }
+
+    /// Whether a contact has refused every join, and none on its own template can follow.
+    fn has_refused_every_chance(&self, name: &ServerName) -> bool {
+        let has_refused = |attempt: &Attempt| {
+            attempt.senders.get(name).is_some_and(|it| it.request.has_failed_for_good())
+        };
+        let is_tried = |template: &JoinTemplate| {
+            self.attempts.iter().any(|attempt| template.is_place_of(&attempt.join))
+        };
+        !self.attempts.is_empty()
+            && self.attempts.iter().all(has_refused)
+            && (self.template_of(name).is_some_and(is_tried) || !self.may_sign_another())
+    }
+
+    /// A refusal is faster than any template, so the contacts that have not said no get a moment.
+    fn is_refused_by_most(&mut self) -> bool {
+        let has_refused = |name: &&ServerName| {
+            let failure = self.servers.get(*name).and_then(|it| it.request.failure.as_ref());
+            matches!(failure, Some(Failure::Refused(_) | Failure::OnlyMatrix))
+        };
+        let refusals = self.config.contacts.iter().filter(has_refused).count();
+        let has_hope = self.contacts().any(|(_, remote)| remote.template.is_some())
+            || self.attempts.iter().any(Attempt::is_welcomed);
+        if 2 * refusals <= self.config.contacts.len() || has_hope {
+            return false;
+        }
+        let since = *self.refused_since.get_or_insert(self.clock.now.time);
+        self.clock.has_reached(since + self.config.timers.wait_after_refusal)
+    }
+
+    /// What became of the contacts that `filter` picks, if anything went wrong with them.
+    fn failures(&self, filter: impl Fn(&ServerName) -> bool) -> Vec<(ServerName, Failure)> {
+        let failure_of = |name: &ServerName, remote: &Remote| {
+            let sender = self.attempts.last().and_then(|attempt| attempt.senders.get(name));
+            let history = sender.and_then(|it| it.history.as_ref());
+            let requests = [Some(&remote.request), history, sender.map(|it| &it.request)];
+            let failure = requests.into_iter().flatten().find_map(|it| it.failure.clone());
+            let is_welcomed = sender.is_some_and(|it| it.statement.is_some());
+            let silence = if is_welcomed { Failure::Unvouched } else { Failure::TimedOut };
+            failure.or((!self.is_verified()).then_some(silence))
+        };
+        let contacts = self.servers.iter().filter(|it| it.1.contact_of.is_some() && filter(it.0));
+        contacts.filter_map(|(name, it)| Some((name.clone(), failure_of(name, it)?))).collect()
+    }
+}
