@@ -27,10 +27,10 @@ ORIGIN = "origin.test"
 class Homeserver:
     """One homeserver, which takes any number of rooms with different IDs."""
 
-    def __init__(self, directory: Path):
+    def __init__(self, directory: Path, **overrides):
         logging.disable(logging.CRITICAL)
         config = HomeServerConfig()
-        config.parse_config_dict(settings(directory), str(directory), str(directory))
+        config.parse_config_dict(settings(directory) | overrides, str(directory), str(directory))
         self.hs = create_homeserver(config)
         self.hs.setup()
         self.store = self.hs.get_datastores().main

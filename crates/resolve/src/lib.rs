@@ -17,8 +17,8 @@ mod world;
 pub use closure::apply;
 pub use commitment::{ClosureLeaf, Roots, closure_path, state_hash, state_leaf, state_path};
 pub use history::{
-    Change, Detached, Fork, History, HistoryError, Moment, Past, Resolution, Saved, Snapshot,
-    StateId, begins_room, check_copy,
+    Change, Detached, Fork, History, HistoryError, Hosted, Moment, Past, Resolution, Saved,
+    Snapshot, StateId, begins_room, check_copy,
 };
 pub use merge::{SETTINGS, power_order, resolve};
 pub use seal::{Link, RULE_SET, Record};

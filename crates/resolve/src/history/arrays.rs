@@ -98,6 +98,11 @@ impl Arrays {
         self.diff_below([a.0, b.0], TOP_SHIFT, 0, visit)
     }
 
+    /// Roughly how much memory the nodes take, the free ones included.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.nodes[..]) + self.shared.allocation_size()
+    }
+
     /// Whether enough has been made since the last collection to pay for another.
     pub fn wants_collecting(&self) -> bool {
         self.young.len() > 4096 + self.survivors / 2

@@ -16,8 +16,10 @@ use crate::merge::Merge;
 /// A smaller conflict is resolved anew faster than a similar one is found.
 const SMALLEST_KEPT: usize = 32;
 const MOST_KEPT: usize = 8;
-/// In all the kept merges together. Each event costs about 150 bytes.
+/// In all the kept merges together.
 const MOST_EVENTS_KEPT: usize = 400_000;
+/// About what one event costs in a kept merge.
+const BYTES_PER_EVENT: usize = 150;
 const MOST_RESULTS: usize = 1024;
 const MOST_ADOPTED: usize = 4;
 /// Pairing up old and new parents is quadratic.
@@ -59,6 +61,11 @@ impl Reuse {
     pub fn result(&self, parents: &[StateId]) -> Option<StateId> {
         let adopted = || self.adopted.iter().find(|(known, _)| known[..] == *parents);
         self.results.get(parents).copied().or_else(|| adopted().map(|(_, resolved)| *resolved))
+    }
+
+    /// Roughly how much memory the kept merges take.
+    pub fn bytes(&self) -> usize {
+        self.kept.iter().map(|kept| kept.merge.size() * BYTES_PER_EVENT).sum()
     }
 
     pub fn adopt(&mut self, parents: SmallVec<[StateId; 4]>, resolved: StateId) {

@@ -139,6 +139,11 @@ impl States {
         self.changes.len().max(self.rows.len()) < i32::MAX as usize
     }
 
+    /// Roughly how much memory the tree takes.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.rows[..]) + size_of_val(&self.others[..]) + size_of_val(&self.changes[..])
+    }
+
     pub fn base(&self, state: StateId) -> StateId {
         self.rows[state.0 as usize].base
     }

@@ -1,0 +1,33 @@
+# SPDX-License-Identifier: AGPL-3.0-or-later
+"""roomstate as a Synapse module. `docs/synapse-module.md` is the operator's guide."""
+
+import logging
+
+from .config import Config
+from .internals import why_unknown
+from .metrics import Metrics
+
+logger = logging.getLogger(__name__)
+
+
+class Roomstate:
+    """The class that `homeserver.yaml` names."""
+
+    parse_config = staticmethod(Config.parse)
+
+    def __init__(self, config: Config, api):
+        self.metrics = Metrics(api.server_name)
+        obstacle = why_unknown(api, config.also_on_synapse)
+        if obstacle:
+            logger.error("roomstate has installed nothing, and Synapse runs as usual: %s", obstacle)
+            return
+        # These import Synapse's private modules, which an unknown Synapse may lack.
+        from .evictions import Evictions
+        from .mirrors import Mirrors
+        from .resolving import Resolver
+
+        self.mirrors = Mirrors(api, config.memory_bytes, self.metrics)
+        Evictions(api._hs, self.mirrors).install()
+        Resolver(api, config, self.mirrors, self.metrics).install()
+        self.metrics.installed.set(1)
+        logger.info("roomstate is installed in mode %r", "on" if config.is_on else "shadow")

@@ -1,0 +1,55 @@
+# SPDX-License-Identifier: AGPL-3.0-or-later
+"""The module's section of `homeserver.yaml`."""
+
+from dataclasses import dataclass
+
+from synapse.module_api.errors import ConfigError
+
+
+@dataclass(frozen=True)
+class Config:
+    is_on: bool
+    # The share of answers that Synapse works out as well.
+    cross_check: float
+    memory_bytes: int
+    reproducer_directory: str | None
+    also_on_synapse: list[str]
+
+    @staticmethod
+    def parse(section: dict | None) -> "Config":
+        unread = dict(section or {})
+
+        def take(name, default, is_valid, must):
+            value = unread.pop(name, default)
+            if not is_valid(value):
+                raise ConfigError(f"`{name}` must {must}, not {value!r}", (name,))
+            return value
+
+        # YAML reads a bare `on` as true.
+        mode = take("mode", "shadow", lambda it: it in ("shadow", "on", True), "be shadow or on")
+        is_on = mode != "shadow"
+        cross_check = take("cross_check", 0, is_share, "be between 0 and 1")
+        config = Config(
+            is_on=is_on,
+            cross_check=cross_check if is_on else 1,
+            memory_bytes=take("memory_mib", 512, is_count, "be a positive integer") << 20,
+            reproducer_directory=take(
+                "reproducer_directory", None, lambda it: isinstance(it, str | None), "be a path"
+            ),
+            also_on_synapse=take("also_on_synapse", [], are_strings, "be a list of versions"),
+        )
+        if unread:
+            raise ConfigError(f"roomstate has no setting {', '.join(map(repr, unread))}")
+        return config
+
+
+def is_share(value) -> bool:
+    return type(value) in (int, float) and 0 <= value <= 1
+
+
+def is_count(value) -> bool:
+    return type(value) is int and value > 0
+
+
+def are_strings(value) -> bool:
+    return isinstance(value, list) and all(isinstance(item, str) for item in value)

@@ -1,0 +1,66 @@
+# SPDX-License-Identifier: AGPL-3.0-or-later
+"""The private parts of Synapse that the module relies on, and the means to replace them."""
+
+import inspect
+import pkgutil
+from importlib.metadata import version
+
+# The releases on which `roomstate-lab module` has passed. Even a patch release may change the rules.
+KNOWN_RELEASES = ("1.162.0", "1.163.2", "1.167.1")
+
+STATE = "synapse.state:"
+PERSISTENCE = "synapse.storage.controllers.persist_events:EventsPersistenceStorageController."
+STORE = "synapse.storage.databases.main:DataStore."
+
+# The names of the parameters of all that is replaced or called.
+SIGNATURES = {
+    STATE + "_make_state_cache_entry": "new_state state_groups_ids",
+    STATE + "_StateCacheEntry": "state state_group prev_group delta_ids",
+    STATE + "StateHandler.resolve_state_groups_for_events": (
+        "self room_id event_ids await_full_state"
+    ),
+    STATE + "StateResolutionHandler.resolve_events_with_store": (
+        "self room_id room_version state_sets event_map state_res_store"
+    ),
+    PERSISTENCE + "_get_new_state_after_events": (
+        "self room_id events_context old_latest_event_ids new_latest_event_ids should_prune"
+    ),
+    PERSISTENCE + "_calculate_current_state": "self room_id",
+    PERSISTENCE + "_calculate_state_delta": "self room_id current_state",
+    STORE + "_censor_event_txn": "self txn event_id pruned_json",
+    STORE + "mark_event_rejected_txn": "self txn event_id rejection_reason",
+    STORE + "_invalidate_caches_for_room_events": "self room_id",
+    STORE + "_send_invalidation_to_replication": "self txn cache_name keys",
+    STORE + "register_external_cached_function": "self cache_name func",
+}
+
+
+def why_unknown(api, also_known: list[str]) -> str | None:
+    """Says why the module must not touch this Synapse, if it must not."""
+    release = version("matrix-synapse")
+    if release not in (*KNOWN_RELEASES, *also_known):
+        return f"it knows Synapse {', '.join(KNOWN_RELEASES)}, and this is {release}"
+    for name, parameters in SIGNATURES.items():
+        try:
+            found = list(inspect.signature(pkgutil.resolve_name(name)).parameters)
+        except (ImportError, AttributeError):
+            return f"this Synapse lacks {name}"
+        if found != parameters.split():
+            return f"{name} takes other parameters in this Synapse"
+    if "resolve_events_with_store" in vars(api._hs.get_state_resolution_handler()):
+        return "something else has replaced Synapse's resolver"
+    return None
+
+
+class Overlay:
+    """Stands for an object, but has some attributes of its own.
+
+    A method of Synapse's that is called on an overlay runs unchanged and reads those attributes.
+    Nobody else sees them.
+    """
+
+    def __init__(self, original, **attributes):
+        vars(self).update(attributes, _overlaid=original)
+
+    def __getattr__(self, name):
+        return getattr(self._overlaid, name)

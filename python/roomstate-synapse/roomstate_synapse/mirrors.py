@@ -1,0 +1,234 @@
+# SPDX-License-Identifier: AGPL-3.0-or-later
+"""The rooms in memory. Each mirrors what Synapse's database holds, and can be dropped at any time.
+
+The reactor only waits here: queries run in Synapse's database threads, and Rust in its thread pool.
+"""
+
+import logging
+import time
+from collections import OrderedDict
+from contextlib import asynccontextmanager
+from math import inf
+
+import roomstate
+from synapse.module_api import make_deferred_yieldable
+from synapse.util.json import json_encoder
+from twisted.internet.defer import CancelledError, DeferredLock
+
+from . import database
+from .metrics import Metrics
+
+logger = logging.getLogger(__name__)
+
+EVENTS_AT_ONCE = 2000
+BYTES_PER_ROOM = 8192
+BYTES_PER_GROUP = 150
+# A room that had to fall back is left to Synapse for this many times as long as the attempt took.
+# So failed attempts take a hundredth of the time at most.
+PAUSE_FACTOR = 100
+# With more censored events than this to look at, it is simpler to drop the room.
+MOST_CENSORED = 1000
+
+
+class Fallback(Exception):
+    """Synapse must answer. `reason` is a label of the metric."""
+
+    def __init__(self, reason: str, detail: str = ""):
+        super().__init__(f"{reason}: {detail}")
+        self.reason = reason
+
+
+class Mirror:
+    """One room. Only the holder of its lock may call it.
+
+    `unsaved` maps IDs to the events that Synapse is about to store, as its own resolver gets them.
+    """
+
+    def __init__(self, mirrors: "Mirrors", room_id: str, room_version: str):
+        self.room = roomstate.Room(room_id, room_version)
+        self.room_id, self.room_version = room_id, room_version
+        self.lock = DeferredLock()
+        self.bytes = 0
+        # The events that Synapse has censored since the room was last used.
+        self.censored: list[str] = []
+        self._mirrors, self._stores, self._run = mirrors, mirrors.stores, mirrors.in_thread
+        self._groups: dict[int, roomstate.State] = {}
+        self._current: tuple[int | None, roomstate.State] = (None, roomstate.EMPTY)
+
+    async def states_of_groups(self, groups: list[int], unsaved: dict) -> list[roomstate.State]:
+        if any(group not in self._groups for group in groups):
+            found = await self._stores.state.db_pool.runInteraction(
+                "roomstate_read_groups", database.read_groups, groups, self._groups
+            )
+            await self._load([event_id for _, _, ids, _ in found for event_id in ids], unsaved)
+            await self._run(self._add_groups, found)
+        return [self._groups[group] for group in groups]
+
+    async def state_of_events(self, event_ids: list[str], unsaved: dict) -> roomstate.State:
+        await self._load(event_ids, unsaved)
+        return await self._run(self.room.state, event_ids)
+
+    async def current_state(self) -> roomstate.State:
+        """What `current_state_events` holds, which is not always the resolution of anything."""
+        since, state = self._current
+        position, event_ids, removed = await self._stores.main.db_pool.runInteraction(
+            "roomstate_read_current_state", database.read_current_state, self.room_id, since
+        )
+        if since is None:
+            state = await self.state_of_events(event_ids, {})
+        elif position < since:
+            raise Fallback("missing", "the log of the current state has been cut")
+        else:
+            state = await self.derive(state, event_ids, removed, {})
+        self._current = (position, state)
+        return state
+
+    async def derive(self, base, event_ids: list[str], removed: list, unsaved: dict) -> roomstate.State:
+        if not event_ids and not removed:
+            return base
+        await self._load(event_ids, unsaved)
+        return await self._run(self.room.derive, base, event_ids, removed)
+
+    def measure(self) -> int:
+        return BYTES_PER_ROOM + self.room.bytes() + BYTES_PER_GROUP * len(self._groups)
+
+    def _add_groups(self, found):
+        for group, base, event_ids, removed in found:
+            if base is None:
+                self._groups[group] = self.room.state(event_ids)
+            else:
+                self._groups[group] = self.room.derive(self._groups[base], event_ids, removed)
+
+    async def _load(self, event_ids: list[str], unsaved: dict):
+        """Gives the room those of these events and of their auth chains that it lacks."""
+        wanted = await self._run(self.room.missing, event_ids)
+        while wanted:
+            batch, wanted[-EVENTS_AT_ONCE:] = set(wanted[-EVENTS_AT_ONCE:]), []
+            events = [unsaved[event_id] for event_id in batch if event_id in unsaved]
+            rows = [
+                (it.event_id, json_encoder.encode(it.get_pdu_json()), it.rejected_reason)
+                for it in events
+            ]
+            if len(rows) < len(batch):
+                rows += await self._stores.main.db_pool.runInteraction(
+                    "roomstate_read_events", database.read_events, list(batch - unsaved.keys())
+                )
+            for event_id, _, is_rejected in rows:
+                batch.discard(event_id)
+                if is_rejected:
+                    raise Fallback("rejected", f"a state or its auth chain holds {event_id}")
+            if batch:
+                raise Fallback("missing", f"Synapse lacks {batch.pop()}")
+            wanted += await self._run(self.room.add, [row[:2] for row in rows])
+            self._mirrors.account_for(self)
+
+
+class Mirrors:
+    """All rooms in memory, within one budget, and the rooms that are left to Synapse."""
+
+    def __init__(self, api, budget_bytes: int, metrics: Metrics):
+        self.stores, self.in_thread = api._hs.get_datastores(), api.defer_to_thread
+        self._budget_bytes, self._metrics = budget_bytes, metrics
+        # The least recently used comes first.
+        self._mirrors: OrderedDict[str, Mirror] = OrderedDict()
+        self._bytes = 0
+        # By room: until when it is left to Synapse, and why.
+        self._paused: dict[str, tuple[float, str]] = {}
+
+    def version_of(self, room_id: str) -> str | None:
+        """The room's version, if the room is in memory."""
+        return self._mirrors[room_id].room_version if room_id in self._mirrors else None
+
+    @asynccontextmanager
+    async def use(self, room_id: str, room_version: str):
+        """Lends a room's mirror. Whatever goes wrong meanwhile comes out as a `Fallback`."""
+        mirror = await self._lock(room_id, room_version)
+        start = time.monotonic()
+        try:
+            yield mirror
+            self.account_for(mirror)
+        except CancelledError:
+            # A thread may still be at work on it.
+            self.evict(room_id, "cancelled")
+            raise
+        except roomstate.Panicked as error:
+            logger.exception("roomstate has a bug. Synapse resolves %s until it restarts", room_id)
+            self.pause(room_id, "panic", inf)
+            raise Fallback("panic") from error
+        except Exception as error:
+            fallback = as_fallback(error)
+            logger.info("Synapse resolves %s for a while: %s", room_id, fallback)
+            self.pause(room_id, fallback.reason, PAUSE_FACTOR * (time.monotonic() - start))
+            raise fallback from None
+        finally:
+            mirror.lock.release()
+
+    async def _lock(self, room_id: str, room_version: str) -> Mirror:
+        if room_version not in roomstate.ROOM_VERSIONS:
+            raise Fallback("room_version")
+        while True:
+            until, reason = self._paused.get(room_id, (-inf, ""))
+            if time.monotonic() < until:
+                raise Fallback(reason)
+            self._paused.pop(room_id, None)
+            if room_id not in self._mirrors:
+                self._mirrors[room_id] = Mirror(self, room_id, room_version)
+            self._mirrors.move_to_end(room_id)
+            mirror = self._mirrors[room_id]
+            await make_deferred_yieldable(mirror.lock.acquire())
+            if self._holds(mirror):
+                censored, mirror.censored = mirror.censored, []
+                if not (censored and mirror.room.reads_unprotected_content(censored)):
+                    return mirror
+                self.evict(room_id, "censored")
+            mirror.lock.release()
+
+    def account_for(self, mirror: Mirror):
+        """Drops idle rooms until all fit into the budget. If they cannot, this one falls back."""
+        if not self._holds(mirror):
+            return
+        before, mirror.bytes = mirror.bytes, mirror.measure()
+        self._count(mirror.bytes - before)
+        while self._bytes > self._budget_bytes:
+            idle = next((it for it in self._mirrors.values() if not it.lock.locked), None)
+            if idle is None or mirror.bytes > self._budget_bytes:
+                raise Fallback("memory", "raise `memory_mib` to make room for it")
+            self.evict(idle.room_id, "memory")
+
+    def note_censored(self, room_id: str, event_id: str):
+        if mirror := self._mirrors.get(room_id):
+            mirror.censored.append(event_id)
+            if len(mirror.censored) > MOST_CENSORED:
+                self.evict(room_id, "censored")
+
+    def pause(self, room_id: str, reason: str, seconds: float):
+        """Drops a room, and leaves it to Synapse for so long."""
+        until, _ = self._paused.get(room_id, (-inf, ""))
+        self._paused[room_id] = (max(until, time.monotonic() + seconds), reason)
+        self.evict(room_id, "fallback")
+
+    def evict(self, room_id: str, reason: str):
+        if mirror := self._mirrors.pop(room_id, None):
+            self._count(-mirror.bytes)
+            self._metrics.evictions(reason).inc()
+
+    def evict_all(self, reason: str):
+        for room_id in list(self._mirrors):
+            self.evict(room_id, reason)
+
+    def _holds(self, mirror: Mirror) -> bool:
+        return self._mirrors.get(mirror.room_id) is mirror
+
+    def _count(self, more_bytes: int):
+        self._bytes += more_bytes
+        self._metrics.bytes.set(self._bytes)
+        self._metrics.rooms.set(len(self._mirrors))
+
+
+def as_fallback(error: Exception) -> Fallback:
+    if isinstance(error, Fallback):
+        return error
+    if isinstance(error, roomstate.Unsupported):
+        return Fallback("unsupported", str(error))
+    logger.exception("roomstate has failed, and Synapse takes over")
+    return Fallback("error", repr(error))
