@@ -29,7 +29,7 @@ pub(super) struct Comparison {
     /// For each tip, itself and the tips that descend from it.
     descendants: Vec<Tips>,
     /// The events that some tips have and others lack, by the tips that have them.
-    groups: BTreeMap<Tips, Group>,
+    groups: Vec<(Tips, Group)>,
     /// The tips that are the present parents.
     pub parents: Tips,
 }
@@ -59,7 +59,7 @@ impl Comparison {
         }
         let newest = tips.iter().copied().max().unwrap_or(0);
         let floor = parents.iter().copied().min().unwrap_or(newest).saturating_sub(WINDOW);
-        let mut this = Self { tips, descendants: Vec::new(), groups: BTreeMap::new(), parents: 0 };
+        let mut this = Self { tips, descendants: Vec::new(), groups: Vec::new(), parents: 0 };
         this.parents = this.set_of(parents);
         let mut walk = Walk { newest, all: this.set_of(&this.tips), below: Vec::new(), open: 0 };
         for (index, &tip) in this.tips.iter().enumerate().filter(|(_, tip)| **tip >= floor) {
@@ -164,7 +164,7 @@ impl Comparison {
 
     fn added(&self, these: Tips, others: Tips) -> impl Iterator<Item = &Group> {
         let is_added = move |tips: Tips| tips & these != 0 && tips & others == 0;
-        self.groups.iter().filter(move |(tips, _)| is_added(**tips)).map(|(_, group)| group)
+        self.groups.iter().filter(move |(tips, _)| is_added(*tips)).map(|(_, group)| group)
     }
 
     /// Walks back from the newest tip, until all that is left is below every tip.
@@ -177,7 +177,7 @@ impl Comparison {
     ) {
         const EMPTY: Group = Group { events: 0, oldest: Position::MAX, is_binding: false };
         // Neighbours are mostly below the same tips, so a group is looked up once for all of them.
-        let mut last = (0, EMPTY);
+        let (mut groups, mut last) = (BTreeMap::new(), (0, EMPTY));
         for event in (floor..=walk.newest).rev() {
             if walk.open == 0 {
                 break;
@@ -198,8 +198,8 @@ impl Comparison {
             // What lies beyond the window is unknown, so the walk has to go all the way there.
             walk.open -= usize::from(!leaves_window);
             if tips != last.0 {
-                self.groups.insert(last.0, last.1);
-                last = (tips, self.groups.get(&tips).copied().unwrap_or(EMPTY));
+                groups.insert(last.0, last.1);
+                last = (tips, groups.get(&tips).copied().unwrap_or(EMPTY));
             }
             let group = &mut last.1;
             (group.events, group.oldest) = (group.events + 1, event);
@@ -208,7 +208,8 @@ impl Comparison {
                     event < settled || leaves_window || room.effect(event) == Effect::Restricts;
             }
         }
-        self.groups.insert(last.0, last.1);
+        groups.insert(last.0, last.1);
+        self.groups = groups.into_iter().collect();
     }
 }
 
