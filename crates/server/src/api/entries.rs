@@ -64,6 +64,10 @@ pub(super) struct Page {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<Object>>)]
     events: Option<Vec<Box<RawValue>>>,
+    /// Those of the page's events whose key a notary has signed and our own sources contradict.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Option<Vec<String>>)]
+    contradicted_events: Vec<EventId>,
     /// The bits with which the paths of this page's entries begin.
     range: String,
     /// The chunk of that range, in base64.
@@ -151,12 +155,37 @@ pub(super) async fn page(
         Ok((Resolved::new(room, &place)?, room.state_hash(state), range, chunk))
     };
     let (answer, state_hash, range, proof) = room.run(Priority::Bulk, job).await?;
-    errors::blocking(move || {
-        let events = chunk::check(&proof, &RoomRef::of(room.create()), state_hash, range);
+    let (subject, keys) = (RoomRef::of(room.create()), room.keys().clone());
+    let (mut page, suspects) = errors::blocking(move || {
+        let events = chunk::check(&proof, &subject, state_hash, range);
         let events = events.map_err(MatrixError::internal)?;
-        wishes.page(answer, &same_state, range, Chunk { events, proof })
+        let is_suspect =
+            |event: &&Pdu| event.required_signers().any(|it| keys.has_contradicted_key(&it));
+        let suspects = Vec::from_iter(events.iter().filter(is_suspect).map(Pdu::id));
+        Ok::<_, MatrixError>((
+            wishes.page(answer, &same_state, range, Chunk { events, proof })?,
+            suspects,
+        ))
     })
-    .await
+    .await?;
+    page.contradicted_events = contradicted_among(&room, suspects).await?;
+    Ok(page)
+}
+
+/// A chunk's events have no signatures, so the room's own copies are checked.
+async fn contradicted_among(
+    room: &crate::RoomHandle,
+    ids: Vec<EventId>,
+) -> Result<Vec<EventId>, JobError> {
+    if ids.is_empty() {
+        return Ok(ids);
+    }
+    let read = move |room: &mut LiveRoom| {
+        ids.iter().map(|id| room.held(id)).collect::<Result<Vec<_>, _>>()
+    };
+    let (events, keys) = (room.run(Priority::Bulk, read).await?, room.keys().clone());
+    let check = move || events.iter().filter(|it| keys.is_contradicted(it)).map(Pdu::id).collect();
+    crate::blocking::spawn(check).await.map_err(JobError::unavailable)
 }
 
 impl PageWishes {
@@ -173,6 +202,7 @@ impl PageWishes {
         let next =
             |from| format!("{same_state}&from={from}&events={with_events}&proof={with_proof}");
         Ok(Json(Page {
+            contradicted_events: Vec::new(),
             state: events.iter().map(entry).collect(),
             events: with_events.then(|| events.iter().map(raw_json).collect()).transpose()?,
             range: range.to_string(),

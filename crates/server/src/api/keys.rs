@@ -60,7 +60,9 @@ pub(super) struct Added {
     new: usize,
 }
 
-/// The keys that this server knows, as a `KEYS` file
+/// The keys that this server believes, its own among them
+///
+/// As a `KEYS` file. A verifier that takes its keys from here trusts this server for them.
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/keys",

@@ -210,7 +210,8 @@ impl Intake {
             let wanting =
                 wanting.into_iter().map(|(index, it)| (it, events[index].json())).collect();
             let stranger = self.remote_server(&source);
-            let parked = errors::blocking(move || intake.parked.park(&source, stranger, wanting));
+            let parked =
+                errors::blocking(move || Ok(intake.parked.park(&source, stranger, wanting)?));
             indices.into_iter().zip(parked.await?).for_each(|(index, it)| outcomes[index] = it);
         }
         if opened {

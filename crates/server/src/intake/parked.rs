@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
-use roomstate_federation::{KeyName, MatrixError, now, sleep_until};
+use roomstate_federation::{KeyName, now, sleep_until};
 use roomstate_protocol::Random;
 use roomstate_protocol::keys::Searches;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,7 @@ use sha2::{Digest, Sha256};
 use tokio::sync::Notify;
 
 use super::{Claim, Outcomes, Saved, Source};
+use crate::JobError;
 use crate::errors;
 use crate::keys::{MissingKey, RoomKeys};
 use crate::overview::ParkedOverview;
@@ -82,7 +83,7 @@ struct Entry {
 }
 
 impl Parked {
-    pub fn load(context: Arc<Context>, rooms: Rooms) -> Result<Self, MatrixError> {
+    pub fn load(context: Arc<Context>, rooms: Rooms) -> Result<Self, JobError> {
         let mut index = Index::default();
         context.records.transact(|records| {
             records.each(TABLE, |name, stored| {
@@ -109,7 +110,7 @@ impl Parked {
         source: &Source,
         stranger: Option<Arc<str>>,
         events: Vec<(Wanting, Bytes)>,
-    ) -> Result<Outcomes, MatrixError> {
+    ) -> Result<Outcomes, JobError> {
         let outcomes = self.context.records.transact(|records| {
             let mut outcomes = Outcomes::new();
             for (Wanting { event, awaits }, json) in events {
@@ -143,7 +144,7 @@ impl Parked {
             Ok(outcomes)
         });
         self.bell.notify_one();
-        Ok(outcomes?)
+        outcomes
     }
 
     fn charge(&self, index: &Index, entry: &Entry) -> bool {
@@ -162,13 +163,13 @@ impl Parked {
     }
 
     /// Drops events that have entered their room or turned out bad. It blocks.
-    pub fn remove(&self, names: &[Name]) -> Result<(), MatrixError> {
-        Ok(self.context.records.transact(|records| {
+    pub fn remove(&self, names: &[Name]) -> Result<(), JobError> {
+        self.context.records.transact(|records| {
             names.iter().try_for_each(|name| {
                 self.forget(&mut self.index.lock(), name);
                 records.delete(TABLE, name)
             })
-        })?)
+        })
     }
 
     /// The names of one room's events.
@@ -272,14 +273,14 @@ impl Parked {
     }
 
     /// The events' JSON, or nothing in place of one that has gone. It blocks.
-    pub fn read(&self, names: &[Name]) -> Result<Vec<Bytes>, MatrixError> {
-        Ok(self.context.records.transact(|records| {
+    pub fn read(&self, names: &[Name]) -> Result<Vec<Bytes>, JobError> {
+        self.context.records.transact(|records| {
             let read = |name: &Name| {
                 let stored = records.get(TABLE, name)?.unwrap_or_default();
                 Ok(Bytes::copy_from_slice(split(&stored).unwrap_or_default().1))
             };
             names.iter().map(read).collect()
-        })?)
+        })
     }
 
     pub fn len(&self) -> usize {

@@ -17,7 +17,7 @@ impl Intake {
         let _alone = self.releasing.lock().await;
         while let Some((source, names)) = self.parked.due(EVENTS_AT_ONCE) {
             let (intake, wanted) = (self.clone(), names.clone());
-            let events = errors::blocking(move || intake.parked.read(&wanted)).await?;
+            let events = errors::blocking(move || Ok(intake.parked.read(&wanted)?)).await?;
             let events = events.into_iter().map(Incoming::Json).collect();
             let (screened, _) = self.screen(&source, Priority::Bulk, events).await?;
             let delivery = || Delivery::parked(source.clone());
@@ -29,7 +29,7 @@ impl Intake {
                 done[index].take_if(|name| self.parked.now_awaits(*name, wanting.awaits));
             }
             let (intake, done) = (self.clone(), Vec::from_iter(done.into_iter().flatten()));
-            errors::blocking(move || intake.parked.remove(&done)).await?;
+            errors::blocking(move || Ok(intake.parked.remove(&done)?)).await?;
         }
         Ok(())
     }

@@ -70,16 +70,20 @@ impl RoomKeys {
     /// Whether an event rests on a notary's word alone, against our own sources: they know one of
     /// its signers, and none of the keys that they give for it verifies the event.
     pub fn is_contradicted(&self, event: &Pdu) -> bool {
-        if !self.has_notaries() {
-            return false;
-        }
-        let own = self.store.keyring().keys().only_of(event.required_signers());
-        let notarised = self.with_keys(|keys| keys.only_of(own.servers()));
-        own.servers().any(|server| {
-            notarised.of(server).any(|(key_id, key)| !own.contains(server, key_id, key))
-                && event.signatures().any(|signature| signature.server == server)
-                && event.verify_signer(server, &own).is_err()
+        let mut suspects = event.required_signers().filter(|it| self.has_contradicted_key(it));
+        suspects.any(|server| {
+            let own = self.store.keyring().keys().only_of([&server]);
+            event.verify_signer(&server, &own).is_err()
         })
+    }
+
+    /// Whether our own sources know a server, and lack one of the keys that count for it here.
+    pub fn has_contradicted_key(&self, server: &str) -> bool {
+        let Some(notarised) = self.notarised() else { return false };
+        let own = self.store.keyring().keys().only_of([server]);
+        let notarised = notarised.read();
+        let mut keys = notarised.event_keys().of(server);
+        own.knows(server) && keys.any(|(key_id, key)| !own.contains(server, key_id, key))
     }
 
     /// An event as JSON, with a mark in `unsigned` if it [is contradicted](Self::is_contradicted).

@@ -152,6 +152,14 @@ fn a_notary_that_signs_false_keys_for_us_and_our_witness_has_no_say_outside_its_
             assert_eq!(shown.json["unsigned"]["org.roomstate.key_contradicted"], true);
         }
         assert!(node.state_at(&events[2]).json["key_contradicted"].is_null());
+        let (mut next, mut marked) = (Some(room_path(events[0].room_id(), "entries")), 0);
+        while let Some(path) = next {
+            eventually(|| node.get(&path).status == 200);
+            let page = node.get(&path).json;
+            marked += page["contradicted_events"].as_array().map_or(0, Vec::len);
+            next = page["next"].as_str().map(String::from);
+        }
+        assert_eq!(marked, 2);
         assert_eq!(
             key_status(node, events[0].room_id())["contradicted"].as_array().unwrap().len(),
             2
