@@ -11,7 +11,7 @@ use roomstate_fuzz::servers::{Federation, ROOM, assumptions, room_path, runtime}
 use roomstate_fuzz::{ROOMS, TARGETS};
 use roomstate_lab::hostile;
 use roomstate_room::{Log, MemoryLog, Room};
-use roomstate_protocol::join::{Welcome, write_statements};
+use roomstate_protocol::join::Welcome;
 use roomstate_server::sync::chunk::Packer;
 use roomstate_protocol::witness::WitnessReply;
 
@@ -151,7 +151,7 @@ fn messages(events: &[Pdu], specimens: &[Vec<u8>], document: &KeyDocument) -> Ve
             create: "{}".into(),
             residents: vec!["a.test".into()],
         };
-        messages.extend([welcome.to_bytes(), write_statements([&signed, &signed])]);
+        messages.push(welcome.to_bytes());
         messages.push(WitnessReply { signed, behind: 1, unix_ms: 1 }.to_bytes());
     }
     messages

@@ -3,7 +3,7 @@
 #![no_main]
 
 use roomstate_event::Pdu;
-use roomstate_protocol::join::{Welcome, read_statements, write_statements};
+use roomstate_protocol::join::Welcome;
 use roomstate_server::sync::chunk::{Packer, unpack};
 use roomstate_server::sync::{Heads, read_message};
 use roomstate_protocol::witness::{Question, WitnessReply, read_testimonies, write_testimonies};
@@ -24,9 +24,6 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     }
     if let Ok(word) = WitnessReply::from_bytes(bytes) {
         assert_eq!(word.to_bytes(), bytes);
-    }
-    if let Ok(statements) = read_statements(bytes) {
-        assert_eq!(write_statements(&statements), bytes);
     }
     assert!(bytes.starts_with(&write_testimonies(read_testimonies(bytes))));
     let _ = (serde_json::from_slice::<Question>(bytes), serde_json::from_slice::<Heads>(bytes));

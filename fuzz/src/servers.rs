@@ -101,7 +101,7 @@ impl Federation {
             _ => settings.federation.notaries = vec![NAMES[1].into()],
         }
         let server = Server::open_on(settings, Some(Arc::new(Line(self.wires.clone())))).ok()?;
-        let routers = server.start(server.federation_routes()).ok()?;
+        let routers = roomstate_server::start(&server, roomstate_server::federation_routes(&server)).ok()?;
         self.wires.routers.lock().unwrap().insert(name.into(), routers);
         Some(server)
     }

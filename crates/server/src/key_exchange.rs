@@ -1,26 +1,70 @@
 //! Residents hand each other a room's key documents and appointments.
 
-use std::sync::Arc;
-
-use axum::extract::{Path, Request, State};
+use axum::extract::{FromRef, Path, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::routing::post;
 use axum::{Json, Router};
-use roomstate_federation::{Claim, MatrixError, Signed, unescape};
+use roomstate_federation::{Claim, Keyring, MatrixError, Signed, unescape};
 use roomstate_protocol::{Backoff, Timers};
 
+use crate::directory::Directory;
 use crate::keys::{DocumentPage, DocumentQuery, KeyStore, MissingKey};
 use crate::rooms::Rooms;
-use crate::{AppState, JobError, Priority, RoomHandle, Server};
+use crate::sync::Syncing;
+use crate::{JobError, Priority, RoomHandle};
 
 /// A room has no more notary keys than this, so no honest server sends more appointments.
 const MAX_APPOINTMENTS: usize = 256;
 /// How many residents are told of a new appointment. Each tells as many more.
 const TOLD_RESIDENTS: usize = 16;
 
-pub(crate) fn routes() -> Router<AppState> {
-    Router::new().route("/_roomstate/v1/rooms/{room_id}/keys", post(serve_documents))
+/// Takes and hands out rooms' key documents. Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct KeyExchange {
+    rooms: Rooms,
+    directory: Directory,
+    sync: Syncing,
+}
+
+impl FromRef<KeyExchange> for Keyring {
+    fn from_ref(exchange: &KeyExchange) -> Self {
+        exchange.rooms.context().keys.keyring().clone()
+    }
+}
+
+impl KeyExchange {
+    /// An exchange for `rooms`, which learns of their residents from `sync`.
+    pub fn new(rooms: Rooms, directory: Directory, sync: Syncing) -> Self {
+        Self { rooms, directory, sync }
+    }
+
+    /// The endpoint that other residents ask.
+    pub fn routes<S>(&self) -> Router<S> {
+        Router::new()
+            .route("/_roomstate/v1/rooms/{room_id}/keys", post(serve_documents))
+            .with_state(self.clone())
+    }
+
+    /// Gives a room appointments and key documents, and counts those that were new. New appointments
+    /// are saved and passed on at once: the notary that made them may be about to go for good.
+    pub async fn offer(&self, room: &RoomHandle, documents: &[String]) -> Result<usize, JobError> {
+        let appointments = || room.keys().documents_for(None::<&str>).len();
+        let (before, new) = (appointments(), room.keys().offer(documents).await);
+        if appointments() > before {
+            // Every commit saves what the room's keys have gained.
+            room.run_admitted(Priority::Live, 1, |_| Ok(())).await?;
+            let replicas = self.rooms.context().settings.replicas.iter().cloned();
+            for resident in replicas.chain(self.sync.room(room).residents(TOLD_RESIDENTS)) {
+                let keys = room.keys().clone();
+                self.rooms
+                    .context()
+                    .stop
+                    .spawn(async move { drop(keys.exchange_appointments(&resident).await) });
+            }
+        }
+        Ok(new)
+    }
 }
 
 /// A layer that has a joining server's key signed. It comes before the request is checked, because
@@ -42,36 +86,15 @@ pub(crate) async fn prepare_for_join(
 
 /// The documents show which servers are in the room, so only those who may read it get them.
 async fn serve_documents(
-    State(server): State<Arc<Server>>,
+    State(exchange): State<KeyExchange>,
     Path(room_id): Path<String>,
     request: Signed,
 ) -> Result<Json<DocumentPage>, MatrixError> {
-    let (room, mut query) = (server.room(&room_id)?, request.json::<DocumentQuery>()?);
+    let (room, mut query) = (exchange.directory.room(&room_id)?, request.json::<DocumentQuery>()?);
     room.run_for(&request.origin, Priority::Live, |_| Ok(())).await?;
     query.appointments.truncate(MAX_APPOINTMENTS);
-    offer(&server, &room, &query.appointments).await?;
+    exchange.offer(&room, &query.appointments).await?;
     Ok(Json(room.keys().page(&query)))
-}
-
-/// Gives a room appointments and key documents, and counts those that were new. New appointments
-/// are saved and passed on at once: the notary that made them may be about to go for good.
-pub(crate) async fn offer(
-    server: &Arc<Server>,
-    room: &RoomHandle,
-    documents: &[String],
-) -> Result<usize, JobError> {
-    let appointments = || room.keys().documents_for(None::<&str>).len();
-    let (before, new) = (appointments(), room.keys().offer(documents).await);
-    if appointments() > before {
-        // Every commit saves what the room's keys have gained.
-        room.run_admitted(Priority::Live, 1, |_| Ok(())).await?;
-        let replicas = server.settings().replicas.iter().cloned();
-        for resident in replicas.chain(server.sync.room(room).residents(TOLD_RESIDENTS)) {
-            let keys = room.keys().clone();
-            server.spawn(async move { drop(keys.exchange_appointments(&resident).await) });
-        }
-    }
-    Ok(new)
 }
 
 /// Gets the documents for events that came in under our own sources of keys, as those of an offline

@@ -11,6 +11,7 @@ mod api;
 mod assumed;
 mod author;
 mod blocking;
+mod directory;
 mod errors;
 mod feed;
 mod http;
@@ -29,6 +30,7 @@ mod records;
 mod replicas;
 mod rooms;
 mod server;
+mod serving;
 mod settings;
 mod stop;
 pub mod sync;
@@ -36,6 +38,7 @@ mod sync_host;
 mod timeline;
 mod unhurried;
 pub mod witness;
+mod write_batch;
 
 pub use author::{Author, AuthorError, Memberships, NewRoom};
 pub use blocking::simulate_threads;
@@ -50,6 +53,7 @@ pub use rooms::{
     Access, Commit, Commits, Delivery, Draft, Joiner, LiveRoom, Present, Priority, RoomHandle,
     Source, Standing, Summary, preload,
 };
-pub use server::{AppState, Routers, Server};
+pub use server::{AppState, Server};
+pub use serving::{Routers, federation_routes, serve, start};
 pub use settings::{FederationSettings, Limits, LogSettings, Settings, WitnessSettings};
 pub use stop::{DiskFailure, Stop};

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
+pub use crate::intake::ParkedOverview;
 use crate::join::JoinStatus;
 pub use crate::rooms::{StateReset, UndoneEntry};
 use crate::{LiveRoom, Priority, RoomHandle, Server, Standing, Summary};
@@ -137,20 +138,6 @@ pub struct RoomDetail {
     pub state_resets: Vec<StateReset>,
 }
 
-/// The parked events of one room.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-pub struct ParkedOverview {
-    /// The room, which the server need not hold.
-    pub room_id: String,
-    /// How many there are.
-    pub events: usize,
-    /// Whether some wait for the room's create event.
-    pub needs_create: bool,
-    /// Up to 20 of the keys that others wait for, as pairs of server and key ID.
-    #[schema(value_type = Vec<Vec<String>>)]
-    pub missing_keys: Vec<KeyName>,
-}
-
 /// One replica.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PeerOverview {
@@ -183,97 +170,93 @@ pub struct Convicted {
     pub event_id: EventId,
 }
 
-impl Server {
-    /// How it is doing, in all its rooms or in the one that is named.
-    pub(crate) async fn overview(self: &Arc<Self>, only: Option<&str>) -> Overview {
-        let wanted = |room_id: &str| only.is_none_or(|only| only == room_id);
-        let mut rooms = self.rooms();
-        rooms.retain(|room| wanted(room.room_id()));
-        rooms.sort_by_cached_key(|room| {
-            let Summary { standing, resolved, waiting, .. } = room.summary();
-            (standing == Standing::Current && waiting == 0, std::cmp::Reverse(resolved))
-        });
-        let listed = rooms.iter().take(MOST_LISTED).map(|room| self.room_overview(room));
-        let peers = self.replicas().all().into_iter().map(|peer| PeerOverview {
-            failing: peer
-                .is_failing(roomstate_federation::now(), &roomstate_protocol::Timers::DEFAULT),
-            configured: true,
-            round_trip_ms: peer.round_trip.as_millis() as u64,
-            name: peer.name.to_string(),
-        });
-        let joins = self.joins.all().into_iter().map(|join| JoinOverview {
-            room_id: join.room_id.to_string(),
-            status: join.status().map(JoinStatus::without_evidence),
-        });
-        let mut joins = Vec::from_iter(joins.filter(|join| wanted(&join.room_id)));
-        joins.sort_by_key(|join| join.status.as_ref().map(|it| (it.error.is_none(), it.stage)));
-        joins.truncate(MOST_LISTED);
-        Overview {
-            name: self.name().into(),
-            version: env!("CARGO_PKG_VERSION").into(),
-            rule_set: roomstate_room::RULE_SET,
-            key_id: self.signing_key().key_id().into(),
-            ready: self.is_ready(),
-            losses: self.losses().all().into_iter().map(KnownLoss::from).collect(),
-            awaited_peers: self.replicas().awaited(),
-            rooms: join_all(listed).await,
-            more_rooms: rooms.len().saturating_sub(MOST_LISTED),
-            parked: self.intake().parked.overview(wanted, MOST_LISTED, MOST_NAMED),
-            peers: peers.collect(),
-            joins,
-            fraud: self.convicted().into_iter().rev().take(MOST_LISTED).collect(),
-        }
-    }
-
-    /// The servers that are proven to have lied.
-    pub(crate) fn convicted(&self) -> Vec<Convicted> {
-        let convictions = self.witnessing.convictions().all();
-        let convictions = convictions.iter();
-        convictions
-            .map(|it| Convicted { server: it.server().into(), event_id: it.event() })
-            .collect()
-    }
-
-    async fn room_overview(self: &Arc<Self>, room: &RoomHandle) -> RoomOverview {
-        let (server, keys) = (self.clone(), room.keys().clone());
-        let look = move |room: &mut LiveRoom| {
-            let (mut heads, mut missing) = (room.heads(), room.missing(MOST_NAMED));
-            let missing_whole = server.intake().redacted.among(&missing);
-            missing.retain(|id| !missing_whole.contains(id));
-            let head_count = heads.len();
-            heads.truncate(MOST_NAMED);
-            let mut missing_keys = server.keys().missing(Some(room.room_id()));
-            missing_keys.truncate(MOST_NAMED);
-            let assumptions = crate::assumed::assumed_subjects(room)?.len();
-            let (postponed, redacted) = (room.postponed().len(), room.redacted().len());
-            let mut restrictions = room.present().restrictions()?;
-            restrictions.truncate(MOST_NAMED);
-            Ok(RoomDetail {
-                head_count,
-                heads,
-                missing,
-                missing_whole,
-                missing_keys,
-                keys: keys.status(),
-                postponed,
-                assumptions,
-                redacted,
-                restrictions,
-                removed_by: room.present().own_removal()?,
-                state_resets: room.present().state_resets()?,
-            })
-        };
-        let detail = timeout(PATIENCE, room.run(Priority::Live, look)).await;
+/// How it is doing, in all its rooms or in the one that is named.
+pub(crate) async fn overview(server: &Arc<Server>, only: Option<&str>) -> Overview {
+    let wanted = |room_id: &str| only.is_none_or(|only| only == room_id);
+    let mut rooms = server.rooms();
+    rooms.retain(|room| wanted(room.room_id()));
+    rooms.sort_by_cached_key(|room| {
         let Summary { standing, resolved, waiting, .. } = room.summary();
-        RoomOverview {
-            room_id: room.room_id().into(),
-            room_version: room.version(),
-            standing,
-            caught_up: standing == Standing::Current,
-            refused_by: self.sync.room(room).refusing(),
-            resolved,
-            waiting,
-            detail: detail.ok().and_then(Result::ok),
-        }
+        (standing == Standing::Current && waiting == 0, std::cmp::Reverse(resolved))
+    });
+    let listed = rooms.iter().take(MOST_LISTED).map(|room| room_overview(server, room));
+    let peers = server.replicas().all().into_iter().map(|peer| PeerOverview {
+        failing: peer.is_failing(roomstate_federation::now(), &roomstate_protocol::Timers::DEFAULT),
+        configured: true,
+        round_trip_ms: peer.round_trip.as_millis() as u64,
+        name: peer.name.to_string(),
+    });
+    let joins = server.joins.all().into_iter().map(|join| JoinOverview {
+        room_id: join.room_id.to_string(),
+        status: join.status().map(JoinStatus::without_evidence),
+    });
+    let mut joins = Vec::from_iter(joins.filter(|join| wanted(&join.room_id)));
+    joins.sort_by_key(|join| join.status.as_ref().map(|it| (it.error.is_none(), it.stage)));
+    joins.truncate(MOST_LISTED);
+    Overview {
+        name: server.name().into(),
+        version: env!("CARGO_PKG_VERSION").into(),
+        rule_set: roomstate_room::RULE_SET,
+        key_id: server.signing_key().key_id().into(),
+        ready: server.is_ready(),
+        losses: server.losses().all().into_iter().map(KnownLoss::from).collect(),
+        awaited_peers: server.replicas().awaited(),
+        rooms: join_all(listed).await,
+        more_rooms: rooms.len().saturating_sub(MOST_LISTED),
+        parked: server.intake().parked.overview(wanted, MOST_LISTED, MOST_NAMED),
+        peers: peers.collect(),
+        joins,
+        fraud: convicted(server).into_iter().rev().take(MOST_LISTED).collect(),
+    }
+}
+
+/// The servers that are proven to have lied.
+pub(crate) fn convicted(server: &Server) -> Vec<Convicted> {
+    let convictions = server.witnessing.convictions().all();
+    let convictions = convictions.iter();
+    convictions.map(|it| Convicted { server: it.server().into(), event_id: it.event() }).collect()
+}
+
+async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview {
+    let (intake, key_store, keys) =
+        (server.intake().clone(), server.keys().clone(), room.keys().clone());
+    let look = move |room: &mut LiveRoom| {
+        let (mut heads, mut missing) = (room.heads(), room.missing(MOST_NAMED));
+        let missing_whole = intake.redacted.among(&missing);
+        missing.retain(|id| !missing_whole.contains(id));
+        let head_count = heads.len();
+        heads.truncate(MOST_NAMED);
+        let mut missing_keys = key_store.missing(Some(room.room_id()));
+        missing_keys.truncate(MOST_NAMED);
+        let assumptions = crate::assumed::assumed_subjects(room)?.len();
+        let (postponed, redacted) = (room.postponed().len(), room.redacted().len());
+        let mut restrictions = room.present().restrictions()?;
+        restrictions.truncate(MOST_NAMED);
+        Ok(RoomDetail {
+            head_count,
+            heads,
+            missing,
+            missing_whole,
+            missing_keys,
+            keys: keys.status(),
+            postponed,
+            assumptions,
+            redacted,
+            restrictions,
+            removed_by: room.present().own_removal()?,
+            state_resets: room.present().state_resets()?,
+        })
+    };
+    let detail = timeout(PATIENCE, room.run(Priority::Live, look)).await;
+    let Summary { standing, resolved, waiting, .. } = room.summary();
+    RoomOverview {
+        room_id: room.room_id().into(),
+        room_version: room.version(),
+        standing,
+        caught_up: standing == Standing::Current,
+        refused_by: server.sync.room(room).refusing(),
+        resolved,
+        waiting,
+        detail: detail.ok().and_then(Result::ok),
     }
 }

@@ -9,7 +9,7 @@ use axum::Router;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use crate::{AppState, LogSettings, Server, Settings};
+use crate::{AppState, LogSettings, Server, Settings, federation_routes, serve};
 
 /// One for each busy room. They are started on demand and end when they have been idle a while.
 const MAX_BLOCKING_THREADS: usize = 256;
@@ -49,7 +49,7 @@ pub fn run_with(
             tracing::info!("stopping");
             stop.request();
         });
-        server.serve(extend(&server, server.federation_routes()), tell_service_manager).await
+        serve(&server, extend(&server, federation_routes(&server)), tell_service_manager).await
     });
     runtime.shutdown_timeout(GRACE);
     result

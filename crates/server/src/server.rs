@@ -1,32 +1,33 @@
-//! One server: what its parts share, and how it starts and stops.
+//! One server: opening its data folder, and wiring its parts together.
 
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
-use axum::Router;
 use axum::extract::FromRef;
 use roomstate_event::{Pdu, SigningKey};
-use roomstate_federation::{
-    Carrier, Client, ClientSettings, Identity, Keyring, Listener, MatrixError, Proxies,
-};
+use roomstate_federation::{Carrier, Client, ClientSettings, Keyring, MatrixError};
 use roomstate_protocol::Timers;
 use roomstate_protocol::budget::Budget;
 use roomstate_store::{Folder, Losses, Store};
 use tokio::sync::{Semaphore, SetOnce};
 
-use crate::api::write_batch::WriteBatches;
-use crate::author::Author;
+use crate::author::{Author, AuthorError};
+use crate::directory::Directory;
 use crate::feed::Feeds;
 use crate::intake::Intake;
+use crate::key_exchange::KeyExchange;
 use crate::member::Members;
 use crate::metrics::Metrics;
 use crate::replicas::Replicas;
 use crate::rooms::{Allowance, Context, Rooms};
-use crate::sync_host::SyncHost;
-use crate::{Priority, Records, RoomHandle, Settings, Standing, Stop};
-use crate::{api, errors, http, identity, join, keys, matrix, proving, sync, witness};
+use crate::write_batch::WriteBatches;
+use crate::{Draft, Records, RoomHandle, Settings, Standing, Stop};
+use crate::{identity, join, keys, matrix, proving, sync, witness};
 
-/// A running server. Every task and handler shares it.
+/// Each holds a copy of its conflict, and keeps a core busy.
+const MAX_EXPLANATIONS: usize = 2;
+
+/// One server's parts, wired together. Only the local API and the process around it see it.
 pub struct Server {
     context: Arc<Context>,
     client: Client,
@@ -41,28 +42,21 @@ pub struct Server {
     intake: Arc<Intake>,
     pub(crate) write_batches: WriteBatches,
     pub(crate) sync: sync::Syncing,
-    feeds: Feeds,
+    pub(crate) feeds: Feeds,
     pub(crate) members: Members,
     pub(crate) matrix: matrix::Matrix,
-    pub(crate) joins: join::Joins,
+    pub(crate) joins: Arc<join::Joins>,
+    pub(crate) directory: Directory,
+    pub(crate) key_exchange: KeyExchange,
     pub(crate) witnessing: witness::Witness,
     pub(crate) disputes: witness::Disputes,
     pub(crate) witness_client: witness::WitnessClient,
-    listening: SetOnce<()>,
+    pub(crate) listening: SetOnce<()>,
 }
 
 /// The state of every router. Handlers take `State<Arc<Server>>` from it.
 #[derive(Clone)]
 pub struct AppState(pub Arc<Server>);
-
-/// What answers requests.
-#[derive(Clone)]
-pub struct Routers {
-    /// For other servers.
-    pub federation: Router,
-    /// The local API.
-    pub local: Router,
-}
 
 impl FromRef<AppState> for Arc<Server> {
     fn from_ref(state: &AppState) -> Self {
@@ -129,136 +123,58 @@ impl Server {
             witness_client.clone(),
             witnessing.convictions().clone(),
         )?;
+        let directory =
+            Directory::new(rooms.clone(), replicas.clone(), members.clone(), intake.clone());
+        let residency = join::Residency {
+            directory: directory.clone(),
+            sync: sync.clone(),
+            intake: intake.clone(),
+            replicas: replicas.clone(),
+        };
+        let joins =
+            Arc::new(join::Joins::new(join_parts, rooms.clone(), members.clone(), residency));
+        let author = Author::new(rooms.clone(), replicas.clone(), client.signing_key().clone());
+        let matrix = matrix::Matrix::load(matrix::Parts {
+            rooms: rooms.clone(),
+            directory: directory.clone(),
+            client: client.clone(),
+            intake: intake.clone(),
+            sync: sync.clone(),
+            replicas: replicas.clone(),
+            author: author.clone(),
+            joins: joins.clone(),
+            witness_client: witness_client.clone(),
+            convictions: witnessing.convictions().clone(),
+        })?;
         Ok(Arc::new(Self {
+            key_exchange: KeyExchange::new(rooms.clone(), directory.clone(), sync.clone()),
+            directory,
             write_batches: WriteBatches::new(intake.clone(), replicas.clone()),
             intake,
             proving: proving::Proving::new(rooms.clone(), client.clone(), keyring.clone()),
             backups: Arc::new(Semaphore::new(1)),
-            explanations: Arc::new(Semaphore::new(api::explain::MAX_AT_ONCE)),
+            explanations: Arc::new(Semaphore::new(MAX_EXPLANATIONS)),
             witnessing,
             witness_client,
             disputes,
-            joins: join::Joins::new(join_parts, rooms.clone(), members.clone()),
+            joins,
             members,
             keyring,
-            author: Author::new(rooms.clone(), replicas.clone(), client.signing_key().clone()),
+            author,
             replicas,
             client,
             rooms,
             sync,
             feeds,
-            matrix: matrix::Matrix::load(&context.records)?,
+            matrix,
             listening: SetOnce::new(),
             context,
         }))
     }
 
-    /// The routes that other servers reach, over TLS.
-    pub fn federation_routes(&self) -> Router<AppState> {
-        self.keyring
-            .routes()
-            .merge(crate::key_exchange::routes())
-            .merge(self.replicas.routes())
-            .merge(self.proving.routes())
-            .merge(self.feeds.routes())
-            .merge(matrix::routes())
-            .merge(self.sync.routes())
-            .merge(witness::routes())
-            .merge(self.disputes.routes())
-            .merge(join::resident::routes())
-            .layer(axum::middleware::from_fn_with_state(
-                self.rooms.clone(),
-                crate::key_exchange::prepare_for_join,
-            ))
-    }
-
-    /// Serves until [`stop`](Self::stop) is requested, with `federation` as the routes for other
-    /// servers. `listening` is called once both addresses are bound. An error means a failed disk.
-    pub async fn serve(
-        self: &Arc<Self>,
-        federation: Router<AppState>,
-        listening: impl FnOnce(),
-    ) -> Result<()> {
-        let settings = self.settings();
-        let bind = |address, tls, proxies| {
-            let limits = roomstate_federation::Limits {
-                connections: settings.limits.connections,
-                connections_per_address: settings.limits.connections_per_address,
-                requests_per_address: settings.limits.requests_per_address,
-                proxies,
-                ..Default::default()
-            };
-            Listener::bind(address, tls, limits)
-                .with_context(|| format!("cannot listen on {address}"))
-        };
-        let proxies = Proxies::parse(&settings.limits.proxies)?;
-        let mut outside = bind(settings.listen, Some(tls_identity(settings)?), proxies)?;
-        if settings.federation.quic
-            && let Err(error) = outside.add_quic()
-        {
-            tracing::warn!(%error, "cannot listen for QUIC; joins will come over TCP");
-        }
-        let local = bind(settings.api_listen, None, Proxies::everybody())?;
-        let (listen, api_listen) = (outside.local_addr()?, local.local_addr()?);
-        tracing::info!(name = settings.name, %listen, %api_listen, "listening");
-        listening();
-
-        let routers = self.start(federation)?;
-        tokio::join!(
-            outside.serve(routers.federation, self.stop().requested()),
-            local.serve(routers.local, self.stop().requested()),
-        );
-        self.records().flush().await;
-        match self.stop().failure() {
-            Some(failure) => return Err(failure.clone().into()),
-            None => tracing::info!("stopped"),
-        }
-        Ok(())
-    }
-
-    /// Sets the server to work without any socket. [`serve`](Self::serve) does this by itself.
-    pub fn start(self: &Arc<Self>, federation: Router<AppState>) -> Result<Routers> {
-        self.members.start();
-        self.joins.resume(self)?;
-        self.start_tasks();
-        let _ = self.listening.set(());
-        Ok(Routers {
-            federation: http::finish(federation, self),
-            local: http::finish(api::routes(self), self),
-        })
-    }
-
     /// Waits until the server listens, and has taken up what a restart interrupted.
     pub async fn listening(&self) {
         self.listening.wait().await;
-    }
-
-    fn start_tasks(self: &Arc<Self>) {
-        let server = self.clone();
-        self.spawn(async move {
-            // Any job loads a room. Few at a time, so that a thousand rooms are not a thousand threads.
-            let loads = futures::stream::iter(server.rooms());
-            futures::StreamExt::for_each_concurrent(loads, 4, |room| async move {
-                let _ = room.run_admitted(Priority::Bulk, 1, |_| Ok(())).await;
-            })
-            .await;
-        });
-        self.spawn(self.intake.clone().keep_releasing());
-        let server = self.clone();
-        self.spawn(async move { server.intake().parked.keep_seeking_keys().await });
-        self.spawn(self.keys().clone().run());
-        let keys = self.keys().clone();
-        self.rooms
-            .for_each_room(move |room| crate::key_exchange::complete_documents(keys.clone(), room));
-        let server = self.clone();
-        let is_convicted = move |name: &str| server.witnessing.convictions().names(name);
-        self.spawn(crate::intake::keep_evicting(self.rooms.clone(), is_convicted));
-        self.rooms.for_each_room(crate::rooms::keep_resuming);
-        self.sync.start(SyncHost(Arc::downgrade(self)));
-        self.replicas.start(SyncHost(Arc::downgrade(self)));
-        matrix::start(self);
-        let records = self.records().clone();
-        self.rooms.for_each_room(move |room| crate::rooms::keep_scrubbing(room, records.clone()));
     }
 
     /// Runs a task until it ends or the server stops.
@@ -268,16 +184,7 @@ impl Server {
 
     /// A room, or 404. A server that may be back from a lost disk says 503 instead.
     pub fn room(&self, room_id: &str) -> Result<RoomHandle, MatrixError> {
-        self.rooms.get(room_id).ok_or_else(|| match self.replicas().has_room_list() {
-            _ if self.context.room_files.is_deleted(room_id) => {
-                MatrixError::not_found("this server's operator has deleted that room")
-            }
-            _ if self.members.get(room_id).is_some() => MatrixError::not_found(
-                "this server is a member of that room, and only a resident can do that",
-            ),
-            true => MatrixError::not_found("this server does not hold that room"),
-            false => errors::unavailable("this server is catching up with its replicas"),
-        })
+        Ok(self.directory.room(room_id)?)
     }
 
     /// Every room, in the order of their IDs.
@@ -292,14 +199,7 @@ impl Server {
         create: Pdu,
         standing: Standing,
     ) -> Result<RoomHandle, MatrixError> {
-        let (server, id) = (self.clone(), create.id());
-        let room = errors::blocking(move || Ok(server.rooms.add(create, standing)?)).await?;
-        if room.create().id() != id {
-            return Err(MatrixError::forbidden("the room held here has another create event"));
-        }
-        self.intake().parked.bell.notify_one();
-        room.run_admitted(Priority::Live, 1, |_| Ok(())).await?;
-        Ok(room)
+        Ok(self.directory.hold(create, standing).await?)
     }
 
     /// Joins a room. Returns once stage 1 has passed or failed; the rest goes on by itself, also
@@ -312,7 +212,17 @@ impl Server {
         room_id: &str,
         request: join::JoinRequest,
     ) -> Result<impl futures::Stream<Item = join::JoinStatus> + use<>, MatrixError> {
-        Ok(self.joins.join(self, room_id, request).await?)
+        Ok(self.joins.join(Arc::new(self.matrix.clone()), room_id, request).await?)
+    }
+
+    /// Makes and saves an event of one of this server's users, as [`Author::send`] describes.
+    pub async fn send(
+        &self,
+        room: &RoomHandle,
+        draft: Draft,
+        txn_id: Option<&str>,
+    ) -> Result<Pdu, AuthorError> {
+        self.author.send(room, draft, txn_id, &self.matrix).await
     }
 
     /// For a server that is about to leave for good. Nobody can check its join without its key.
@@ -449,11 +359,4 @@ fn client_settings(Settings { federation, .. }: &Settings) -> ClientSettings {
         quic: federation.quic,
         carrier: None,
     }
-}
-
-fn tls_identity(settings: &Settings) -> Result<Identity> {
-    Ok(match (&settings.federation.tls_certificate, &settings.federation.tls_key) {
-        (Some(chain), Some(key)) => Identity::from_pem_files(chain, key)?,
-        _ => Identity::self_signed(&settings.name)?,
-    })
 }

@@ -62,7 +62,7 @@ impl Host for SyncHost {
         let (server, room, name) = (self.0.upgrade(), room.clone(), name.to_owned());
         async move {
             if let Some(server) = server {
-                server.compare_followers(&room, &name, theirs).await;
+                matrix::compare_followers(&server.matrix, &room, &name, theirs).await;
             }
         }
         .boxed()
@@ -75,7 +75,9 @@ impl Host for SyncHost {
         ids: Vec<EventId>,
     ) -> BoxFuture<'static, Outcomes> {
         match self.0.upgrade() {
-            Some(server) => matrix::fetch_missing(server, room.clone(), name.into(), ids).boxed(),
+            Some(server) => {
+                matrix::fetch_missing(server.matrix.clone(), room.clone(), name.into(), ids).boxed()
+            }
             None => async { Outcomes::new() }.boxed(),
         }
     }

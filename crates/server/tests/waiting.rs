@@ -13,7 +13,7 @@ async fn only_the_waiting_events_that_nobody_was_told_are_saved_expire() {
     let settings =
         Settings { name: name.into(), data: folder.path().into(), ..Settings::default() };
     let server = Server::open(settings).unwrap();
-    server.start(server.federation_routes()).unwrap();
+    roomstate_server::start(&server, roomstate_server::federation_routes(&server)).unwrap();
     let new = NewRoom {
         creator: creator.into(),
         version: RoomVersion::V12,

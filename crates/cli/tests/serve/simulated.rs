@@ -28,7 +28,7 @@ async fn add_user(cast: &Cast, rogue: &Rogue) -> Result<EventId, MatrixError> {
         content: r#"{"membership":"join"}"#.into(),
     };
     let room = server.room(&cast.room.manifest.room_id)?;
-    Ok(server.author().send(&room, draft, None, server).await?.id())
+    Ok(server.send(&room, draft, None).await?.id())
 }
 
 #[test]

@@ -34,9 +34,7 @@ pub use self::template::{
     AUTHORISER, JoinTemplate, MAX_REFERRALS, MAX_TEMPLATE_BYTES, MAX_WITNESSES_NAMED, Referral,
     TemplateQuery, TemplateResponse,
 };
-pub use self::welcome::{
-    MAX_RESIDENTS, MAX_WELCOME_BYTES, Welcome, first_entries, read_statements, write_statements,
-};
+pub use self::welcome::{MAX_RESIDENTS, MAX_WELCOME_BYTES, Welcome, first_entries};
 use crate::witness::WitnessReply;
 use crate::{Random, Timers};
 

@@ -7,7 +7,6 @@ use roomstate_event::codec::{Reader, Write};
 pub const MAX_RESIDENTS: usize = 16;
 /// The size of the largest [`Welcome`].
 pub const MAX_WELCOME_BYTES: usize = 2 << 20;
-const MAX_STATEMENTS: usize = 256;
 
 /// The answer to `PUT …/join`: all that stage 1 needs from the resident, in one round trip.
 #[derive(Clone, Debug)]
@@ -64,21 +63,4 @@ impl Welcome {
         input.finish()?;
         Ok(welcome)
     }
-}
-
-/// The body of `POST …/certificate`: witnesses' statements, each with its length before it.
-pub fn write_statements<'a>(statements: impl IntoIterator<Item = &'a Signed>) -> Vec<u8> {
-    let mut out = Vec::new();
-    statements.into_iter().for_each(|signed| out.put_bytes(&signed.to_bytes()));
-    out
-}
-
-/// Decodes them, and checks no signature.
-pub fn read_statements(bytes: &[u8]) -> Result<Vec<Signed>, Invalid> {
-    let (mut input, mut statements) = (Reader::new(bytes), Vec::new());
-    while !input.is_empty() && statements.len() < MAX_STATEMENTS {
-        statements.push(Signed::from_bytes(input.bytes()?)?);
-    }
-    input.finish()?;
-    Ok(statements)
 }

@@ -44,9 +44,9 @@ impl Embedded {
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let server = runtime.block_on(async {
             let server = Server::open(settings)?;
-            let (serving, routes) = (server.clone(), wrap(&server, server.federation_routes()));
+            let (serving, routes) = (server.clone(), wrap(&server, roomstate_server::federation_routes(&server)));
             tokio::select! {
-                end = tokio::spawn(async move { serving.serve(routes, || ()).await }) => end??,
+                end = tokio::spawn(async move { roomstate_server::serve(&serving, routes, || ()).await }) => end??,
                 () = server.listening() => {}
             }
             anyhow::Ok(server)

@@ -181,7 +181,10 @@ pub(super) async fn make(
         (None, None, Some(event)) => Claim::Copy(event.get().into()),
         _ => return Err(MatrixError::bad_json("give one of `from`, `state` and `event`")),
     };
-    Ok(Json(Assumption::new(&server, server.assume(&room, subject, claim).await?)))
+    Ok(Json(Assumption::new(
+        &server,
+        crate::assumed::assume(&server.matrix, &room, subject, claim).await?,
+    )))
 }
 
 /// Withdraw an assumption

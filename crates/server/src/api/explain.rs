@@ -16,9 +16,6 @@ use super::state::resolved;
 use crate::unhurried::Pace;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, errors};
 
-/// Each holds a copy of its conflict, and keeps a core busy.
-pub(crate) const MAX_AT_ONCE: usize = 2;
-
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Focus {

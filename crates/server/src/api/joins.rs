@@ -167,7 +167,7 @@ pub(super) async fn state(
 /// The servers that are proven to have lied
 #[utoipa::path(get, path = "/_roomstate/v1/fraud", responses((status = 200, body = Vec<Convicted>)))]
 pub(super) async fn convicted(State(server): State<Arc<Server>>) -> Json<Vec<Convicted>> {
-    Json(server.convicted())
+    Json(crate::overview::convicted(&server))
 }
 
 /// The fraud proof against a server, for `roomstate verify`

@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Error, json_body};
 use crate::keys::{KeyStore, MissingKey};
-use crate::{Priority, Server, key_exchange};
+use crate::{Priority, Server};
 
 const MAX_DOCUMENTS_BYTES: usize = 32 << 20;
 
@@ -125,7 +125,7 @@ pub(super) async fn appoint_notary(
     let mut rooms = Vec::new();
     for room in server.rooms().iter().filter(|room| room.keys().has_notaries()) {
         let room = loaded(&server, room.room_id()).await?;
-        if key_exchange::offer(&server, &room, &lines).await? > 0 {
+        if server.key_exchange.offer(&room, &lines).await? > 0 {
             rooms.push(room.room_id().into());
         }
     }
@@ -170,7 +170,7 @@ pub(super) async fn add_key_documents(
     let body = read_body(body, MAX_DOCUMENTS_BYTES).await?;
     let lines = Vec::from_iter(String::from_utf8_lossy(&body).lines().map(String::from));
     let room = loaded(&server, &room_id).await?;
-    let new = key_exchange::offer(&server, &room, &lines).await?;
+    let new = server.key_exchange.offer(&room, &lines).await?;
     for document in lines.iter().filter_map(|line| KeyDocument::parse(line)) {
         room.keys().keep_documents_of(document.server());
     }

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 
 use super::rooms::{Sent, send_draft};
 use super::{Error, json_body};
-use crate::matrix::{Change, Invite, MEMBER};
+use crate::matrix::{self, Change, Invite, MEMBER};
 use crate::{AuthorError, Draft, Server};
 
 #[derive(Deserialize, ToSchema)]
@@ -70,9 +70,9 @@ pub(super) async fn change(
     let content: Map<_, _> =
         fields.into_iter().filter_map(|(name, it)| Some((name.into(), it?.into()))).collect();
     if via.is_empty() && own_change == Some(Change::Leave) {
-        via = server.matrix.invites.inviters(&room_id, &user_id);
+        via = server.matrix.inviters(&room_id, &user_id);
         // Anybody can claim to invite. A member's leave must not be theirs to drop.
-        if !via.is_empty() && server.is_in(&room_id).await? {
+        if !via.is_empty() && matrix::is_in(&server.matrix, &room_id).await? {
             via.clear();
         }
     }
@@ -87,7 +87,7 @@ pub(super) async fn change(
         )
     })?;
     let (event, room_state) =
-        server.change_through(&via, &room_id, &user_id, change, content).await?;
+        matrix::change_through(&server.matrix, &via, &room_id, &user_id, change, content).await?;
     let copied = server.replicas().save_copies(&[event.to_json().into()]).await;
     copied.map_err(|cause| AuthorError::EventLeft { cause, event_id: event.id() })?;
     Sent::of(&server, &event, room_state)
@@ -98,5 +98,5 @@ pub(super) async fn change(
 /// To accept one, join through the sender's server. To decline it, leave.
 #[utoipa::path(get, path = "/_roomstate/v1/invites", responses((status = 200, body = InviteList)))]
 pub(super) async fn invites(State(server): State<Arc<Server>>) -> Json<InviteList> {
-    Json(InviteList { invites: server.matrix.invites.all() })
+    Json(InviteList { invites: server.matrix.invites() })
 }

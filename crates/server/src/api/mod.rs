@@ -23,7 +23,6 @@ mod rooms;
 mod state;
 mod status;
 mod timeline;
-pub(crate) mod write_batch;
 
 use std::sync::Arc;
 

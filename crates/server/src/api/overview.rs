@@ -26,7 +26,7 @@ pub(super) async fn overview(
     State(server): State<Arc<Server>>,
     Query(only): Query<Only>,
 ) -> Json<Overview> {
-    Json(server.overview(only.room_id.as_deref()).await)
+    Json(crate::overview::overview(&server, only.room_id.as_deref()).await)
 }
 
 /// Whether other servers agree on a room

@@ -215,7 +215,7 @@ pub(super) async fn send_draft(
             }
         }
     }
-    let event = server.author().send(&server.room(room_id)?, draft, txn_id, server).await?;
+    let event = server.send(&server.room(room_id)?, draft, txn_id).await?;
     Sent::of(server, &event, Vec::new())
 }
 

@@ -1,31 +1,28 @@
 //! Taking a state or a copy from another server, through Matrix's ordinary endpoints.
 
-use std::sync::Arc;
-
 use axum::http::StatusCode;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, HostPort, MatrixError};
 
-use crate::matrix::Archive;
-use crate::{LiveRoom, Priority, RoomHandle, Server, Source};
+use crate::matrix::{Archive, Matrix};
+use crate::{LiveRoom, Priority, RoomHandle, Source};
 
 const EVENTS_AT_ONCE: usize = 1024;
 
 /// The server that the operator has named.
 pub(super) struct Holder<'a> {
-    server: &'a Arc<Server>,
     archive: Archive<'a>,
 }
 
 impl<'a> Holder<'a> {
     pub fn new(
-        server: &'a Arc<Server>,
+        matrix: &'a Matrix,
         room: &'a RoomHandle,
         holder: &'a str,
     ) -> Result<Self, MatrixError> {
         HostPort::parse(holder)
             .ok_or_else(|| MatrixError::invalid_param("`from` names no server"))?;
-        Ok(Self { server, archive: Archive { server, room, holder } })
+        Ok(Self { archive: Archive { matrix, room, holder } })
     }
 
     /// Its word on the state before an event. The events that this takes are saved like any
@@ -44,7 +41,7 @@ impl<'a> Holder<'a> {
         if self.lacks_any(cited.unwrap_or_default()).await? {
             self.save(self.archive.auth_chain(at).await).await?;
         }
-        self.server.sync.room(self.archive.room).ask_for_ancestors(self.archive.holder);
+        self.archive.matrix.sync.room(self.archive.room).ask_for_ancestors(self.archive.holder);
         Ok(state)
     }
 
@@ -64,11 +61,11 @@ impl<'a> Holder<'a> {
     /// The operator has asked for these, so they take up no stranger's allowance. Any that do not
     /// count show as missing in the assumption's standing.
     async fn save(&self, events: Result<Vec<Pdu>, ClientError>) -> Result<(), MatrixError> {
-        let (server, events) = (self.server, events.map_err(|it| self.failure(it))?);
-        server.intake().redacted.note_among(&events);
+        let (matrix, events) = (self.archive.matrix, events.map_err(|it| self.failure(it))?);
+        matrix.intake.redacted.note_among(&events);
         for some in events.chunks(EVENTS_AT_ONCE) {
-            let signed = server.sync().keep_signed(some.into(), self.archive.holder);
-            server.intake().submit(Source::Operator, Priority::Bulk, signed.await).await?;
+            let signed = matrix.sync.keep_signed(some.into(), self.archive.holder);
+            matrix.intake.submit(Source::Operator, Priority::Bulk, signed.await).await?;
         }
         Ok(())
     }

@@ -6,7 +6,6 @@ mod fetch;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 
 use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_federation::{MatrixError, now_ms};
@@ -16,7 +15,8 @@ use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
 use self::fetch::Holder;
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Server};
+use crate::matrix::Matrix;
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// In the room's file, beside its log.
 const TABLE: &str = "assumptions";
@@ -61,62 +61,49 @@ struct Stored {
     copy: Option<String>,
 }
 
-impl Server {
-    /// Makes an assumption, which is durable when this returns.
-    pub(crate) async fn assume(
-        self: &Arc<Self>,
-        room: &RoomHandle,
-        subject: Subject,
-        claim: Claim,
-    ) -> Result<Listed, MatrixError> {
-        let check = move |room: &mut LiveRoom| Ok(subject.is_superseded(room));
-        if room.run(Priority::Live, check).await? {
-            return Err(MatrixError::invalid_param(format!(
-                "there is no need to assume {subject}"
-            )));
-        }
-        let from = if let Claim::From(name) = &claim { Some(name.clone()) } else { None };
-        let assumption = match (subject, claim) {
-            (Subject::State(at), Claim::State(state)) => Assumption::State { at, state },
-            (Subject::State(at), Claim::From(holder)) => {
-                Assumption::State { at, state: Holder::new(self, room, &holder)?.state(at).await? }
-            }
-            (Subject::Copy(id), Claim::Copy(json)) => {
-                let event = Pdu::parse(json.as_bytes(), room.version());
-                self.admit_copy(room, id, event.map_err(MatrixError::bad_json)?).await?
-            }
-            (Subject::Copy(id), Claim::From(holder)) => {
-                self.admit_copy(room, id, Holder::new(self, room, &holder)?.copy(id).await?).await?
-            }
-            _ => {
-                return Err(MatrixError::bad_json(
-                    "give a `state` for a state, an `event` for a copy",
-                ));
-            }
-        };
-        let origin = Origin { from, made_at_ms: now_ms() };
-        tracing::warn!(room = room.room_id(), from = origin.from, "assuming {subject}");
-        Ok(room.run(Priority::Bulk, move |room| keep(room, assumption, origin)).await?)
+/// Makes an assumption, which is durable when this returns.
+pub(crate) async fn assume(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    subject: Subject,
+    claim: Claim,
+) -> Result<Listed, MatrixError> {
+    let check = move |room: &mut LiveRoom| Ok(subject.is_superseded(room));
+    if room.run(Priority::Live, check).await? {
+        return Err(MatrixError::invalid_param(format!("there is no need to assume {subject}")));
     }
+    let from = if let Claim::From(name) = &claim { Some(name.clone()) } else { None };
+    let assumption = match (subject, claim) {
+        (Subject::State(at), Claim::State(state)) => Assumption::State { at, state },
+        (Subject::State(at), Claim::From(holder)) => {
+            Assumption::State { at, state: Holder::new(matrix, room, &holder)?.state(at).await? }
+        }
+        (Subject::Copy(id), Claim::Copy(json)) => {
+            let event = Pdu::parse(json.as_bytes(), room.version());
+            admit_copy(room, id, event.map_err(MatrixError::bad_json)?).await?
+        }
+        (Subject::Copy(id), Claim::From(holder)) => {
+            admit_copy(room, id, Holder::new(matrix, room, &holder)?.copy(id).await?).await?
+        }
+        _ => {
+            return Err(MatrixError::bad_json("give a `state` for a state, an `event` for a copy"));
+        }
+    };
+    let origin = Origin { from, made_at_ms: now_ms() };
+    tracing::warn!(room = room.room_id(), from = origin.from, "assuming {subject}");
+    Ok(room.run(Priority::Bulk, move |room| keep(room, assumption, origin)).await?)
+}
 
-    /// Only the content is taken on trust. The ID, the room and the signatures are checked.
-    async fn admit_copy(
-        &self,
-        room: &RoomHandle,
-        id: EventId,
-        event: Pdu,
-    ) -> Result<Assumption, MatrixError> {
-        if event.id() != id || event.room_id() != room.room_id() {
-            return Err(MatrixError::invalid_param(format!("that is not {id} of this room")));
-        }
-        if event.is_whole() || !event.needs_whole() {
-            return Err(MatrixError::invalid_param(
-                "that copy will do as it is: save it as an event",
-            ));
-        }
-        room.keys().verify_seeking(&event, None).await?.keep_keys();
-        Ok(Assumption::Copy(event.into()))
+/// Only the content is taken on trust. The ID, the room and the signatures are checked.
+async fn admit_copy(room: &RoomHandle, id: EventId, event: Pdu) -> Result<Assumption, MatrixError> {
+    if event.id() != id || event.room_id() != room.room_id() {
+        return Err(MatrixError::invalid_param(format!("that is not {id} of this room")));
     }
+    if event.is_whole() || !event.needs_whole() {
+        return Err(MatrixError::invalid_param("that copy will do as it is: save it as an event"));
+    }
+    room.keys().verify_seeking(&event, None).await?.keep_keys();
+    Ok(Assumption::Copy(event.into()))
 }
 
 /// Asks the room's assumptions something.

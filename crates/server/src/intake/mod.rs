@@ -23,6 +23,7 @@ use roomstate_room::Inserted;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub(crate) use self::key_eviction::keep_evicting;
+pub use self::parked::ParkedOverview;
 pub(crate) use self::parked::{Parked, Wanting};
 pub(crate) use self::redacted::Redacted;
 use self::screen::Screened;

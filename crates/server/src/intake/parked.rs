@@ -18,12 +18,12 @@ use roomstate_protocol::keys::Searches;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::sync::Notify;
+use utoipa::ToSchema;
 
 use super::{Claim, Outcomes, Saved, Source};
 use crate::JobError;
 use crate::errors;
 use crate::keys::{MissingKey, RoomKeys};
-use crate::overview::ParkedOverview;
 use crate::rooms::{Context, Rooms};
 
 const TABLE: &str = "parked";
@@ -80,6 +80,20 @@ struct Entry {
     source: Source,
     stranger: Option<String>,
     bytes: usize,
+}
+
+/// The parked events of one room.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct ParkedOverview {
+    /// The room, which the server need not hold.
+    pub room_id: String,
+    /// How many there are.
+    pub events: usize,
+    /// Whether some wait for the room's create event.
+    pub needs_create: bool,
+    /// Up to 20 of the keys that others wait for, as pairs of server and key ID.
+    #[schema(value_type = Vec<Vec<String>>)]
+    pub missing_keys: Vec<KeyName>,
 }
 
 impl Parked {

@@ -29,32 +29,30 @@ use futures::Stream;
 use parking_lot::Mutex;
 use roomstate_event::{RoomId, server_of};
 use roomstate_federation::{HostPort, MatrixError};
-use tokio::sync::Semaphore;
 
 pub(crate) use self::newcomer::Parts;
 pub(crate) use self::progress::Join;
 pub(crate) use self::saved::{Saved, unfinished_rooms};
+pub(crate) use self::settle::Residency;
 pub(crate) use self::stages::PlainJoins;
 pub(crate) use self::state_file::StateFile;
 pub use self::status::{JoinRequest, JoinStatus, Stage, Withdrawal};
 pub use self::verified::{SealedJoin, VerifiedJoin};
 use crate::member::Members;
 use crate::rooms::{Rooms, has_lost_its_place};
-use crate::{JobError, Priority, Server, Standing, errors};
+use crate::{JobError, Priority, Standing, errors};
 
 const MAX_CONTACTS: usize = 16;
 /// How many joins may be in stage 1 at once.
 const MAX_JOINS: usize = 1024;
-/// Chunks of state that may be waiting to be made, for all newcomers together.
-const MAX_UPLOADS: usize = 32;
 
 /// This server's joins, under way or done.
 pub(crate) struct Joins {
     parts: Parts,
     rooms: Rooms,
     members: Members,
+    residency: Residency,
     by_room: Mutex<BTreeMap<RoomId, Arc<Join>>>,
-    uploads: Semaphore,
 }
 
 /// Why a join is not begun, found or forgotten.
@@ -80,14 +78,8 @@ pub(crate) enum JoinError {
 }
 
 impl Joins {
-    pub fn new(parts: Parts, rooms: Rooms, members: Members) -> Self {
-        Self {
-            parts,
-            rooms,
-            members,
-            by_room: Mutex::default(),
-            uploads: Semaphore::new(MAX_UPLOADS),
-        }
+    pub fn new(parts: Parts, rooms: Rooms, members: Members, residency: Residency) -> Self {
+        Self { parts, rooms, members, residency, by_room: Mutex::default() }
     }
 
     pub fn get(&self, room_id: &str) -> Result<Arc<Join>, JoinError> {
@@ -103,16 +95,17 @@ impl Joins {
         self.get(room_id).is_ok_and(|join| join.status().is_none_or(|it| it.is_unverified()))
     }
 
-    /// See [`Server::join`].
+    /// Joins a room, or takes its join further. Returns once stage 1 has passed or failed.
+    /// The stream gives each new status until the join has gone as far as asked.
     pub async fn join(
-        &self,
-        server: &Arc<Server>,
+        self: &Arc<Self>,
+        plain: Arc<dyn PlainJoins>,
         room_id: &str,
         request: JoinRequest,
     ) -> Result<impl Stream<Item = JoinStatus> + use<>, JoinError> {
         let wish = request.until;
         let user = request.user.clone().unwrap_or_else(|| format!("@roomstate:{}", self.name()));
-        let join = self.find_or_begin(server, room_id, &user, request)?;
+        let join = self.find_or_begin(plain, room_id, &user, request)?;
         let saved = join.stage_1().await?;
         if saved.status.user != user {
             return Err(JoinError::OtherUser(saved.status.user));
@@ -125,12 +118,12 @@ impl Joins {
     }
 
     /// Takes up the joins that a restart has interrupted.
-    pub fn resume(&self, server: &Arc<Server>) -> Result<(), MatrixError> {
+    pub fn resume(self: &Arc<Self>, plain: Arc<dyn PlainJoins>) -> Result<(), MatrixError> {
         for saved in saved::all(&self.parts.records)? {
             let join = Join::new(saved.status.room_id.as_str().into(), self.parts.records.clone());
             join.conclude_stage_1(Ok(saved));
             self.by_room.lock().insert(join.room_id.clone(), join.clone());
-            self.parts.stop.spawn(stages::carry_on(server.clone(), join));
+            self.parts.stop.spawn(stages::carry_on(self.clone(), plain.clone(), join));
         }
         Ok(())
     }
@@ -189,8 +182,8 @@ impl Joins {
     }
 
     fn find_or_begin(
-        &self,
-        server: &Arc<Server>,
+        self: &Arc<Self>,
+        plain: Arc<dyn PlainJoins>,
         room_id: &str,
         user: &str,
         request: JoinRequest,
@@ -220,7 +213,7 @@ impl Joins {
         let join = Join::new(room_id.into(), self.parts.records.clone());
         joins.insert(join.room_id.clone(), join.clone());
         let begun = stages::Begun { join: join.clone(), user: user.into(), request, earlier };
-        self.parts.stop.spawn(begun.run(server.clone()));
+        self.parts.stop.spawn(begun.run(self.clone(), plain));
         Ok(join)
     }
 

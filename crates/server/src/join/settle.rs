@@ -10,40 +10,57 @@ use roomstate_event::Pdu;
 use roomstate_federation::MatrixError;
 use tokio::time::sleep;
 
-use super::{Join, VerifiedJoin, Withdrawal, client};
-use crate::{LiveRoom, Priority, Server, Source, Standing};
+use super::{Join, Parts, VerifiedJoin, Withdrawal, client};
+use crate::directory::Directory;
+use crate::sync::Syncing;
+use crate::{Intake, LiveRoom, Priority, Replicas, Source, Standing};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const PAUSE: Duration = Duration::from_secs(2);
 /// The history behind a state of this many entries takes seconds at least.
 pub(super) const LARGE_STATE: u64 = 20_000;
 
+/// The parts of the server that hold a room with its history.
+pub(crate) struct Residency {
+    /// Begins to hold the room.
+    pub directory: Directory,
+    /// Pulls the room's history.
+    pub sync: Syncing,
+    /// Takes in the join event itself.
+    pub intake: Arc<Intake>,
+    /// Save copies of the join event.
+    pub replicas: Replicas,
+}
+
 /// Says whether the result is what stage 1 was told.
 pub(super) async fn run(
-    server: &Arc<Server>,
+    residency: &Residency,
+    parts: &Parts,
     join: &Join,
     verified: &VerifiedJoin,
 ) -> Result<bool, MatrixError> {
-    let room =
-        server.hold_room(signed_create(server, join, verified).await, Standing::Joining).await?;
+    let room = residency
+        .directory
+        .hold(signed_create(parts, join, verified).await, Standing::Joining)
+        .await?;
     let is_behind = room.summary().standing == Standing::Joining;
     room.set_unhurried(is_behind && verified.finding.entries >= LARGE_STATE);
     let residents =
-        verified.residents.iter().filter(|name| !server.witnessing.convictions().names(name));
-    residents.for_each(|name| server.sync.room(&room).add_contact(name));
+        verified.residents.iter().filter(|name| !parts.disputes.convictions().names(name));
+    residents.for_each(|name| residency.sync.room(&room).add_contact(name));
 
     let at = verified.finding.at.clone();
     let recomputed = loop {
         let summary = room.summary();
         join.update(|saved| {
             saved.status.events_fetched = summary.resolved as u64;
-            saved.status.missing_keys = server.keys().missing(Some(room.room_id()));
+            saved.status.missing_keys = parts.keys.missing(Some(room.room_id()));
         });
         if summary.standing.is_serving() {
             room.set_unhurried(false);
             // Whoever we pulled from may lack the join, or have it only redacted.
-            let _ = server
-                .intake()
+            let _ = residency
+                .intake
                 .submit(Source::Operator, Priority::Live, vec![verified.join.clone()])
                 .await;
             let at = at.clone();
@@ -67,21 +84,19 @@ pub(super) async fn run(
 }
 
 /// A copy of the create event with a good signature. Stage 1 has checked only its ID.
-async fn signed_create(server: &Arc<Server>, join: &Join, verified: &VerifiedJoin) -> Pdu {
+async fn signed_create(parts: &Parts, join: &Join, verified: &VerifiedJoin) -> Pdu {
     let (mut copy, mut residents) = (verified.create.clone(), verified.residents.iter().cycle());
     loop {
         let resident = residents.next().map(|name| name.as_str());
-        let is_signed = server.keys().room(&copy).verify_seeking(&copy, resident).await.is_ok();
+        let is_signed = parts.keys.room(&copy).verify_seeking(&copy, resident).await.is_ok();
         if is_signed && (copy.is_whole() || !copy.needs_whole()) {
             return copy;
         }
         tracing::warn!(room = copy.room_id(), "the create event's signature cannot be checked yet");
-        join.update(|saved| {
-            saved.status.missing_keys = server.keys().missing(Some(copy.room_id()))
-        });
+        join.update(|saved| saved.status.missing_keys = parts.keys.missing(Some(copy.room_id())));
         sleep(PAUSE).await;
         if let Ok(welcome) =
-            client::send_join(server.client(), resident.unwrap_or_default(), &verified.join).await
+            client::send_join(&parts.client, resident.unwrap_or_default(), &verified.join).await
         {
             let other = Pdu::parse(welcome.create.as_bytes(), copy.version());
             copy = other.ok().filter(|other| other.id() == copy.id()).unwrap_or(copy);

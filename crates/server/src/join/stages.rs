@@ -13,10 +13,10 @@ use tokio::time::{sleep, timeout};
 
 use super::membership;
 use super::newcomer::holders_of;
-use super::{Join, JoinRequest, JoinStatus, Saved, Stage, VerifiedJoin, Withdrawal};
+use super::{Join, JoinRequest, JoinStatus, Joins, Saved, Stage, VerifiedJoin, Withdrawal};
 use super::{newcomer, settle, upkeep, whole_state};
+use crate::errors;
 use crate::member::Beginning;
-use crate::{Server, errors};
 
 /// Stage 3 begins beside stage 2 once that has taken this long, or got nothing for a `STALL`.
 const HEAD_START: Duration = Duration::from_secs(120);
@@ -57,8 +57,8 @@ pub(super) struct Begun {
 }
 
 impl Begun {
-    pub async fn run(self, server: Arc<Server>) {
-        let outcome = self.join.ended.run_until_cancelled(self.stage_1(&server)).await;
+    pub async fn run(self, joins: Arc<Joins>, plain: Arc<dyn PlainJoins>) {
+        let outcome = self.join.ended.run_until_cancelled(self.stage_1(&joins, &*plain)).await;
         let outcome =
             outcome.unwrap_or_else(|| Err(MatrixError::not_found("the join is forgotten")));
         let Self { join, earlier, .. } = self;
@@ -75,26 +75,27 @@ impl Begun {
             ),
             Err(error) => {
                 tracing::warn!(room, %error, "cannot join");
-                server.joins.give_up(&join, earlier);
+                joins.give_up(&join, earlier);
             }
         }
         join.conclude_stage_1(outcome);
-        carry_on(server, join).await;
+        carry_on(joins, plain, join).await;
     }
 
-    async fn stage_1(&self, server: &Arc<Server>) -> Result<Saved, MatrixError> {
+    async fn stage_1(&self, joins: &Joins, plain: &dyn PlainJoins) -> Result<Saved, MatrixError> {
         let Self { join, user, request, earlier } = self;
-        let (parts, plain): (_, &dyn PlainJoins) = (&server.joins.parts, server);
+        let parts = &joins.parts;
         let contacts = Vec::from_iter(request.via.iter().map(|name| name.as_str().into()));
         let subject = (&join.room_id, user.as_str());
         let mut beginning = None;
         let mut saved = match newcomer::run(parts, subject, contacts, join.holders.clone()).await? {
             Ok(passed) => {
                 beginning = membership::beginning(&passed.verified, Some(parts.witnesses.clocks()));
-                self.save_verified(server, Saved::verified(passed)).await?
+                self.save_verified(joins, Saved::verified(passed)).await?
             }
             Err(failed)
-                if server.settings().federation.plain_joins && has_plain_contact(&failed) =>
+                if joins.rooms.context().settings.federation.plain_joins
+                    && has_plain_contact(&failed) =>
             {
                 plain.begin(&join.room_id, user, &request.via).await?
             }
@@ -109,25 +110,30 @@ impl Begun {
         match beginning {
             Some(beginning) => {
                 let residents = saved.residents.clone();
-                server.joins.members.begin(Beginning { residents, ..beginning }).await?;
+                joins.members.begin(Beginning { residents, ..beginning }).await?;
             }
-            None => drop(server.joins.members.forget(&join.room_id).await?),
+            None => drop(joins.members.forget(&join.room_id).await?),
         }
         join.store(saved.clone()).await.map(|()| saved)
     }
 
-    async fn save_verified(&self, server: &Server, mut saved: Saved) -> Result<Saved, MatrixError> {
+    async fn save_verified(&self, joins: &Joins, mut saved: Saved) -> Result<Saved, MatrixError> {
         let holders = holders_of(&self.join.holders, saved.status.event_id);
-        let named = server.settings().witnesses.servers.iter().chain(&self.request.via);
+        let named =
+            joins.rooms.context().settings.witnesses.servers.iter().chain(&self.request.via);
         saved.residents.extend(named.map(|name| ServerName::from(name.as_str())));
         saved.residents.extend(holders.iter().cloned());
-        let mut seen = std::collections::BTreeSet::from([ServerName::from(server.name())]);
+        let mut seen = std::collections::BTreeSet::from([ServerName::from(joins.name())]);
         saved.residents.reverse();
         saved.residents.retain(|name| seen.insert(name.clone()));
         saved.residents.reverse();
         saved.status.held_by = holders.iter().map(ToString::to_string).collect();
-        saved.status.copies =
-            server.replicas().save_copies(&[saved.events()?.0.to_json().into()]).await.unwrap_or(0);
+        saved.status.copies = joins
+            .residency
+            .replicas
+            .save_copies(&[saved.events()?.0.to_json().into()])
+            .await
+            .unwrap_or(0);
         saved.until = last_stage(&saved.status, self.request.until);
         Ok(saved)
     }
@@ -146,15 +152,15 @@ pub(super) fn last_stage(status: &JoinStatus, wish: Option<Stage>) -> Stage {
 }
 
 /// Does all that follows stage 1, until the join is forgotten or made anew.
-pub(super) async fn carry_on(server: Arc<Server>, join: Arc<Join>) {
+pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join: Arc<Join>) {
     let Some(saved) = join.saved() else { return };
-    let parts = &server.joins.parts;
+    let parts = &joins.parts;
     let stages = async {
-        later_stages(&server, &join).await;
+        later_stages(&joins, &*plain, &join).await;
         let is_sound = |it: Saved| {
             it.status.stage == Stage::Resident && it.status.withdrawn != Some(Withdrawal::Refuted)
         };
-        if let (Some(room), Ok((event, _))) = (server.rooms.get(&join.room_id), saved.events())
+        if let (Some(room), Ok((event, _))) = (joins.rooms.get(&join.room_id), saved.events())
             && join.saved().is_some_and(is_sound)
         {
             upkeep::watch_membership(&room, &join, &event).await;
@@ -167,24 +173,24 @@ pub(super) async fn carry_on(server: Arc<Server>, join: Arc<Join>) {
         }
     };
     let membership = async {
-        let members = &server.joins.members;
+        let members = &joins.members;
         let beginning = saved.verified_join().ok().and_then(|it| membership::beginning(&it, None));
         if let Some(beginning) = beginning.filter(|_| saved.status.stage < Stage::Resident)
             && let Ok(Some(member)) = members.begin(beginning).await
         {
-            membership::look_after(&member, &join, &server.rooms).await;
+            membership::look_after(&member, &join, &joins.rooms).await;
         }
     };
     join.ended.run_until_cancelled(async { tokio::join!(stages, upkeep, membership) }).await;
 }
 
-async fn later_stages(server: &Arc<Server>, join: &Join) {
+async fn later_stages(joins: &Joins, plain: &dyn PlainJoins, join: &Join) {
     let mut pauses = Backoff::new(&Timers::DEFAULT.retry);
     let goes_on = |it: &Saved| it.status.error.is_none() && it.status.stage < Stage::Resident;
     while let Some(saved) = join.saved().filter(goes_on) {
         let outcome = match saved.status.stage {
-            Stage::Unverified => PlainJoins::finish(server, join, &saved).await,
-            _ => async { stages_2_and_3(server, join, &saved.verified_join()?).await }.await,
+            Stage::Unverified => plain.finish(join, &saved).await,
+            _ => async { stages_2_and_3(joins, join, &saved.verified_join()?).await }.await,
         };
         let Err(error) = outcome else { return };
         // Such as a disk that is full for a while. What has been fetched is not lost.
@@ -196,7 +202,7 @@ async fn later_stages(server: &Arc<Server>, join: &Join) {
             continue;
         }
         // Stopping cancels work, and `roomstate join` stops as soon as it has seen the last stage.
-        if !server.stop().is_requested() {
+        if !joins.parts.stop.is_requested() {
             tracing::error!(room = %join.room_id, %error, "the join cannot go on until a restart");
         }
         join.update(|saved| saved.status.error = Some(error.message));
@@ -204,14 +210,14 @@ async fn later_stages(server: &Arc<Server>, join: &Join) {
 }
 
 async fn stages_2_and_3(
-    server: &Arc<Server>,
+    joins: &Joins,
     join: &Join,
     verified: &VerifiedJoin,
 ) -> Result<(), MatrixError> {
     join.until(|saved| saved.until >= Stage::WholeState).await;
-    let path = server.folder().state_file(&join.room_id);
+    let path = joins.rooms.context().folder.state_file(&join.room_id);
     let stage_2 = async {
-        let state = whole_state::fetch(&server.joins.parts, path.clone(), join, verified).await?;
+        let state = whole_state::fetch(&joins.parts, path.clone(), join, verified).await?;
         *join.state.lock() = Some(state);
         reach(join, Stage::WholeState).await?;
         std::future::pending().await
@@ -219,14 +225,14 @@ async fn stages_2_and_3(
     let stage_3 = async {
         let _ = timeout(HEAD_START, until_stage_2_ends_or_stalls(join)).await;
         join.until(|saved| saved.until >= Stage::Resident).await;
-        settle::run(server, join, verified).await
+        settle::run(&joins.residency, &joins.parts, join, verified).await
     };
     let is_right = tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
     // Nothing comes back for the file once the last stage is saved. Readers still have it open.
     let remove = move || roomstate_store::remove_if_there(&path).map_err(errors::unavailable);
     errors::blocking(remove).await?;
     if is_right {
-        if let Some(member) = server.joins.members.get(&join.room_id) {
+        if let Some(member) = joins.members.get(&join.room_id) {
             member.handed_over().await;
         }
         reach(join, Stage::Resident).await?;

@@ -8,9 +8,10 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
+use super::Matrix;
 use super::history::MAX_EVENTS;
 use super::{V1, escaped};
-use crate::{RoomHandle, Server, errors};
+use crate::{RoomHandle, errors};
 
 const MAX_PAGE_BYTES: usize = 8 << 20;
 const MAX_STATE_BYTES: usize = 128 << 20;
@@ -20,7 +21,7 @@ const STATE_TIMEOUT: Duration = Duration::from_secs(300);
 /// One room's history on another server.
 #[derive(Clone, Copy)]
 pub(crate) struct Archive<'a> {
-    pub server: &'a Server,
+    pub matrix: &'a Matrix,
     pub room: &'a RoomHandle,
     pub holder: &'a str,
 }
@@ -99,7 +100,7 @@ impl Archive<'_> {
     }
 
     async fn large<T: DeserializeOwned>(&self, path: String) -> Result<T, ClientError> {
-        let request = self.server.client().get(self.holder, path).lane(Lane::Bulk);
+        let request = self.matrix.client.get(self.holder, path).lane(Lane::Bulk);
         request
             .timeout(STATE_TIMEOUT)
             .max_response_bytes(MAX_STATE_BYTES)
@@ -110,7 +111,7 @@ impl Archive<'_> {
     }
 
     async fn page(&self, path: String) -> Result<Vec<Pdu>, ClientError> {
-        let request = self.server.client().get(self.holder, path).timeout(PAGE_TIMEOUT);
+        let request = self.matrix.client.get(self.holder, path).timeout(PAGE_TIMEOUT);
         let request = request.max_response_bytes(MAX_PAGE_BYTES);
         let Listing { mut pdus, .. } = request.send().await?.json().await?;
         pdus.truncate(MAX_EVENTS);

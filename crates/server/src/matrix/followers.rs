@@ -6,7 +6,6 @@
 //! answer says that it comes from roomstate.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Json;
@@ -19,9 +18,10 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tokio::time::timeout;
 
+use super::Matrix;
 use super::outbox;
 use crate::sync::{self, room_path};
-use crate::{Commit, JobError, LiveRoom, Priority, RoomHandle, Server, Source, errors};
+use crate::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source, errors};
 
 const TABLE: &str = "followers";
 const TAKEN_TABLE: &str = "taken";
@@ -168,115 +168,105 @@ fn digest_of(name: &[u8]) -> u32 {
     u32::from_le_bytes([a, b, c, d])
 }
 
-impl Server {
-    /// Says that `name` speaks only Matrix, and that one of us has joined through the other.
-    pub(crate) async fn become_gateway(
-        self: &Arc<Self>,
-        room: &RoomHandle,
-        name: &str,
-        join: EventId,
-    ) -> Result<(), MatrixError> {
-        let follower = name.to_owned();
-        let enrol = move |room: &mut LiveRoom| {
-            let followers = &roster(room)?.followers;
-            let known = followers.get(&follower).map(|it| it.after);
-            if known.is_some() || followers.len() < MAX_FOLLOWERS {
-                let after = known.unwrap_or(join);
-                store_follower(room, &follower, Follower { share: Share::Everything, after })?;
-            }
-            Ok(vec![follower])
-        };
-        self.follow_with(room, enrol).await?;
-        // If we go down right after the join, they must know whom to send to.
-        let mut telling = FuturesUnordered::new();
-        for resident in self.sync.room(room).last_heard(TOLD_AT_ONCE) {
-            let (server, room) = (self.clone(), room.clone());
-            let tell = async move { server.swap_followers(&room, &resident, Some(join)).await };
-            telling.push(tokio::spawn(tell));
+/// Says that `name` speaks only Matrix, and that one of us has joined through the other.
+pub(crate) async fn become_gateway(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    name: &str,
+    join: EventId,
+) -> Result<(), MatrixError> {
+    let follower = name.to_owned();
+    let enrol = move |room: &mut LiveRoom| {
+        let followers = &roster(room)?.followers;
+        let known = followers.get(&follower).map(|it| it.after);
+        if known.is_some() || followers.len() < MAX_FOLLOWERS {
+            let after = known.unwrap_or(join);
+            store_follower(room, &follower, Follower { share: Share::Everything, after })?;
         }
-        while telling.next().await.is_some_and(|told| !matches!(told, Ok(Some(())))) {}
+        Ok(vec![follower])
+    };
+    follow_with(matrix, room, enrol).await?;
+    // If we go down right after the join, they must know whom to send to.
+    let mut telling = FuturesUnordered::new();
+    for resident in matrix.sync.room(room).last_heard(TOLD_AT_ONCE) {
+        let (matrix, room) = (matrix.clone(), room.clone());
+        let tell = async move { swap_followers(&matrix, &room, &resident, Some(join)).await };
+        telling.push(tokio::spawn(tell));
+    }
+    while telling.next().await.is_some_and(|told| !matches!(told, Ok(Some(())))) {}
+    Ok(())
+}
+
+/// Says that we have got the room from Matrix servers, so that any server in it may be one.
+pub(crate) async fn enrol_everyone(matrix: &Matrix, room: &RoomHandle) -> Result<(), MatrixError> {
+    let enrol = |room: &mut LiveRoom| {
+        let present = room.present().state()?;
+        let names = room.joined_servers(present);
+        enrol(room, names, true)
+    };
+    follow_with(matrix, room, enrol).await
+}
+
+/// Says that a request has shown `name` to speak only Matrix.
+pub(super) async fn enrol_follower(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    name: &str,
+) -> Result<(), MatrixError> {
+    let names = vec![name.to_owned()];
+    follow_with(matrix, room, move |room| enrol(room, names, false)).await
+}
+
+/// Swaps lists with a resident whose digest is this, unless there is nothing to learn.
+pub(crate) async fn compare_followers(matrix: &Matrix, room: &RoomHandle, peer: &str, theirs: u32) {
+    let is_news = move |room: &mut LiveRoom| {
+        let Roster { lists_read, digest, .. } = roster(room)?;
+        lists_read.retain(|_, at| at.elapsed() < LIST_MEMORY);
+        let is_news = theirs != *digest && !lists_read.contains_key(&theirs);
+        lists_read.entry(theirs).or_insert_with(Instant::now);
+        Ok(is_news)
+    };
+    if theirs != 0 && room.run(Priority::Live, is_news).await.unwrap_or(false) {
+        swap_followers(matrix, room, peer, None).await;
+    }
+}
+
+async fn swap_followers(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    peer: &str,
+    after: Option<EventId>,
+) -> Option<()> {
+    let followers = room.run(Priority::Live, follower_names).await.ok()?;
+    let request = matrix.client.post(peer, room_path(room.room_id(), "followers"));
+    let response =
+        request.json(&List { followers, after }).timeout(TELLING_TIMEOUT).send().await.ok()?;
+    hear_of(matrix, room, response.json().await.ok()?).await.ok()
+}
+
+async fn hear_of(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    mut names: Vec<String>,
+) -> Result<(), MatrixError> {
+    names.truncate(MAX_FOLLOWERS);
+    follow_with(matrix, room, move |room| enrol(room, names, true)).await
+}
+
+/// Runs a job that names followers, and sees to it that each is being sent to.
+async fn follow_with(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    job: impl FnOnce(&mut LiveRoom) -> Result<Vec<String>, JobError> + Send + 'static,
+) -> Result<(), MatrixError> {
+    let (matrix, room) = (matrix.clone(), room.clone());
+    errors::detached(async move {
+        for name in room.run_admitted(Priority::Live, 1, job).await? {
+            outbox::start_sending(&matrix, &room, &name, false);
+        }
         Ok(())
-    }
-
-    /// Says that we have got the room from Matrix servers, so that any server in it may be one.
-    pub(crate) async fn enrol_everyone(
-        self: &Arc<Self>,
-        room: &RoomHandle,
-    ) -> Result<(), MatrixError> {
-        let enrol = |room: &mut LiveRoom| {
-            let present = room.present().state()?;
-            let names = room.joined_servers(present);
-            enrol(room, names, true)
-        };
-        self.follow_with(room, enrol).await
-    }
-
-    /// Says that a request has shown `name` to speak only Matrix.
-    pub(super) async fn enrol(
-        self: &Arc<Self>,
-        room: &RoomHandle,
-        name: &str,
-    ) -> Result<(), MatrixError> {
-        let names = vec![name.to_owned()];
-        self.follow_with(room, move |room| enrol(room, names, false)).await
-    }
-
-    /// Swaps lists with a resident whose digest is this, unless there is nothing to learn.
-    pub(crate) async fn compare_followers(
-        self: &Arc<Self>,
-        room: &RoomHandle,
-        peer: &str,
-        theirs: u32,
-    ) {
-        let is_news = move |room: &mut LiveRoom| {
-            let Roster { lists_read, digest, .. } = roster(room)?;
-            lists_read.retain(|_, at| at.elapsed() < LIST_MEMORY);
-            let is_news = theirs != *digest && !lists_read.contains_key(&theirs);
-            lists_read.entry(theirs).or_insert_with(Instant::now);
-            Ok(is_news)
-        };
-        if theirs != 0 && room.run(Priority::Live, is_news).await.unwrap_or(false) {
-            self.swap_followers(room, peer, None).await;
-        }
-    }
-
-    async fn swap_followers(
-        self: &Arc<Self>,
-        room: &RoomHandle,
-        peer: &str,
-        after: Option<EventId>,
-    ) -> Option<()> {
-        let followers = room.run(Priority::Live, follower_names).await.ok()?;
-        let request = self.client().post(peer, room_path(room.room_id(), "followers"));
-        let response =
-            request.json(&List { followers, after }).timeout(TELLING_TIMEOUT).send().await.ok()?;
-        self.hear_of(room, response.json().await.ok()?).await.ok()
-    }
-
-    async fn hear_of(
-        self: &Arc<Self>,
-        room: &RoomHandle,
-        mut names: Vec<String>,
-    ) -> Result<(), MatrixError> {
-        names.truncate(MAX_FOLLOWERS);
-        self.follow_with(room, move |room| enrol(room, names, true)).await
-    }
-
-    /// Runs a job that names followers, and sees to it that each is being sent to.
-    async fn follow_with(
-        self: &Arc<Self>,
-        room: &RoomHandle,
-        job: impl FnOnce(&mut LiveRoom) -> Result<Vec<String>, JobError> + Send + 'static,
-    ) -> Result<(), MatrixError> {
-        let (server, room) = (self.clone(), room.clone());
-        errors::detached(async move {
-            for name in room.run_admitted(Priority::Live, 1, job).await? {
-                outbox::start_sending(&server, &room, &name, false);
-            }
-            Ok(())
-        })
-        .await
-    }
+    })
+    .await
 }
 
 #[derive(Deserialize, Serialize)]
@@ -288,45 +278,45 @@ struct List {
 
 /// Takes a resident's list, and answers with ours.
 pub(super) async fn swap(
-    State(server): State<Arc<Server>>,
+    State(matrix): State<Matrix>,
     Path(room_id): Path<String>,
     request: Signed,
 ) -> Result<Json<Vec<String>>, MatrixError> {
-    let room = server.room(&room_id)?;
+    let room = matrix.directory.room(&room_id)?;
     let List { followers, after } = request.json()?;
     let ours = room.run_for(&request.origin, Priority::Live, follower_names).await?;
     if let Some(join) = after {
-        server.sync.room(&room).heard_from(&request.origin, true);
+        matrix.sync.room(&room).heard_from(&request.origin, true);
         let arrival = timeout(TELLING_TIMEOUT, sync::resolved(&room, &mut vec![join])).await;
         arrival.map_err(|_| errors::unavailable("that join has not come yet"))??;
     }
-    server.hear_of(&room, followers).await?;
+    hear_of(&matrix, &room, followers).await?;
     Ok(Json(ours))
 }
 
 /// Resumes sending to the followers of every room.
-pub(super) async fn resume(server: Arc<Server>) {
-    for room in server.rooms() {
+pub(super) async fn resume(matrix: Matrix) {
+    for room in matrix.rooms.all() {
         let list = |room: &mut LiveRoom| Ok(roster(room)?.followers.clone());
         for (name, follower) in room.run_admitted(Priority::Bulk, 1, list).await.unwrap_or_default()
         {
             let is_gateway = follower.share == Share::Everything;
             if is_gateway || room.summary().waiting > 0 {
-                server.sync.room(&room).ask_for_ancestors(&name);
+                matrix.sync.room(&room).ask_for_ancestors(&name);
             }
-            outbox::start_sending(&server, &room, &name, is_gateway);
+            outbox::start_sending(&matrix, &room, &name, is_gateway);
         }
     }
 }
 
 /// Wakes the senders for our own events, and enrols the servers whose events followers bring.
-pub(super) async fn keep_watching(server: Arc<Server>, room: RoomHandle) {
+pub(super) async fn keep_watching(matrix: Matrix, room: RoomHandle) {
     let mut commits = room.commits();
     while let Some(Commit { positions, source, .. }) = commits.next().await {
         match source {
-            Some(Source::Operator) | None => server.matrix.outbox.ring(&room),
+            Some(Source::Operator) | None => matrix.outbox.ring(&room),
             Some(Source::Pushed(from) | Source::Gossiped(from) | Source::Fetched(from))
-                if server.matrix.is_follower(&room, &from.name) =>
+                if matrix.is_follower(&room, &from.name) =>
             {
                 let enrol = move |room: &mut LiveRoom| {
                     let positions = positions.start..positions.end.min(room.len());
@@ -335,8 +325,8 @@ pub(super) async fn keep_watching(server: Arc<Server>, room: RoomHandle) {
                         BTreeSet::from_iter(origins).into_iter().map(Into::into).collect();
                     enrol(room, origins, true)
                 };
-                let (server, enrolled) = (server.clone(), room.clone());
-                room.spawn(async move { drop(server.follow_with(&enrolled, enrol).await) });
+                let (matrix, enrolled) = (matrix.clone(), room.clone());
+                room.spawn(async move { drop(follow_with(&matrix, &enrolled, enrol).await) });
             }
             Some(_) => {}
         }

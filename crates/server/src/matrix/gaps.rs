@@ -6,8 +6,9 @@ use roomstate_event::EventId;
 use roomstate_protocol::Timers;
 
 use super::Archive;
-use crate::sync::{Backfill, ancestry};
-use crate::{LiveRoom, Outcomes, Priority, RoomHandle, Server, Source};
+use super::Matrix;
+use super::backfill::{Backfill, ancestry};
+use crate::{LiveRoom, Outcomes, Priority, RoomHandle, Source};
 
 /// Held while a room's long gap is being filled.
 #[derive(Default)]
@@ -15,30 +16,30 @@ struct Bridging(Arc<tokio::sync::Mutex<()>>);
 
 /// Fetches and saves events with some of their ancestors.
 pub(crate) async fn fetch_missing(
-    server: Arc<Server>,
+    matrix: Matrix,
     room: RoomHandle,
     holder: String,
     ids: Vec<EventId>,
 ) -> Outcomes {
-    let archive = Archive { server: &server, room: &room, holder: &holder };
+    let archive = Archive { matrix: &matrix, room: &room, holder: &holder };
     let events = ancestry(&ids, archive.each_with_ancestors(&ids).await.unwrap_or_default());
     let source = Source::Fetched(holder.as_str().into());
-    let outcomes = server.intake().submit(source, Priority::Live, events).await.unwrap_or_default();
+    let outcomes = matrix.intake.submit(source, Priority::Live, events).await.unwrap_or_default();
     let is_full = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()));
-    if is_full && server.matrix.is_follower(&room, &holder) {
-        room.spawn(bridge(server, room.clone(), holder));
+    if is_full && matrix.is_follower(&room, &holder) {
+        room.spawn(bridge(matrix, room.clone(), holder));
     }
     outcomes
 }
 
 /// Fills a gap from its old end, beside the asking, which a slow server must not hold up.
-async fn bridge(server: Arc<Server>, room: RoomHandle, holder: String) {
+async fn bridge(matrix: Matrix, room: RoomHandle, holder: String) {
     let lock = |room: &mut LiveRoom| Ok(room.slot::<Bridging>().0.0.clone().try_lock_owned());
     let Ok(Ok(_alone)) = room.run(Priority::Live, lock).await else { return };
-    if let Err(error) = Backfill::new(&server, &room, &holder).bridge().await {
+    if let Err(error) = Backfill::new(&matrix, &room, &holder).bridge().await {
         tracing::info!(room = room.room_id(), holder, %error, "cannot fill a long gap");
     }
-    server.sync().room(&room).tell_partners();
+    matrix.sync.room(&room).tell_partners();
     // A gap that cannot be filled is not walked all the time.
     tokio::time::sleep(*Timers::DEFAULT.whole_copies.start()).await;
 }

@@ -1,6 +1,5 @@
 //! Joining, knocking and leaving through another server: `make_…`, and then `send_…`.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -11,11 +10,12 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
+use super::Matrix;
+use super::backfill::Backfill;
 use super::invites::{Stripped, stripped};
 use super::{Change, V1, V2, escaped, raw};
 use crate::join::client::ask_for_template;
-use crate::sync::Backfill;
-use crate::{Priority, RoomHandle, Server, Source};
+use crate::{Priority, RoomHandle, Source};
 
 const MAX_RESIDENTS: usize = 16;
 /// A state without its members, and its auth chain.
@@ -24,7 +24,7 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// One of our users' changes, and the server in the room that is to take it.
 pub(crate) struct Handshake<'a> {
-    pub server: &'a Server,
+    pub matrix: &'a Matrix,
     pub resident: &'a str,
     pub room_id: &'a str,
     pub user: &'a str,
@@ -47,83 +47,83 @@ pub(crate) struct Receipt {
     pub servers_in_room: Option<Vec<String>>,
 }
 
-impl Server {
-    /// Has the first of some residents that will take a user's change. After a knock, it also
-    /// returns what that server says about the room.
-    pub(crate) async fn change_through(
-        self: &Arc<Self>,
-        residents: &[String],
-        room_id: &str,
-        user: &str,
-        change: Change,
-        content: Map<String, Value>,
-    ) -> Result<(Pdu, Vec<Stripped>), MatrixError> {
-        self.author().require_own_user(user)?;
-        let (room, mut failures) = (self.rooms.get(room_id), Vec::new());
-        if change == Change::Join && room.is_none() {
-            return Err(MatrixError::not_found("this server does not hold that room: use `join`"));
-        }
-        for resident in residents.iter().take(MAX_RESIDENTS) {
-            let handshake = Handshake { server: self, resident, room_id, user, change };
-            let attempt = async {
-                let Proposal { event, by_roomstate } = handshake.propose(content.clone()).await?;
-                Ok((handshake.send(event).await?, by_roomstate))
-            };
-            let ((event, receipt), by_roomstate) = match attempt.await {
-                Ok(taken) => taken,
-                Err(error) => {
-                    failures.push((resident.as_str(), error));
-                    continue;
-                }
-            };
-            self.close_invites(room_id, user).await?;
-            if let Some(room) = room.filter(|_| change == Change::Join) {
-                self.intake().submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
-                match by_roomstate {
-                    true => self.sync.room(&room).add_contact(resident),
-                    false => self.spawn(self.clone().come_back(room, resident.clone(), event.id())),
+/// Has the first of some residents that will take a user's change. After a knock, it also
+/// returns what that server says about the room.
+pub(crate) async fn change_through(
+    matrix: &Matrix,
+    residents: &[String],
+    room_id: &str,
+    user: &str,
+    change: Change,
+    content: Map<String, Value>,
+) -> Result<(Pdu, Vec<Stripped>), MatrixError> {
+    matrix.author.require_own_user(user)?;
+    let (room, mut failures) = (matrix.rooms.get(room_id), Vec::new());
+    if change == Change::Join && room.is_none() {
+        return Err(MatrixError::not_found("this server does not hold that room: use `join`"));
+    }
+    for resident in residents.iter().take(MAX_RESIDENTS) {
+        let handshake = Handshake { matrix, resident, room_id, user, change };
+        let attempt = async {
+            let Proposal { event, by_roomstate } = handshake.propose(content.clone()).await?;
+            Ok((handshake.send(event).await?, by_roomstate))
+        };
+        let ((event, receipt), by_roomstate) = match attempt.await {
+            Ok(taken) => taken,
+            Err(error) => {
+                failures.push((resident.as_str(), error));
+                continue;
+            }
+        };
+        super::invites::close_invites(matrix, room_id, user).await?;
+        if let Some(room) = room.filter(|_| change == Change::Join) {
+            matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
+            match by_roomstate {
+                true => matrix.sync.room(&room).add_contact(resident),
+                false => {
+                    matrix.spawn(come_back(matrix.clone(), room, resident.clone(), event.id()))
                 }
             }
-            // The resident passes the event on to every server but ours.
-            if change != Change::Join && self.is_in(room_id).await? {
-                self.intake().submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
-            }
-            let preview = (change == Change::Knock).then(|| stripped(&receipt.state));
-            return Ok((event, preview.unwrap_or_default()));
         }
-        let error = all_failed(&format!("the {}", change.as_str()), &failures);
-        // An invite that its own server will not hear declined is worth nothing.
-        if change == Change::Leave && error.status.is_client_error() {
-            self.close_invites(room_id, user).await?;
+        // The resident passes the event on to every server but ours.
+        if change != Change::Join && is_in(matrix, room_id).await? {
+            matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
         }
-        Err(error)
+        let preview = (change == Change::Knock).then(|| stripped(&receipt.state));
+        return Ok((event, preview.unwrap_or_default()));
     }
+    let error = all_failed(&format!("the {}", change.as_str()), &failures);
+    // An invite that its own server will not hear declined is worth nothing.
+    if change == Change::Leave && error.status.is_client_error() {
+        super::invites::close_invites(matrix, room_id, user).await?;
+    }
+    Err(error)
+}
 
-    /// Whether the room is held, and one of our users is joined to it.
-    pub(crate) async fn is_in(&self, room_id: &str) -> Result<bool, MatrixError> {
-        let Some(room) = self.rooms.get(room_id) else { return Ok(false) };
-        let own_name = self.name().to_owned();
-        Ok(room.run(Priority::Live, move |room| room.present().is_in_room(&own_name)).await?)
-    }
+/// Whether the room is held, and one of our users is joined to it.
+pub(crate) async fn is_in(matrix: &Matrix, room_id: &str) -> Result<bool, MatrixError> {
+    let Some(room) = matrix.rooms.get(room_id) else { return Ok(false) };
+    let own_name = matrix.name().to_owned();
+    Ok(room.run(Priority::Live, move |room| room.present().is_in_room(&own_name)).await?)
+}
 
-    /// Fetches what has happened in a room while we were not in it.
-    async fn come_back(self: Arc<Self>, room: RoomHandle, resident: String, join: EventId) {
-        let _ = Backfill::new(&self, &room, &resident).run(|| ()).await;
-        self.sync.room(&room).ask_for_ancestors(&resident);
-        let _ = self.become_gateway(&room, &resident, join).await;
-        let _ = self.enrol_everyone(&room).await;
-    }
+/// Fetches what has happened in a room while we were not in it.
+async fn come_back(matrix: Matrix, room: RoomHandle, resident: String, join: EventId) {
+    let _ = Backfill::new(&matrix, &room, &resident).run(|| ()).await;
+    matrix.sync.room(&room).ask_for_ancestors(&resident);
+    let _ = super::followers::become_gateway(&matrix, &room, &resident, join).await;
+    let _ = super::followers::enrol_everyone(&matrix, &room).await;
 }
 
 impl Handshake<'_> {
     /// Asks for a template, and signs the change with this further content, such as a `reason`.
     pub async fn propose(&self, mut content: Map<String, Value>) -> Result<Proposal, ClientError> {
-        let Self { server, resident, room_id, user, change } = *self;
+        let Self { matrix, resident, room_id, user, change } = *self;
         let (subject, query) = ((change.as_str(), room_id, user), TemplateQuery::default());
-        let response = ask_for_template(server.client(), resident, subject, &query).await?;
+        let response = ask_for_template(&matrix.client, resident, subject, &query).await?;
         content.insert("membership".into(), change.as_str().into());
         let template = response.template_for(resident, (room_id, user), content);
-        let event = template.and_then(|template| template.sign(now_ms(), server.signing_key()));
+        let event = template.and_then(|template| template.sign(now_ms(), matrix.signing_key()));
         let event = event.map_err(|failure| ClientError::BadResponse(failure.to_string()))?;
         Ok(Proposal { event, by_roomstate: response.events.is_some() })
     }
@@ -137,13 +137,13 @@ impl Handshake<'_> {
         };
         let (room, id) = (escape(self.room_id), escaped(&event.id()));
         let path = format!("{prefix}/send_{}/{room}/{id}{query}", self.change.as_str());
-        let request = self.server.client().put(self.resident, path).json(&raw(&event));
+        let request = self.matrix.client.put(self.resident, path).json(&raw(&event));
         let request = request.timeout(SEND_TIMEOUT).max_response_bytes(MAX_RECEIPT_BYTES);
         let receipt: Receipt = request.send().await?.json().await?;
         if event.required_signers().count() == 1 {
             return Ok((event, receipt));
         }
-        let signed = countersigned(self.server, self.resident, &event, receipt.event.as_deref());
+        let signed = countersigned(self.matrix, self.resident, &event, receipt.event.as_deref());
         Ok((signed.await?, receipt))
     }
 }
@@ -165,7 +165,7 @@ pub(crate) fn all_failed(what: &str, failures: &[(&str, ClientError)]) -> Matrix
 
 /// The copy of our own event that `signer` has returned, if it is the same and both have signed.
 pub(super) async fn countersigned(
-    server: &Server,
+    matrix: &Matrix,
     signer: &str,
     ours: &Pdu,
     returned: Option<&RawValue>,
@@ -173,6 +173,6 @@ pub(super) async fn countersigned(
     let copy = returned.and_then(|json| Pdu::parse(json.get().as_bytes(), ours.version()).ok());
     let copy = copy.filter(|copy| copy.id() == ours.id() && copy.is_whole());
     let copy = copy.filter(|copy| copy.signatures().any(|it| it.server == signer));
-    let signed = server.sync().keep_signed(Vec::from_iter(copy), signer).await.pop();
+    let signed = matrix.sync.keep_signed(Vec::from_iter(copy), signer).await.pop();
     signed.ok_or_else(|| ClientError::BadResponse("it has not signed the event".into()))
 }

@@ -1,7 +1,6 @@
 //! Single events and stretches of history, as Matrix servers ask for them.
 
 use std::collections::{BTreeSet, HashSet};
-use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
@@ -11,27 +10,28 @@ use roomstate_protocol::admission::Sender;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use super::Matrix;
 use super::transactions::Transaction;
 use super::{raw, repeated};
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Server};
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 pub(super) const MAX_EVENTS: usize = 100;
 
 pub(super) async fn event(
-    State(server): State<Arc<Server>>,
+    State(matrix): State<Matrix>,
     Path(id): Path<EventId>,
     request: Signed,
 ) -> Result<Json<Transaction>, MatrixError> {
     // An event that the asker may not read gets the same answer as one that does not exist.
-    let room = server.matrix.event_finder.find(&server.rooms, &request.sender(), id).await?;
+    let room = matrix.event_finder.find(&matrix.rooms, &request.sender(), id).await?;
     let room = room.ok_or_else(|| MatrixError::not_found("no such event"))?;
     let choose = move |room: &mut LiveRoom| Ok(Vec::from_iter(room.position(&id)));
     let pdus = copies(&room, request.sender(), Priority::Bulk, choose).await?;
-    Ok(Json(Transaction::new(&server, pdus)))
+    Ok(Json(Transaction::new(&matrix, pdus)))
 }
 
 pub(super) async fn backfill(
-    State(server): State<Arc<Server>>,
+    State(matrix): State<Matrix>,
     Path(room_id): Path<String>,
     Query(query): Query<Vec<(String, String)>>,
     request: Signed,
@@ -40,8 +40,9 @@ pub(super) async fn backfill(
     let limit = limit.ok_or_else(|| MatrixError::invalid_param("limit must be a number"))?;
     let from: Vec<EventId> = repeated(&query, "v").filter_map(|id| id.parse().ok()).collect();
     let walk = move |room: &mut LiveRoom| walk_back(room, &from, &HashSet::new(), limit);
-    let pdus = copies(&server.room(&room_id)?, request.sender(), Priority::Bulk, walk).await?;
-    Ok(Json(Transaction::new(&server, pdus)))
+    let pdus =
+        copies(&matrix.directory.room(&room_id)?, request.sender(), Priority::Bulk, walk).await?;
+    Ok(Json(Transaction::new(&matrix, pdus)))
 }
 
 #[derive(Deserialize)]
@@ -57,7 +58,7 @@ pub(super) struct Events {
 }
 
 pub(super) async fn missing_events(
-    State(server): State<Arc<Server>>,
+    State(matrix): State<Matrix>,
     Path(room_id): Path<String>,
     request: Signed,
 ) -> Result<Json<Events>, MatrixError> {
@@ -71,7 +72,8 @@ pub(super) async fn missing_events(
         let positions = walk_back(room, &from, &known, limit.unwrap_or(10))?;
         Ok(positions.into_iter().rev().collect())
     };
-    let events = copies(&server.room(&room_id)?, request.sender(), Priority::Live, walk).await?;
+    let events =
+        copies(&matrix.directory.room(&room_id)?, request.sender(), Priority::Live, walk).await?;
     Ok(Json(Events { events }))
 }
 

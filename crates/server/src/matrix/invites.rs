@@ -2,7 +2,6 @@
 //! since it may know nothing else of the room.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -16,11 +15,12 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
+use super::Matrix;
 use super::handshake::countersigned;
 use super::outbox::send_transaction;
 use super::{MEMBER, V2, all_failed, escaped, membership_of, raw};
 use crate::{
-    Draft, JobError, LiveRoom, Memberships, Priority, Records, RoomHandle, Server, Source, errors,
+    Draft, JobError, LiveRoom, Memberships, Priority, Records, RoomHandle, Source, errors,
 };
 
 const TABLE: &str = "invites";
@@ -104,7 +104,7 @@ pub(super) struct Envelope {
 }
 
 pub(super) async fn receive(
-    State(server): State<Arc<Server>>,
+    State(matrix): State<Matrix>,
     Path((room_id, id)): Path<(String, EventId)>,
     request: Signed,
 ) -> Result<Json<Envelope>, MatrixError> {
@@ -118,20 +118,20 @@ pub(super) async fn receive(
     })?;
     let event = Pdu::parse(event.get().as_bytes(), version).map_err(MatrixError::bad_json)?;
     let user =
-        event.state_key().filter(|it| it.starts_with('@') && server_of(it) == Some(server.name()));
+        event.state_key().filter(|it| it.starts_with('@') && server_of(it) == Some(matrix.name()));
     let is_invite = membership_of(&event).as_deref() == Some("invite") && event.is_whole();
     let Some(user) = user.filter(|_| is_invite && (event.room_id(), event.id()) == (&room_id, id))
     else {
         return Err(MatrixError::invalid_param("that is not this invite of one of our users"));
     };
-    if event.origin() != request.origin || event.origin() == server.name() {
+    if event.origin() != request.origin || event.origin() == matrix.name() {
         return Err(MatrixError::forbidden("that is not a user of your server"));
     }
-    if let Some(room) = server.rooms.get(&room_id) {
+    if let Some(room) = matrix.rooms.get(&room_id) {
         let origin = request.origin.clone();
         room.run(Priority::Live, move |room| room.present().check_acl(&origin)).await?;
     }
-    server.keys().own_sources().verify_seeking(&event, None).await?;
+    matrix.rooms.context().keys.own_sources().verify_seeking(&event, None).await?;
     let invite = Invite {
         room_id,
         room_version: version,
@@ -141,8 +141,8 @@ pub(super) async fn receive(
         received_ts: now_ms(),
         room_state: stripped(&invite_room_state),
     };
-    server.keep_invite(invite).await?;
-    let event = raw(&event.sign(server.signing_key()));
+    keep_invite(&matrix, invite).await?;
+    let event = raw(&event.sign(matrix.signing_key()));
     Ok(Json(Envelope { event, room_version: None, invite_room_state: Vec::new() }))
 }
 
@@ -156,116 +156,127 @@ pub(crate) fn stripped(events: &[Box<RawValue>]) -> Vec<Stripped> {
     events.iter().filter_map(|json| serde_json::from_str(json.get()).ok()).filter(fits).collect()
 }
 
-impl Server {
-    async fn keep_invite(&self, invite: Invite) -> Result<(), MatrixError> {
-        let (key, json) =
-            (invite.key(), serde_json::to_vec(&invite).map_err(MatrixError::internal)?);
-        let oldest = {
-            let mut invites = self.matrix.invites.0.lock();
-            let others = invites.keys().filter(|other| other[2] == key[2] && **other != key);
-            if others.count() >= MAX_FROM_ONE_SERVER {
-                return Err(errors::overloaded("too many of your server's invites are unanswered"));
-            }
-            invites.insert(key.clone(), invite);
-            let all = invites.values().filter(|_| invites.len() > MAX_INVITES);
-            all.min_by_key(|it| it.received_ts).map(Invite::key)
-        };
-        self.records().run(move |it| it.put(TABLE, key.join("\n").as_bytes(), &json)).await?;
-        self.forget(Vec::from_iter(oldest)).await
-    }
-
-    /// Says that a user has answered all invites to a room.
-    pub(crate) async fn close_invites(&self, room_id: &str, user: &str) -> Result<(), MatrixError> {
-        let inviters = self.matrix.invites.inviters(room_id, user).into_iter();
-        self.forget(inviters.map(|name| [room_id.into(), user.into(), name]).collect()).await
-    }
-
-    /// Forgets the invites from `origin` that the events of its transaction take back.
-    pub(super) async fn note_withdrawals(
-        &self,
-        origin: &str,
-        pdus: &[Box<RawValue>],
-    ) -> Result<(), MatrixError> {
-        let withdrawn = pdus.iter().filter_map(|pdu| {
-            let event = json::canonical(pdu.get().as_bytes()).ok()?;
-            let text = |object, field| json::get(object, field).and_then(json::string);
-            let membership = text(json::get(&event, "content")?, "membership")?;
-            let key =
-                [text(&event, "room_id")?.into(), text(&event, "state_key")?.into(), origin.into()];
-            // An old leave, which comes late, does not cite the invite.
-            let invite = self.matrix.invites.0.lock().get(&key)?.event_id.to_string();
-            let cites = json::get(&event, "auth_events")?.contains(&invite);
-            (cites && matches!(&*membership, "leave" | "ban")).then_some(key)
-        });
-        if self.matrix.invites.0.lock().is_empty() {
-            return Ok(());
+async fn keep_invite(matrix: &Matrix, invite: Invite) -> Result<(), MatrixError> {
+    let (key, json) = (invite.key(), serde_json::to_vec(&invite).map_err(MatrixError::internal)?);
+    let oldest = {
+        let mut invites = matrix.invites.0.lock();
+        let others = invites.keys().filter(|other| other[2] == key[2] && **other != key);
+        if others.count() >= MAX_FROM_ONE_SERVER {
+            return Err(errors::overloaded("too many of your server's invites are unanswered"));
         }
-        self.forget(withdrawn.collect()).await
-    }
+        invites.insert(key.clone(), invite);
+        let all = invites.values().filter(|_| invites.len() > MAX_INVITES);
+        all.min_by_key(|it| it.received_ts).map(Invite::key)
+    };
+    matrix
+        .rooms
+        .context()
+        .records
+        .run(move |it| it.put(TABLE, key.join("\n").as_bytes(), &json))
+        .await?;
+    forget(matrix, Vec::from_iter(oldest)).await
+}
 
-    async fn forget(&self, keys: Vec<Key>) -> Result<(), MatrixError> {
-        for key in keys {
-            self.matrix.invites.0.lock().remove(&key);
-            self.records().run(move |it| it.delete(TABLE, key.join("\n").as_bytes())).await?;
+/// Says that a user has answered all invites to a room.
+pub(crate) async fn close_invites(
+    matrix: &Matrix,
+    room_id: &str,
+    user: &str,
+) -> Result<(), MatrixError> {
+    let inviters = matrix.invites.inviters(room_id, user).into_iter();
+    forget(matrix, inviters.map(|name| [room_id.into(), user.into(), name]).collect()).await
+}
+
+/// Forgets the invites from `origin` that the events of its transaction take back.
+pub(super) async fn note_withdrawals(
+    matrix: &Matrix,
+    origin: &str,
+    pdus: &[Box<RawValue>],
+) -> Result<(), MatrixError> {
+    let withdrawn = pdus.iter().filter_map(|pdu| {
+        let event = json::canonical(pdu.get().as_bytes()).ok()?;
+        let text = |object, field| json::get(object, field).and_then(json::string);
+        let membership = text(json::get(&event, "content")?, "membership")?;
+        let key =
+            [text(&event, "room_id")?.into(), text(&event, "state_key")?.into(), origin.into()];
+        // An old leave, which comes late, does not cite the invite.
+        let invite = matrix.invites.0.lock().get(&key)?.event_id.to_string();
+        let cites = json::get(&event, "auth_events")?.contains(&invite);
+        (cites && matches!(&*membership, "leave" | "ban")).then_some(key)
+    });
+    if matrix.invites.0.lock().is_empty() {
+        return Ok(());
+    }
+    forget(matrix, withdrawn.collect()).await
+}
+
+async fn forget(matrix: &Matrix, keys: Vec<Key>) -> Result<(), MatrixError> {
+    for key in keys {
+        matrix.invites.0.lock().remove(&key);
+        matrix
+            .rooms
+            .context()
+            .records
+            .run(move |it| it.delete(TABLE, key.join("\n").as_bytes()))
+            .await?;
+    }
+    Ok(())
+}
+
+/// Makes an invite of another server's user, and saves it once that server has signed it too.
+pub(crate) async fn invite(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    draft: Draft,
+    invited: &str,
+) -> Result<Pdu, MatrixError> {
+    let key = matrix.signing_key().clone();
+    let make = move |room: &mut LiveRoom| {
+        if let Some(event) = crate::author::already_sent(room, &draft)? {
+            return Ok((event, None));
         }
-        Ok(())
-    }
+        let event = room.present().draft(draft)?.sign(&key);
+        let before = room.state_after(event.prev_events())?;
+        let preview = super::membership::preview(room, before, Some(event.sender()))?;
+        Ok((event, Some(preview)))
+    };
+    let (event, preview) = room.run(Priority::Live, make).await?;
+    let Some(invite_room_state) = preview else { return Ok(event) };
+    let deliver = async {
+        let path = format!("{V2}/invite/{}/{}", escape(room.room_id()), escaped(&event.id()));
+        let room_version = Some(room.version().as_str().into());
+        let envelope = Envelope { event: raw(&event), room_version, invite_room_state };
+        let request = matrix.client.put(invited, path).json(&envelope).timeout(TIMEOUT);
+        let answer: Envelope = request.send().await?.json().await?;
+        countersigned(matrix, invited, &event, Some(&answer.event)).await
+    };
+    let refused = |error: ClientError| all_failed("the invite", &[(invited, error)]);
+    let event = deliver.await.map_err(refused)?;
+    let outcomes =
+        matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
+    outcomes.into_iter().try_for_each(|outcome| outcome.map(drop)).map(|()| event)
+}
 
-    /// Makes an invite of another server's user, and saves it once that server has signed it too.
-    pub(crate) async fn invite(
-        self: &Arc<Self>,
-        room: &RoomHandle,
-        draft: Draft,
-        invited: &str,
-    ) -> Result<Pdu, MatrixError> {
-        let key = self.signing_key().clone();
-        let make = move |room: &mut LiveRoom| {
-            if let Some(event) = crate::author::already_sent(room, &draft)? {
-                return Ok((event, None));
-            }
-            let event = room.present().draft(draft)?.sign(&key);
-            let before = room.state_after(event.prev_events())?;
-            let preview = super::membership::preview(room, before, Some(event.sender()))?;
-            Ok((event, Some(preview)))
-        };
-        let (event, preview) = room.run(Priority::Live, make).await?;
-        let Some(invite_room_state) = preview else { return Ok(event) };
-        let deliver = async {
-            let path = format!("{V2}/invite/{}/{}", escape(room.room_id()), escaped(&event.id()));
-            let room_version = Some(room.version().as_str().into());
-            let envelope = Envelope { event: raw(&event), room_version, invite_room_state };
-            let request = self.client().put(invited, path).json(&envelope).timeout(TIMEOUT);
-            let answer: Envelope = request.send().await?.json().await?;
-            countersigned(self, invited, &event, Some(&answer.event)).await
-        };
-        let refused = |error: ClientError| all_failed("the invite", &[(invited, error)]);
-        let event = deliver.await.map_err(refused)?;
-        let outcomes =
-            self.intake().submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
-        outcomes.into_iter().try_for_each(|outcome| outcome.map(drop)).map(|()| event)
-    }
-
-    /// If this event of ours ends another server's invite or knock, tells that server, which need
-    /// not be in the room.
-    pub(crate) fn tell_of_withdrawal(self: &Arc<Self>, room: &RoomHandle, event: &Pdu) {
-        let is_removal = matches!(membership_of(event).as_deref(), Some("leave" | "ban"));
-        let target = event.state_key().and_then(server_of).filter(|name| *name != self.name());
-        let Some(name) = target.filter(|_| is_removal).map(String::from) else { return };
-        let (server, room, event) = (self.clone(), room.clone(), event.clone());
-        self.spawn(async move {
-            let pdus = vec![raw(&event)];
-            let was_pending = room.run(Priority::Live, move |room| was_pending(room, &event));
-            if !was_pending.await.unwrap_or(false) {
+/// If this event of ours ends another server's invite or knock, tells that server, which need
+/// not be in the room.
+pub(crate) fn tell_of_withdrawal(matrix: &Matrix, room: &RoomHandle, event: &Pdu) {
+    let is_removal = matches!(membership_of(event).as_deref(), Some("leave" | "ban"));
+    let target = event.state_key().and_then(server_of).filter(|name| *name != matrix.name());
+    let Some(name) = target.filter(|_| is_removal).map(String::from) else { return };
+    let (sender, room, event) = (matrix.clone(), room.clone(), event.clone());
+    matrix.spawn(async move {
+        let pdus = vec![raw(&event)];
+        let was_pending = room.run(Priority::Live, move |room| was_pending(room, &event));
+        if !was_pending.await.unwrap_or(false) {
+            return;
+        }
+        for pause in WITHDRAWAL_PAUSES_S {
+            tokio::time::sleep(Duration::from_secs(pause)).await;
+            if send_transaction(&sender, &name, pdus.clone()).await.is_ok() {
                 return;
             }
-            for pause in WITHDRAWAL_PAUSES_S {
-                tokio::time::sleep(Duration::from_secs(pause)).await;
-                if send_transaction(&server, &name, pdus.clone()).await.is_ok() {
-                    return;
-                }
-            }
-        });
-    }
+        }
+    });
 }
 
 fn was_pending(room: &mut LiveRoom, removal: &Pdu) -> Result<bool, JobError> {
@@ -282,14 +293,14 @@ fn invited_server<'a>(draft: &'a Draft, own_name: &str) -> Option<&'a str> {
     (json::get(&content, "membership") == Some(r#""invite""#)).then_some(server)
 }
 
-impl Memberships for Arc<Server> {
+impl Memberships for Matrix {
     async fn remote_invite(
         &self,
         room: &RoomHandle,
         draft: &Draft,
     ) -> Result<Option<Pdu>, JobError> {
         let Some(invited) = invited_server(draft, self.name()) else { return Ok(None) };
-        Ok(Some(self.invite(room, draft.clone(), invited).await?))
+        Ok(Some(invite(self, room, draft.clone(), invited).await?))
     }
 
     async fn authorised_join(
@@ -302,9 +313,9 @@ impl Memberships for Arc<Server> {
     }
 
     async fn settle_invites(&self, room: &RoomHandle, event: &Pdu) -> Result<(), JobError> {
-        self.tell_of_withdrawal(room, event);
+        tell_of_withdrawal(self, room, event);
         if event.event_type() == MEMBER && event.state_key() == Some(event.sender()) {
-            self.close_invites(room.room_id(), event.sender()).await?;
+            close_invites(self, room.room_id(), event.sender()).await?;
         }
         Ok(())
     }

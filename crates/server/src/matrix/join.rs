@@ -14,33 +14,34 @@ use roomstate_protocol::join::{MAX_REFERRALS, TemplateQuery, TemplateResponse};
 use serde::Deserialize;
 use serde_json::Value;
 
+use super::Matrix;
 use super::membership::read_event;
 use super::reply::{self, Piece, events_json, large_turn};
 use super::state::{self, PartialState};
 use super::{MEMBER, repeated};
 use crate::join::resident::{Asker, Change, MatrixRelay, offer_template, take_membership};
 use crate::rooms::restricted;
-use crate::{JobError, Joiner, LiveRoom, Priority, RoomHandle, Server};
+use crate::{JobError, Joiner, LiveRoom, Priority, RoomHandle};
 
-impl MatrixRelay for Server {
+impl MatrixRelay for Matrix {
     fn note_taken(&self, room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
         super::followers::note_taken(room, id)
     }
 
     fn pass_on(&self, room: &RoomHandle) {
-        self.matrix.outbox.ring(room);
+        self.outbox.ring(room);
     }
 }
 
 pub(super) async fn make_join(
-    State(server): State<Arc<Server>>,
+    State(matrix): State<Matrix>,
     Path((room_id, user)): Path<(String, String)>,
     Query(query): Query<Vec<(String, String)>>,
     request: Signed,
 ) -> Result<Json<TemplateResponse>, MatrixError> {
-    let room = server.room(&room_id)?;
+    let room = matrix.directory.room(&room_id)?;
     require_version(&room, &query)?;
-    let (sync, sender) = (server.sync.room(&room), request.sender());
+    let (sync, sender) = (matrix.sync.room(&room), request.sender());
     let (joiner, query, residents) = match request.is_roomstate {
         true => (
             Joiner::Verifying { is_wide: sync.is_wide() },
@@ -49,7 +50,7 @@ pub(super) async fn make_join(
         ),
         false => (Joiner::Trusting, TemplateQuery::default(), Vec::new()),
     };
-    let (parts, asker) = ((&server.rooms, &server.witness_client), Asker { sender, joiner, query });
+    let (parts, asker) = ((&matrix.rooms, &matrix.witness_client), Asker { sender, joiner, query });
     Ok(Json(TemplateResponse { residents, ..offer_template(parts, &room, asker, &user).await? }))
 }
 
@@ -74,29 +75,29 @@ pub(super) struct Options {
 }
 
 pub(super) async fn send_join(
-    State(server): State<Arc<Server>>,
+    State(matrix): State<Matrix>,
     Path((room_id, id)): Path<(String, EventId)>,
     Query(Options { omit_members }): Query<Options>,
     request: Signed,
 ) -> Result<Response, MatrixError> {
-    let room = server.room(&room_id)?;
-    let (join, key) = (read_event(&request.body, &room, id)?, server.signing_key());
-    let join = restricted::countersign((&server.rooms, key), &room, join).await?;
-    let turn = (!omit_members).then(|| large_turn(&server)).transpose()?;
+    let room = matrix.directory.room(&room_id)?;
+    let (join, key) = (read_event(&request.body, &room, id)?, matrix.signing_key());
+    let join = restricted::countersign((&matrix.rooms, key), &room, join).await?;
+    let turn = (!omit_members).then(|| large_turn(&matrix)).transpose()?;
     take_membership(
-        (&room, server.clone()),
+        (&room, Arc::new(matrix.clone())),
         request.sender(),
         (Change::Join, &join),
         |_, _| Ok(()),
     )
     .await?;
     if !request.is_roomstate {
-        server.become_gateway(&room, &request.origin, id).await?;
+        super::followers::become_gateway(&matrix, &room, &request.origin, id).await?;
     }
     let json = Bytes::from(join.to_json());
-    server.replicas().save_copies_with_past(&join).await?;
+    matrix.replicas.save_copies_with_past(&join).await?;
 
-    let origin = format!(r#"{{"origin":{},"event":"#, Value::from(server.name()));
+    let origin = format!(r#"{{"origin":{},"event":"#, Value::from(matrix.name()));
     let mut pieces = vec![Piece::text(origin), Piece::Text(json)];
     pieces.extend(match omit_members {
         true => {

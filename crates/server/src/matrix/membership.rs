@@ -11,10 +11,11 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
+use super::Matrix;
 use super::join::require_version;
 use super::{Change, MEMBER, raw};
 use crate::join::resident::{require_user_of, take_membership, unhashed};
-use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle, Server};
+use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 
 /// What somebody who is invited, or knocks, is shown of a room.
 const PREVIEW: [&str; 7] = [
@@ -28,20 +29,20 @@ const PREVIEW: [&str; 7] = [
 ];
 
 pub(super) async fn make_leave(
-    State(server): State<Arc<Server>>,
+    State(matrix): State<Matrix>,
     Path((room_id, user)): Path<(String, String)>,
     Signed { origin, .. }: Signed,
 ) -> Result<Json<Value>, MatrixError> {
-    make(&server.room(&room_id)?, origin, Change::Leave, user).await
+    make(&matrix.directory.room(&room_id)?, origin, Change::Leave, user).await
 }
 
 pub(super) async fn make_knock(
-    State(server): State<Arc<Server>>,
+    State(matrix): State<Matrix>,
     Path((room_id, user)): Path<(String, String)>,
     Query(query): Query<Vec<(String, String)>>,
     Signed { origin, .. }: Signed,
 ) -> Result<Json<Value>, MatrixError> {
-    let room = server.room(&room_id)?;
+    let room = matrix.directory.room(&room_id)?;
     require_version(&room, &query)?;
     make(&room, origin, Change::Knock, user).await
 }
@@ -58,11 +59,11 @@ async fn make(
 }
 
 pub(super) async fn send_leave(
-    State(server): State<Arc<Server>>,
+    State(matrix): State<Matrix>,
     Path((room_id, id)): Path<(String, EventId)>,
     request: Signed,
 ) -> Result<Json<Value>, MatrixError> {
-    take(&server, &server.room(&room_id)?, id, Change::Leave, &request).await?;
+    take(&matrix, &matrix.directory.room(&room_id)?, id, Change::Leave, &request).await?;
     Ok(Json(json!({})))
 }
 
@@ -72,28 +73,33 @@ pub(super) struct Knocked {
 }
 
 pub(super) async fn send_knock(
-    State(server): State<Arc<Server>>,
+    State(matrix): State<Matrix>,
     Path((room_id, id)): Path<(String, EventId)>,
     request: Signed,
 ) -> Result<Json<Knocked>, MatrixError> {
-    let room = server.room(&room_id)?;
-    take(&server, &room, id, Change::Knock, &request).await?;
+    let room = matrix.directory.room(&room_id)?;
+    take(&matrix, &room, id, Change::Knock, &request).await?;
     let preview =
         |room: &mut LiveRoom| room.present().state().and_then(|it| preview(room, it, None));
     Ok(Json(Knocked { knock_room_state: room.run_admitted(Priority::Live, 1, preview).await? }))
 }
 
 async fn take(
-    server: &Arc<Server>,
+    matrix: &Matrix,
     room: &RoomHandle,
     id: EventId,
     change: Change,
     request: &Signed,
 ) -> Result<(), MatrixError> {
     let event = read_event(&request.body, room, id)?;
-    take_membership((room, server.clone()), request.sender(), (change, &event), |_, _| Ok(()))
-        .await?;
-    server.replicas().save_copies_with_past(&event).await?;
+    take_membership(
+        (room, Arc::new(matrix.clone())),
+        request.sender(),
+        (change, &event),
+        |_, _| Ok(()),
+    )
+    .await?;
+    matrix.replicas.save_copies_with_past(&event).await?;
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! Matrix's server-server API, so that servers which know nothing of roomstate can take part.
 
 mod archive;
+mod backfill;
 mod event_finder;
 mod followers;
 mod gaps;
@@ -15,24 +16,32 @@ mod reply;
 mod state;
 mod transactions;
 
+use std::ops::Deref;
 use std::sync::Arc;
 
+use axum::extract::FromRef;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
-use roomstate_event::{EventId, Pdu};
-use roomstate_federation::{MatrixError, escape};
+use roomstate_event::{EventId, Pdu, SigningKey};
+use roomstate_federation::{Client, Keyring, MatrixError, escape};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::archive::Archive;
-pub(crate) use self::followers::followers_digest;
+pub(crate) use self::followers::{compare_followers, followers_digest};
 pub(crate) use self::gaps::fetch_missing;
 use self::handshake::all_failed;
+pub(crate) use self::handshake::{change_through, is_in};
 pub(crate) use self::invites::{Invite, Stripped};
+use crate::directory::Directory;
+use crate::join::Joins;
 pub(crate) use crate::join::resident::Change;
+use crate::rooms::Rooms;
 use crate::rooms::{membership_in, membership_of};
-use crate::{AppState, Records, RoomHandle, Server};
+use crate::sync::Syncing;
+use crate::witness::{Convictions, WitnessClient};
+use crate::{Author, Intake, Replicas, RoomHandle};
 
 const V1: &str = "/_matrix/federation/v1";
 const V2: &str = "/_matrix/federation/v2";
@@ -40,22 +49,98 @@ pub(crate) const MEMBER: &str = "m.room.member";
 /// Responses that list a whole state or auth chain, which can be hundreds of megabytes.
 const MAX_LARGE_REPLIES: usize = 4;
 
-/// What all rooms share.
+/// The parts of the server that the support for Matrix servers works through.
+pub(crate) struct Parts {
+    /// The rooms that the server holds.
+    pub rooms: Rooms,
+    /// Finds the room that a request names.
+    pub directory: Directory,
+    /// For requests to other servers.
+    pub client: Client,
+    /// The way in for the events that Matrix servers send.
+    pub intake: Arc<Intake>,
+    /// Tells roomstate servers of those events.
+    pub sync: Syncing,
+    /// Saves copies before a transaction is acknowledged.
+    pub replicas: Replicas,
+    /// Knows which users are this server's own.
+    pub author: Author,
+    /// This server's own joins.
+    pub joins: Arc<Joins>,
+    /// Asks a newcomer's witnesses, for its join template.
+    pub witness_client: WitnessClient,
+    /// The servers that are proven to have lied.
+    pub convictions: Convictions,
+}
+
+/// The support for servers that speak only Matrix. Cheap to clone.
+#[derive(Clone)]
 pub(crate) struct Matrix {
+    parts: Arc<Parts>,
     large_replies: Arc<Semaphore>,
-    outbox: outbox::Outbox,
-    pub invites: invites::Invites,
-    event_finder: event_finder::EventFinder,
+    outbox: Arc<outbox::Outbox>,
+    invites: Arc<invites::Invites>,
+    event_finder: Arc<event_finder::EventFinder>,
+}
+
+impl Deref for Matrix {
+    type Target = Parts;
+
+    fn deref(&self) -> &Parts {
+        &self.parts
+    }
+}
+
+impl FromRef<Matrix> for Keyring {
+    fn from_ref(matrix: &Matrix) -> Self {
+        matrix.rooms.context().keys.keyring().clone()
+    }
 }
 
 impl Matrix {
-    pub fn load(records: &Records) -> Result<Self, MatrixError> {
+    /// Reads the open invites from disk. Nothing is sent before [`start`](Self::start).
+    pub fn load(parts: Parts) -> Result<Self, MatrixError> {
         Ok(Self {
             large_replies: Arc::new(Semaphore::new(MAX_LARGE_REPLIES)),
-            outbox: outbox::Outbox::default(),
-            invites: invites::Invites::load(records)?,
-            event_finder: Default::default(),
+            outbox: Arc::default(),
+            invites: Arc::new(invites::Invites::load(&parts.rooms.context().records)?),
+            event_finder: Arc::default(),
+            parts: Arc::new(parts),
         })
+    }
+
+    /// Begins to listen to every room's committed events, and to send them on.
+    pub fn start(&self) {
+        let matrix = self.clone();
+        self.rooms.for_each_room(move |room| followers::keep_watching(matrix.clone(), room));
+        self.spawn(followers::resume(self.clone()));
+    }
+
+    /// Matrix's federation endpoints.
+    pub fn routes<S>(&self) -> Router<S> {
+        routes().with_state(self.clone())
+    }
+
+    /// The open invites of this server's users.
+    pub fn invites(&self) -> Vec<Invite> {
+        self.invites.all()
+    }
+
+    /// The servers that have invited a user to a room.
+    pub fn inviters(&self, room_id: &str, user: &str) -> Vec<String> {
+        self.invites.inviters(room_id, user)
+    }
+
+    fn name(&self) -> &str {
+        self.signing_key().server()
+    }
+
+    fn signing_key(&self) -> &SigningKey {
+        self.client.signing_key()
+    }
+
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.rooms.context().stop.spawn(task);
     }
 
     /// Forgets a deleted room.
@@ -69,7 +154,7 @@ impl Matrix {
     }
 }
 
-pub(crate) fn routes() -> Router<AppState> {
+fn routes() -> Router<Matrix> {
     let v1 = Router::new()
         .route("/version", get(version))
         .route("/make_join/{room_id}/{user_id}", get(join::make_join))
@@ -90,12 +175,6 @@ pub(crate) fn routes() -> Router<AppState> {
     let ours =
         Router::new().route("/_roomstate/v1/rooms/{room_id}/followers", post(followers::swap));
     ours.nest(V1, v1).nest(V2, v2)
-}
-
-pub(crate) fn start(server: &Arc<Server>) {
-    let watcher = server.clone();
-    server.rooms.for_each_room(move |room| followers::keep_watching(watcher.clone(), room));
-    server.spawn(followers::resume(server.clone()));
 }
 
 async fn version() -> Json<Value> {

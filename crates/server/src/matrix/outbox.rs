@@ -15,10 +15,11 @@ use sha2::{Digest, Sha256};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+use super::Matrix;
 use super::followers::{Follower, Share};
 use super::transactions::{MAX_PDUS, Transaction};
 use super::{V1, raw};
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Server};
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// Positions that one job looks through. Only the events that are due are read.
 const MAX_SCANNED: usize = 4096;
@@ -89,8 +90,8 @@ impl Outbox {
 
 /// Starts a follower's task, or wakes it. After a restart, an empty transaction as a `greeting`
 /// tells Synapse that we are back, and it sends what we have missed.
-pub(super) fn start_sending(server: &Arc<Server>, room: &RoomHandle, name: &str, greeting: bool) {
-    let outbox = &server.matrix.outbox;
+pub(super) fn start_sending(matrix: &Matrix, room: &RoomHandle, name: &str, greeting: bool) {
+    let outbox = &matrix.outbox;
     let mut rooms = outbox.rooms.lock();
     let senders = rooms.entry(room.room_id().into()).or_default();
     if !senders.names.insert(name.into()) {
@@ -99,12 +100,12 @@ pub(super) fn start_sending(server: &Arc<Server>, room: &RoomHandle, name: &str,
     }
     let (line, bell) = (outbox.line(name), senders.bell.subscribe());
     let sender =
-        Sender { server: server.clone(), room: room.clone(), name: name.into(), line, bell };
+        Sender { matrix: matrix.clone(), room: room.clone(), name: name.into(), line, bell };
     room.spawn(sender.run(greeting));
 }
 
 struct Sender {
-    server: Arc<Server>,
+    matrix: Matrix,
     room: RoomHandle,
     name: String,
     line: Arc<Line>,
@@ -131,15 +132,15 @@ enum Next {
 impl Sender {
     async fn run(mut self, greeting: bool) {
         if greeting {
-            let _ = send_transaction(&self.server, &self.name, Vec::new()).await;
+            let _ = send_transaction(&self.matrix, &self.name, Vec::new()).await;
         }
         let (mut summary, mut pause, mut progress) =
             (self.room.watch(), FIRST_PAUSE, Progress::None);
         loop {
             summary.mark_unchanged();
             self.bell.mark_unchanged();
-            let (server, name) = (self.server.clone(), self.name.clone());
-            let look = move |room: &mut LiveRoom| next(&server, room, &name, progress);
+            let (matrix, name) = (self.matrix.clone(), self.name.clone());
+            let look = move |room: &mut LiveRoom| next(&matrix, room, &name, progress);
             let Ok(next) = self.room.run(Priority::Live, look).await else {
                 sleep(FIRST_PAUSE).await;
                 continue;
@@ -163,11 +164,11 @@ impl Sender {
     }
 
     async fn send(&self, pdus: Vec<Box<RawValue>>, up_to: EventId) -> Option<Progress> {
-        let Self { server, room, name, .. } = self;
-        match send_transaction(server, name, pdus).await {
+        let Self { matrix, room, name, .. } = self;
+        match send_transaction(matrix, name, pdus).await {
             Ok(Answer { roomstate: false }) => Some(Progress::DeliveredUpTo(up_to)),
             Ok(Answer { roomstate: true }) => {
-                server.sync.room(room).add_contact(name);
+                matrix.sync.room(room).add_contact(name);
                 Some(Progress::RunsRoomstate)
             }
             Err(error) => {
@@ -180,7 +181,7 @@ impl Sender {
 
 /// Saves the progress, and looks at what comes after it.
 fn next(
-    server: &Server,
+    matrix: &Matrix,
     room: &mut LiveRoom,
     name: &str,
     progress: Progress,
@@ -188,7 +189,7 @@ fn next(
     room.require_caught_up()?;
     let end = |room: &mut LiveRoom, mistaken| {
         // Inside the job, so that a join right after it finds no task and starts one.
-        server.matrix.outbox.rooms.lock().get_mut(room.room_id()).map(|it| it.names.remove(name));
+        matrix.outbox.rooms.lock().get_mut(room.room_id()).map(|it| it.names.remove(name));
         super::followers::drop_follower(room, name, mistaken).map(|()| Next::Gone)
     };
     let Some(mut follower) = super::followers::roster(room)?.followers.get(name).copied() else {
@@ -261,7 +262,7 @@ pub(super) struct Answer {
 }
 
 pub(super) async fn send_transaction(
-    server: &Server,
+    matrix: &Matrix,
     name: &str,
     pdus: Vec<Box<RawValue>>,
 ) -> Result<Answer, ClientError> {
@@ -270,8 +271,8 @@ pub(super) async fn send_transaction(
     pdus.iter().for_each(|pdu| hash.update(pdu.get()));
     let id: [u8; 32] = if pdus.is_empty() { rand::random() } else { hash.finalize().into() };
     let id = base64::encode(&id[..18]).replace(['+', '/'], "_");
-    let line = server.matrix.outbox.line(name);
+    let line = matrix.outbox.line(name);
     let _turn = line.turn.lock().await;
-    let request = server.client().put(name, format!("{V1}/send/{id}"));
-    request.json(&Transaction::new(server, pdus)).timeout(TIMEOUT).send().await?.json().await
+    let request = matrix.client.put(name, format!("{V1}/send/{id}"));
+    request.json(&Transaction::new(matrix, pdus)).timeout(TIMEOUT).send().await?.json().await
 }

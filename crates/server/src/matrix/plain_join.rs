@@ -4,7 +4,6 @@
 //! fetched all that comes before it and computed the state ourselves, and we are then a resident.
 
 use std::collections::HashSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -16,12 +15,13 @@ use roomstate_federation::{ClientError, HostPort, MatrixError};
 use roomstate_protocol::join::MAX_RESIDENTS;
 use tokio::time::{sleep, timeout};
 
+use super::Matrix;
+use super::backfill::Backfill;
 use super::handshake::{Handshake, Proposal, Receipt, all_failed};
 use crate::join::resident::Change;
 use crate::join::{Join, PlainJoins, Saved, Stage};
 use crate::rooms::can_start_room;
-use crate::sync::Backfill;
-use crate::{LiveRoom, Priority, RoomHandle, Server, Source, Standing};
+use crate::{LiveRoom, Priority, RoomHandle, Source, Standing};
 
 /// Between rounds of asking every known server for what is still missing.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
@@ -29,7 +29,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// How many missing events the status names.
 const MOST_NAMED: usize = 16;
 
-impl PlainJoins for Arc<Server> {
+impl PlainJoins for Matrix {
     fn begin<'a>(
         &'a self,
         room_id: &'a str,
@@ -52,22 +52,22 @@ impl PlainJoins for Arc<Server> {
         room_id: &'a str,
         user: &'a str,
     ) -> BoxFuture<'a, Result<(), MatrixError>> {
-        self.close_invites(room_id, user).boxed()
+        super::invites::close_invites(self, room_id, user).boxed()
     }
 }
 
 async fn begin(
-    server: &Arc<Server>,
+    matrix: &Matrix,
     room_id: &str,
     user: &str,
     contacts: &[String],
 ) -> Result<Saved, MatrixError> {
     let propose = async |resident| {
-        let handshake = Handshake { server, resident, room_id, user, change: Change::Join };
+        let handshake = Handshake { matrix, resident, room_id, user, change: Change::Join };
         (handshake.propose(Default::default()).await, handshake)
     };
     let mut proposals = FuturesUnordered::new();
-    for resident in contacts.iter().filter(|it| !server.witnessing.convictions().names(it)) {
+    for resident in contacts.iter().filter(|it| !matrix.convictions.names(it)) {
         proposals.push(propose(resident));
     }
     let mut failures = Vec::new();
@@ -86,16 +86,16 @@ async fn begin(
 }
 
 async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<Saved, ClientError> {
-    let Handshake { server, resident, .. } = *handshake;
+    let Handshake { matrix, resident, .. } = *handshake;
     let (join, Receipt { state, servers_in_room, .. }) = handshake.send(join).await?;
     let events = state.iter().filter_map(|it| Pdu::parse(it.get().as_bytes(), join.version()).ok());
     let creates =
         events.filter(|event| event.is_create() && begins(event, &join)).take(1).collect();
-    let create = server.sync().keep_signed(creates, resident).await.pop().ok_or_else(|| {
+    let create = matrix.sync.keep_signed(creates, resident).await.pop().ok_or_else(|| {
         ClientError::BadResponse("no create event whose signature can be checked".into())
     })?;
     let is_other = |name: &String| {
-        HostPort::parse(name).is_some() && name != server.name() && name != resident
+        HostPort::parse(name).is_some() && name != matrix.name() && name != resident
     };
     let others = servers_in_room.into_iter().flatten().filter(is_other).take(MAX_RESIDENTS);
     let residents = others.chain([resident.into()]).map(ServerName::from).collect();
@@ -110,16 +110,16 @@ fn begins(create: &Pdu, join: &Pdu) -> bool {
 }
 
 /// Fetches the history, from whoever has it and for as long as it takes.
-async fn finish(server: &Arc<Server>, join: &Join, saved: &Saved) -> Result<(), MatrixError> {
+async fn finish(matrix: &Matrix, join: &Join, saved: &Saved) -> Result<(), MatrixError> {
     let (event, create) = saved.events()?;
-    let room = server.hold_room(create, Standing::Joining).await?;
-    server.intake().submit(Source::Operator, Priority::Bulk, vec![event.clone()]).await?;
-    server.sync.room(&room).ask_for_ancestors(&saved.status.sender);
+    let room = matrix.directory.hold(create, Standing::Joining).await?;
+    matrix.intake.submit(Source::Operator, Priority::Bulk, vec![event.clone()]).await?;
+    matrix.sync.room(&room).ask_for_ancestors(&saved.status.sender);
 
     let (mut pause, mut states_read) = (FIRST_PAUSE, HashSet::new());
     loop {
         for holder in saved.residents.iter().rev() {
-            let mut backfill = Backfill::new(server, &room, holder);
+            let mut backfill = Backfill::new(matrix, &room, holder);
             let fetching = async {
                 backfill.run(|| report(join, &room)).await?;
                 if backfill.was_given_redacted && !states_read.contains(holder) {
@@ -132,7 +132,7 @@ async fn finish(server: &Arc<Server>, join: &Join, saved: &Saved) -> Result<(), 
             if let Err(error) = fetching.await {
                 tracing::info!(room = room.room_id(), %holder, %error, "cannot fetch history");
             }
-            if conclude(server, join, &room, &event, &saved.status.sender).await? {
+            if conclude(matrix, join, &room, &event, &saved.status.sender).await? {
                 return Ok(());
             }
         }
@@ -152,7 +152,7 @@ fn report(join: &Join, room: &RoomHandle) {
 
 /// Completes the join if it has resolved, and otherwise says what it waits for.
 async fn conclude(
-    server: &Arc<Server>,
+    matrix: &Matrix,
     join: &Join,
     room: &RoomHandle,
     event: &Pdu,
@@ -177,8 +177,8 @@ async fn conclude(
             return Ok(false);
         }
     };
-    server.become_gateway(room, contact, id).await?;
-    server.enrol_everyone(room).await?;
+    super::followers::become_gateway(matrix, room, contact, id).await?;
+    super::followers::enrol_everyone(matrix, room).await?;
     let events = room.summary().resolved as u64;
     tracing::info!(room = room.room_id(), events, "computed the state at the join");
     let record = |Saved { status, .. }: &mut Saved| {

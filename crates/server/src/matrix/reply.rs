@@ -11,7 +11,8 @@ use roomstate_event::EventId;
 use roomstate_federation::MatrixError;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, errors};
+use super::Matrix;
+use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
 /// Items that one job writes out.
 const ITEMS_PER_JOB: usize = 256;
@@ -33,8 +34,8 @@ impl Piece {
 }
 
 /// The right to send one large response, or 429.
-pub(super) fn large_turn(server: &Server) -> Result<OwnedSemaphorePermit, MatrixError> {
-    let turn = server.matrix.large_replies.clone().try_acquire_owned();
+pub(super) fn large_turn(matrix: &Matrix) -> Result<OwnedSemaphorePermit, MatrixError> {
+    let turn = matrix.large_replies.clone().try_acquire_owned();
     turn.map_err(|_| errors::overloaded("too many large responses are under way"))
 }
 

@@ -12,8 +12,9 @@ use roomstate_federation::{MatrixError, Signed};
 use roomstate_room::{Answer, StateId};
 use serde::Deserialize;
 
+use super::Matrix;
 use super::reply::{self, Piece, events_json, large_turn};
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Server};
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// A partial state with more text than this is written out anew for each join.
 const MAX_KEPT_BYTES: usize = 4 << 20;
@@ -26,32 +27,32 @@ pub(super) struct At {
 }
 
 pub(super) async fn state_ids(
-    State(server): State<Arc<Server>>,
+    State(matrix): State<Matrix>,
     Path(room_id): Path<String>,
     Query(at): Query<At>,
     request: Signed,
 ) -> Result<Response, MatrixError> {
-    list(&server, &room_id, at, &request.origin, ["pdu_ids", "auth_chain_ids"], Piece::Ids).await
+    list(&matrix, &room_id, at, &request.origin, ["pdu_ids", "auth_chain_ids"], Piece::Ids).await
 }
 
 pub(super) async fn state(
-    State(server): State<Arc<Server>>,
+    State(matrix): State<Matrix>,
     Path(room_id): Path<String>,
     Query(at): Query<At>,
     request: Signed,
 ) -> Result<Response, MatrixError> {
-    list(&server, &room_id, at, &request.origin, ["pdus", "auth_chain"], Piece::Events).await
+    list(&matrix, &room_id, at, &request.origin, ["pdus", "auth_chain"], Piece::Events).await
 }
 
 async fn list(
-    server: &Server,
+    matrix: &Matrix,
     room_id: &str,
     At { event_id }: At,
     reader: &str,
     [state_field, chain_field]: [&str; 2],
     form: fn(Ids) -> Piece,
 ) -> Result<Response, MatrixError> {
-    let (room, turn) = (server.room(room_id)?, large_turn(server)?);
+    let (room, turn) = (matrix.directory.room(room_id)?, large_turn(matrix)?);
     let reader = reader.to_owned();
     let list = move |room: &mut LiveRoom| {
         room.present().admit_to(&reader, &event_id)?;
@@ -59,7 +60,7 @@ async fn list(
     };
     let (Listing { state, chain, hash }, is_new) = room.run(Priority::Bulk, list).await?;
     if is_new {
-        server.spawn(Listing::forget_later(room.clone(), hash));
+        matrix.spawn(Listing::forget_later(room.clone(), hash));
     }
     let pieces = vec![
         Piece::text(format!(r#"{{"{state_field}":["#)),
@@ -72,11 +73,11 @@ async fn list(
 }
 
 pub(super) async fn event_auth(
-    State(server): State<Arc<Server>>,
+    State(matrix): State<Matrix>,
     Path((room_id, event_id)): Path<(String, EventId)>,
     Signed { origin, .. }: Signed,
 ) -> Result<Response, MatrixError> {
-    let (room, turn) = (server.room(&room_id)?, large_turn(&server)?);
+    let (room, turn) = (matrix.directory.room(&room_id)?, large_turn(&matrix)?);
     let walk = move |room: &mut LiveRoom| {
         room.present().admit_to(&origin, &event_id)?;
         state_before(room, &event_id)?;

@@ -1,7 +1,6 @@
 //! Events that other servers push in ordinary Matrix transactions.
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
-use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
@@ -14,8 +13,9 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
+use super::Matrix;
 use super::{Archive, MEMBER};
-use crate::{LiveRoom, Priority, RoomHandle, Server, Source, errors, sync};
+use crate::{LiveRoom, Priority, RoomHandle, Source, errors, sync};
 
 pub(super) const MAX_PDUS: usize = 50;
 const MAX_CHAIN_REQUESTS: usize = 16;
@@ -32,8 +32,8 @@ pub(super) struct Transaction {
 }
 
 impl Transaction {
-    pub fn new(server: &Server, pdus: Vec<Box<RawValue>>) -> Self {
-        Self { origin: server.name().into(), origin_server_ts: now_ms(), pdus }
+    pub fn new(matrix: &Matrix, pdus: Vec<Box<RawValue>>) -> Self {
+        Self { origin: matrix.name().into(), origin_server_ts: now_ms(), pdus }
     }
 }
 
@@ -42,18 +42,18 @@ type Results = BTreeMap<EventId, Result<(), MatrixError>>;
 
 /// A transaction is safe to repeat, so whatever may pass with time fails the whole of it.
 pub(super) async fn receive(
-    State(server): State<Arc<Server>>,
+    State(matrix): State<Matrix>,
     request: Signed,
 ) -> Result<Json<Value>, MatrixError> {
     let Transaction { pdus, .. } = request.json()?;
     if pdus.len() > MAX_PDUS {
         return Err(MatrixError::bad_json(format!("a transaction has at most {MAX_PDUS} events")));
     }
-    server.matrix.outbox.heard_from(&request.origin);
-    server.note_withdrawals(&request.origin, &pdus).await?;
+    matrix.outbox.heard_from(&request.origin);
+    super::invites::note_withdrawals(&matrix, &request.origin, &pdus).await?;
     let mut results = Results::new();
-    for (room, events) in by_room(&server, &pdus)?.into_values() {
-        results.extend(take_in(&server, &room, &request, events).await?);
+    for (room, events) in by_room(&matrix, &pdus)?.into_values() {
+        results.extend(take_in(&matrix, &room, &request, events).await?);
     }
     let results = results.into_iter().map(|(id, result)| {
         (
@@ -68,7 +68,7 @@ pub(super) async fn receive(
 type ByRoom = BTreeMap<String, (RoomHandle, Vec<Pdu>)>;
 
 /// An event that is malformed, or of a room that is not held, has no ID to report it under.
-fn by_room(server: &Server, pdus: &[Box<RawValue>]) -> Result<ByRoom, MatrixError> {
+fn by_room(matrix: &Matrix, pdus: &[Box<RawValue>]) -> Result<ByRoom, MatrixError> {
     #[derive(Deserialize)]
     struct Addressed {
         room_id: String,
@@ -77,8 +77,8 @@ fn by_room(server: &Server, pdus: &[Box<RawValue>]) -> Result<ByRoom, MatrixErro
     let mut rooms = ByRoom::new();
     for json in pdus.iter().map(|it| it.get()) {
         let Ok(Addressed { room_id }) = serde_json::from_str(json) else { continue };
-        let room = match server.room(&room_id) {
-            Err(_) if server.joins.is_beginning(&room_id) => {
+        let room = match matrix.directory.room(&room_id) {
+            Err(_) if matrix.joins.is_beginning(&room_id) => {
                 return Err(errors::unavailable("this server is joining that room"));
             }
             Err(error) if error.retry_after().is_none() => continue,
@@ -92,7 +92,7 @@ fn by_room(server: &Server, pdus: &[Box<RawValue>]) -> Result<ByRoom, MatrixErro
 }
 
 async fn take_in(
-    server: &Arc<Server>,
+    matrix: &Matrix,
     room: &RoomHandle,
     request @ Signed { origin, is_roomstate, .. }: &Signed,
     events: Vec<Pdu>,
@@ -107,16 +107,16 @@ async fn take_in(
     if let Err(error) = final_outcome(allowed.map_err(Into::into))? {
         return Ok(events.iter().map(|event| (event.id(), Err(error.clone()))).collect());
     }
-    fetch_unknown_join(server, room, request, &events).await?;
-    if !is_roomstate && !server.matrix.is_follower(room, origin) {
-        server.enrol(room, origin).await?;
+    fetch_unknown_join(matrix, room, request, &events).await?;
+    if !is_roomstate && !matrix.is_follower(room, origin) {
+        super::followers::enrol_follower(matrix, room, origin).await?;
     }
-    let outcomes = server
-        .intake()
+    let outcomes = matrix
+        .intake
         .submit(Source::Pushed(request.sender()), Priority::Live, events.clone())
         .await?;
 
-    let (sync, mut results, mut to_copy) = (server.sync.room(room), Results::new(), Vec::new());
+    let (sync, mut results, mut to_copy) = (matrix.sync.room(room), Results::new(), Vec::new());
     for (event, outcome) in events.iter().zip(outcomes) {
         // If too much waits, it is filling the gap that makes room.
         let outcome = final_outcome(outcome).inspect_err(|_| sync.ask_for_ancestors(origin))?;
@@ -127,7 +127,7 @@ async fn take_in(
         to_copy.extend(outcome.is_ok().then(|| event.to_json().into()));
         results.insert(event.id(), outcome.map(drop));
     }
-    server.replicas().save_copies(&to_copy).await?;
+    matrix.replicas.save_copies(&to_copy).await?;
     Ok(results)
 }
 
@@ -135,7 +135,7 @@ async fn take_in(
 /// then cite a join that is unknown here, and it would be refused as a stranger for good. So that
 /// join is fetched from it, and the room is given a moment to fetch the join's ancestors.
 async fn fetch_unknown_join(
-    server: &Arc<Server>,
+    matrix: &Matrix,
     room: &RoomHandle,
     request: &Signed,
     events: &[Pdu],
@@ -151,18 +151,18 @@ async fn fetch_unknown_join(
         Ok(if is_stranger { wanted } else { Vec::new() })
     };
     let wanted = room.run_as(request.sender(), Priority::Live, keep_unknown).await?;
-    let archive = Archive { server, room, holder: origin };
+    let archive = Archive { matrix, room, holder: origin };
     let chain = timeout(wait, membership_chain(archive, wanted)).await.unwrap_or_default();
     if chain.is_empty() {
         return Ok(());
     }
-    let chain = server.sync().keep_signed(chain, origin).await;
+    let chain = matrix.sync.keep_signed(chain, origin).await;
     let outcomes =
-        server.intake().submit(Source::Fetched(request.sender()), Priority::Live, chain).await?;
+        matrix.intake.submit(Source::Fetched(request.sender()), Priority::Live, chain).await?;
     let waiting = outcomes.iter().flatten().filter(|it| it.inserted == Some(Inserted::Waiting));
     let mut waiting: Vec<_> = waiting.map(|saved| saved.id).collect();
     if !waiting.is_empty() {
-        server.sync().room(room).ask_for_ancestors(origin);
+        matrix.sync.room(room).ask_for_ancestors(origin);
     }
     let resolved = timeout(wait, sync::resolved(room, &mut waiting)).await;
     resolved.map_err(|_| errors::unavailable("your server's join is still being fetched"))?

@@ -21,7 +21,7 @@ use super::{Syncing, TIMERS};
 use crate::{LiveRoom, Outcomes, Priority, Source};
 
 /// Each request is for a random few of many, so that IDs which nobody has cannot starve the rest.
-pub(super) const CONSIDERED: usize = 4096;
+pub(crate) const CONSIDERED: usize = 4096;
 const ASKED: usize = 128;
 const MAX_HOLDERS: usize = 8;
 
@@ -114,7 +114,7 @@ fn any_holder(sync: &RoomSync) -> Option<Holder> {
     holders.choose(&mut rand::rng()).cloned()
 }
 
-pub(super) fn some_of(ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
+pub(crate) fn some_of(ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
     ids.choose_multiple(&mut rand::rng(), ASKED)
 }
 

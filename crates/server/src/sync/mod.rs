@@ -3,7 +3,6 @@
 //! The decisions are those of [`roomstate_protocol::sync`]. This module carries them out.
 
 mod agreement;
-mod backfill;
 mod client;
 mod log;
 mod missing;
@@ -30,8 +29,8 @@ use roomstate_protocol::sync::{Meshes, Readers};
 use tokio::sync::{Notify, Semaphore, watch};
 
 pub use self::agreement::{Agreement, PeerAgreement};
-pub(crate) use self::backfill::{Backfill, ancestry};
 pub use self::client::room_path;
+pub(crate) use self::missing::{CONSIDERED, some_of};
 pub use self::room::RoomSync;
 pub use self::spread::read_message;
 pub(crate) use self::spread::resolved;

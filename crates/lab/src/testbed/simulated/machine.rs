@@ -138,11 +138,11 @@ impl Machine for SimulatedMachine {
 async fn serve(settings: Settings, line: Line, conduct: Option<Conduct>) -> Result<()> {
     let (network, number) = (line.0.clone(), line.1);
     let server = Server::open_on(settings, Some(Arc::new(line)))?;
-    let mut routes = server.federation_routes();
+    let mut routes = roomstate_server::federation_routes(&server);
     if let Some(conduct) = conduct {
         routes = misbehave::Args::anywhere(conduct).wrap(&server, routes);
     }
-    network.listen(number, server.start(routes)?);
+    network.listen(number, roomstate_server::start(&server, routes)?);
     server.stop().requested().await;
     network.close(number);
     tokio::time::sleep(CLOSING).await;

@@ -5,18 +5,18 @@
 //! Only events that are cited by hash from what we already have are taken.
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, MatrixError};
 use roomstate_room::Inserted;
 
-use super::missing::{CONSIDERED, some_of};
+use super::Archive;
+use super::Matrix;
 use crate::keys::Verified;
-use crate::matrix::Archive;
+use crate::sync::{CONSIDERED, some_of};
 use crate::unhurried::Pace;
-use crate::{Delivery, LiveRoom, Priority, RoomHandle, Server, Source, intake};
+use crate::{Delivery, LiveRoom, Priority, RoomHandle, Source, intake};
 
 /// A hundred events each.
 const MAX_BRIDGED_PAGES: usize = 5_000;
@@ -27,7 +27,7 @@ type Frontier = BTreeSet<(u64, EventId)>;
 
 /// A walk down one room's history, through one server.
 pub(crate) struct Backfill<'a> {
-    server: &'a Arc<Server>,
+    matrix: &'a Matrix,
     archive: Archive<'a>,
     frontier: Frontier,
     /// Whether an event came redacted that counts only whole.
@@ -35,14 +35,14 @@ pub(crate) struct Backfill<'a> {
 }
 
 impl<'a> Backfill<'a> {
-    pub fn new(server: &'a Arc<Server>, room: &'a RoomHandle, holder: &'a str) -> Self {
-        let archive = Archive { server, room, holder };
-        Self { server, archive, frontier: Frontier::new(), was_given_redacted: false }
+    pub fn new(matrix: &'a Matrix, room: &'a RoomHandle, holder: &'a str) -> Self {
+        let archive = Archive { matrix, room, holder };
+        Self { matrix, archive, frontier: Frontier::new(), was_given_redacted: false }
     }
 
     /// Fetches for as long as that brings something new. `progress` is called after each page.
     pub async fn run(&mut self, progress: impl Fn()) -> Result<(), ClientError> {
-        let _backfilling = self.server.sync.room(self.archive.room).hold_off_asking();
+        let _backfilling = self.matrix.sync.room(self.archive.room).hold_off_asking();
         while self.next_page().await? || self.some_missing().await? {
             progress();
         }
@@ -70,7 +70,7 @@ impl<'a> Backfill<'a> {
         let source = Source::Fetched(self.archive.holder.into());
         while let Some(seeds) = pages.pop().filter(|_| began.elapsed() < 2 * LONGEST_DESCENT) {
             let events = ancestry(&seeds, self.archive.backfill(&seeds).await?);
-            let saving = self.server.intake().submit(source.clone(), Priority::Bulk, events);
+            let saving = self.matrix.intake.submit(source.clone(), Priority::Bulk, events);
             saving.await.map_err(ClientError::Refused)?;
         }
         Ok(())
@@ -119,11 +119,10 @@ impl<'a> Backfill<'a> {
     async fn absorb(&mut self, seeds: &[EventId], events: Vec<Pdu>) -> Result<bool, ClientError> {
         let events = ancestry(seeds, events);
         self.was_given_redacted |= events.iter().any(|it| it.needs_whole() && !it.is_whole());
-        self.server.intake().redacted.note_among(&events);
+        self.matrix.intake.redacted.note_among(&events);
         self.pass(&events);
         let Archive { room, holder, .. } = self.archive;
-        let events =
-            self.server.sync().keep_verified(room.keys(), events, holder, Pace::Full).await;
+        let events = self.matrix.sync.keep_verified(room.keys(), events, holder, Pace::Full).await;
         self.save(events).await.map_err(ClientError::Refused)
     }
 

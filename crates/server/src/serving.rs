@@ -1,0 +1,140 @@
+//! Setting an opened server to work: its routes, its listeners and its background tasks.
+
+use std::sync::Arc;
+
+use anyhow::{Context as _, Result};
+use axum::Router;
+use roomstate_federation::{Identity, Listener, Proxies};
+
+use crate::join::resident::Resident;
+use crate::sync_host::SyncHost;
+use crate::{AppState, Priority, Server, Settings, api, http};
+
+/// What answers requests.
+#[derive(Clone)]
+pub struct Routers {
+    /// For other servers.
+    pub federation: Router,
+    /// The local API.
+    pub local: Router,
+}
+
+/// The routes that other servers reach, over TLS.
+pub fn federation_routes(server: &Server) -> Router<AppState> {
+    let resident = Resident {
+        directory: server.directory.clone(),
+        rooms: server.rooms.clone(),
+        client: server.client().clone(),
+        sync: server.sync.clone(),
+        replicas: server.replicas().clone(),
+        witness: server.witnessing.clone(),
+        proving: server.proving.clone(),
+        relay: Arc::new(server.matrix.clone()),
+    };
+    server
+        .keyring()
+        .routes()
+        .merge(server.key_exchange.routes())
+        .merge(server.replicas().routes())
+        .merge(server.proving.routes())
+        .merge(server.feeds.routes())
+        .merge(server.matrix.routes())
+        .merge(server.sync.routes())
+        .merge(server.disputes.routes())
+        .merge(resident.into_routes())
+        .layer(axum::middleware::from_fn_with_state(
+            server.rooms.clone(),
+            crate::key_exchange::prepare_for_join,
+        ))
+}
+
+/// Serves until [`stop`](Server::stop) is requested, with `federation` as the routes for other
+/// servers. `listening` is called once both addresses are bound. An error means a failed disk.
+pub async fn serve(
+    server: &Arc<Server>,
+    federation: Router<AppState>,
+    listening: impl FnOnce(),
+) -> Result<()> {
+    let settings = server.settings();
+    let bind = |address, tls, proxies| {
+        let limits = roomstate_federation::Limits {
+            connections: settings.limits.connections,
+            connections_per_address: settings.limits.connections_per_address,
+            requests_per_address: settings.limits.requests_per_address,
+            proxies,
+            ..Default::default()
+        };
+        Listener::bind(address, tls, limits).with_context(|| format!("cannot listen on {address}"))
+    };
+    let proxies = Proxies::parse(&settings.limits.proxies)?;
+    let mut outside = bind(settings.listen, Some(tls_identity(settings)?), proxies)?;
+    if settings.federation.quic
+        && let Err(error) = outside.add_quic()
+    {
+        tracing::warn!(%error, "cannot listen for QUIC; joins will come over TCP");
+    }
+    let local = bind(settings.api_listen, None, Proxies::everybody())?;
+    let (listen, api_listen) = (outside.local_addr()?, local.local_addr()?);
+    tracing::info!(name = settings.name, %listen, %api_listen, "listening");
+    listening();
+
+    let routers = start(server, federation)?;
+    tokio::join!(
+        outside.serve(routers.federation, server.stop().requested()),
+        local.serve(routers.local, server.stop().requested()),
+    );
+    server.records().flush().await;
+    match server.stop().failure() {
+        Some(failure) => return Err(failure.clone().into()),
+        None => tracing::info!("stopped"),
+    }
+    Ok(())
+}
+
+/// Sets the server to work without any socket. [`serve`] does this by itself.
+pub fn start(server: &Arc<Server>, federation: Router<AppState>) -> Result<Routers> {
+    server.members.start();
+    server.joins.resume(Arc::new(server.matrix.clone()))?;
+    start_tasks(server);
+    let _ = server.listening.set(());
+    Ok(Routers {
+        federation: http::finish(federation, server),
+        local: http::finish(api::routes(server), server),
+    })
+}
+
+fn start_tasks(server: &Arc<Server>) {
+    let rooms = server.rooms();
+    server.spawn(async move {
+        // Any job loads a room. Few at a time, so that a thousand rooms are not a thousand threads.
+        let loads = futures::stream::iter(rooms);
+        futures::StreamExt::for_each_concurrent(loads, 4, |room| async move {
+            let _ = room.run_admitted(Priority::Bulk, 1, |_| Ok(())).await;
+        })
+        .await;
+    });
+    server.spawn(server.intake().clone().keep_releasing());
+    let intake = server.intake().clone();
+    server.spawn(async move { intake.parked.keep_seeking_keys().await });
+    server.spawn(server.keys().clone().run());
+    let keys = server.keys().clone();
+    server
+        .rooms
+        .for_each_room(move |room| crate::key_exchange::complete_documents(keys.clone(), room));
+    let convictions = server.witnessing.convictions().clone();
+    let is_convicted = move |name: &str| convictions.names(name);
+    server.spawn(crate::intake::keep_evicting(server.rooms.clone(), is_convicted));
+    server.rooms.for_each_room(crate::rooms::keep_resuming);
+    server.sync.start(SyncHost(Arc::downgrade(server)));
+    server.replicas().start(SyncHost(Arc::downgrade(server)));
+    server.matrix.start();
+    let records = server.records().clone();
+    server.rooms.for_each_room(move |room| crate::rooms::keep_scrubbing(room, records.clone()));
+}
+
+fn tls_identity(settings: &Settings) -> Result<Identity> {
+    Ok(match (&settings.federation.tls_certificate, &settings.federation.tls_key) {
+        (Some(chain), Some(key)) => Identity::from_pem_files(chain, key)?,
+        _ => Identity::self_signed(&settings.name)?,
+    })
+}
