@@ -171,7 +171,11 @@ impl Case<'_> {
     fn a_stranger_sees_nothing(&mut self, name: &str) {
         let is_honest = |secret: &Secret| match secret {
             Secret::Canary(_) => true,
-            Secret::Event(id) => !self.diary.deliveries.contains_key(id),
+            // A newcomer shows its own join to every contact that its operator has named.
+            Secret::Event(id) => {
+                let is_sent = self.record.calls.iter().any(|call| call.saved().contains(id));
+                is_sent || self.events.get(id).is_some_and(|it| it.event_type() != MEMBER && !self.diary.deliveries.contains_key(id))
+            }
         };
         let was_admitted = self.diary.admissions.iter().any(|it| it.user.ends_with(name));
         let mut sightings = self.diary.sightings.keys().filter(|it| it.identity == name);
