@@ -43,6 +43,8 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [faults.md](faults.md): checking the promises while servers fail, and the five bugs that it found.
 - [interop.md](interop.md): joining through Synapse, who sends to it, and what it did that was a surprise.
 - [simulation.md](simulation.md): real servers on one thread, so that a seed replays a failure, and the bugs that it found.
+- [hostile-server.md](hostile-server.md): an attacker that draws its moves from a seed, and what it found before and after the fixes.
+- [one-lab.md](one-lab.md): one fault scenario for processes and the simulation, and planted bugs that do not rot.
 - [explaining.md](explaining.md): the resolver's own trace, at no cost to joins; what counts as a state reset.
 - [diff.md](diff.md): finding where two servers part, and which is wrong.
 - [lost-disks-and-keys.md](lost-disks-and-keys.md): how a server finds out that its disk went back, and whom it believes about a vanished server's key.

@@ -185,3 +185,49 @@ honest campaign in 27. Neither check sees a server that has not given a current 
 
 By reading, and not tried: an event that the member then builds on the lost one is acknowledged once a mirror keeps it, and
 waits there for a parent that the mirror may not fetch.
+
+## Three campaigns
+
+Three campaigns, in a dev build on one busy machine. No seed was left out.
+
+| | Seeds 1 to 10,000 at `c7542e7` | Seeds 10,001 to 12,400 at `52c2347` | Seeds 40,001 to 50,000 at `03d8cf7` |
+|---|---|---|---|
+| Faults, and disks lost among them | 148,620; 8,055 | 35,863; 1,906 | 149,019; 7,993 |
+| Events acknowledged, and **lost** | 1,524,285 and **0** | 365,273 and **0** | 1,520,246 and **0** |
+| States checked, and **wrong** | 976,907 and **0** | 233,581 and **0** | 971,802 and **0** |
+| Certificates verified; joins | 552,156; 18,549 | 132,335; 4,449 | 552,853; 18,594 |
+| Simulated time to converge: median, worst | 3.0 s, 25.5 s | 3.0 s, 25.4 s | 2.9 s, 25.6 s |
+| CPU-seconds a seed | 0.61 | 0.65 | 0.62 |
+| **Seeds that failed** | **2** | **1** | **0** |
+
+In the last, 156 seeds needed further acts, and 61 of the 820,163 calls that no fault excused went unanswered, which is within
+the checker's limit. At `03d8cf7`, seeds 1 to 150 each gave the same trace twice. The three that failed earlier are fixed:
+
+- **2364.** A newcomer kept a copy that it had refused, and would not give it back to a mirror that had lost it.
+- **1867.** Only 26 of 301 current states were given. After each blackout, the mirrors and a newcomer waited ten seconds
+  for each other.
+- **10094.** After a failed write, the next job of the same group met a half-updated room and panicked.
+
+In another build, a server with an old disk gave a current state too early, on the word of one stale peer. It now waits for
+most of its peers. What remains of that and of 2364 is [outside the promises](../docs/promises.md#what-is-outside-them). Each of these
+came about once in ten thousand seeds, so one clean campaign does not show that nothing as rare is left.
+
+Before these campaigns it found six bugs that those on real processes had not. Two of them
+lost acknowledged events.
+
+`tools/planted-bugs/run` then planted bugs in a copy of the sources. Of seeds 1 to 100:
+
+| Planted bug | Seeds that fail | As promise |
+|---|---|---|
+| an acknowledgement before the write | 26 | 2 |
+| an acknowledgement without a copy | 52 | 2 |
+| a stale cache after a late auth event | 31 | 2 |
+| a guess at a missing ancestor | 91 | 4 |
+| no witnesses needed | 9 | 1 |
+| no catching up | 29 | 6 |
+| a copy on every peer, where one would do | 34 | calls that no fault excuses |
+| five needless seconds before it is caught up | 38 need more acts | too many such seeds |
+| one question in 50 refused | none alone | too many refusals in the campaign |
+
+Another, a skipped check in the resolver, was not tried: it would be in the offline resolution too.
+

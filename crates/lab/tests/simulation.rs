@@ -25,6 +25,19 @@ fn every_promise_is_kept_under_every_kind_of_fault() {
     assert!(summary["joins"].as_u64().unwrap() >= 48, "{summary}");
 }
 
+#[test]
+fn a_hostile_server_cannot_split_stop_or_read_a_room() {
+    let summary = simulate(1, 48, &["--hostile"]);
+    // Seven kinds of move, and every path of delivery but gossip.
+    assert_eq!(summary["faults"].as_object().unwrap().len(), 13, "{summary}");
+    assert!(summary["joins"].as_u64().unwrap() >= 4 * 48, "{summary}");
+}
+
+#[test]
+fn an_attack_replays_exactly() {
+    simulate(101, 2, &["--hostile", "--twice"]);
+}
+
 /// Each run is a process of its own, at other addresses and in another folder.
 #[test]
 fn a_seed_replays_exactly_and_another_does_not() {

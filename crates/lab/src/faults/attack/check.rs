@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use super::ROOM;
 use super::story::{BAN_DELAY, Minutes, Restriction, Story};
-use crate::attacker::{Attacker, Diary, Secret, Sighting};
+use crate::attacker::{Attacker, Diary, Secret, Sighting, canary};
 use crate::faults::check::{self, Findings, Oracle, Promise, seconds};
 use crate::faults::clients::Clients;
 use crate::faults::record::{Asked, Call, Micros, Record};
@@ -29,6 +29,8 @@ struct Case<'a> {
     oracle: Oracle,
     /// All that any honest server holds.
     events: HashMap<EventId, &'a Pdu>,
+    /// The events that users have sent, each with its server and the time of the request.
+    sent: HashMap<EventId, (usize, Micros)>,
     findings: Findings,
 }
 
@@ -50,6 +52,9 @@ pub fn judge(story: &Story) -> Result<Findings> {
         minutes: &minutes,
         oracle,
         events,
+        sent: (record.calls.iter())
+            .flat_map(|call| call.saved().iter().map(|id| (*id, (call.server, call.time.start))))
+            .collect(),
         findings,
     };
     for restriction in &minutes.restrictions {
@@ -61,7 +66,7 @@ pub fn judge(story: &Story) -> Result<Findings> {
     }
     for name in &clients.hostile {
         if !case.has_ever_belonged(name) {
-            case.a_stranger_sees_nothing(name);
+            case.a_stranger_sees_nothing(name, story.plot.is_public);
         }
     }
     case.strangers_leave_only_memberships();
@@ -89,17 +94,19 @@ impl Case<'_> {
         restriction.held_since[server].is_some_and(|since| since < time)
     }
 
+    /// The server that was asked to send a secret, and when.
+    fn origin_of(&self, secret: &Secret) -> Option<(usize, Micros)> {
+        match secret {
+            Secret::Canary(number) => self.minutes.canaries.get(*number).copied(),
+            Secret::Event(id) => self.sent.get(id).copied(),
+        }
+    }
+
     fn nothing_later_is_shown(&mut self, restriction: &Restriction) {
-        let sent: HashMap<EventId, (usize, Micros)> = (self.record.calls.iter())
-            .flat_map(|call| call.saved().iter().map(|id| (*id, (call.server, call.time.start))))
-            .collect();
         for (Sighting { identity, server, secret }, asked_at) in &self.diary.sightings {
-            let origin = match secret {
-                Secret::Canary(number) => self.minutes.canaries.get(*number),
-                Secret::Event(id) => sent.get(id),
-            };
+            let origin = self.origin_of(secret);
             let (asked_at, number) = (self.clients.time_of(*asked_at), self.number_of(server));
-            if origin.is_some_and(|(author, time)| self.knew(restriction, *author, *time))
+            if origin.is_some_and(|(author, time)| self.knew(restriction, author, time))
                 && number.is_some_and(|server| self.knew(restriction, server, asked_at))
                 && self.is_shut_out(identity, restriction)
                 && !self.is_behind_a_removal(secret, identity)
@@ -116,7 +123,7 @@ impl Case<'_> {
     /// an ACL, it may read what was said between them.
     fn is_behind_a_removal(&self, secret: &Secret, name: &str) -> bool {
         let is_secret = |event: &&&Pdu| match secret {
-            Secret::Canary(number) => event.content().contains(&crate::attacker::canary(*number)),
+            Secret::Canary(number) => event.content().contains(&canary(*number)),
             Secret::Event(id) => event.id() == *id,
         };
         let removals =
@@ -168,18 +175,17 @@ impl Case<'_> {
         }
     }
 
-    fn a_stranger_sees_nothing(&mut self, name: &str) {
-        let is_honest = |secret: &Secret| match secret {
-            Secret::Canary(_) => true,
-            // A newcomer shows its own join to every contact that its operator has named.
-            Secret::Event(id) => {
-                let is_sent = self.record.calls.iter().any(|call| call.saved().contains(id));
-                is_sent || self.events.get(id).is_some_and(|it| it.event_type() != MEMBER && !self.diary.deliveries.contains_key(id))
-            }
+    /// A stranger gets nothing that users have sent. In a public room, which it could have joined,
+    /// a newcomer that takes it for a resident may offer it the newcomer's own events.
+    fn a_stranger_sees_nothing(&mut self, name: &str, is_public: bool) {
+        let is_leak = |it: &&Sighting| {
+            self.origin_of(&it.secret).is_some_and(|(author, _)| {
+                !(is_public && self.number_of(&it.server) == Some(author))
+            })
         };
         let was_admitted = self.diary.admissions.iter().any(|it| it.user.ends_with(name));
-        let mut sightings = self.diary.sightings.keys().filter(|it| it.identity == name);
-        if let Some(it) = sightings.find(|it| !was_admitted && is_honest(&it.secret)) {
+        let sightings = self.diary.sightings.keys().filter(|it| it.identity == name);
+        if let Some(it) = sightings.filter(is_leak).find(|_| !was_admitted) {
             let what = format!("{} showed {:?} to {name}, a stranger", it.server, it.secret);
             self.findings.add(Promise::BansHold, what);
         }
