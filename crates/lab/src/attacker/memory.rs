@@ -15,6 +15,8 @@ pub struct Memory {
     pub learnt: Vec<EventId>,
     /// The attacker's own events, in the order in which it made them.
     pub forged: Vec<EventId>,
+    /// How many of them it had made when its present spell began.
+    pub spell_began: usize,
     /// Those of them that it offers to whoever pulls.
     pub log: Vec<EventId>,
     /// The newest forward extremities that an honest server has named.

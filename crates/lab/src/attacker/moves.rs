@@ -14,8 +14,10 @@ use super::forge::{Clock, Content, Forge, Parents, Recipe, Shape};
 use super::identity::{KeyPolicy, Presence};
 use super::{Attacker, Channel, Random};
 
-/// How many events the attacker makes at most, so that a run stays cheap.
-const MOST_EVENTS: usize = 3000;
+/// How many events the attacker makes in one spell at most, so that a run stays cheap.
+const EVENTS_PER_SPELL: usize = 2000;
+/// A batch of this size is a flood. Most floods are of valid messages, since junk is dropped.
+const FLOOD: usize = 100;
 const VISIT: Duration = Duration::from_secs(2);
 const MOST_LARGE_MESSAGES: usize = 16;
 
@@ -70,20 +72,25 @@ impl Style {
                 &[Send],
                 random,
             ),
-            flood: pick(&[1, 4, 4, 30, 30, 200, 200, 1500], random),
+            flood: pick(&[1, 4, 4, 30, 30, 200, 1200, 1500], random),
         }
     }
 
     fn recipe(&self, events_left: usize, random: &mut Random) -> Recipe {
-        let content = pick(&self.contents, random);
         let size = match random.random_range(0..6) {
-            0 => self.flood,
-            1 | 2 => (self.flood as f64).powf(random.random()) as usize,
+            0 | 1 => self.flood,
+            2 => (self.flood as f64).powf(random.random()) as usize,
             _ => 1,
         };
+        let is_plain = size >= FLOOD && random.random_bool(0.7);
+        let content = if is_plain { Content::Message } else { pick(&self.contents, random) };
         let most = if content == Content::LargeMessage { MOST_LARGE_MESSAGES } else { usize::MAX };
         Recipe {
-            parents: pick(&self.parents, random),
+            parents: if is_plain {
+                pick(&[Parents::Newest, Parents::OwnJoin], random)
+            } else {
+                pick(&self.parents, random)
+            },
             shape: pick(&self.shapes, random),
             size: size.min(most).min(events_left).max(1),
             content,
@@ -108,6 +115,12 @@ impl Attacker {
     pub async fn make_a_move(&self, announce: impl Fn(String)) {
         let random = &mut self.fork_random();
         self.any_channel(random).play(pick(&self.style.moves, random), random, &announce).await;
+    }
+
+    /// Lets the attacker flood again, however many events it has made so far.
+    pub fn begin_a_spell(&self) {
+        let mut memory = self.memory.lock();
+        memory.spell_began = memory.forged.len();
     }
 
     /// Makes a move that only reads, so that it can go on while the honest servers settle.
@@ -195,11 +208,20 @@ impl Channel<'_> {
         let party = self.party_to_sign_for(random);
         let (recipe, events) = {
             let (memory, key) = (&mut *attacker.memory.lock(), &self.identity.key_for(party));
-            let recipe = style.recipe(MOST_EVENTS.saturating_sub(memory.forged.len()), random);
+            let recipe = style.recipe(
+                EVENTS_PER_SPELL.saturating_sub(memory.forged.len() - memory.spell_began),
+                random,
+            );
             (recipe, Forge { attacker, memory, key, random }.batch(recipe))
         };
-        let other = attacker.any_channel(random).identity;
-        let courier = if random.random_bool(0.3) { other } else { self.identity };
+        let others =
+            Vec::from_iter(attacker.identities.iter().filter(|it| it.name != self.identity.name));
+        let other = others
+            .choose(random)
+            .filter(|_| random.random_bool(0.7))
+            .map_or(self.identity, |it| it);
+        let is_shut_out = self.catch_up().await.is_none();
+        let courier = if is_shut_out || random.random_bool(0.2) { other } else { self.identity };
         let path = match pick(&style.paths, random) {
             Path::Gossip if !courier.can_gossip => Path::Pull,
             path => path,

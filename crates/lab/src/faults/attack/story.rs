@@ -110,6 +110,7 @@ impl Story {
         }
         rest(1000..5000, random).await;
         let has_thrown_out = self.throw_out(&mut tasks).await;
+        self.attacker.begin_a_spell();
         rest(5000..8000, random).await;
 
         self.slowness.store(LULL, Relaxed);
