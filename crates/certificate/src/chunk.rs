@@ -39,15 +39,23 @@ pub enum Contents {
 }
 
 impl Range {
+    /// The range of all paths.
+    pub const ALL: Self = Self { path: Path([0; 32]), depth: 0 };
+
     /// The range of one entry.
     pub fn entry(event_type: &str, state_key: &str) -> Self {
-        Self { path: state_path(event_type, state_key), depth: Path::BITS }
+        Self::of(state_path(event_type, state_key))
+    }
+
+    /// The range of one path.
+    pub fn of(path: Path) -> Self {
+        Self { path, depth: Path::BITS }
     }
 
     /// Ranges of a handy size that together are a whole state of so many entries. Whoever has a
     /// chunk for each has every entry.
     pub fn cover(entries: u64) -> Vec<Self> {
-        let [others, members] = Self { path: Path::default(), depth: 0 }.split();
+        let [others, members] = Self::ALL.split();
         let mut members = vec![members];
         while members.len() < 1 << 16 && entries > members.len() as u64 * USUAL_ENTRIES {
             members = members.into_iter().flat_map(Self::split).collect();
@@ -91,9 +99,8 @@ impl std::str::FromStr for Range {
     type Err = &'static str;
 
     fn from_str(bits: &str) -> Result<Self, Self::Err> {
-        let all = Self { path: Path::default(), depth: 0 };
         let half = |range: Self, bit: char| Some(range.halves()?[bit.to_digit(2)? as usize]);
-        bits.chars().try_fold(all, half).ok_or("a range is up to 256 binary digits")
+        bits.chars().try_fold(Self::ALL, half).ok_or("a range is up to 256 binary digits")
     }
 }
 
@@ -124,7 +131,7 @@ pub fn pack(events: Vec<Pdu>) -> Arc<[u8]> {
 }
 
 /// The events that [`pack`] was given, which had these IDs. Nothing is checked, so this is only for
-/// bytes that have never left memory.
+/// bytes that have never left memory, or whose events are checked afterwards.
 pub fn unpack_own(packed: &[u8], room: &RoomRef, ids: &[EventId]) -> Result<Vec<Pdu>, DecodeError> {
     let mut input = Decoder::new(packed);
     require(input.input.count(ids.len())? == ids.len(), "there are more IDs than events")?;

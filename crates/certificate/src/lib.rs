@@ -10,6 +10,7 @@ pub mod chunk;
 mod finding;
 pub mod frame;
 pub mod history;
+mod index;
 mod invalid;
 mod note;
 mod statement;
@@ -19,10 +20,11 @@ mod verify;
 mod wire;
 
 pub use finding::{At, Basis, Finding, MAX_HEADS, RoomRef, Verified};
+pub use index::StateIndex;
 pub use invalid::Invalid;
 pub use note::OriginNote;
 pub use roomstate_resolve::{Link, Record, Roots};
-pub use roomstate_trie::Hash;
+pub use roomstate_trie::{Hash, Path};
 pub use statement::{
     Claim, Freshness, Signature, Signed, Statement, StatementSignature, Testimony,
 };

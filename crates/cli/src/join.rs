@@ -196,7 +196,8 @@ impl fmt::Display for Report {
                     f,
                     "   basis       {}, in {} bytes: right if {}",
                     it.basis, it.certificate_bytes, it.assumes
-                )
+                )?;
+                it.advice.iter().try_for_each(|advice| write!(f, "\n   advice      {advice}"))
             }
             Stage::WholeState => write!(
                 f,

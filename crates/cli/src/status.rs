@@ -8,7 +8,9 @@ use anyhow::{Result, ensure};
 use console::style;
 use roomstate_server::Standing;
 use roomstate_server::join::Stage;
-use roomstate_server::overview::{JoinOverview, Overview, ParkedOverview, RoomOverview};
+use roomstate_server::overview::{
+    JoinOverview, MemberStatus, MembershipOverview, Overview, ParkedOverview, RoomOverview,
+};
 use roomstate_server::sync::{Agreement, PeerAgreement, room_path};
 use serde::Serialize;
 
@@ -106,6 +108,9 @@ impl Display for Report {
         if self.server.more_rooms > 0 {
             write!(f, "\n  ... and {}: see --room", Count(self.server.more_rooms, "more room"))?;
         }
+        if !self.server.memberships.is_empty() {
+            section(f, "Rooms of which it is a member", &self.server.memberships, membership)?;
+        }
         if !parked.is_empty() {
             section(f, "Parked events, which cannot enter their room yet", parked, parked_events)?;
         }
@@ -200,6 +205,26 @@ fn agreement(f: &mut Formatter<'_>, peer: &PeerAgreement, ours: usize) -> fmt::R
     };
     write!(f, "\n    {} {finding}", Printable(&peer.name))?;
     peer.error.iter().try_for_each(|error| write!(f, " ({})", Printable(error)))
+}
+
+fn membership(f: &mut Formatter<'_>, it: &MembershipOverview) -> fmt::Result {
+    let member = &it.member;
+    let standing = match member {
+        MemberStatus { removed: true, .. } => style("removed").red(),
+        MemberStatus { read_only: true, .. } => style("read-only").red(),
+        MemberStatus { stale: true, .. } => style("stale").yellow(),
+        _ => style("up to date").green(),
+    };
+    let id = style(Printable(&it.room_id)).bold();
+    write!(f, "\n  {id}  version {}, {standing}", it.room_version)?;
+    if let Some(feeder) = &member.feeder {
+        let residents = Count(member.residents, "resident");
+        write!(f, "\n    fed by {}, and knows {residents}", Printable(feeder))?;
+    }
+    if member.unconfirmed > 0 {
+        write!(f, "\n    {} of its own on the way", Count(member.unconfirmed, "event"))?;
+    }
+    member.warnings.iter().try_for_each(|it| write!(f, "\n    {}", style(Printable(it)).yellow()))
 }
 
 fn parked_events(f: &mut Formatter<'_>, parked: &ParkedOverview) -> fmt::Result {

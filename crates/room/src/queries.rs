@@ -291,6 +291,24 @@ impl<L: Log> Room<L> {
         self.snapshot(state).entries()
     }
 
+    /// The type and state key of each entry in which two states differ, unless those are more
+    /// than `limit`.
+    pub fn differing_keys(
+        &mut self,
+        states: [StateId; 2],
+        limit: usize,
+    ) -> Option<Vec<(String, String)>> {
+        self.dag.history.tidy();
+        let states = states.map(|state| self.dag.history.snapshot(state));
+        let (history, mut keys) = (&self.dag.history, Vec::new());
+        history.are_within(states, limit).then_some(())?;
+        history.visit_differing_entries(states, |key, _| {
+            let (event_type, state_key) = history.names().name(key);
+            keys.push((event_type.into(), state_key.into()));
+        });
+        Some(keys)
+    }
+
     /// One entry of a state.
     pub fn get(&mut self, state: StateId, event_type: &str, state_key: &str) -> Option<EventId> {
         let (state, history) = (self.snapshot(state), &self.dag.history);

@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 
 pub use crate::intake::ParkedOverview;
 use crate::join::JoinStatus;
+pub use crate::member::MemberStatus;
 pub use crate::rooms::{StateReset, UndoneEntry};
 use crate::{LiveRoom, Priority, RoomHandle, Server, Standing, Summary};
 
@@ -45,6 +46,9 @@ pub struct Overview {
     pub rooms: Vec<RoomOverview>,
     /// How many rooms are left out.
     pub more_rooms: usize,
+    /// Up to 100 rooms in which it takes part as a member, the stale ones first.
+    #[serde(default)]
+    pub memberships: Vec<MembershipOverview>,
     /// The events that cannot enter a room yet, by room.
     pub parked: Vec<ParkedOverview>,
     /// The servers that it catches up with and leaves copies on.
@@ -138,6 +142,18 @@ pub struct RoomDetail {
     pub state_resets: Vec<StateReset>,
 }
 
+/// A room in which the server takes part without holding it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct MembershipOverview {
+    /// Its ID.
+    pub room_id: String,
+    /// Its version.
+    #[schema(value_type = String)]
+    pub room_version: RoomVersion,
+    /// How the server stands in it.
+    pub member: MemberStatus,
+}
+
 /// One replica.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PeerOverview {
@@ -193,7 +209,12 @@ pub(crate) async fn overview(server: &Arc<Server>, only: Option<&str>) -> Overvi
     let mut joins = Vec::from_iter(joins.filter(|join| wanted(&join.room_id)));
     joins.sort_by_key(|join| join.status.as_ref().map(|it| (it.error.is_none(), it.stage)));
     joins.truncate(MOST_LISTED);
+    let mut memberships = memberships(server);
+    memberships.retain(|it| wanted(&it.room_id));
+    memberships.sort_by_key(|it| !it.member.stale);
+    memberships.truncate(MOST_LISTED);
     Overview {
+        memberships,
         name: server.name().into(),
         version: env!("CARGO_PKG_VERSION").into(),
         rule_set: roomstate_room::RULE_SET,
@@ -208,6 +229,17 @@ pub(crate) async fn overview(server: &Arc<Server>, only: Option<&str>) -> Overvi
         joins,
         fraud: convicted(server).into_iter().rev().take(MOST_LISTED).collect(),
     }
+}
+
+/// The rooms for which a membership answers.
+pub(crate) fn memberships(server: &Server) -> Vec<MembershipOverview> {
+    let members = server.members.all().into_iter();
+    let members = members.filter_map(|member| server.members.in_charge(member.room_id()));
+    Vec::from_iter(members.map(|member| MembershipOverview {
+        room_id: member.room_id().into(),
+        room_version: member.create().version(),
+        member: member.status(),
+    }))
 }
 
 /// The servers that are proven to have lied.

@@ -75,6 +75,11 @@ impl Folder {
         self.joins().join(self.room_file(room_id).file_stem().unwrap_or_default())
     }
 
+    /// A member's copy of the current state of a room.
+    pub fn current_state_file(&self, room_id: &str) -> PathBuf {
+        self.state_file(room_id).with_added_extension("current")
+    }
+
     pub(crate) fn joins(&self) -> PathBuf {
         self.0.join("joins")
     }

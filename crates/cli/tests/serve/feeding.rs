@@ -1,5 +1,6 @@
 //! Members whose feeder is hostile. It may cost them time, and never a right answer.
 
+use std::fs;
 use std::sync::Arc;
 
 use axum::response::IntoResponse;
@@ -13,6 +14,7 @@ use serde_json::{Value, json};
 use crate::harness::{Node, eventually};
 use crate::members::assert_verifies;
 use crate::rogue::{Cast, Rogue, room_of};
+use crate::settling::not_now;
 
 /// A member that has joined through a rogue, and is fed by it first. Of its three witnesses, two
 /// are honest and one lies.
@@ -195,4 +197,69 @@ fn a_newcomer_whose_witnesses_are_silent_or_absent_calls_no_state_current() {
     let answer = other.get(&cast.path("state"));
     let is_resident = || other.get(&cast.path("join")).json["stage"] == "resident";
     assert!(answer.status == 503 || answer.json["member"].is_null() && is_resident());
+}
+
+/// Every entry of the current state, if the server can give all pages.
+fn entries(node: &Node, cast: &Cast) -> Option<Vec<Value>> {
+    let (mut next, mut all) = (Some(cast.path("entries?events=true")), Vec::new());
+    while let Some(page) = next.map(|path| node.get(&path).json) {
+        all.extend(page["events"].as_array()?.iter().cloned());
+        next = page["next"].as_str().map(Into::into);
+    }
+    Some(all)
+}
+
+#[test]
+fn a_member_keeps_the_whole_state_current_through_lies_restarts_and_damage() {
+    let cast = Cast::new(room_of(3000), 0, &[None; 3]);
+    let [liar, honest, witness] = &cast.rogues[..] else { panic!() };
+    liar.on("changes", async |_| axum::Json(json!({"entries": []})).into_response());
+    let mut node = cast.newcomer(&[&witness.name], 1);
+    cast.join(&node, &[&liar.name, &honest.name], "whole_state");
+    // From here on, residents prove single entries alone. So all pages come from the copy.
+    for rogue in &cast.rogues {
+        rogue.on("chunks", async |exchange| {
+            let request: Value = serde_json::from_slice(&exchange.asked.body).unwrap();
+            let is_entry = request["ranges"][0].as_str().unwrap().len() == 256;
+            if is_entry { exchange.answer().await } else { not_now() }
+        });
+    }
+    let send = |node: &Node, event_type: &str, extra: Value| {
+        let mut event = json!({"sender": node.user("new"), "type": event_type});
+        event.as_object_mut().unwrap().extend(extra.as_object().unwrap().clone());
+        let reply = node.post(&cast.path("send"), &event.to_string());
+        assert_eq!(reply.status, 200, "{}", reply.json);
+        reply.json["event_id"].clone()
+    };
+    let rename = |node: &Node, name: &str| {
+        let content = json!({"membership": "join", "displayname": name});
+        send(node, "m.room.member", json!({"state_key": node.user("new"), "content": content}))
+    };
+    let until_named = |node: &Node, name: Value| {
+        eventually(|| {
+            let Some(all) = entries(node, &cast) else { return false };
+            let own = all.iter().find(|it| it["state_key"] == node.user("new"));
+            all.len() as u64 == node.get(&cast.path("state")).json["entries"]
+                && own.is_some_and(|it| it["content"]["displayname"] == name)
+        })
+    };
+    rename(&node, "first");
+    until_named(&node, json!("first"));
+    assert!(!liar.script.asked("changes").is_empty());
+
+    node.kill();
+    node.start();
+    let secret = rename(&node, "secret");
+    until_named(&node, json!("secret"));
+    send(&node, "m.room.redaction", json!({"content": {"redacts": secret}}));
+    until_named(&node, Value::Null);
+
+    node.kill();
+    let files = fs::read_dir(node.path("data/joins")).unwrap().map(|file| file.unwrap().path());
+    let copies = Vec::from_iter(files.filter(|it| it.to_string_lossy().contains(".current")));
+    assert!(!copies.is_empty());
+    copies.iter().for_each(|file| fs::write(file, [7; 9000]).unwrap());
+    node.start();
+    rename(&node, "last");
+    until_named(&node, json!("last"));
 }

@@ -17,6 +17,10 @@ pub const MAX_STEPS_BYTES: usize = 256 << 10;
 pub const MAX_PAGE_STARTS: usize = 1024;
 /// The most entries that one request asks for.
 pub const MAX_CHUNKS: usize = 16;
+/// The most entries that [`Changes`] names, and the size of that response.
+pub const MAX_CHANGES: usize = 1 << 16;
+/// See [`MAX_CHANGES`].
+pub const MAX_CHANGES_BYTES: usize = 8 << 20;
 /// The most events that a member delivers in one request.
 pub const MAX_DELIVERED: usize = 64;
 
@@ -87,6 +91,22 @@ pub struct ChunksRequest {
     pub at: crate::witness::Question,
     /// The ranges of its trie, each as its bits.
     pub ranges: Vec<String>,
+}
+
+/// The body of `POST …/changes`. The response is [`Changes`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangesRequest {
+    /// The heads whose state the member holds.
+    pub from: Vec<EventId>,
+    /// The heads whose state it wants.
+    pub to: Vec<EventId>,
+}
+
+/// Where two states differ. Nothing proves it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Changes {
+    /// The type and the state key of each such entry, unless they are too many.
+    pub entries: Option<Vec<(String, String)>>,
 }
 
 /// The body of `POST …/place`, by which a member asks a witness how it stands in the room.

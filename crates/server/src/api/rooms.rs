@@ -21,6 +21,8 @@ use crate::{Draft, NewRoom, RoomHandle, Server, Standing};
 #[derive(Serialize, ToSchema)]
 pub(super) struct RoomList {
     rooms: Vec<RoomSummary>,
+    /// The rooms in which this server takes part as a member, without holding them.
+    memberships: Vec<crate::overview::MembershipOverview>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -136,7 +138,10 @@ pub(super) async fn list(State(server): State<Arc<Server>>) -> Json<RoomList> {
             parked: parked.get(room.room_id()).copied().unwrap_or(0),
         }
     };
-    Json(RoomList { rooms: server.rooms().iter().map(describe).collect() })
+    Json(RoomList {
+        memberships: crate::overview::memberships(&server),
+        rooms: server.rooms().iter().map(describe).collect(),
+    })
 }
 
 /// Create a room

@@ -55,6 +55,7 @@ impl Feeds {
             .route("/_roomstate/v1/rooms/{room_id}/feed", post(requests::feed))
             .route("/_roomstate/v1/rooms/{room_id}/page", post(requests::page))
             .route("/_roomstate/v1/rooms/{room_id}/chunks", post(requests::chunks))
+            .route("/_roomstate/v1/rooms/{room_id}/changes", post(requests::changes))
             .route("/_roomstate/v1/rooms/{room_id}/place", post(requests::place))
             .route("/_roomstate/v1/rooms/{room_id}/deliver", post(requests::deliver))
             .with_state(self.clone())

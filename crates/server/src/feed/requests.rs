@@ -18,8 +18,8 @@ use roomstate_protocol::Timers;
 use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::feed::publisher::Subscriber;
 use roomstate_protocol::feed::wire::{
-    self, ChunksRequest, MAX_CHUNKS, MAX_DELIVERED, MAX_PAGE_STARTS, MAX_WITNESSES, PageRequest,
-    Place, PlaceRequest, Receipt, Subscription,
+    self, Changes, ChangesRequest, ChunksRequest, MAX_CHANGES, MAX_CHUNKS, MAX_DELIVERED,
+    MAX_PAGE_STARTS, MAX_WITNESSES, PageRequest, Place, PlaceRequest, Receipt, Subscription,
 };
 use roomstate_protocol::witness::MAX_QUESTION_HEADS;
 use roomstate_room::Budget;
@@ -117,6 +117,29 @@ pub(super) async fn chunks(
     };
     let priority = if are_entries { Priority::Live } else { Priority::Bulk };
     Ok(room.run_as(request.sender(), priority, job).await?)
+}
+
+/// Names the entries in which two states differ, for a member that keeps the whole state.
+pub(super) async fn changes(
+    State(feeds): State<Feeds>,
+    Path(room_id): Path<String>,
+    request: Signed,
+) -> Result<Json<Changes>, MatrixError> {
+    let (ChangesRequest { from, to }, room) = (request.json()?, feeds.room(&room_id)?);
+    require_at_most(from.len().max(to.len()), MAX_QUESTION_HEADS, "heads")?;
+    until_resolved(&room, [&from[..], &to].concat()).await?;
+    let sender = request.sender();
+    let job = move |room: &mut LiveRoom| {
+        let mut state_after = |heads| {
+            let at = At::heads(heads);
+            require_readable(room, &sender, &at)?;
+            Ok::<_, JobError>(room.state_at(&at)?)
+        };
+        let states = [state_after(from)?, state_after(to)?];
+        Ok(room.differing_keys(states, MAX_CHANGES))
+    };
+    let entries = room.run_as(request.sender(), Priority::Live, job).await?;
+    Ok(Json(Changes { entries }))
 }
 
 /// Tells a member whether it is still in the room, and who else could feed it.

@@ -147,8 +147,10 @@ impl Joins {
         }
         self.members.forget(room_id).await.map_err(MatrixError::from)?;
         let (key, file) = (room_id.to_owned(), self.rooms.context().folder.state_file(room_id));
+        let copy = self.rooms.context().folder.current_state_file(room_id);
         let delete = move |records: &mut _| {
             roomstate_store::remove_if_there(&file)?;
+            crate::member::remove_whole_state(&copy)?;
             saved::delete(records, &key)
         };
         let was_stored = self.parts.records.run(delete).await.map_err(MatrixError::from)?;

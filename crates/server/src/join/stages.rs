@@ -9,6 +9,7 @@ use roomstate_event::ServerName;
 use roomstate_federation::MatrixError;
 use roomstate_protocol::join::{Failure, NotJoined, Refusal};
 use roomstate_protocol::{Backoff, Timers};
+use roomstate_store::remove_if_there;
 use tokio::time::{sleep, timeout};
 
 use super::membership;
@@ -16,11 +17,15 @@ use super::newcomer::holders_of;
 use super::{Join, JoinRequest, JoinStatus, Joins, Saved, Stage, VerifiedJoin, Withdrawal};
 use super::{newcomer, settle, upkeep, whole_state};
 use crate::errors;
-use crate::member::Beginning;
+use crate::member::{Beginning, remove_whole_state};
 
 /// Stage 3 begins beside stage 2 once that has taken this long, or got nothing for a `STALL`.
 const HEAD_START: Duration = Duration::from_secs(120);
 const STALL: Duration = Duration::from_secs(10);
+
+const HISTORY_ADVICE: &str = "No witnesses vouched, so this server must recompute the room before \
+    its user can talk. To talk at once, name witnesses that hold the room under [witnesses], and \
+    join through a server that is not one of them.";
 
 /// What joining needs of the support for servers that speak only Matrix.
 pub(crate) trait PlainJoins: Send + Sync {
@@ -134,6 +139,7 @@ impl Begun {
             .save_copies(&[saved.events()?.0.to_json().into()])
             .await
             .unwrap_or(0);
+        saved.status.advice = saved.status.witnesses.is_empty().then(|| HISTORY_ADVICE.into());
         saved.until = last_stage(&saved.status, self.request.until);
         Ok(saved)
     }
@@ -216,10 +222,20 @@ async fn stages_2_and_3(
 ) -> Result<(), MatrixError> {
     join.until(|saved| saved.until >= Stage::WholeState).await;
     let path = joins.rooms.context().folder.state_file(&join.room_id);
+    let copy = joins.rooms.context().folder.current_state_file(&join.room_id);
     let stage_2 = async {
         let state = whole_state::fetch(&joins.parts, path.clone(), join, verified).await?;
-        *join.state.lock() = Some(state);
+        *join.state.lock() = Some(state.clone());
         reach(join, Stage::WholeState).await?;
+        if let Some(member) = joins.members.get(&join.room_id) {
+            let heads = verified.join.prev_events().into();
+            let seed = move |take: &mut dyn FnMut(_) -> _| state.each(take);
+            tokio::select! {
+                biased;
+                _ = join.until(|saved| saved.until > Stage::WholeState) => {}
+                () = member.keep_whole_state(copy.clone(), heads, Arc::new(seed)) => {}
+            }
+        }
         std::future::pending().await
     };
     let stage_3 = async {
@@ -229,8 +245,8 @@ async fn stages_2_and_3(
     };
     let is_right = tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
     // Nothing comes back for the file once the last stage is saved. Readers still have it open.
-    let remove = move || roomstate_store::remove_if_there(&path).map_err(errors::unavailable);
-    errors::blocking(remove).await?;
+    let remove = move || remove_if_there(&path).and_then(|()| remove_whole_state(&copy));
+    errors::blocking(move || remove().map_err(errors::unavailable)).await?;
     if is_right {
         if let Some(member) = joins.members.get(&join.room_id) {
             member.handed_over().await;

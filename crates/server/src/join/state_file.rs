@@ -47,6 +47,14 @@ impl StateFile {
         Ok(Some((found, events.map_err(io::Error::other)?)))
     }
 
+    /// Gives the events of each chunk to `take`.
+    pub fn each(&self, take: &mut dyn FnMut(Vec<Pdu>) -> io::Result<()>) -> io::Result<()> {
+        let ranges = Vec::from_iter(self.places.lock().keys().copied());
+        ranges.into_iter().try_for_each(|range| {
+            self.chunk_from(range)?.into_iter().try_for_each(|(_, events)| take(events))
+        })
+    }
+
     /// The range of the chunk that follows the one of `range`.
     pub fn range_after(&self, range: Range) -> Option<Range> {
         self.places.lock().range(range..).map(|(held, _)| *held).find(|held| *held != range)

@@ -103,6 +103,9 @@ pub struct JoinStatus {
     /// The residents that were offered the join since and have refused it, each with its words.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub refused_by: Vec<String>,
+    /// If the join rests on the whole history: how to avoid that wait.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub advice: Option<String>,
     /// Why other contacts were passed over.
     pub passed_over: Vec<String>,
     /// How many bytes the certificate has.
@@ -158,6 +161,7 @@ impl JoinStatus {
             copies: 0,
             held_by: Vec::new(),
             refused_by: Vec::new(),
+            advice: None,
             passed_over: Vec::new(),
             certificate_bytes: 0,
             certificate: None,

@@ -13,10 +13,11 @@ mod progress;
 mod residents;
 mod sending;
 mod timeline;
+mod whole_state;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, RwLock};
 use roomstate_certificate::{Link, Policy, RoomRef};
@@ -39,6 +40,8 @@ use self::progress::{Progress, Tables};
 pub(crate) use self::residents::Chunk;
 use self::sending::Outgoing;
 pub(crate) use self::timeline::Cursor;
+use self::whole_state::WholeState;
+pub(crate) use self::whole_state::remove_whole_state;
 use crate::keys::RoomKeys;
 use crate::rooms::Context;
 use crate::witness::{Convictions, WitnessClient};
@@ -99,6 +102,8 @@ pub(crate) struct Inner {
     /// The events of entries that were proven lately: the power levels and our users' joins.
     known_entries: Mutex<BTreeMap<(String, String), Pdu>>,
     contacts: Mutex<residents::Contacts>,
+    /// The copy of the whole state, while one is kept.
+    whole_state: Mutex<Weak<Mutex<WholeState>>>,
     /// Rung when content has been erased from the timeline.
     erased: tokio::sync::Notify,
     closed: CancellationToken,
@@ -237,6 +242,7 @@ impl Member {
             writing: Mutex::default(),
             authoring: tokio::sync::Mutex::default(),
             known_entries: Mutex::default(),
+            whole_state: Mutex::default(),
             erased: tokio::sync::Notify::new(),
             services,
             policy,

@@ -99,8 +99,8 @@ impl Inner {
         Ok((name, answer))
     }
 
-    /// Ranges of the state with this hash. A range that must be asked for in halves is `None`.
-    pub(crate) async fn chunks(
+    /// What [`chunks`](Self::chunks) gives, always from a resident.
+    pub(super) async fn fetch_chunks(
         &self,
         at: &At,
         state_hash: Hash,

@@ -47,6 +47,7 @@ fn own_join(room: &mut LiveRoom) -> Result<Vec<Pdu>, JobError> {
 
 /// Offers our own users' new events to a resident that we joined through, if it has never had a
 /// user in the room. Such a mirror may not read from us, but what our users say is ours to give.
+/// Any member can make us take a stranger for a resident, so this is for public rooms alone.
 pub(super) async fn offer_own_events(
     remote: Remote<'_>,
     theirs: &Heads,
@@ -55,7 +56,8 @@ pub(super) async fn offer_own_events(
     let choose = move |room: &mut LiveRoom| {
         let is_mirror = !room.has_heard_of(&name)
             && stored_residents(room)?.iter().any(|it| *it == *name)
-            && room.present().check_acl(&name).is_ok();
+            && room.present().check_acl(&name).is_ok()
+            && room.present().is_public()?;
         let mut theirs = HashSet::<_>::from_iter(heads.iter().filter_map(|id| room.position(id)));
         let mut lacking = Vec::new();
         for position in (0..room.len()).rev().take(if is_mirror { WINDOW } else { 0 }) {
