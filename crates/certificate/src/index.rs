@@ -96,8 +96,8 @@ mod tests {
             let draw = Hash::of(&[&step.to_be_bytes()]).0;
             let mut path = Hash::of(&[&draw[..1]]).0;
             // Half of the paths differ only below the cached depth.
-            path[..2].iter_mut().filter(|_| draw[0] % 2 == 0).for_each(|byte| *byte = 7);
-            let (path, id) = (Path(path), (draw[1] % 3 > 0).then(|| EventId::from_bytes(draw)));
+            path[..2].iter_mut().filter(|_| draw[0] < 128).for_each(|byte| *byte = 7);
+            let (path, id) = (Path(path), (draw[1] > 85).then(|| EventId::from_bytes(draw)));
             index.set(path, id);
             truth.insert(path, id);
             let leaf =

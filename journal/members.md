@@ -1,0 +1,62 @@
+# Members: taking part without the history
+
+## The problem
+
+The join was verified in 263 ms, and then the user could do nothing. Sending, reading and leaving all got a 404 until the server had
+downloaded and recomputed 2.2 million events, which took 7 to 13 minutes. We found that by using the server as a new user would. No
+test had tried to talk after stage 1.
+
+[docs/members.md](../docs/members.md) says what was built. This entry says why. Most of these choices were made by argument and not by
+measurement, and each says so. The one trade-off that was built both ways is in [sealed-and-step-frames.md](sealed-and-step-frames.md).
+
+## A frame depends on nothing but the two sets of heads
+
+A feed could keep state that both ends share, such as the trie nodes that the member has already seen. That saves bytes, but the feeder
+must then pack once for each member, and a member that changes its feeder starts again.
+
+We made a frame a pure function of the heads that the member holds and the heads that it gets. Members that are in step hold the same
+heads, so one packing serves them all, and only the witnesses' signatures differ. A member that reconnects names its heads, and needs no
+session. The same format serves gaps and scrollback, since a page is a frame that starts from other seals. The cost is that each frame
+opens the top of the state trie again. We did not build the stateful form.
+
+## One stream for each member, not long polls
+
+With long polls each update costs a signed request, so a resident would check one signature for each member and frame. A stream is signed
+once. It also gives heartbeats for nothing, and a member needs those to tell a quiet room from a dead feeder within a second. The cost is
+that a reverse proxy must not buffer the response. This was not measured either.
+
+## When a member may move to other heads
+
+The obvious rule is that new heads must descend from the old ones, as they did when a newcomer followed by polling. That is wrong for a
+feed. Two honest feeders choose different parents during a partition, so a member that changed its feeder would be stuck until they had
+merged. Taking any signed heads is wrong too, because a hostile feeder could replay heads from before a ban.
+
+So a member takes heads that descend from its own, or whose witnesses' times are at least as fresh. The times of a statement say how long
+its heads have lacked anything, and anything of the kinds that restrict. `Recency::after_move` is that rule. A test replays true old
+updates to a member that has just restarted, which is when it knows least about time.
+
+## A resident's word counts for nothing
+
+A hostile feeder can acknowledge a member's event and drop it. We considered asking two residents for every event, which doubles the
+requests and still fails with two liars. In its place the event stays in the outbox until it lies under the witnesses' signatures, and is
+offered to another resident if that takes seconds. The honest case costs nothing. In the same way, one resident's refusal may be a lie,
+so an event is given up only after three.
+
+## The copy of the whole state checks itself
+
+| Option | Why not, or why |
+|---|---|
+| Apply the state events of each frame | State resolution changes entries that no new event names. |
+| Fetch each chunk of about 1,000 entries whose hash has changed | At 11 joins a second that is 11 whole chunks a second. |
+| Have the resident prove the difference of two tries | It needs a new proof format, with its own attacks. |
+| **Have the resident name the changed keys, fetch each with the usual proof, and compare the root** | Chosen. The list is only a hint, so it needs no proof. |
+
+The same comparison covers damage on disk, so the copy needs no part in known losses. A copy that answered only for the newest
+state would let no client page through a busy room, whose state changes every second. So the copy remembers its last changes.
+
+## Wrong guesses
+
+- We expected `GET …/state` on a member that is not stale always to have the basis `witnesses`. Under load a step frame often arrives
+  before the signatures do, so the basis is `checkpoint` for a moment. Two tests found that.
+- A second `POST …/join` without `until` first kept the earlier request's `until`. A client that had asked for `verified` and then for the
+  default never became a resident of a small room. Both requests now share one default.
