@@ -205,8 +205,9 @@ timers! {
     /// A join is stale if its parents have lacked a restriction for this long. A witness's
     /// signature that a resident has kept counts for as long.
     stale_join: Duration = secs(30),
-    /// A verified join that is stale is held back this long at most, while a fresher one is sought.
-    wait_for_fresher: Duration = secs(2),
+    /// A verified join that is stale is held back, while a fresher one is sought, until this long
+    /// after the last join event was signed. When a long partition heals there is none at first.
+    wait_for_fresher: Duration = millis(1800),
     /// If too few witnesses have vouched by now, the whole history is checked instead.
     history_after: Duration = secs(15),
     /// The first history is checked alone for this long, and `history_per_event` for each event.

@@ -23,6 +23,7 @@ mod tests;
 mod welcome;
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use roomstate_certificate::{At, Policy, Signed, Statement};
 use roomstate_event::{EventId, Pdu, ServerName, SigningKey};
@@ -139,4 +140,23 @@ pub struct NotJoined {
     pub contacts: Vec<(ServerName, Failure)>,
     /// The join events that a resident may have saved. The next request should start from them.
     pub maybe_saved: Vec<Pdu>,
+}
+
+/// A line for the log, from which one can tell where a join's time went.
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Connect(server) => write!(f, "connecting to {server}"),
+            Self::AskForTemplate { server, .. } => write!(f, "asking {server} for a template"),
+            Self::WithdrawTemplateRequest(server) => write!(f, "sparing {server} the template"),
+            Self::AskWitness { witness, via, .. } => {
+                write!(f, "asking {witness} about the template of {via}")
+            }
+            Self::Record(joins) => write!(f, "storing {} join events", joins.len()),
+            Self::SendJoin(sender, join) => write!(f, "sending {} to {sender}", join.id()),
+            Self::CheckWelcome(it, _) => write!(f, "checking the welcome of {}", it.sender),
+            Self::CheckHistory(it) => write!(f, "checking the history of {}", it.sender),
+            Self::Finish(_) => write!(f, "stage 1 is over"),
+        }
+    }
 }

@@ -26,8 +26,6 @@ pub struct Newcomer {
     pub(super) search: Search,
     /// When the first check of a history began.
     pub(super) history_since: Option<Time>,
-    /// When the first join was verified that the witnesses find stale.
-    pub(super) stale_since: Option<Time>,
     /// When most contacts had said no.
     pub(super) refused_since: Option<Time>,
     pub(super) actions: VecDeque<Action>,
@@ -57,7 +55,6 @@ impl Newcomer {
             quorums: Vec::new(),
             witness_clocks: Clocks::default(),
             history_since: None,
-            stale_since: None,
             refused_since: None,
             actions: VecDeque::new(),
             is_finished: false,

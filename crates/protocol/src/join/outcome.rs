@@ -10,13 +10,13 @@ use super::{Failure, JoinTemplate, Joined, Newcomer, NotJoined};
 
 impl Newcomer {
     /// The best verified join. A stale one is held back while a fresher one is in sight.
-    pub(super) fn joined(&mut self) -> Option<Joined> {
+    pub(super) fn joined(&self) -> Option<Joined> {
         let verified = self.attempts.iter().flat_map(|attempt| {
             attempt.senders.keys().filter_map(|name| self.describe(attempt, name))
         });
         let best = verified.min_by_key(|joined| (joined.is_stale, joined.behind))?;
         if best.is_stale {
-            let since = *self.stale_since.get_or_insert(self.clock.now.time);
+            let since = self.attempts.last()?.began;
             let has_waited = self.clock.has_reached(since + self.config.timers.wait_for_fresher);
             if !has_waited && self.may_become_fresh() {
                 return None;

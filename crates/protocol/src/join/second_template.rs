@@ -125,7 +125,7 @@ impl Newcomer {
         {
             return Some(Doubt::Stale);
         }
-        let wait = if attempt.is_awaited() { timers.template_patience } else { timers.join_doubt };
+        let wait = if attempt.is_awaited() { timers.contact_overdue } else { timers.join_doubt };
         let is_turned_down = !attempt.is_welcomed()
             && self.contacts().any(|(name, _)| attempt.is_turned_down_by(name));
         (is_turned_down && has_waited(wait)).then_some(Doubt::TurnedDown)
@@ -231,7 +231,8 @@ impl Newcomer {
             };
             let is_new = self.quorum(&parents).is_none_or(|quorum| quorum.questions.is_empty());
             if is_new && self.clock.has_reached(self.search.next_vetting[kind]) {
-                let pause = self.config.timers.join_doubt * self.search.rounds.failures().max(1);
+                let pause = self.config.timers.join_doubt
+                    * self.search.rounds.failures().div_ceil(3).max(1);
                 self.search.next_vetting[kind] = self.clock.now.time + pause;
                 self.ask_witnesses(parents, name);
             }

@@ -138,6 +138,7 @@ impl Driver {
     ) -> Result<Result<Joined, NotJoined>, MatrixError> {
         loop {
             while let Some(action) = newcomer.poll_action() {
+                tracing::debug!(room = %self.errand.room_id, "{action}");
                 match action {
                     Action::Finish(outcome) => return Ok(outcome),
                     Action::Record(joins) => self.errand.record(joins).await?,
