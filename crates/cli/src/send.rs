@@ -18,8 +18,8 @@ The server may be a member of the room or a resident. If it asks for a retry, th
 under one transaction ID, so the event is sent once at most.
 
 Examples:
-  roomstate send '!room' --as @alice:example.org 'Hello, harbor'
-  roomstate send '!room' --as @alice:example.org --type m.room.topic --state-key '' --content '{\"topic\": \"Boats\"}'";
+  roomstate send '!room' --as @alice:example.org 'Hello!'
+  roomstate send '!room' --as @alice:example.org --type m.room.topic --state-key '' --content '{\"topic\":\"Boats\"}'";
 
 /// How often the request is made while the server says that it cannot answer yet.
 const TRIES: usize = 3;
