@@ -1,6 +1,7 @@
 //! Every kind of event, from each kind of server to the other.
 
 use anyhow::{Result, ensure};
+use roomstate_federation::escape;
 use serde_json::json;
 
 use super::Lab;
@@ -108,18 +109,11 @@ impl Story<'_> {
     }
 
     fn guest_is_invited(&self, wanted: bool) -> Result<()> {
-        eventually("the guest's invites are up to date", || {
-            ensure!(self.guest.is_invited(self.room)? == wanted, "being invited is not {wanted}");
-            Ok(())
-        })
+        invite_shows(self.guest, self.room, wanted)
     }
 
     fn host_sees(&self, membership: &str) -> Result<()> {
-        eventually("the host sees the guest's membership", || {
-            let content = self.host.content(self.room, "m.room.member", self.guest.id())?;
-            ensure!(content["membership"] == membership, "{content} is no {membership}");
-            Ok(())
-        })
+        has_membership(self.host, self.room, self.guest.id(), membership)
     }
 
     /// Neither server hands the message's content to the other any more.
@@ -134,6 +128,23 @@ impl Story<'_> {
         }
         Ok(())
     }
+}
+
+/// Waits until a user's client would show an invite to the room, or no longer would.
+pub fn invite_shows(user: &User, room: &str, wanted: bool) -> Result<()> {
+    eventually("the guest's invites are up to date", || {
+        ensure!(user.is_invited(room)? == wanted, "being invited is not {wanted}");
+        Ok(())
+    })
+}
+
+/// Waits until the server of `observer` has this membership for a user.
+pub fn has_membership(observer: &User, room: &str, user: &str, membership: &str) -> Result<()> {
+    eventually(&format!("{} sees the membership of {user}", observer.server()), || {
+        let content = observer.content(room, "m.room.member", user)?;
+        ensure!(content["membership"] == membership, "{content} is no {membership}");
+        Ok(())
+    })
 }
 
 /// A public room, and one that only its members may join.
@@ -180,11 +191,18 @@ pub fn what_is_withheld(lab: &Lab) -> Result<()> {
     let (room, other) =
         (&ada.create_room(lab.version, "public")?, &ada.create_room(lab.version, "public")?);
     let served = |id: &str| lab.event(&lab.synapse.key, resident.name(), id);
+    // An event that the asker may not read must look like one that does not exist.
+    let is_withheld = |id: &str| {
+        let answer = served(id).map_err(|error| error.to_string());
+        ensure!(answer == Err("404 M_NOT_FOUND: no such event".into()), "{answer:?}");
+        let path = format!("/_matrix/federation/v1/backfill/{room}?limit=9&v={}", escape(id));
+        refused(lab.ask(&lab.synapse.key, resident.name(), &path))
+    };
     lab.step("Synapse gets only the history that it may see", || {
         let shared = ada.say(room, "For all who come")?;
         ada.set(room, "m.room.history_visibility", json!({"history_visibility": "joined"}))?;
         let secret = ada.say(room, "Between us")?;
-        refused(served(&shared))?;
+        is_withheld(&shared)?;
         sam.join(room, resident.name())?;
         let later = ada.say(room, "Welcome")?;
         for (id, is_visible) in [(shared, true), (secret, false), (later, true)] {
@@ -197,14 +215,14 @@ pub fn what_is_withheld(lab: &Lab) -> Result<()> {
         let acl = |deny: &[&str]| {
             ada.set(room, "m.room.server_acl", json!({"allow": ["*"], "deny": deny}))
         };
-        let denial = acl(&["127.0.0.1"])?;
+        acl(&["127.0.0.1"])?;
         let (ours, theirs) = (ada.say(room, "Without them")?, sam.say(room, "Let me in")?);
         // Synapse sends its events in order, whatever their rooms.
         arrives(ada, other, &sam.say(other, "Later")?)?;
         arrives(sam, other, &ada.say(other, "Later still")?)?;
         ensure!(ada.event(room, &theirs).is_err(), "we have taken an event from a denied server");
         ensure!(sam.event(room, &ours).is_err(), "we have sent an event to a denied server");
-        eventually("we refuse to be read", || refused(served(&denial)))?;
+        is_withheld(&ours)?;
         arrives(sam, room, &acl(&[])?)?;
         arrives(ada, room, &sam.say(room, "Thank you")?)?;
         agree(room, &[sam, ada])
