@@ -15,6 +15,7 @@ mod keyring;
 mod listener;
 mod name;
 mod quic;
+mod relay;
 mod signed;
 mod tls;
 
@@ -28,6 +29,7 @@ pub use gossip::{Gossip, MAX_MESSAGE_BYTES, Permit, Rumour, Validation};
 pub use keyring::{KeyName, Keyring, Lenders, NotaryAnswer, SaveDocument};
 pub use listener::{Limits, Listener, read_body};
 pub use name::HostPort;
+pub use relay::Relay;
 pub use roomstate_protocol::keys::{KeyDocument, RetiredKey};
 pub use signed::{Claim, Signed, Unchecked};
 pub use tls::{Identity, TlsError};

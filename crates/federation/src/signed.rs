@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 
+use crate::relay::Addressee;
 use crate::{ClientAddress, Keyring, MatrixError, read_body};
 
 pub(crate) const BINARY: &str = "application/octet-stream";
@@ -66,7 +67,7 @@ where
             method: parts.method.as_str(),
             uri: uri.path_and_query().map_or("/", |path| path.as_str()),
             origin: &claim.origin,
-            destination: keyring.own_name(),
+            destination: addressee(&parts.extensions, &keyring),
             body: &body,
             binary: text(&parts.headers, header::CONTENT_TYPE.as_str()) == BINARY,
         };
@@ -119,7 +120,7 @@ async fn identify(
 ) -> Result<(Claim, Vec<VerifyingKey>), MatrixError> {
     let claim = Claim::parse(text(headers, header::AUTHORIZATION.as_str()))
         .ok_or_else(|| MatrixError::unauthorized("no valid X-Matrix authorization header"))?;
-    if claim.destination.as_ref().is_some_and(|named| named != keyring.own_name()) {
+    if claim.destination.as_ref().is_some_and(|named| named != addressee(extensions, keyring)) {
         return Err(MatrixError::unauthorized("this request is meant for another server"));
     }
     let stapled = text(headers, STAPLED_KEY);
@@ -135,6 +136,11 @@ async fn identify(
         return Err(MatrixError::unauthorized(message).with("retry_after_ms", retry_after));
     }
     Ok((claim, keys))
+}
+
+/// The server that a request must have been signed for.
+fn addressee<'a>(extensions: &'a Extensions, keyring: &'a Keyring) -> &'a str {
+    extensions.get().map_or(keyring.own_name(), |Addressee(relay)| relay)
 }
 
 /// The address that answers for a request.

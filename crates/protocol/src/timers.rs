@@ -296,6 +296,11 @@ timers! {
     /// A member begins to fill gaps in its timeline no more often than this, because anybody can
     /// make one appear by citing an old event.
     member_gap: Duration = secs(2),
+    /// How long a member waits for a resident's template for another server. Synapse waits a minute,
+    /// in which every resident that the member knows can be tried.
+    relayed_template: Duration = secs(3),
+    /// The same for the signed event. The answer to a join can be the room's whole state.
+    relayed_change: Duration = secs(30),
 
     // Our own users' requests.
     /// A transaction ID holds this long even if the disk is lost. Otherwise it holds for good.

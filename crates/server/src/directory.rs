@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use roomstate_event::Pdu;
+use roomstate_protocol::join::Referral;
 
 use crate::member::Members;
 use crate::replicas::Replicas;
@@ -36,6 +37,11 @@ impl Directory {
             true => JobError::not_found("this server does not hold that room"),
             false => JobError::unavailable("this server is catching up with its replicas"),
         })
+    }
+
+    /// The residents that a newcomer should turn to, if this server is only a member of the room.
+    pub fn referral(&self, room_id: &str) -> Option<Referral> {
+        self.members.taking_part(room_id).map(|member| member.referral())
     }
 
     /// Starts to hold the room of a create event whose signature the caller has checked. If a room

@@ -143,6 +143,7 @@ impl Server {
             replicas: replicas.clone(),
             author: author.clone(),
             joins: joins.clone(),
+            members: members.clone(),
             witness_client: witness_client.clone(),
             convictions: witnessing.convictions().clone(),
         })?;

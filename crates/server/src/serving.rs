@@ -37,7 +37,7 @@ pub fn federation_routes(server: &Server) -> Router<AppState> {
         .merge(server.key_exchange.routes())
         .merge(server.replicas().routes())
         .merge(server.proving.routes())
-        .merge(server.feeds.routes())
+        .merge(server.feeds.routes(Arc::new(server.matrix.clone())))
         .merge(server.matrix.routes())
         .merge(server.sync.routes())
         .merge(server.disputes.routes())

@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Client, ClientError, Lane};
 use crate::MatrixError;
+use crate::relay::RELAYED;
 use crate::signed::{self, BINARY, Covered, STAPLED_KEY};
 
 const USER_AGENT: &str = concat!("roomstate/", env!("CARGO_PKG_VERSION"));
@@ -34,6 +35,7 @@ pub struct Request {
     timeout: Duration,
     max_response_bytes: usize,
     stapled: Option<header::HeaderValue>,
+    relayed: Option<header::HeaderValue>,
 }
 
 impl Request {
@@ -49,6 +51,7 @@ impl Request {
             timeout: DEFAULT_TIMEOUT,
             max_response_bytes: DEFAULT_MAX_RESPONSE_BYTES,
             stapled: None,
+            relayed: None,
         }
     }
 
@@ -93,6 +96,12 @@ impl Request {
     /// Sends this key document along, in place of the one that [`Client::staple`] has set.
     pub fn staple(mut self, document: &crate::KeyDocument) -> Self {
         self.stapled = header::HeaderValue::from_str(document.json()).ok();
+        self
+    }
+
+    /// Sends along the `Authorization` header with which another server has asked us the same.
+    pub(crate) fn relaying(mut self, authorization: header::HeaderValue) -> Self {
+        self.relayed = Some(authorization);
         self
     }
 
@@ -179,6 +188,9 @@ impl Request {
             self.stapled.clone().or_else(|| self.client.0.stapled.read().clone())
         {
             request = request.header(STAPLED_KEY, document);
+        }
+        if let Some(authorization) = &self.relayed {
+            request = request.header(RELAYED, authorization);
         }
         request.body(Full::new(body)).map_err(|error| ClientError::BadRequest(error.to_string()))
     }

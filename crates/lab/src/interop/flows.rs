@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::Lab;
 use super::compare::{agree, agree_at, arrives, events, refused};
-use super::user::User;
+use super::user::{User, text};
 use crate::loopback::{Resident, eventually};
 
 /// The same story twice: once the rooms live on Synapse, and once on roomstate.
@@ -21,6 +21,9 @@ pub fn both_ways(lab: &Lab) -> Result<()> {
         })?;
         lab.step(&format!("messages, power levels and redactions in {whose} room"), || {
             story.inside()
+        })?;
+        lab.step(&format!("an event with a transaction ID in {whose} room"), || {
+            marked_event(lab, resident, (ada, sam), room)
         })?;
         lab.step(&format!("leaving, coming back and a ban in {whose} room"), || story.out_again())?;
         lab.step(&format!("a join of {whose} restricted room"), || story.restricted())?;
@@ -128,6 +131,26 @@ impl Story<'_> {
         }
         Ok(())
     }
+}
+
+/// An event that was sent with a `txn_id` has a field that Matrix does not know. Its content hash
+/// covers that field, so Synapse would redact the event if it dropped the field.
+fn marked_event(
+    lab: &Lab,
+    resident: &Resident,
+    (ada, sam): (&User, &User),
+    room: &str,
+) -> Result<String> {
+    let content = json!({"body": "Once"});
+    let message =
+        json!({"sender": ada.id(), "type": "m.room.message", "content": content, "txn_id": "1"});
+    let sent = resident.post(&format!("/{room}/send"), message)?;
+    let (id, mark) = (&text(&sent, "event_id")?, &sent["event"]["roomstate_txn"]);
+    ensure!(mark.is_string(), "{sent} has no mark");
+    ensure!(arrives(sam, room, id)?["content"] == content, "Synapse has redacted it");
+    let copy = lab.event(&resident.key, lab.synapse.name(), id)?;
+    ensure!(copy["roomstate_txn"] == *mark, "Synapse hands out {copy}");
+    Ok("Synapse keeps it whole".into())
 }
 
 /// Waits until a user's client would show an invite to the room, or no longer would.

@@ -9,6 +9,7 @@ mod endpoints;
 mod flows;
 mod joins;
 mod lab;
+mod members;
 mod partition;
 pub(crate) mod synapse;
 mod user;
@@ -29,6 +30,7 @@ const SCENARIOS: &[(&str, Scenario)] = &[
     ("both-ways", flows::both_ways),
     ("endpoints", endpoints::answer_alike),
     ("gateway", flows::without_the_gateway),
+    ("members", members::beside_synapse),
     ("withheld", flows::what_is_withheld),
     ("partition", partition::cut_and_heal),
     ("gap", assumed::gap),

@@ -17,7 +17,7 @@ use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Error, json_body};
-use crate::join::{JoinRequest, JoinStatus};
+use crate::join::{JoinError, JoinRequest, JoinStatus, Stage};
 use crate::overview::Convicted;
 use crate::{Server, errors};
 
@@ -26,6 +26,8 @@ use crate::{Server, errors};
 /// The answer begins once stage 1 has passed. It has one status a line, until the stage that was
 /// asked for. The join goes on if the client hangs up, and after a restart. Through a server that
 /// speaks only Matrix, the stage is `unverified` until the whole history has been recomputed.
+///
+/// A further user of this server joins in the same way. The stage is then that of the whole server.
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/rooms/{room_id}/join",
@@ -43,8 +45,18 @@ pub(super) async fn join(
     body: Body,
 ) -> Result<impl IntoResponse, MatrixError> {
     super::deletion::undelete(&server, &room_id).await?;
-    let statuses = server.join(&room_id, json_body(body).await?).await?;
-    let lines = statuses.take_until(server.stop().requested()).map(|status| {
+    let request: JoinRequest = json_body(body).await?;
+    let join = |request| server.joins.join(Arc::new(server.matrix.clone()), &room_id, request);
+    let (statuses, further) = match join(request.clone()).await {
+        Err(JoinError::OtherUser { first, further }) => {
+            let further = super::further_users::join(&server, &room_id, &further).await?;
+            let until = request.until.or(Some(Stage::Verified));
+            (join(JoinRequest { user: Some(first), until, ..request }).await?, Some(further))
+        }
+        statuses => (statuses?, None),
+    };
+    let lines = statuses.take_until(server.stop().requested()).map(move |status| {
+        let status = further.clone().map_or(status.clone(), |it| it.with_progress_of(status));
         Ok::<_, Infallible>(serde_json::to_string(&status).unwrap_or_default() + "\n")
     });
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)))

@@ -9,6 +9,7 @@ mod deletion;
 mod entries;
 mod events;
 pub(crate) mod explain;
+mod further_users;
 mod guard;
 mod inspector;
 mod joins;

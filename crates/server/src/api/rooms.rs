@@ -14,7 +14,7 @@ use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
 use super::{Error, json_body, raw_json};
-use crate::matrix::Stripped;
+use crate::matrix::{MEMBER, Stripped, change_as_member};
 use crate::member::MemberError;
 use crate::{Draft, NewRoom, RoomHandle, Server, Standing};
 
@@ -202,26 +202,38 @@ pub(super) async fn send(
     send_draft(&server, &room_id, draft, txn_id.as_deref()).await
 }
 
-/// Sends as a member or as a resident, whichever this server is in that room.
 pub(super) async fn send_draft(
     server: &Arc<Server>,
     room_id: &str,
     draft: Draft,
     txn_id: Option<&str>,
 ) -> Result<Json<Sent>, MatrixError> {
+    let (event, copies) = send_event(server, room_id, draft, txn_id).await?;
+    let Json(sent) = Sent::of(server, &event, Vec::new())?;
+    Ok(Json(Sent { copies, ..sent }))
+}
+
+/// Sends as a member or as a resident, whichever this server is in that room. Returns the event,
+/// and how many replicas have it.
+pub(super) async fn send_event(
+    server: &Arc<Server>,
+    room_id: &str,
+    draft: Draft,
+    txn_id: Option<&str>,
+) -> Result<(Pdu, usize), MatrixError> {
     // A former member is asked too, because it may know the transaction.
     if let Some(member) = server.members.get(room_id) {
         server.author().require_own_user(&draft.sender)?;
+        if draft.event_type == MEMBER && member.ending().is_none() {
+            return Ok((change_as_member(&server.matrix, &member, draft, txn_id).await?, 0));
+        }
         match member.send(draft.clone(), txn_id).await {
             Err(MemberError::Resident) => {}
-            sent => {
-                let Json(sent) = Sent::of(server, &sent?, Vec::new())?;
-                return Ok(Json(Sent { copies: 0, ..sent }));
-            }
+            sent => return Ok((sent?, 0)),
         }
     }
     let event = server.send(&server.room(room_id)?, draft, txn_id).await?;
-    Sent::of(server, &event, Vec::new())
+    Ok((event, server.replicas().required_copies()))
 }
 
 impl Sent {

@@ -8,15 +8,16 @@ mod requests;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::extract::FromRef;
 use axum::routing::post;
+use axum::{Extension, Router};
 use parking_lot::Mutex;
 use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::{Client, Keyring};
 use tokio::sync::mpsc;
 
 use self::publishing::Application;
+use crate::join::resident::MatrixRelay;
 use crate::replicas::Replicas;
 use crate::rooms::Rooms;
 use crate::sync::Syncing;
@@ -49,15 +50,18 @@ impl Feeds {
         Self { rooms, client, witnesses, replicas, syncs, publishers: Arc::default() }
     }
 
-    /// The endpoints that members use.
-    pub fn routes<S>(&self) -> Router<S> {
+    /// The endpoints that members use. Their events go on to Matrix servers through `relay`.
+    pub fn routes<S>(&self, relay: Arc<dyn MatrixRelay>) -> Router<S> {
         Router::new()
             .route("/_roomstate/v1/rooms/{room_id}/feed", post(requests::feed))
             .route("/_roomstate/v1/rooms/{room_id}/page", post(requests::page))
             .route("/_roomstate/v1/rooms/{room_id}/chunks", post(requests::chunks))
             .route("/_roomstate/v1/rooms/{room_id}/changes", post(requests::changes))
             .route("/_roomstate/v1/rooms/{room_id}/place", post(requests::place))
-            .route("/_roomstate/v1/rooms/{room_id}/deliver", post(requests::deliver))
+            .route(
+                "/_roomstate/v1/rooms/{room_id}/deliver",
+                post(requests::deliver).layer(Extension(relay)),
+            )
             .with_state(self.clone())
     }
 

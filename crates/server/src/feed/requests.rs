@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
+use axum::{Extension, Json};
 use futures::{StreamExt, stream};
 use roomstate_certificate::At;
 use roomstate_certificate::chunk::Range;
@@ -28,9 +29,10 @@ use tokio::time::timeout;
 
 use super::publishing::Application;
 use super::{Feeds, packing};
+use crate::join::resident::MatrixRelay;
 use crate::keys::Verified;
 use crate::rooms::{Access, Delivery};
-use crate::{JobError, LiveRoom, Priority, RoomHandle};
+use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
 const TIMERS: Timers = Timers::DEFAULT;
 /// The most work that resolving a member's heads may take. They were some resident's parents, so
@@ -162,9 +164,11 @@ pub(super) async fn place(
     }))
 }
 
-/// Saves a member's own events, as far as the rules allow them now.
+/// Saves a member's own events, as far as the rules allow them now, and passes them on to the
+/// servers that speak only Matrix. A member does not know which those are.
 pub(super) async fn deliver(
     State(feeds): State<Feeds>,
+    Extension(relay): Extension<Arc<dyn MatrixRelay>>,
     Path(room_id): Path<String>,
     request: Signed,
 ) -> Result<Json<Receipt>, MatrixError> {
@@ -183,7 +187,14 @@ pub(super) async fn deliver(
     until_resolved(&room, cited).await?;
 
     let mut events = Vec::from_iter(verified.iter().map(|event| Pdu::clone(event)));
-    let receipt = room.run(Priority::Live, move |room| admit_all(room, sender, verified)).await?;
+    let receipt = errors::detached(async move {
+        let noting = relay.clone();
+        let admit = move |room: &mut LiveRoom| admit_all(room, sender, verified, &*noting);
+        let receipt = room.run(Priority::Live, admit).await;
+        relay.pass_on(&room);
+        Ok(receipt?)
+    });
+    let receipt = receipt.await?;
     events.truncate(receipt.saved);
     if let Some(last) = events.last() {
         feeds.replicas.save_copies_with_past(last).await?;
@@ -195,12 +206,13 @@ fn admit_all(
     room: &mut LiveRoom,
     sender: Sender,
     events: Vec<Verified>,
+    relay: &dyn MatrixRelay,
 ) -> Result<Receipt, JobError> {
     room.require_caught_up()?;
     let mut delivery = Delivery::in_order(Source::Pushed(sender));
     let mut receipt = Receipt { saved: 0, refusal: None };
     for event in events {
-        match admit_one(room, &mut delivery, event) {
+        match admit_one(room, &mut delivery, event, relay) {
             Ok(()) => receipt.saved += 1,
             Err(error) if error.retry_after().is_some() => return Err(error),
             Err(error) => return Ok(Receipt { refusal: Some(error.to_string()), ..receipt }),
@@ -215,12 +227,14 @@ fn admit_one(
     room: &mut LiveRoom,
     delivery: &mut Delivery,
     event: Verified,
+    relay: &dyn MatrixRelay,
 ) -> Result<(), JobError> {
     let id = event.id();
     if room.position(&id).is_none() {
         room.present().check_acl(event.origin())?;
         room.present().check(&event)?;
         delivery.admit(room, event)??;
+        relay.note_taken(room, id)?;
     }
     let position = room.position(&id).ok_or_else(|| JobError::unavailable(LACKING))?;
     room.verdict_at(position).map_err(JobError::forbidden)

@@ -62,8 +62,8 @@ pub(crate) enum JoinError {
     NotFound,
     #[error("the user must be of the form @name:{0}")]
     ForeignUser(String),
-    #[error("{0} has joined that room already: further users join by a change of `membership`")]
-    OtherUser(String),
+    #[error("{first} has joined that room already, so {further} joins through the local API")]
+    OtherUser { first: String, further: String },
     #[error("this server holds that room already: change the user's membership instead")]
     Held,
     #[error("`via` must name 1 to {MAX_CONTACTS} other servers")]
@@ -108,7 +108,7 @@ impl Joins {
         let join = self.find_or_begin(plain, room_id, &user, request)?;
         let saved = join.stage_1().await?;
         if saved.status.user != user {
-            return Err(JoinError::OtherUser(saved.status.user));
+            return Err(JoinError::OtherUser { first: saved.status.user, further: user });
         }
         let until = wish.unwrap_or(stages::last_stage(&saved.status, None).max(saved.until));
         if saved.until < until {

@@ -1,5 +1,6 @@
 //! What is asked of a join, and what it reports.
 
+use roomstate_certificate::Finding;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::KeyName;
 use serde::{Deserialize, Serialize};
@@ -174,6 +175,26 @@ impl JoinStatus {
             withdrawn: None,
             error: None,
         }
+    }
+
+    /// Of a join that this server has made in a room that it was in, and whose state it has computed.
+    pub(crate) fn of_further_user(join: &Pdu, finding: &Finding) -> Self {
+        Self {
+            status: if finding.accepted { "accepted" } else { "rejected" }.into(),
+            state_hash: finding.state_hash.to_string(),
+            entries: finding.entries,
+            basis: "recomputed".into(),
+            assumes: "cryptography holds, and the servers' keys are theirs".into(),
+            ..Self::unverified(join, join.origin())
+        }
+    }
+
+    /// A further user's status, with how far the server's first join has come.
+    pub(crate) fn with_progress_of(self, first: Self) -> Self {
+        let Self {
+            stage, entries_fetched, events_fetched, missing_keys, elapsed_ms, error, ..
+        } = first;
+        Self { stage, entries_fetched, events_fetched, missing_keys, elapsed_ms, error, ..self }
     }
 
     /// Whether history is still being fetched for a join through a server without certificates.

@@ -39,7 +39,7 @@ const TELLING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Which events a follower gets from us.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
 pub(super) enum Share {
-    /// Those of our own users and the memberships that we took for others, as from any server.
+    /// Those of our own users and those that we took for others: memberships, and members' events.
     OwnEvents,
     /// Those of all roomstate servers, since one of us joined through the other. So it also gets
     /// the events of servers that have yet to hear of it, or that went down before they could send.
@@ -57,7 +57,7 @@ pub(super) struct Follower {
 #[derive(Default)]
 pub(super) struct Roster {
     pub followers: BTreeMap<String, Follower>,
-    /// By position, the newest memberships that other servers have handed to us.
+    /// By position, the newest events that other servers have handed to us.
     pub taken: BTreeMap<usize, EventId>,
     /// Servers that were taken for followers, and have turned out to run roomstate.
     mistaken: HashSet<String>,
@@ -92,7 +92,7 @@ pub(crate) fn followers_digest(room: &mut LiveRoom) -> Result<u32, JobError> {
     Ok(roster(room)?.digest)
 }
 
-/// Notes that it is up to us to pass on this membership of another server's user.
+/// Notes that it is up to us to pass on this event of another server's user.
 pub(super) fn note_taken(room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
     let Some(position) = room.position(&id) else { return Ok(()) };
     let Roster { followers, taken, .. } = roster(room)?;
@@ -282,7 +282,7 @@ pub(super) async fn swap(
     Path(room_id): Path<String>,
     request: Signed,
 ) -> Result<Json<Vec<String>>, MatrixError> {
-    let room = matrix.directory.room(&room_id)?;
+    let room = matrix.room(&room_id)?;
     let List { followers, after } = request.json()?;
     let ours = room.run_for(&request.origin, Priority::Live, follower_names).await?;
     if let Some(join) = after {

@@ -1,11 +1,13 @@
 //! Joining, knocking and leaving through another server: `make_…`, and then `send_…`.
 
+use std::collections::VecDeque;
+use std::fmt::Display;
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
-use roomstate_protocol::join::TemplateQuery;
+use roomstate_protocol::join::{MAX_REFERRALS, Referral, TemplateQuery};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
@@ -58,39 +60,31 @@ pub(crate) async fn change_through(
     content: Map<String, Value>,
 ) -> Result<(Pdu, Vec<Stripped>), MatrixError> {
     matrix.author.require_own_user(user)?;
-    let (room, mut failures) = (matrix.rooms.get(room_id), Vec::new());
-    if change == Change::Join && room.is_none() {
+    let is_held = matrix.rooms.get(room_id).is_some();
+    if change == Change::Join && !is_held && matrix.members.taking_part(room_id).is_none() {
         return Err(MatrixError::not_found("this server does not hold that room: use `join`"));
     }
-    for resident in residents.iter().take(MAX_RESIDENTS) {
-        let handshake = Handshake { matrix, resident, room_id, user, change };
+    let (mut untried, mut failures) = (VecDeque::from(residents.to_vec()), Vec::new());
+    while let Some(resident) = untried.pop_front().filter(|_| failures.len() < MAX_RESIDENTS) {
+        let handshake = Handshake { matrix, resident: &resident, room_id, user, change };
         let attempt = async {
             let Proposal { event, by_roomstate } = handshake.propose(content.clone()).await?;
             Ok((handshake.send(event).await?, by_roomstate))
         };
-        let ((event, receipt), by_roomstate) = match attempt.await {
-            Ok(taken) => taken,
+        match attempt.await {
+            Ok(((event, receipt), by_roomstate)) => {
+                handshake.conclude(&event, by_roomstate).await?;
+                let preview = (change == Change::Knock).then(|| stripped(&receipt.state));
+                return Ok((event, preview.unwrap_or_default()));
+            }
             Err(error) => {
-                failures.push((resident.as_str(), error));
-                continue;
-            }
-        };
-        super::invites::close_invites(matrix, room_id, user).await?;
-        if let Some(room) = room.filter(|_| change == Change::Join) {
-            matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
-            match by_roomstate {
-                true => matrix.sync.room(&room).add_contact(resident),
-                false => {
-                    matrix.spawn(come_back(matrix.clone(), room, resident.clone(), event.id()))
-                }
+                failures.push((resident, error));
+                untried.extend(failures.last().into_iter().flat_map(|(_, error)| referred(error)));
+                untried.retain(|name| {
+                    name != matrix.name() && failures.iter().all(|it| it.0 != *name)
+                });
             }
         }
-        // The resident passes the event on to every server but ours.
-        if change != Change::Join && is_in(matrix, room_id).await? {
-            matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
-        }
-        let preview = (change == Change::Knock).then(|| stripped(&receipt.state));
-        return Ok((event, preview.unwrap_or_default()));
     }
     let error = all_failed(&format!("the {}", change.as_str()), &failures);
     // An invite that its own server will not hear declined is worth nothing.
@@ -100,8 +94,18 @@ pub(crate) async fn change_through(
     Err(error)
 }
 
-/// Whether the room is held, and one of our users is joined to it.
+/// The residents that a member has named in place of an answer.
+fn referred(error: &ClientError) -> Vec<String> {
+    let ClientError::Refused(error) = error else { return Vec::new() };
+    let residents = error.fields().into_iter().flat_map(|it: Referral| it.residents);
+    residents.take(MAX_REFERRALS).map(|name| name.to_string()).collect()
+}
+
+/// Whether one of our users is joined to the room, which we hold or are a member of.
 pub(crate) async fn is_in(matrix: &Matrix, room_id: &str) -> Result<bool, MatrixError> {
+    if matrix.members.taking_part(room_id).is_some() {
+        return Ok(true);
+    }
     let Some(room) = matrix.rooms.get(room_id) else { return Ok(false) };
     let own_name = matrix.name().to_owned();
     Ok(room.run(Priority::Live, move |room| room.present().is_in_room(&own_name)).await?)
@@ -128,6 +132,26 @@ impl Handshake<'_> {
         Ok(Proposal { event, by_roomstate: response.events.is_some() })
     }
 
+    /// Brings our own view of the room up to a change that the resident has taken.
+    async fn conclude(&self, event: &Pdu, by_roomstate: bool) -> Result<(), MatrixError> {
+        let Self { matrix, resident, room_id, user, change } = *self;
+        super::invites::close_invites(matrix, room_id, user).await?;
+        match (matrix.members.taking_part(room_id), matrix.rooms.get(room_id)) {
+            (Some(member), _) if change == Change::Join => member.until_in_force(event).await?,
+            // The resident passes the event on to every server but ours.
+            (None, Some(room)) if change == Change::Join || is_in(matrix, room_id).await? => {
+                matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
+                if change == Change::Join && by_roomstate {
+                    matrix.sync.room(&room).add_contact(resident);
+                } else if change == Change::Join {
+                    matrix.spawn(come_back(matrix.clone(), room, resident.into(), event.id()));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     /// Hands the signed change over, and returns it with all the signatures that it needs.
     pub async fn send(&self, event: Pdu) -> Result<(Pdu, Receipt), ClientError> {
         let (prefix, query) = match self.change {
@@ -149,9 +173,10 @@ impl Handshake<'_> {
 }
 
 /// The first refusal that any of the servers gave, or else 502, with what became of each.
-pub(crate) fn all_failed(what: &str, failures: &[(&str, ClientError)]) -> MatrixError {
+pub(crate) fn all_failed(what: &str, failures: &[(impl Display, ClientError)]) -> MatrixError {
     let each: Vec<_> = failures.iter().map(|(name, error)| format!("{name}: {error}")).collect();
     let refusal = failures.iter().find_map(|(_, error)| match error {
+        _ if !referred(error).is_empty() => None,
         // 401 would tell our own client that its token is wrong.
         ClientError::Refused(error) if matches!(error.status.as_u16(), 400 | 403 | 404) => {
             Some(error.clone())

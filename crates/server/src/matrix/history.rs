@@ -40,8 +40,7 @@ pub(super) async fn backfill(
     let limit = limit.ok_or_else(|| MatrixError::invalid_param("limit must be a number"))?;
     let from: Vec<EventId> = repeated(&query, "v").filter_map(|id| id.parse().ok()).collect();
     let walk = move |room: &mut LiveRoom| walk_back(room, &from, &HashSet::new(), limit);
-    let pdus =
-        copies(&matrix.directory.room(&room_id)?, request.sender(), Priority::Bulk, walk).await?;
+    let pdus = copies(&matrix.room(&room_id)?, request.sender(), Priority::Bulk, walk).await?;
     Ok(Json(Transaction::new(&matrix, pdus)))
 }
 
@@ -72,8 +71,7 @@ pub(super) async fn missing_events(
         let positions = walk_back(room, &from, &known, limit.unwrap_or(10))?;
         Ok(positions.into_iter().rev().collect())
     };
-    let events =
-        copies(&matrix.directory.room(&room_id)?, request.sender(), Priority::Live, walk).await?;
+    let events = copies(&matrix.room(&room_id)?, request.sender(), Priority::Live, walk).await?;
     Ok(Json(Events { events }))
 }
 

@@ -127,7 +127,7 @@ pub(super) async fn receive(
     if event.origin() != request.origin || event.origin() == matrix.name() {
         return Err(MatrixError::forbidden("that is not a user of your server"));
     }
-    if let Some(room) = matrix.rooms.get(&room_id) {
+    if let Ok(room) = matrix.room(&room_id) {
         let origin = request.origin.clone();
         room.run(Priority::Live, move |room| room.present().check_acl(&origin)).await?;
     }
@@ -242,41 +242,58 @@ pub(crate) async fn invite(
     };
     let (event, preview) = room.run(Priority::Live, make).await?;
     let Some(invite_room_state) = preview else { return Ok(event) };
-    let deliver = async {
-        let path = format!("{V2}/invite/{}/{}", escape(room.room_id()), escaped(&event.id()));
-        let room_version = Some(room.version().as_str().into());
-        let envelope = Envelope { event: raw(&event), room_version, invite_room_state };
-        let request = matrix.client.put(invited, path).json(&envelope).timeout(TIMEOUT);
-        let answer: Envelope = request.send().await?.json().await?;
-        countersigned(matrix, invited, &event, Some(&answer.event)).await
-    };
-    let refused = |error: ClientError| all_failed("the invite", &[(invited, error)]);
-    let event = deliver.await.map_err(refused)?;
+    let event = deliver(matrix, invited, &event, invite_room_state).await?;
     let outcomes =
         matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
     outcomes.into_iter().try_for_each(|outcome| outcome.map(drop)).map(|()| event)
 }
 
-/// If this event of ours ends another server's invite or knock, tells that server, which need
-/// not be in the room.
-pub(crate) fn tell_of_withdrawal(matrix: &Matrix, room: &RoomHandle, event: &Pdu) {
-    let is_removal = matches!(membership_of(event).as_deref(), Some("leave" | "ban"));
-    let target = event.state_key().and_then(server_of).filter(|name| *name != matrix.name());
-    let Some(name) = target.filter(|_| is_removal).map(String::from) else { return };
+/// Hands an invite to the invited server, and returns it with that server's signature.
+pub(super) async fn deliver(
+    matrix: &Matrix,
+    invited: &str,
+    event: &Pdu,
+    invite_room_state: Vec<Box<RawValue>>,
+) -> Result<Pdu, MatrixError> {
+    let delivering = async {
+        let path = format!("{V2}/invite/{}/{}", escape(event.room_id()), escaped(&event.id()));
+        let room_version = Some(event.version().as_str().into());
+        let envelope = Envelope { event: raw(event), room_version, invite_room_state };
+        let request = matrix.client.put(invited, path).json(&envelope).timeout(TIMEOUT);
+        let answer: Envelope = request.send().await?.json().await?;
+        countersigned(matrix, invited, event, Some(&answer.event)).await
+    };
+    delivering.await.map_err(|error: ClientError| all_failed("the invite", &[(invited, error)]))
+}
+
+/// If this event of ours ends another server's invite or knock, tells that server.
+fn tell_of_withdrawal(matrix: &Matrix, room: &RoomHandle, event: &Pdu) {
+    if !is_removal(event) || event.state_key().and_then(server_of) == Some(matrix.name()) {
+        return;
+    }
     let (sender, room, event) = (matrix.clone(), room.clone(), event.clone());
     matrix.spawn(async move {
-        let pdus = vec![raw(&event)];
-        let was_pending = room.run(Priority::Live, move |room| was_pending(room, &event));
-        if !was_pending.await.unwrap_or(false) {
-            return;
-        }
-        for pause in WITHDRAWAL_PAUSES_S {
-            tokio::time::sleep(Duration::from_secs(pause)).await;
-            if send_transaction(&sender, &name, pdus.clone()).await.is_ok() {
-                return;
-            }
+        let removal = event.clone();
+        let was_pending = room.run(Priority::Live, move |room| was_pending(room, &removal));
+        if was_pending.await.unwrap_or(false) {
+            tell_of_removal(sender, event).await;
         }
     });
+}
+
+pub(super) fn is_removal(event: &Pdu) -> bool {
+    matches!(membership_of(event).as_deref(), Some("leave" | "ban"))
+}
+
+/// Sends a kick or a ban to its user's server, which need not be in the room.
+pub(super) async fn tell_of_removal(matrix: Matrix, event: Pdu) {
+    let Some(name) = event.state_key().and_then(server_of) else { return };
+    for pause in WITHDRAWAL_PAUSES_S {
+        tokio::time::sleep(Duration::from_secs(pause)).await;
+        if send_transaction(&matrix, name, vec![raw(&event)]).await.is_ok() {
+            return;
+        }
+    }
 }
 
 fn was_pending(room: &mut LiveRoom, removal: &Pdu) -> Result<bool, JobError> {
@@ -286,7 +303,7 @@ fn was_pending(room: &mut LiveRoom, removal: &Pdu) -> Result<bool, JobError> {
 }
 
 /// The other server whose user a draft invites.
-fn invited_server<'a>(draft: &'a Draft, own_name: &str) -> Option<&'a str> {
+pub(super) fn invited_server<'a>(draft: &'a Draft, own_name: &str) -> Option<&'a str> {
     let user = draft.state_key.as_deref().filter(|_| draft.event_type == MEMBER)?;
     let server = server_of(user).filter(|name| *name != own_name)?;
     let content = json::canonical(draft.content.as_bytes()).ok()?;

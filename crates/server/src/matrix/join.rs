@@ -39,7 +39,7 @@ pub(super) async fn make_join(
     Query(query): Query<Vec<(String, String)>>,
     request: Signed,
 ) -> Result<Json<TemplateResponse>, MatrixError> {
-    let room = matrix.directory.room(&room_id)?;
+    let room = matrix.room(&room_id)?;
     require_version(&room, &query)?;
     let (sync, sender) = (matrix.sync.room(&room), request.sender());
     let (joiner, query, residents) = match request.is_roomstate {
@@ -80,7 +80,7 @@ pub(super) async fn send_join(
     Query(Options { omit_members }): Query<Options>,
     request: Signed,
 ) -> Result<Response, MatrixError> {
-    let room = matrix.directory.room(&room_id)?;
+    let room = matrix.room(&room_id)?;
     let (join, key) = (read_event(&request.body, &room, id)?, matrix.signing_key());
     let join = restricted::countersign((&matrix.rooms, key), &room, join).await?;
     let turn = (!omit_members).then(|| large_turn(&matrix)).transpose()?;

@@ -18,7 +18,7 @@ use crate::join::resident::{require_user_of, take_membership, unhashed};
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 
 /// What somebody who is invited, or knocks, is shown of a room.
-const PREVIEW: [&str; 7] = [
+pub(super) const PREVIEW: [&str; 7] = [
     "m.room.create",
     "m.room.join_rules",
     "m.room.name",
@@ -33,7 +33,7 @@ pub(super) async fn make_leave(
     Path((room_id, user)): Path<(String, String)>,
     Signed { origin, .. }: Signed,
 ) -> Result<Json<Value>, MatrixError> {
-    make(&matrix.directory.room(&room_id)?, origin, Change::Leave, user).await
+    make(&matrix.room(&room_id)?, origin, Change::Leave, user).await
 }
 
 pub(super) async fn make_knock(
@@ -42,7 +42,7 @@ pub(super) async fn make_knock(
     Query(query): Query<Vec<(String, String)>>,
     Signed { origin, .. }: Signed,
 ) -> Result<Json<Value>, MatrixError> {
-    let room = matrix.directory.room(&room_id)?;
+    let room = matrix.room(&room_id)?;
     require_version(&room, &query)?;
     make(&room, origin, Change::Knock, user).await
 }
@@ -63,7 +63,7 @@ pub(super) async fn send_leave(
     Path((room_id, id)): Path<(String, EventId)>,
     request: Signed,
 ) -> Result<Json<Value>, MatrixError> {
-    take(&matrix, &matrix.directory.room(&room_id)?, id, Change::Leave, &request).await?;
+    take(&matrix, &matrix.room(&room_id)?, id, Change::Leave, &request).await?;
     Ok(Json(json!({})))
 }
 
@@ -77,7 +77,7 @@ pub(super) async fn send_knock(
     Path((room_id, id)): Path<(String, EventId)>,
     request: Signed,
 ) -> Result<Json<Knocked>, MatrixError> {
-    let room = matrix.directory.room(&room_id)?;
+    let room = matrix.room(&room_id)?;
     take(&matrix, &room, id, Change::Knock, &request).await?;
     let preview =
         |room: &mut LiveRoom| room.present().state().and_then(|it| preview(room, it, None));

@@ -9,9 +9,11 @@ mod handshake;
 mod history;
 mod invites;
 mod join;
+mod members;
 mod membership;
 mod outbox;
 mod plain_join;
+mod relay;
 mod reply;
 mod state;
 mod transactions;
@@ -20,6 +22,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use axum::extract::FromRef;
+use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use roomstate_event::{EventId, Pdu, SigningKey};
@@ -34,9 +37,12 @@ pub(crate) use self::gaps::fetch_missing;
 use self::handshake::all_failed;
 pub(crate) use self::handshake::{change_through, is_in};
 pub(crate) use self::invites::{Invite, Stripped};
+pub(crate) use self::members::change_as_member;
+use crate::JobError;
 use crate::directory::Directory;
 use crate::join::Joins;
 pub(crate) use crate::join::resident::Change;
+use crate::member::Members;
 use crate::rooms::Rooms;
 use crate::rooms::{membership_in, membership_of};
 use crate::sync::Syncing;
@@ -67,6 +73,8 @@ pub(crate) struct Parts {
     pub author: Author,
     /// This server's own joins.
     pub joins: Arc<Joins>,
+    /// The rooms in which this server takes part without their history.
+    pub members: Members,
     /// Asks a newcomer's witnesses, for its join template.
     pub witness_client: WitnessClient,
     /// The servers that are proven to have lied.
@@ -118,7 +126,7 @@ impl Matrix {
 
     /// Matrix's federation endpoints.
     pub fn routes<S>(&self) -> Router<S> {
-        routes().with_state(self.clone())
+        routes(self).with_state(self.clone())
     }
 
     /// The open invites of this server's users.
@@ -129,6 +137,15 @@ impl Matrix {
     /// The servers that have invited a user to a room.
     pub fn inviters(&self, room_id: &str, user: &str) -> Vec<String> {
         self.invites.inviters(room_id, user)
+    }
+
+    /// The room that a request names. A member that is fetching the history does not say that it is
+    /// unavailable, which would make Synapse leave it alone in all rooms.
+    fn room(&self, room_id: &str) -> Result<RoomHandle, JobError> {
+        match self.members.taking_part(room_id) {
+            Some(_) => Err(JobError::not_found("this server is only a member of that room")),
+            None => self.directory.room(room_id),
+        }
     }
 
     fn name(&self) -> &str {
@@ -154,13 +171,16 @@ impl Matrix {
     }
 }
 
-fn routes() -> Router<Matrix> {
+fn routes(matrix: &Matrix) -> Router<Matrix> {
+    // It covers the routes above it.
+    let relay = from_fn_with_state(matrix.clone(), relay::through_members);
     let v1 = Router::new()
-        .route("/version", get(version))
         .route("/make_join/{room_id}/{user_id}", get(join::make_join))
         .route("/make_knock/{room_id}/{user_id}", get(membership::make_knock))
         .route("/make_leave/{room_id}/{user_id}", get(membership::make_leave))
         .route("/send_knock/{room_id}/{event_id}", put(membership::send_knock))
+        .route_layer(relay.clone())
+        .route("/version", get(version))
         .route("/send/{transaction_id}", put(transactions::receive))
         .route("/event/{event_id}", get(history::event))
         .route("/backfill/{room_id}", get(history::backfill))
@@ -171,6 +191,7 @@ fn routes() -> Router<Matrix> {
     let v2 = Router::new()
         .route("/send_join/{room_id}/{event_id}", put(join::send_join))
         .route("/send_leave/{room_id}/{event_id}", put(membership::send_leave))
+        .route_layer(relay)
         .route("/invite/{room_id}/{event_id}", put(invites::receive));
     let ours =
         Router::new().route("/_roomstate/v1/rooms/{room_id}/followers", post(followers::swap));

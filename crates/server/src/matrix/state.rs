@@ -52,7 +52,7 @@ async fn list(
     [state_field, chain_field]: [&str; 2],
     form: fn(Ids) -> Piece,
 ) -> Result<Response, MatrixError> {
-    let (room, turn) = (matrix.directory.room(room_id)?, large_turn(matrix)?);
+    let (room, turn) = (matrix.room(room_id)?, large_turn(matrix)?);
     let reader = reader.to_owned();
     let list = move |room: &mut LiveRoom| {
         room.present().admit_to(&reader, &event_id)?;
@@ -77,7 +77,7 @@ pub(super) async fn event_auth(
     Path((room_id, event_id)): Path<(String, EventId)>,
     Signed { origin, .. }: Signed,
 ) -> Result<Response, MatrixError> {
-    let (room, turn) = (matrix.directory.room(&room_id)?, large_turn(&matrix)?);
+    let (room, turn) = (matrix.room(&room_id)?, large_turn(&matrix)?);
     let walk = move |room: &mut LiveRoom| {
         room.present().admit_to(&origin, &event_id)?;
         state_before(room, &event_id)?;

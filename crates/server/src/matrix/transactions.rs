@@ -77,7 +77,7 @@ fn by_room(matrix: &Matrix, pdus: &[Box<RawValue>]) -> Result<ByRoom, MatrixErro
     let mut rooms = ByRoom::new();
     for json in pdus.iter().map(|it| it.get()) {
         let Ok(Addressed { room_id }) = serde_json::from_str(json) else { continue };
-        let room = match matrix.directory.room(&room_id) {
+        let room = match matrix.room(&room_id) {
             Err(_) if matrix.joins.is_beginning(&room_id) => {
                 return Err(errors::unavailable("this server is joining that room"));
             }

@@ -92,6 +92,23 @@ impl Member {
         }
     }
 
+    /// The events of some entries of the current state, as far as it has them.
+    pub async fn entries(&self, keys: &[(&str, &str)]) -> Result<Vec<Pdu>, MemberError> {
+        let progress = self.view.borrow().progress.clone();
+        let keys = Vec::from_iter(keys.iter().map(|&(kind, key)| (kind.into(), key.into())));
+        self.fetch_entries(&progress.at(), progress.parsed_state_hash()?, &keys).await
+    }
+
+    /// The event of one entry, as this server's next event would find it.
+    pub async fn entry(&self, event_type: &str, key: &str) -> Result<Option<Pdu>, MemberError> {
+        let is_entry = |it: &&Pdu| it.event_type() == event_type && it.state_key() == Some(key);
+        let own = self.view.borrow().outbox.iter().map(|it| &it.pdu).rfind(is_entry).cloned();
+        match own {
+            Some(event) => Ok(Some(event)),
+            None => Ok(self.entries(&[(event_type, key)]).await?.pop()),
+        }
+    }
+
     /// The progress once the feed has brought the join, or an error if that takes too long.
     pub(super) async fn current_progress(&self) -> Result<Progress, MemberError> {
         let followed = self.until(|View { progress, outbox, .. }| {

@@ -8,8 +8,10 @@
 mod answers;
 mod error;
 mod following;
+mod invites;
 mod paging;
 mod progress;
+mod relay;
 mod residents;
 mod sending;
 mod timeline;
@@ -206,6 +208,11 @@ impl Members {
     /// The membership that answers for a room, which it does until this server is a resident.
     pub fn in_charge(&self, room_id: &str) -> Option<Member> {
         self.get(room_id).filter(|member| !matches!(member.ending(), Some(Ending::Resident(_))))
+    }
+
+    /// The membership by which this server is in a room right now.
+    pub fn taking_part(&self, room_id: &str) -> Option<Member> {
+        self.get(room_id).filter(|member| member.ending().is_none())
     }
 
     /// Every membership, in the order of the rooms' IDs.

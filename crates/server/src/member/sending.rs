@@ -77,8 +77,7 @@ impl Member {
         if let (None, Some(ending)) = (transaction, self.ending()) {
             return Err((&ending).into());
         }
-        let scope = |id: &str| [&draft.sender, &draft.event_type, id].join("\0");
-        let transaction = transaction.map(|id| Hash::of(&[scope(id).as_bytes()]));
+        let transaction = transaction_of(&draft, transaction);
         let turn = self.authoring.lock().await;
         let event = match self.event_of(transaction).await? {
             Some(earlier) => earlier,
@@ -91,7 +90,10 @@ impl Member {
         self.deliver(&event.id()).await.map(|()| event)
     }
 
-    async fn event_of(&self, transaction: Option<Hash>) -> Result<Option<Pdu>, MemberError> {
+    pub(super) async fn event_of(
+        &self,
+        transaction: Option<Hash>,
+    ) -> Result<Option<Pdu>, MemberError> {
         let Some(key) = transaction.map(|hash| self.tables.key(hash.0)) else { return Ok(None) };
         let stored = self.read(move |_, database, _| database.get(TRANSACTIONS, &key)).await?;
         let Some(id) =
@@ -107,7 +109,7 @@ impl Member {
     }
 
     /// Builds and signs an event on the heads and on our own last event.
-    async fn make(&self, draft: Draft) -> Result<Made, MemberError> {
+    pub(super) async fn make(&self, draft: Draft) -> Result<Made, MemberError> {
         let Draft { sender, event_type, state_key, content } = draft;
         let room_id = self.room_id().into();
         let mut template =
@@ -192,7 +194,11 @@ impl Member {
         Ok(entries)
     }
 
-    async fn enqueue(&self, event: Pdu, transaction: Option<Hash>) -> Result<Pdu, MemberError> {
+    pub(super) async fn enqueue(
+        &self,
+        event: Pdu,
+        transaction: Option<Hash>,
+    ) -> Result<Pdu, MemberError> {
         let outbox = self.view.borrow().outbox.clone();
         let bytes: usize = outbox.iter().map(|event| event.pdu.content().len()).sum();
         if outbox.len() >= MAX_DELIVERED || bytes > MAX_OUTBOX_BYTES {
@@ -218,7 +224,7 @@ impl Member {
     }
 
     /// Returns once a resident has saved an event of the outbox, or the feed has brought it.
-    async fn deliver(&self, id: &EventId) -> Result<(), MemberError> {
+    pub(super) async fn deliver(&self, id: &EventId) -> Result<(), MemberError> {
         if self.view.borrow().outgoing(id).is_none_or(|event| !event.saved_by.is_empty()) {
             return Ok(());
         }
@@ -280,7 +286,12 @@ impl Member {
     }
 }
 
-enum Made {
+/// What a transaction ID is stored under.
+pub(super) fn transaction_of(draft: &Draft, txn_id: Option<&str>) -> Option<Hash> {
+    txn_id.map(|id| Hash::of(&[[&draft.sender, &draft.event_type, id].join("\0").as_bytes()]))
+}
+
+pub(super) enum Made {
     New(Pdu),
     /// The state has the same content from the same sender already.
     InForce(Pdu),

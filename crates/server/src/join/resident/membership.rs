@@ -19,8 +19,8 @@ pub(crate) enum Change {
     Leave,
 }
 
-/// Passes on the memberships that this server takes to the servers that speak only Matrix. They
-/// expect those from the resident, and not from the user's own server.
+/// Passes on to the servers that speak only Matrix what this server takes for others: their joins,
+/// knocks and leaves, and every event of a member.
 pub(crate) trait MatrixRelay: Send + Sync {
     /// Notes such an event, in the job that inserts it.
     fn note_taken(&self, room: &mut LiveRoom, id: EventId) -> Result<(), JobError>;

@@ -93,6 +93,9 @@ async fn serve_join(
     Path(room_id): Path<String>,
     Unchecked { origin, key_id, body, address }: Unchecked,
 ) -> Result<Vec<u8>, MatrixError> {
+    if let Some(referral) = resident.directory.referral(&room_id) {
+        return Err(referral.into());
+    }
     let room = resident.directory.room(&room_id)?;
     let join = Pdu::parse(&body, room.version()).map_err(MatrixError::bad_json)?;
     if !join.signatures().any(|it| (it.server, it.key_id) == (&origin, &key_id)) {

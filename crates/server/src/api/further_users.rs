@@ -1,0 +1,62 @@
+//! `POST join` for a user of a server that has joined the room already, by another of its users.
+
+use std::sync::Arc;
+
+use roomstate_certificate::At;
+use roomstate_certificate::steps::Draft as Certificate;
+use roomstate_event::{Pdu, base64};
+use roomstate_federation::MatrixError;
+
+use super::rooms::send_event;
+use crate::join::JoinStatus;
+use crate::matrix::{Change, MEMBER};
+use crate::rooms::membership_of;
+use crate::{LiveRoom, Priority, Server};
+
+/// Lets the user in, unless that user is joined, and describes that join.
+pub(super) async fn join(
+    server: &Arc<Server>,
+    room_id: &str,
+    user: &str,
+) -> Result<JoinStatus, MatrixError> {
+    let event = match membership(server, room_id, user).await? {
+        Some(event) if membership_of(&event).as_deref() == Some("join") => event,
+        _ => send_event(server, room_id, Change::Join.draft(user), None).await?.0,
+    };
+    let at = At::Event(event.id());
+    let Some(member) = server.members.in_charge(room_id) else {
+        let room = server.room(room_id)?;
+        let finding = room.run(Priority::Join, move |room| Ok(room.finding(&at)?)).await?;
+        let copies = server.replicas().required_copies();
+        return Ok(JoinStatus { copies, ..JoinStatus::of_further_user(&event, &finding) });
+    };
+    let proven = member.state_at(&at).await?;
+    let (certificate, _) =
+        Certificate::from_bytes(&proven.certificate).map_err(MatrixError::internal)?;
+    let signatures = certificate.plan.anchors.iter().flat_map(|anchor| &anchor.signatures);
+    Ok(JoinStatus {
+        basis: if proven.checkpoint.is_some() { "checkpoint" } else { "witnesses" }.into(),
+        assumes: "fewer than the threshold of this server's witnesses lie".into(),
+        witnesses: signatures.map(|signature| signature.server.to_string()).collect(),
+        certificate_bytes: proven.certificate.len() as u64,
+        certificate: Some(base64::encode(&proven.certificate)),
+        ..JoinStatus::of_further_user(&event, &proven.finding)
+    })
+}
+
+async fn membership(
+    server: &Server,
+    room_id: &str,
+    user: &str,
+) -> Result<Option<Pdu>, MatrixError> {
+    if let Some(member) = server.members.in_charge(room_id) {
+        return Ok(member.entry(MEMBER, user).await?);
+    }
+    let user = user.to_owned();
+    let read = move |room: &mut LiveRoom| {
+        room.require_caught_up()?;
+        let present = room.present().state()?;
+        room.get(present, MEMBER, &user).map(|id| room.held(&id)).transpose()
+    };
+    Ok(server.room(room_id)?.run(Priority::Join, read).await?)
+}

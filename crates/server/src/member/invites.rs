@@ -1,0 +1,56 @@
+//! A member's invites of other servers' users, which those servers sign before the room gets them.
+//!
+//! The invited server may take long, and our other events must not wait for it. But each event in
+//! the outbox cites the one before it. So an invite is made while the outbox is empty, and enters it
+//! when it is empty again.
+
+use roomstate_event::Pdu;
+use tokio::sync::MutexGuard;
+use tokio::time::timeout;
+
+use super::sending::{Made, transaction_of};
+use super::{Member, MemberError, TIMERS};
+use crate::Draft;
+
+impl Member {
+    /// Like [`send`](Self::send), for an event that `countersign` has another server sign first.
+    pub async fn send_countersigned<E: From<MemberError>, F: Future<Output = Result<Pdu, E>>>(
+        &self,
+        draft: Draft,
+        txn_id: Option<&str>,
+        countersign: impl FnOnce(Pdu) -> F,
+    ) -> Result<Pdu, E> {
+        let transaction = transaction_of(&draft, txn_id);
+        let event = match self.event_of(transaction).await? {
+            Some(earlier) => earlier,
+            None => match self.make_on_heads(draft).await? {
+                Made::InForce(event) => event,
+                Made::New(event) => {
+                    let event = countersign(event).await?;
+                    let _turn = self.turn_with_empty_outbox().await?;
+                    match self.event_of(transaction).await? {
+                        Some(meanwhile) => meanwhile,
+                        None => self.enqueue(event, transaction).await?,
+                    }
+                }
+            },
+        };
+        self.deliver(&event.id()).await?;
+        Ok(event)
+    }
+
+    async fn make_on_heads(&self, draft: Draft) -> Result<Made, MemberError> {
+        let _turn = self.turn_with_empty_outbox().await?;
+        self.make(draft).await
+    }
+
+    async fn turn_with_empty_outbox(&self) -> Result<MutexGuard<'_, ()>, MemberError> {
+        let turn = self.authoring.lock().await;
+        let emptied = self.until(|view| match &view.progress.ending {
+            Some(ending) => Some(Err(ending.into())),
+            None => view.outbox.is_empty().then_some(Ok(())),
+        });
+        let late = |_| MemberError::unanswered("the feed has not brought this server's last event");
+        timeout(TIMERS.member_stale, emptied).await.map_err(late)?.map(|()| turn)
+    }
+}

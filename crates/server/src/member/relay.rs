@@ -1,0 +1,73 @@
+//! Joins, knocks and leaves that a member cannot make or take itself, and leaves to residents.
+
+use roomstate_event::{Pdu, ServerName};
+use roomstate_federation::{ClientError, MatrixError, Relay, Response};
+use roomstate_protocol::join::Referral;
+use tokio::time::timeout;
+
+use super::{Member, MemberError, TIMERS, View};
+
+/// One resident's refusal may be a lie. Any stranger can cause these requests, so it is only two.
+const REFUSALS: usize = 2;
+
+impl Member {
+    /// The residents that this member would turn to, the most promising first.
+    pub fn residents(&self) -> Vec<ServerName> {
+        let mut residents = self.contacts.lock().in_order(&[]);
+        residents.retain(|name| !self.services.convictions.names(name));
+        residents
+    }
+
+    /// Where a newcomer that runs roomstate should go instead.
+    pub fn referral(&self) -> Referral {
+        Referral { residents: self.residents() }
+    }
+
+    /// Has a resident answer another server's request. They are asked one after another, since each
+    /// that takes a Matrix server's join then sends it every event.
+    pub async fn pass_on(&self, relay: &Relay) -> Result<Response, MatrixError> {
+        let patience = if relay.is_put() { TIMERS.relayed_change } else { TIMERS.relayed_template };
+        let (mut refusal, mut refusals) = (None, 0);
+        for resident in self.residents() {
+            let request = relay.to(&self.services.client, &resident).timeout(patience);
+            match request.max_response_bytes(usize::MAX).send().await {
+                Ok(response) => {
+                    self.contacts.lock().helper = Some(resident);
+                    return Ok(response);
+                }
+                // After a 400, such as `M_UNABLE_TO_GRANT_JOIN`, another resident may be able.
+                Err(ClientError::Refused(error)) if matches!(error.status.as_u16(), 400 | 403) => {
+                    refusals += usize::from(error.status == 403);
+                    refusal = Some(error);
+                }
+                Err(error) => tracing::debug!(%resident, %error, "cannot pass a request on"),
+            }
+            if refusals == REFUSALS {
+                break;
+            }
+        }
+        let unanswered = || MemberError::unanswered("no resident has answered this member").into();
+        Err(refusal.unwrap_or_else(unanswered))
+    }
+
+    /// Waits until the current state has a state event of ours that a resident has placed. Its
+    /// parents were that resident's choice, so we build on it only once the witnesses have it.
+    pub async fn until_in_force(&self, event: &Pdu) -> Result<(), MemberError> {
+        let key = [(event.event_type(), event.state_key().unwrap_or_default())];
+        let waiting = async {
+            loop {
+                let seen = self.view.borrow().progress.state_hash.clone();
+                if self.entries(&key).await?.iter().any(|entry| entry.id() == event.id()) {
+                    return Ok(());
+                }
+                let has_moved = |view: &View| (view.progress.state_hash != seen).then_some(());
+                self.until(has_moved).await;
+            }
+        };
+        let late = |_| {
+            let id = event.id();
+            MemberError::unanswered(format!("a resident has taken {id}, but the feed lacks it"))
+        };
+        timeout(TIMERS.member_patience, waiting).await.map_err(late)?
+    }
+}
