@@ -60,3 +60,36 @@ fn a_storm_keeps_every_promise_and_its_report_notices_each_broken_one() {
     let other_state = |it: &mut Value| set(it, "/ending/state/state_hash", json!("00"));
     assert_eq!(report_spoilt(folder, other_state)["disagreeing"], 1);
 }
+
+#[test]
+fn members_talk_in_a_storm_and_its_report_notices_each_broken_promise() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (code, summary) = storm(&format!("{SMALL} --patience 240 --data data --out out"), folder);
+    assert_eq!(code, Some(0), "{summary}");
+    for field in ["/first_message_p99_ms", "/with_witnesses/left_out", "/attackers"] {
+        assert!(summary.pointer(field).is_some_and(Value::is_number), "{field} of {summary}");
+    }
+
+    let silent = |it: &mut Value| {
+        it.pointer("/join/message/0")?;
+        set(it, "/join/message", Value::Null)
+    };
+    assert_eq!(report_spoilt(folder, silent)["unfinished"], 1);
+    let vanished = |it: &mut Value| set(it, "/join/message/1", json!(format!("${}", "A".repeat(43))));
+    assert_eq!(report_spoilt(folder, vanished)["lost"], 1);
+    let other_text = |it: &mut Value| set(it, "/inbox/fingerprints", json!(1));
+    assert_eq!(report_spoilt(folder, other_text)["wrong"], 1);
+    let shown_nothing = |it: &mut Value| {
+        set(it, "/inbox/shown", json!(""))?;
+        set(it, "/inbox/fingerprints", json!(0))
+    };
+    assert_ne!(report_spoilt(folder, shown_nothing)["undelivered"], 0);
+    let other_state = |it: &mut Value| {
+        it.pointer("/ending/state/member")?;
+        set(it, "/ending/state/state_hash", json!("00"))
+    };
+    assert_eq!(report_spoilt(folder, other_state)["disagreeing"], 1);
+    let stale = |it: &mut Value| set(it, "/ending/state/member/stale", json!(true));
+    assert_eq!(report_spoilt(folder, stale)["disagreeing"], 1);
+}

@@ -12,6 +12,7 @@ use crate::api::{self, Reply, room_path};
 /// For everything but a join, whose answer lasts as long as its stages do.
 const TIMEOUT: Duration = Duration::from_secs(60);
 
+#[derive(Clone)]
 pub struct Api {
     api: api::Api,
     room_id: String,
@@ -58,6 +59,10 @@ impl Api {
         self.json(&room_path(&self.room_id, path), None).await
     }
 
+    pub async fn get_bytes(&self, path: &str) -> Result<Vec<u8>> {
+        self.bytes(&room_path(&self.room_id, path), None).await
+    }
+
     pub async fn post<T: DeserializeOwned>(&self, path: &str, body: &Value) -> Result<T> {
         self.json(&room_path(&self.room_id, path), Some(body.to_string())).await
     }
@@ -75,8 +80,12 @@ impl Api {
     }
 
     async fn json<T: DeserializeOwned>(&self, path: &str, body: Option<String>) -> Result<T> {
+        Ok(serde_json::from_slice(&self.bytes(path, body).await?)?)
+    }
+
+    async fn bytes(&self, path: &str, body: Option<String>) -> Result<Vec<u8>> {
         let reading = async { anyhow::Ok(self.open(path, body).await?.bytes().await?) };
-        Ok(serde_json::from_slice(&timeout(TIMEOUT, reading).await.context("no answer")??)?)
+        timeout(TIMEOUT, reading).await.context("no answer")?
     }
 
     async fn open(&self, path: &str, body: Option<String>) -> Result<Reply> {

@@ -1,6 +1,7 @@
 //! The command line. Figures are compared across versions, so options keep their meaning.
 
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use clap::ValueEnum;
 use roomstate_server::join::Stage;
 
 use super::harborline::{Hardship, MIN_RESIDENTS, Weather};
-use super::records::{Script, place_of};
+use super::records::{Goals, Script, place_of};
 use crate::generate::parse_scale;
 use crate::loopback::roomstate_binary;
 
@@ -23,9 +24,13 @@ pub struct Args {
     /// The same seed gives the same room and the same schedule.
     #[arg(long, default_value_t = 1)]
     pub(super) seed: u64,
-    /// How far each newcomer goes: verified, whole-state or resident.
-    #[arg(long, default_value = "whole-state", value_name = "STAGE")]
-    pub(super) until: Stage,
+    /// How far every newcomer goes: verified, whole-state or resident [default: one in ten
+    /// becomes a resident, and the others stay members].
+    #[arg(long, value_name = "STAGE")]
+    until: Option<Stage>,
+    /// One newcomer in so many becomes a resident.
+    #[arg(long, default_value = "10", value_name = "N", conflicts_with = "until")]
+    one_resident_in: NonZeroUsize,
     /// Replay this schedule instead of drawing one.
     #[arg(long, value_name = "FILE", conflicts_with_all = [
         "residents", "newcomers", "duration", "users_per_hour", "without", "calm"
@@ -37,9 +42,13 @@ pub struct Args {
     /// A setting for every server, such as threads=1. May be repeated.
     #[arg(long, value_name = "KEY=VALUE")]
     pub(super) set: Vec<String>,
-    /// The room's create event names the schedule's notaries.
+    /// Insist that the room's create event names the schedule's notaries. It does by default,
+    /// unless it was prepared without --hosts.
     #[arg(long)]
     pub(super) room_notaries: bool,
+    /// The room names no notaries, like one that Synapse has made.
+    #[arg(long, conflicts_with = "room_notaries")]
+    pub(super) no_room_notaries: bool,
     /// Newcomers have no notaries in their settings, and so have no key signed beforehand.
     #[arg(long)]
     pub(super) unknown_notaries: bool,
@@ -115,8 +124,13 @@ impl Args {
         self.room_scale.unwrap_or(self.scale)
     }
 
+    pub(super) fn goals(&self) -> Goals {
+        self.until.map_or(Goals::OneResidentIn(self.one_resident_in), Goals::All)
+    }
+
     pub(super) fn patience(&self) -> Duration {
-        Duration::from_secs(self.patience.unwrap_or([45, 90, 1200][place_of(self.until)]).into())
+        let furthest = place_of(self.until.unwrap_or(Stage::Resident));
+        Duration::from_secs(self.patience.unwrap_or([45, 90, 1200][furthest]).into())
     }
 
     pub(super) fn roomstate(&self) -> Result<PathBuf> {

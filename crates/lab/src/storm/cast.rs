@@ -76,6 +76,11 @@ impl Cast {
         format!("@first:{}", self.name(server))
     }
 
+    /// What a newcomer's user says as soon as the join is verified.
+    pub fn greeting(&self, server: usize) -> String {
+        format!("Hello from {}", self.name(server))
+    }
+
     /// The user at this place in the schedule's `users`.
     pub fn user(&self, number: usize) -> String {
         format!("@user{number}:{}", self.name(self.schedule.users[number].server))

@@ -11,12 +11,15 @@ use roomstate_server::join::Stage;
 use rustix::process::Signal;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::api::Api;
 use super::cast::Cast;
 use super::fleet::{Fleet, until_ready};
-use super::records::{Answer, Join, Outage, Record, Recorder, User, place_of};
+use super::inbox::Readers;
+use super::network::Network;
+use super::records::{Answer, Goals, Join, Outage, Record, Recorder, User, place_of};
 use super::schedule::{Blow, Fault};
 
 const RETRY: Duration = Duration::from_millis(250);
@@ -43,7 +46,9 @@ pub struct Driver<'a> {
     pub fleet: &'a Fleet,
     pub recorder: &'a Recorder,
     pub clock: Clock,
-    pub until: Stage,
+    pub goals: Goals,
+    pub network: Option<&'a Network>,
+    pub readers: &'a Readers,
     /// What has not finished by then is unfinished.
     pub deadline: Instant,
 }
@@ -84,26 +89,54 @@ impl Driver<'_> {
         let request = json!({
             "user": self.cast.first_user(arrival.server),
             "via": self.cast.names(&arrival.contacts),
-            "until": if is_honest { self.until } else { Stage::Verified },
+            "until": if is_honest { self.goals.of(number) } else { Stage::Verified },
         });
         let is_hopeless = schedule.honest_in_reach(arrival, &arrival.contacts).is_empty();
         let mut join = Join { arrival: number, ..Join::default() };
         sleep_until(self.clock.at(arrival.at_ms)).await;
-        let trying = async {
-            while let Err(error) = self.follow(api, &request, &mut join).await {
-                join.error = Some(format!("{error:#}").chars().take(400).collect());
+        let (verified, mut is_verified) = watch::channel(false);
+        let joining = async {
+            let verified = verified;
+            while let Err(error) = self.follow(api, &request, &mut join, &verified).await {
+                join.error = Some(shorten(&error));
                 if (is_hopeless || !is_honest) && join.answers.is_empty() {
                     break;
                 }
                 sleep(RETRY).await;
             }
         };
-        let _ = timeout_at(self.deadline, trying).await;
-        Record::Join(join)
+        let mut talk = Join::default();
+        let talking = async {
+            if is_honest && is_verified.wait_for(|it| *it).await.is_ok() {
+                self.readers.start(arrival.server, api, self.clock);
+                self.greet(arrival.server, &mut talk).await;
+            }
+        };
+        let _ = timeout_at(self.deadline, async { tokio::join!(joining, talking) }).await;
+        let Join { message, message_error, downloaded_bytes, .. } = talk;
+        Record::Join(Join { message, message_error, downloaded_bytes, ..join })
+    }
+
+    /// Sends a newcomer's first message. Its transaction ID makes asking again safe.
+    async fn greet(&self, server: usize, join: &mut Join) {
+        let request = json!({
+            "sender": self.cast.first_user(server),
+            "type": "m.room.message",
+            "content": {"msgtype": "m.text", "body": self.cast.greeting(server)},
+            "txn_id": "first",
+        });
+        loop {
+            match self.fleet[&server].api.post("send", &request).await {
+                Ok(Sent { event_id }) => break join.message = Some((self.clock.now_ms(), event_id)),
+                Err(error) => join.message_error = Some(shorten(&error)),
+            }
+            sleep(RETRY).await;
+        }
+        join.downloaded_bytes = self.network.map(|it| it.received_bytes(server));
     }
 
     /// One request for a join. Asking again takes up the join that is there.
-    async fn follow(&self, api: &Api, request: &Value, join: &mut Join) -> Result<()> {
+    async fn follow(&self, api: &Api, request: &Value, join: &mut Join, verified: &watch::Sender<bool>) -> Result<()> {
         join.requests += 1;
         let mut lines = api.join(request).await?;
         while let Some(line) = lines.next().await? {
@@ -118,6 +151,7 @@ impl Driver<'_> {
             for reached in &mut join.reached_ms[..=place_of(stage)] {
                 reached.get_or_insert(now_ms);
             }
+            verified.send_replace(true);
             if let Some(error) = error {
                 bail!("{error}");
             }
@@ -176,4 +210,8 @@ impl Driver<'_> {
         let is_back = matches!(timeout_at(self.deadline, until_ready(process)).await, Ok(Ok(())));
         Record::Outage(Outage { server, from_ms, until_ms: is_back.then(|| self.clock.now_ms()) })
     }
+}
+
+fn shorten(error: &anyhow::Error) -> String {
+    format!("{error:#}").chars().take(400).collect()
 }

@@ -1,5 +1,7 @@
 //! Drawing the schedule of a storm on Harborline from a seed.
 
+use std::ops::Range;
+
 use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -15,6 +17,15 @@ const WITNESSES: usize = 9;
 const THRESHOLD: usize = 3;
 const MAX_LYING_WITNESSES: usize = 2;
 const NEWCOMERS_PER_FAKE: usize = 30;
+const NOTARIES_PER_SIDE: usize = 2;
+/// The exponent of Zipf's law. Even at its lowest, two witnesses are in nearly every list.
+const SKEW: Range<f64> = 1.3..1.8;
+/// One newcomer in so many knows, as its first contact, another that has only just joined. One in
+/// four of those knows nobody else.
+const NEWCOMERS_PER_NEW_CONTACT: u32 = 20;
+const JUST_JOINED_MS: Range<u64> = 2_000..20_000;
+const OUTAGE_MS: Range<u64> = 20_000..40_000;
+const NOTARY_OUTAGE_MS: u64 = 60_000;
 /// When each burst begins, as a share of the duration. Each brings a tenth of the newcomers.
 const BURSTS: [f64; 5] = [0.1, 0.25, HEAL, 0.6, LAST_BURST];
 const HEAL: f64 = 0.4;
@@ -70,11 +81,13 @@ impl Weather {
     /// Needs at least [`MIN_RESIDENTS`], and two machines if there is a partition.
     pub fn schedule(&self) -> Schedule {
         let mut draw = Draw::new(self);
+        draw.notaries();
         if self.has(Hardship::Liars) {
             draw.liars();
         }
-        draw.notaries_and_peers();
+        draw.peers();
         draw.arrivals();
+        draw.new_contacts();
         draw.users(self.users_per_hour);
         if self.has(Hardship::Faults) {
             draw.faults();
@@ -106,18 +119,28 @@ impl Draw {
         let mut random = ChaCha8Rng::seed_from_u64(weather.seed);
         let mut ranking: Vec<_> = (0..residents).collect();
         ranking.shuffle(&mut random);
-        // Zipf's law, but the first is drawn a third of the time.
-        let mut weights: Vec<_> = (1..=residents).map(|rank| 1.0 / rank as f64).collect();
-        weights[0] = weights[1..].iter().sum::<f64>() / 2.0;
+        // Zipf's law, but the first is drawn at least a third of the time.
+        let skew = random.random_range(SKEW);
+        let mut weights: Vec<_> = (1..=residents).map(|rank| (rank as f64).powf(-skew)).collect();
+        weights[0] = weights[0].max(weights[1..].iter().sum::<f64>() / 2.0);
         let popularity = WeightedIndex::new(weights).expect("there are several residents");
         Self { random, schedule, ranking, popularity }
+    }
+
+    /// The first residents of each side, whatever the seed, so that one prepared room serves all.
+    fn notaries(&mut self) {
+        for side in 0..2 {
+            let residents = (0..self.schedule.residents).filter(|&it| self.schedule.side(it) == side);
+            self.schedule.notaries.extend(Vec::from_iter(residents.take(NOTARIES_PER_SIDE)));
+        }
     }
 
     /// One in each ten of the ranking, so that some are popular. The very first is to be killed.
     fn liars(&mut self) {
         let conducts = [Conduct::Lie, Conduct::Stall, Conduct::Refuse].into_iter().cycle();
         for (ten, conduct) in self.ranking.clone().chunks_exact(10).zip(conducts) {
-            let server = ten[self.random.random_range(1..10)];
+            let others = ten[1..].iter().filter(|it| !self.schedule.notaries.contains(it));
+            let Some(&server) = others.choose(&mut self.random) else { continue };
             if self.honest_on(self.schedule.side(server)).len() > THRESHOLD + 1 {
                 self.schedule.servers[server].conduct = Some(conduct);
             }
@@ -129,11 +152,10 @@ impl Draw {
         }
     }
 
-    /// A notary on each side. Each resident knows three of its own side and one of any.
-    fn notaries_and_peers(&mut self) {
+    /// Each resident knows three of its own side and one of any.
+    fn peers(&mut self) {
         for side in 0..2 {
             let honest = self.honest_on(side);
-            self.schedule.notaries.extend(honest.get(1));
             for server in 0..self.schedule.residents {
                 if self.schedule.side(server) != side {
                     continue;
@@ -179,6 +201,24 @@ impl Draw {
         self.schedule.arrivals.sort_by_key(|it| it.at_ms);
     }
 
+    fn new_contacts(&mut self) {
+        for number in 0..self.schedule.arrivals.len() {
+            if !self.random.random_ratio(1, NEWCOMERS_PER_NEW_CONTACT) {
+                continue;
+            }
+            let (schedule, arrival) = (&self.schedule, &self.schedule.arrivals[number]);
+            let recent = schedule.arrivals[..number].iter().filter(|it| {
+                JUST_JOINED_MS.contains(&(arrival.at_ms - it.at_ms)) && schedule.is_honest(it.server)
+            });
+            let Some(contact) = recent.choose(&mut self.random).map(|it| it.server) else { continue };
+            let contacts = &mut self.schedule.arrivals[number].contacts;
+            contacts[0] = contact;
+            if self.random.random_ratio(1, 4) {
+                contacts.truncate(1);
+            }
+        }
+    }
+
     fn witnesses(&mut self, fake: Option<usize>) -> Vec<usize> {
         let mut list = Vec::new();
         for side in 0..=usize::from(self.schedule.heal_ms.is_some()) {
@@ -205,22 +245,42 @@ impl Draw {
         self.schedule.users.sort_by_key(|it| it.at_ms);
     }
 
-    /// In the burst at the heal, the most popular resident is killed, and one in fifty of the
+    /// One of the two most popular residents is paused during the partition, and a notary is killed
+    /// at any time. In the burst at the heal the most popular is killed, and one in fifty of the
     /// others killed or paused. In the last burst, the most popular is paused.
     fn faults(&mut self) {
         let duration_ms = self.schedule.duration_ms;
-        let (peak, for_ms) = (share(duration_ms, HEAL), (duration_ms / 10).min(10_000));
         let burst_ms = (self.schedule.arrivals.len() as u64 * 100 / 80).max(2);
+        let burst = |start| share(duration_ms, start)..share(duration_ms, start) + burst_ms;
         let others = self.ranking[1..].iter().copied().filter(|&it| self.schedule.is_honest(it));
         let others = others.choose_multiple(&mut self.random, self.ranking.len().div_ceil(50));
         let struck = [self.ranking[0]].into_iter().chain(others);
         for (server, blow) in struck.zip([Blow::Kill, Blow::Pause].into_iter().cycle()) {
-            let at_ms = peak + self.random.random_range(0..burst_ms);
-            self.schedule.faults.push(Fault { at_ms, server, blow, for_ms });
+            self.strike(server, blow, burst(HEAL), OUTAGE_MS);
         }
-        let at_ms = share(duration_ms, LAST_BURST) + burst_ms / 2;
-        let (server, blow, for_ms) = (self.ranking[0], Blow::Pause, for_ms / 2);
-        self.schedule.faults.push(Fault { at_ms, server, blow, for_ms });
+        self.strike(self.ranking[0], Blow::Pause, burst(LAST_BURST), OUTAGE_MS);
+
+        let popular = self.ranking.iter().copied().filter(|&it| self.schedule.is_honest(it)).take(2);
+        let witness = popular.choose(&mut self.random).expect("most residents are honest");
+        let early = share(duration_ms, BURSTS[0] / 2.0)..share(duration_ms, BURSTS[1]);
+        self.strike(witness, Blow::Pause, early, OUTAGE_MS);
+        let notary = *self.schedule.notaries.choose(&mut self.random).expect("there are notaries");
+        let any_time = 0..share(duration_ms, LAST_BURST);
+        self.strike(notary, Blow::Kill, any_time, NOTARY_OUTAGE_MS..NOTARY_OUTAGE_MS + 1);
+    }
+
+    /// In a short storm an outage lasts a sixth of it at most. One server's outages never overlap.
+    fn strike(&mut self, server: usize, blow: Blow, start_ms: Range<u64>, length_ms: Range<u64>) {
+        let for_ms = self.random.random_range(length_ms).min(self.schedule.duration_ms / 6);
+        for _ in 0..100 {
+            let at_ms = self.random.random_range(start_ms.clone());
+            let overlaps = |it: &Fault| {
+                it.server == server && it.at_ms <= at_ms + for_ms && at_ms <= it.at_ms + it.for_ms
+            };
+            if !self.schedule.faults.iter().any(overlaps) {
+                return self.schedule.faults.push(Fault { at_ms, server, blow, for_ms });
+            }
+        }
     }
 
     /// Adds residents by popularity until the list has this length.
@@ -274,7 +334,13 @@ mod tests {
         let (killed, heal) = (schedule.faults[0].server, schedule.heal_ms.unwrap());
         let count =
             |test: &dyn Fn(&&Arrival) -> bool| schedule.arrivals.iter().filter(test).count();
-        assert!((900..1100).contains(&count(&|it| it.contacts[0] == killed)));
+        assert!(count(&|it| it.contacts[0] == killed) >= 900);
+        let lists = (0..1000).map(|server| count(&|it| it.witnesses.contains(&server)));
+        assert!(lists.filter(|&lists| lists > 2700).count() >= 2);
+        assert!(count(&|it| it.contacts.len() == 1 && it.contacts[0] >= 1000) >= 20);
+        assert!(schedule.faults.iter().all(|it| it.for_ms >= 20_000));
+        let is_notary_outage = |it: &Fault| schedule.notaries.contains(&it.server) && it.for_ms == 60_000;
+        assert!(schedule.faults.iter().any(is_notary_outage));
         assert!(count(&|it| (heal..heal + 1000).contains(&it.at_ms)) >= 60);
         for Arrival { witnesses, .. } in &schedule.arrivals {
             let honest: Vec<_> = witnesses.iter().filter(|&&it| schedule.is_honest(it)).collect();

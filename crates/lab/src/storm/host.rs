@@ -6,16 +6,16 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use futures::future::{FutureExt, join_all, pending};
-use roomstate_server::join::Stage;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::drive::{Clock, Driver};
 use super::fleet::{Fleet, Yard};
+use super::inbox::Readers;
 use super::network::Network;
 use super::observe::Observer;
 use super::probe::Prober;
-use super::process::sent_by_machine_mib;
-use super::records::{Ending, Record, Recorder, Usage};
+use super::process::{Process, sent_by_machine_mib};
+use super::records::{Ending, Goals, Record, Recorder, Usage};
 
 /// For gossip links to form, which residents have had for long when a real storm comes.
 const WARM_UP: Duration = Duration::from_secs(3);
@@ -28,7 +28,7 @@ const MEASURING_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Host<'a> {
     pub yard: Yard<'a>,
     pub recorder: &'a Recorder,
-    pub until: Stage,
+    pub goals: Goals,
     /// How long joins may go on after the schedule's end.
     pub patience: Duration,
     /// This host's number, and when all hosts start. Without it, every machine is played here.
@@ -63,11 +63,13 @@ impl Host<'_> {
                     .for_each(|it| _ = it.measure());
             }
         });
-        let observers = self.play(&fleet, clock, network.as_deref()).await;
+        let readers = Readers::new(cast);
+ let observers = self.play(&fleet, clock, network.as_deref(), &readers).await;
         drop(measuring);
 
         self.record_usage(&fleet, network.as_deref());
         let sent_mib = sent_by_machine_mib().zip(sent_before).map(|(now, before)| now - before);
+        readers.inboxes().into_iter().for_each(|it| self.recorder.write(&Record::Inbox(it)));
         self.record_endings(&fleet).await;
         for observer in &observers {
             self.record_timeline(&fleet, observer).await;
@@ -102,11 +104,11 @@ impl Host<'_> {
         Clock { start: if self.share.is_some() { start } else { start.max(Instant::now()) } }
     }
 
-    async fn play(&self, fleet: &Fleet, clock: Clock, network: Option<&Network>) -> Vec<Observer> {
+    async fn play(&self, fleet: &Fleet, clock: Clock, network: Option<&Network>, readers: &Readers) -> Vec<Observer> {
         let (cast, schedule) = (self.yard.cast, &self.yard.cast.schedule);
         let deadline = clock.at(schedule.duration_ms) + self.patience;
-        let driver =
-            Driver { cast, fleet, recorder: self.recorder, clock, until: self.until, deadline };
+        let (recorder, goals) = (self.recorder, self.goals);
+        let driver = Driver { cast, fleet, recorder, clock, goals, network, readers, deadline };
         let healing = async {
             if let Some((network, heal_ms)) = network.zip(schedule.heal_ms) {
                 sleep_until(clock.at(heal_ms)).await;
@@ -123,7 +125,7 @@ impl Host<'_> {
             match self.share {
                 // No host knows whether the others still need its servers.
                 Some(_) => sleep_until(deadline + LAST_WAIT).await,
-                None => drop(timeout(SETTLING, self.until_level(fleet)).await),
+                None => drop(timeout(SETTLING, self.until_level(fleet, readers)).await),
             }
         };
         let mut observers: Vec<_> = schedule
@@ -143,14 +145,14 @@ impl Host<'_> {
         observers
     }
 
-    /// Returns once the honest servers that hold the room have had as many events for a while.
-    async fn until_level(&self, fleet: &Fleet) {
-        let honest = fleet.iter().filter(|(server, _)| self.must_agree(**server));
+    /// Returns once the honest servers that hold the room have had as many events for a while, and
+    /// every member has been shown the messages that it is due.
+    async fn until_level(&self, fleet: &Fleet, readers: &Readers) {
         let mut last = HashSet::new();
         loop {
-            let counts = join_all(honest.clone().map(|(_, it)| it.api.resolved())).await;
+            let counts = join_all(self.honest(fleet).map(|(_, it)| it.api.resolved())).await;
             let counts: HashSet<_> = counts.into_iter().flatten().collect();
-            if counts.len() == 1 && counts == last {
+            if counts.len() == 1 && counts == last && readers.have_all(self.yard.cast) {
                 return;
             }
             last = counts;
@@ -158,9 +160,8 @@ impl Host<'_> {
         }
     }
 
-    fn must_agree(&self, server: usize) -> bool {
-        let schedule = &self.yard.cast.schedule;
-        schedule.is_honest(server) && (server < schedule.residents || self.until == Stage::Resident)
+    fn honest<'a>(&self, fleet: &'a Fleet) -> impl Iterator<Item = (&'a usize, &'a Process)> {
+        fleet.iter().filter(|(server, _)| self.yard.cast.schedule.is_honest(**server))
     }
 
     fn record_usage(&self, fleet: &Fleet, network: Option<&Network>) {
@@ -174,8 +175,7 @@ impl Host<'_> {
     }
 
     async fn record_endings(&self, fleet: &Fleet) {
-        let servers = fleet.iter().filter(|(server, _)| self.must_agree(**server));
-        let endings = servers.map(async |(&server, process)| Ending {
+        let endings = self.honest(fleet).map(async |(&server, process)| Ending {
             server,
             state: process.api.get("state?inline=false").await.ok(),
         });

@@ -1,23 +1,28 @@
 //! `roomstate-lab storm`: real servers under a storm of joins. `docs/storm.md` is the manual.
 //!
 //! 1. `harborline` draws a `schedule`, and `cast` gives its servers names. `stock` is the room.
-//! 2. Each `host` starts its `fleet`, `drive`s it and `observe`s it, and writes `records`. On one
-//!    machine, `network` stands in for the distances and the partition.
-//! 3. `outcome` checks all records against the `oracle`, and `report` sets them against the targets.
+//! 2. Each `host` starts its `fleet`, `drive`s it and `observe`s it, and writes `records`. Each
+//!    newcomer's user keeps an `inbox`. On one machine, `network` stands in for the distances and the partition.
+//! 3. `outcome` checks all records against the `oracle`, and `report` and `delivery` set them
+//!    against the targets. `reach` says which servers could have answered.
 
 mod api;
 mod args;
 mod cast;
+mod delivery;
 mod drive;
+mod figure;
 mod fleet;
 mod harborline;
 mod host;
+mod inbox;
 mod network;
 mod observe;
 mod oracle;
 mod outcome;
 mod probe;
 mod process;
+mod reach;
 mod records;
 mod report;
 mod schedule;
@@ -44,8 +49,9 @@ use self::stock::Stock;
 pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(folder) = &args.prepare {
         let mut notaries = Keys::default();
-        if args.room_notaries {
-            let hosts = args.hosts()?.context("--prepare with --room-notaries needs --hosts")?;
+        let hosts = args.hosts()?;
+        ensure!(hosts.is_some() || !args.room_notaries, "--room-notaries needs --hosts here");
+        if let Some(hosts) = hosts.filter(|_| !args.no_room_notaries) {
             let schedule = args.script(Some(hosts.len()))?.schedule()?;
             notaries = Cast::new(schedule, &hosts, args.first_port)?.notary_keys();
         }
@@ -99,7 +105,7 @@ fn play(args: &Args, hosts: Option<Vec<String>>, folder: &Path) -> Result<PathBu
 
     let roomstate = args.roomstate()?;
     let stock_folder = args.prepared.clone().unwrap_or_else(|| folder.join("stock"));
-    let notaries = if args.room_notaries { cast.notary_keys() } else { Keys::default() };
+    let notaries = if args.no_room_notaries { Keys::default() } else { cast.notary_keys() };
     let stock = match args.prepared {
         Some(_) => Stock::read(&stock_folder)?,
         None => Stock::prepare(
@@ -111,14 +117,14 @@ fn play(args: &Args, hosts: Option<Vec<String>>, folder: &Path) -> Result<PathBu
         )?,
     };
     ensure!(
-        stock.notaries() == notaries,
+        stock.notaries() == notaries || stock.notaries().is_empty() && !args.room_notaries,
         "the prepared room names other notaries than this storm has"
     );
     let (out, index) = (args.out.as_deref().unwrap_or(folder), args.host_index.unwrap_or(0));
     let (recorder, records) = Recorder::create(out, index)?;
     if index == 0 {
-        let (first_port, until, stock) = (args.first_port, args.until, stock.clone());
-        recorder.write(&Record::Setup(Setup { script, hosts, first_port, until, stock }.into()));
+        let (first_port, goals, stock) = (args.first_port, args.goals(), stock.clone());
+        recorder.write(&Record::Setup(Setup { script, hosts, first_port, goals, stock }.into()));
     }
     let yard = Yard {
         cast: &cast,
@@ -138,8 +144,8 @@ fn play(args: &Args, hosts: Option<Vec<String>>, folder: &Path) -> Result<PathBu
         .transpose()
         .context("--start-at is no time")?;
     let start = start.and_then(|since| UNIX_EPOCH.checked_add(since));
-    let (until, patience, share) = (args.until, args.patience(), args.host_index.zip(start));
-    let host = Host { yard, recorder: &recorder, until, patience, share };
+    let (goals, patience, share) = (args.goals(), args.patience(), args.host_index.zip(start));
+    let host = Host { yard, recorder: &recorder, goals, patience, share };
 
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });

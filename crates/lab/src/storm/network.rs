@@ -26,6 +26,7 @@ pub struct Network {
     /// By machine, when its uplink will have sent all that it has been given.
     uplinks: Vec<Mutex<Instant>>,
     sent_bytes: Vec<AtomicU64>,
+    received_bytes: Vec<AtomicU64>,
 }
 
 impl Network {
@@ -37,7 +38,8 @@ impl Network {
             by_name: servers.clone().map(|server| (cast.name(server), server)).collect(),
             healed: AtomicBool::new(false),
             uplinks: (0..cast.schedule.machines).map(|_| Mutex::new(Instant::now())).collect(),
-            sent_bytes: servers.map(|_| AtomicU64::new(0)).collect(),
+            sent_bytes: servers.clone().map(|_| AtomicU64::new(0)).collect(),
+ received_bytes: servers.map(|_| AtomicU64::new(0)).collect(),
         });
         for &server in local {
             let address = cast.proxy_address(server);
@@ -50,6 +52,10 @@ impl Network {
 
     pub fn heal(&self) {
         self.healed.store(true, Ordering::Relaxed);
+    }
+
+    pub fn received_bytes(&self, server: usize) -> u64 {
+        self.received_bytes[server].load(Ordering::Relaxed)
     }
 
     pub fn sent_bytes(&self, server: usize) -> u64 {
@@ -75,6 +81,7 @@ impl Links for Network {
         let (schedule, bytes) = (&self.cast.schedule, bytes as u64);
         let (sender, receiver) = (self.by_name[hop.from], self.by_name[hop.to]);
         self.sent_bytes[sender].fetch_add(bytes, Ordering::Relaxed);
+        self.received_bytes[receiver].fetch_add(bytes, Ordering::Relaxed);
         // Servers without a delay between them share a machine, and need no uplink.
         if schedule.round_trip_ms(sender, receiver) == 0 {
             return Instant::now();

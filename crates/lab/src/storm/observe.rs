@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use super::api::Api;
 use super::cast::Cast;
 use super::drive::Clock;
+use super::inbox::Authors;
 use super::records::{Record, Timeline};
 use super::stock::{Preamble, Stock, VERSION};
 
@@ -75,7 +76,9 @@ impl Observer {
         let probes = (0..schedule.users.len()).step_by(schedule.probe_stride());
         let probes: HashMap<_, _> = probes.map(|user| cast.user(user)).zip(0..).collect();
         let (probes_ms, mut descent) = (vec![None; probes.len()], Descent::new(preamble));
-        let mut timeline = Timeline { server: self.server, probes_ms, merged_ms: None };
+        let authors = Authors::new(cast);
+        let messages_ms = vec![None; authors.probes()];
+        let mut timeline = Timeline { server: self.server, probes_ms, messages_ms, merged_ms: None };
         let origins: HashSet<_> = (0..schedule.servers.len()).map(|it| cast.name(it)).collect();
         let scribes: Vec<_> = schedule.honest_residents().collect();
 
@@ -91,6 +94,10 @@ impl Observer {
             }
             if let Some(&probe) = probes.get(event.sender()) {
                 timeline.probes_ms[probe] = timeline.probes_ms[probe].or(seen_ms);
+            }
+            let arrival = authors.arrival(event.event_type(), event.sender());
+            if let Some(probe) = arrival.and_then(|it| authors.probe(it)) {
+                timeline.messages_ms[probe] = timeline.messages_ms[probe].or(seen_ms);
             }
             if origins.contains(event.origin()) && self.writes_down(&event.id(), &scribes) {
                 records.push(Record::Event(RawValue::from_string(event.to_json())?));

@@ -6,6 +6,7 @@ use roomstate_room::{Answer, Room};
 use roomstate_store::FileLog;
 
 use super::cast::Cast;
+use super::inbox::fingerprint;
 use super::observe::Descent;
 use super::records::{Current, Join};
 use super::stock::Stock;
@@ -79,7 +80,26 @@ impl Oracle {
         let mut heads = self.room.heads();
         heads.sort_unstable();
         let state = self.room.state_after(&heads)?;
-        Ok(Current { heads, state_hash: self.room.state_hash(state).to_string() })
+        Ok(Current { heads, state_hash: self.room.state_hash(state).to_string(), member: None })
+    }
+
+    /// Whether the state after these heads has that hash. A member's heads are its feeder's choice.
+    pub fn confirms(&mut self, Current { heads, state_hash, .. }: &Current) -> Result<bool> {
+        if heads.is_empty() || !heads.iter().all(|id| self.holds(id)) {
+            return Ok(false);
+        }
+        let state = self.room.state_after(heads)?;
+        Ok(self.room.state_hash(state).to_string() == *state_hash)
+    }
+
+    /// How a timeline must show an accepted message with this text.
+    pub fn fingerprint(&mut self, id: &EventId, body: &str) -> Result<Option<u64>> {
+        Ok(match self.room.answer(id)? {
+            Answer::Resolved(truth) if truth.verdict.is_ok() => {
+                Some(fingerprint(id, body, &truth.state_hash.to_string()))
+            }
+            _ => None,
+        })
     }
 
     pub fn is_from_both_sides(&self, id: &EventId) -> bool {

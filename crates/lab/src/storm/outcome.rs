@@ -8,7 +8,9 @@ use roomstate_server::join::Stage;
 use serde::Serialize;
 
 use super::cast::Cast;
+use super::inbox::{Authors, Inbox};
 use super::oracle::Oracle;
+use super::reach::Reach;
 use super::records::{Ending, Join, Outage, Record, Setup, Timeline, Usage, User};
 use super::schedule::Schedule;
 use super::stock::VERSION;
@@ -16,19 +18,20 @@ use super::stock::VERSION;
 /// A time that is `None` is infinite: the thing never happened.
 pub struct Outcome {
     pub schedule: Schedule,
-    pub until: Stage,
     pub room_events: usize,
     /// Those of honest newcomers.
     pub joins: Vec<JoinRow>,
     pub users: Vec<UserRow>,
     /// Of every honest resident that gave one.
     pub timelines: BTreeMap<usize, Timeline>,
+    /// Of every honest newcomer whose join was verified.
+    pub inboxes: BTreeMap<usize, Inbox>,
     pub outages: Vec<Outage>,
     pub usage: Vec<Usage>,
     pub hosts_sent_mib: Vec<f64>,
     pub first_packets_ms: Vec<f64>,
     pub healed_ms: Vec<Option<f64>>,
-    /// Acknowledged users' joins that the residents do not have.
+    /// Acknowledged users' joins and newcomers' messages that the residents do not have.
     pub lost: usize,
     /// Servers whose last state is not the resolution of all events.
     pub disagreeing: Vec<usize>,
@@ -38,15 +41,26 @@ pub struct Outcome {
 /// A line of `joins.jsonl`. Its times run from the scheduled arrival.
 #[derive(Debug, Serialize)]
 pub struct JoinRow {
+    /// Its place in the schedule's `arrivals`.
+    pub arrival: usize,
     pub server: usize,
     pub at_ms: u64,
+    /// How far it was to go.
+    pub until: Stage,
     pub verified_ms: Option<f64>,
+    pub first_message_ms: Option<f64>,
     pub whole_state_ms: Option<f64>,
     pub resident_ms: Option<f64>,
     pub floor_ms: Option<u64>,
-    /// Whether some contact was honest, running and on its side of the partition when it arrived.
+    /// Whether, when it arrived, an honest contact and one of the room's notaries were running and
+    /// not cut off from it.
     pub in_reach: bool,
     pub first_contact_in_reach: bool,
+    /// Whether too few of its witnesses had been in reach for 30 s.
+    pub short_of_witnesses: bool,
+    /// How many messages its timeline lacks at the end.
+    pub undelivered: usize,
+    pub downloaded_bytes: Option<u64>,
     pub from_both_sides: bool,
     pub is_the_merge: bool,
     pub requests: usize,
@@ -70,6 +84,7 @@ pub struct UserRow {
 struct Sorted {
     setup: Option<Box<Setup>>,
     joins: BTreeMap<usize, Join>,
+    inboxes: BTreeMap<usize, Inbox>,
     users: BTreeMap<usize, User>,
     events: Vec<Pdu>,
     endings: Vec<Ending>,
@@ -92,23 +107,17 @@ impl Outcome {
 
         let honest = (0..schedule.arrivals.len())
             .filter(|&number| schedule.is_honest(schedule.arrivals[number].server));
-        let joins = honest.map(|number| sorted.join_row(number, &cast, &mut oracle));
-        let joins = joins.collect::<Result<Vec<_>>>()?;
+        let joins = honest.map(|number| sorted.join_row(number, (&cast, &setup), &mut oracle));
+        let mut joins = joins.collect::<Result<Vec<_>>>()?;
+        sorted.check_inboxes(&mut joins, &cast, &mut oracle)?;
         let users = (0..schedule.users.len()).map(|it| sorted.user_row(it, schedule)).collect();
         let acknowledged = sorted.users.values().filter_map(|user| user.acknowledged);
+        let acknowledged = acknowledged.chain(sorted.joins.values().filter_map(|it| it.message));
         let lost = acknowledged.filter(|(_, id)| !oracle.holds(id)).count();
 
-        let truth = oracle.current()?;
-        let residents = schedule.honest_residents();
-        let settled = joins.iter().filter(|it| it.resident_ms.is_some()).map(|it| it.server);
-        let mut disagreeing: BTreeSet<_> = residents.chain(settled).collect();
-        for Ending { server, state } in sorted.endings {
-            let Some(mut state) = state else { continue };
-            state.heads.sort_unstable();
-            if state.heads == truth.heads && state.state_hash == truth.state_hash {
-                disagreeing.remove(&server);
-            }
-        }
+        let joined = joins.iter().filter(|it| it.verified_ms.is_some()).map(|it| it.server);
+        let disagreeing =
+            sorted.disagreeing(schedule.honest_residents().chain(joined).collect(), &mut oracle)?;
 
         let silent = (0..setup.hosts.len()).filter(|host| !sorted.done.contains_key(host));
         sorted
@@ -116,28 +125,26 @@ impl Outcome {
             .extend(silent.map(|host| format!("the records of host {host} are not whole")));
         sorted.usage.retain(|usage| schedule.is_honest(usage.server));
         Ok(Self {
-            until: setup.until,
             room_events: setup.stock.events_at_start(&cast, 0),
             joins,
             users,
             timelines: sorted.timelines,
+            inboxes: sorted.inboxes,
             outages: sorted.outages,
             usage: sorted.usage,
             hosts_sent_mib: sorted.done.into_values().flatten().collect(),
             first_packets_ms: sorted.first_packets_ms,
             healed_ms: sorted.healed_ms,
             lost,
-            disagreeing: disagreeing.into_iter().collect(),
+            disagreeing,
             troubles: sorted.troubles,
             schedule: cast.schedule,
         })
     }
-}
 
-/// Whether the server was killed, paused or not yet ready again at any time in this span.
-pub fn was_down(outages: &[Outage], server: usize, from_ms: f64, to_ms: f64) -> bool {
-    let overlaps = |it: &Outage| it.from_ms <= to_ms && it.until_ms.is_none_or(|end| from_ms < end);
-    outages.iter().any(|outage| outage.server == server && overlaps(outage))
+    pub fn reach(&self) -> Reach<'_> {
+        Reach { schedule: &self.schedule, outages: &self.outages }
+    }
 }
 
 impl Sorted {
@@ -147,6 +154,7 @@ impl Sorted {
             match record {
                 Record::Setup(setup) => all.setup = Some(setup),
                 Record::Join(join) => drop(all.joins.insert(join.arrival, join)),
+                Record::Inbox(it) => drop(all.inboxes.insert(it.server, it)),
                 Record::User(user) => drop(all.users.insert(user.user, user)),
                 Record::Outage(outage) => all.outages.push(outage),
                 Record::Event(json) => all.events.push(Pdu::parse(json.get().as_bytes(), VERSION)?),
@@ -163,19 +171,76 @@ impl Sorted {
         Ok(all)
     }
 
-    fn join_row(&self, number: usize, cast: &Cast, oracle: &mut Oracle) -> Result<JoinRow> {
+    /// A resident must end with all forward extremities. A member must end with the right state
+    /// for heads that its witnesses call complete.
+    fn disagreeing(&mut self, mut all: BTreeSet<usize>, oracle: &mut Oracle) -> Result<Vec<usize>> {
+        let truth = oracle.current()?;
+        for Ending { server, state } in std::mem::take(&mut self.endings) {
+            let Some(mut state) = state else { continue };
+            state.heads.sort_unstable();
+            let agrees = match &state.member {
+                Some(member) => !member.stale && oracle.confirms(&state)?,
+                None => state.heads == truth.heads && state.state_hash == truth.state_hash,
+            };
+            if agrees {
+                all.remove(&server);
+            }
+        }
+        Ok(all.into_iter().collect())
+    }
+
+    /// Each timeline must show each later message once, with its text and its true state hash.
+    fn check_inboxes(&self, rows: &mut [JoinRow], cast: &Cast, oracle: &mut Oracle) -> Result<()> {
+        let (authors, mut truths) = (Authors::new(cast), BTreeMap::new());
+        for event in &self.events {
+            if let Some(arrival) = authors.arrival(event.event_type(), event.sender()) {
+                let greeting = cast.greeting(cast.schedule.arrivals[arrival].server);
+                truths.insert(arrival, oracle.fingerprint(&event.id(), &greeting)?);
+            }
+        }
+        let acknowledged = self.joins.values().filter(|join| join.message.is_some());
+        let made = Vec::from_iter(acknowledged.filter_map(|it| Some((it.arrival, it.reached_ms[0]?))));
+        for row in rows.iter_mut().filter(|row| row.verified_ms.is_some()) {
+            let Some(inbox) = self.inboxes.get(&row.server).filter(|it| it.since_ms.is_some()) else {
+                row.undelivered = made.len();
+                continue;
+            };
+            row.undelivered = made.iter().filter(|(it, ms)| inbox.lacks(*it, *ms)).count();
+            let shown = (0..cast.schedule.arrivals.len()).filter(|&it| inbox.times_shown(it) > 0);
+            let truth: Option<u64> = shown.map(|it| truths.get(&it).copied().flatten()).sum();
+            if truth != Some(inbox.fingerprints) {
+                row.wrong.get_or_insert("its timeline shows a message wrongly or twice");
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a contact could serve or refer a newcomer. Another newcomer must have joined first.
+    fn is_in_room(&self, schedule: &Schedule, server: usize, at_ms: f64) -> bool {
+        let join = || self.joins.values().find(|it| schedule.arrivals[it.arrival].server == server);
+        server < schedule.residents || join().and_then(|it| it.reached_ms[0]).is_some_and(|ms| ms <= at_ms)
+    }
+
+    fn join_row(&self, number: usize, (cast, setup): (&Cast, &Setup), oracle: &mut Oracle) -> Result<JoinRow> {
         let (schedule, unrecorded) = (&cast.schedule, Join::default());
         let (arrival, join) = (&schedule.arrivals[number], self.joins.get(&number));
         let (join, at_ms) = (join.unwrap_or(&unrecorded), arrival.at_ms as f64);
-        let mut in_reach = schedule.honest_in_reach(arrival, &arrival.contacts);
-        in_reach.retain(|&contact| !was_down(&self.outages, contact, at_ms, at_ms));
+        let reach = Reach { schedule, outages: &self.outages };
+        let mut in_reach = Vec::from_iter(arrival.contacts.iter().filter(reach.on_arrival(arrival)));
+        in_reach.retain(|&&contact| self.is_in_room(schedule, contact, at_ms));
+        if !setup.stock.notaries().is_empty() && !schedule.notaries.iter().any(|it| reach.on_arrival(arrival)(&it)) {
+            in_reach.clear();
+        }
         let [verified_ms, whole_state_ms, resident_ms] =
             join.reached_ms.map(|reached| reached.map(|ms| since(at_ms, ms)));
         let answer = join.answers.first();
         Ok(JoinRow {
+            arrival: number,
             server: arrival.server,
             at_ms: arrival.at_ms,
+            until: setup.goals.of(number),
             verified_ms,
+            first_message_ms: join.message.map(|(ms, _)| since(at_ms, ms)),
             whole_state_ms,
             resident_ms,
             floor_ms: schedule.floor_ms(arrival),
@@ -183,14 +248,17 @@ impl Sorted {
             first_contact_in_reach: arrival
                 .contacts
                 .first()
-                .is_some_and(|it| in_reach.contains(it)),
+                .is_some_and(|it| in_reach.contains(&it)),
+ short_of_witnesses: reach.was_long_short_of_witnesses(arrival),
+ undelivered: 0,
+ downloaded_bytes: join.downloaded_bytes,
             from_both_sides: answer.is_some_and(|it| oracle.is_from_both_sides(&it.event_id)),
             is_the_merge: answer.map_or(Ok(false), |it| oracle.is_the_merge(&it.event_id))?,
             requests: join.requests,
             basis: answer.map(|it| it.basis.clone()),
             certificate_bytes: answer.map(|it| it.certificate_bytes),
             wrong: oracle.fault_in(join, &cast.first_user(arrival.server))?,
-            error: join.error.clone(),
+            error: join.message_error.clone().or_else(|| join.error.clone()),
         })
     }
 
@@ -203,7 +271,7 @@ impl Sorted {
             server: user.server,
             at_ms: user.at_ms,
             acknowledged_ms: done_ms.map(|ms| since(at_ms, ms)),
-            in_outage: was_down(&self.outages, user.server, at_ms, until_ms),
+            in_outage: Reach { schedule, outages: &self.outages }.was_down(user.server, at_ms, until_ms),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -11,6 +12,7 @@ use roomstate_server::join::Stage;
 use serde::{Deserialize, Serialize};
 
 use super::harborline::Weather;
+use super::inbox::Inbox;
 use super::schedule::Schedule;
 use super::stock::Stock;
 
@@ -21,6 +23,7 @@ pub enum Record {
     /// Written by the first host alone.
     Setup(Box<Setup>),
     Join(Join),
+    Inbox(Inbox),
     User(User),
     Outage(Outage),
     /// An event that was made during the storm.
@@ -48,8 +51,28 @@ pub struct Setup {
     pub script: Script,
     pub hosts: Vec<String>,
     pub first_port: u16,
-    pub until: Stage,
+    pub goals: Goals,
     pub stock: Stock,
+}
+
+/// How far the newcomers go.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Goals {
+    All(Stage),
+    /// The others stay members.
+    OneResidentIn(NonZeroUsize),
+}
+
+impl Goals {
+    /// For the newcomer at this place in the schedule's `arrivals`.
+    pub fn of(self, arrival: usize) -> Stage {
+        match self {
+            Self::All(stage) => stage,
+            Self::OneResidentIn(count) if (arrival + 1) % count == 0 => Stage::Resident,
+            Self::OneResidentIn(_) => Stage::Verified,
+        }
+    }
 }
 
 /// A drawn schedule is recorded as its seed, because at full size it takes a megabyte.
@@ -93,6 +116,12 @@ pub struct Join {
     pub requests: usize,
     /// The last refusal.
     pub error: Option<String>,
+    /// When its user's first message was acknowledged.
+    pub message: Option<(f64, EventId)>,
+    /// The last refusal of that message.
+    pub message_error: Option<String>,
+    /// What the newcomer had downloaded by then, where the network is simulated.
+    pub downloaded_bytes: Option<u64>,
 }
 
 /// The fields of a join's status that are checked or reported.
@@ -128,6 +157,8 @@ pub struct Timeline {
     pub server: usize,
     /// The users' joins that are timed, in the schedule's order.
     pub probes_ms: Vec<Option<u32>>,
+    /// The same for the newcomers' messages.
+    pub messages_ms: Vec<Option<u32>>,
     /// When it held both sides and had resolved an event that descends from both.
     pub merged_ms: Option<u32>,
 }
@@ -143,6 +174,14 @@ pub struct Ending {
 pub struct Current {
     pub heads: Vec<EventId>,
     pub state_hash: String,
+    /// Only a member has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member: Option<Membership>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Membership {
+    pub stale: bool,
 }
 
 /// What one server has used. Memory, disk and connections are peaks.

@@ -1,5 +1,6 @@
 //! An outcome, set against the targets.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -8,72 +9,25 @@ use roomstate_server::join::Stage;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::outcome::{JoinRow, Outcome, was_down};
+use super::figure::{Figure, Target, percentile, sorted};
+use super::outcome::{JoinRow, Outcome};
 use super::records::{Usage, place_of};
 
 /// The time after the heal that is reported apart.
 const AFTERMATH_MS: u64 = 30_000;
-const SPREAD_TARGET_MS: u64 = 3_000;
-
-/// A line of the report. In JSON, an infinite figure is `null`.
-#[derive(Debug, Serialize)]
-struct Figure {
-    figure: &'static str,
-    unit: &'static str,
-    count: usize,
-    p50: f64,
-    p99: f64,
-    worst: f64,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    target: Option<Target>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    met: Option<bool>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize)]
-#[serde(rename_all = "snake_case")]
-enum Target {
-    P99(f64),
-    Worst(f64),
-}
-
-impl Figure {
-    fn new(
-        (figure, unit): (&'static str, &'static str),
-        target: Option<Target>,
-        values: impl IntoIterator<Item = Option<f64>>,
-    ) -> Self {
-        let values = sorted(values);
-        let [p50, p99, worst] = [50, 99, 100].map(|percent| percentile(&values, percent));
-        let met = target.map(|target| match target {
-            Target::P99(limit) => p99 <= limit,
-            Target::Worst(limit) => worst <= limit,
-        });
-        Self { figure, unit, count: values.len(), p50, p99, worst, target, met }
-    }
-
-    fn print(&self) {
-        let Self { figure, unit, count, p50, p99, worst, .. } = self;
-        let verdict = if self.met == Some(true) { "met" } else { "MISSED" };
-        let target = match self.target {
-            Some(Target::P99(limit)) => format!("p99 <= {limit}: {verdict}"),
-            Some(Target::Worst(limit)) => format!("worst <= {limit}: {verdict}"),
-            None => String::new(),
-        };
-        println!("{figure:<58}{count:>6}{p50:>10.1}{p99:>10.1}{worst:>10.1} {unit:<4} {target}");
-    }
-}
+const SPREAD_TARGET_MS: u64 = 2_000;
+const MERGE_TARGET_MS: f64 = 10_000.0;
 
 impl Outcome {
     /// Whether every promise was kept. A missed target is not a broken promise.
     pub fn is_sound(&self) -> bool {
-        let counts = [self.wrong(), self.unfinished(), self.lost, self.unacknowledged()];
-        counts == [0; 4] && self.disagreeing.is_empty() && self.troubles.is_empty()
+        let counts = [self.wrong(), self.unfinished(), self.lost, self.unacknowledged(), self.undelivered()];
+        counts == [0; 5] && self.disagreeing.is_empty() && self.troubles.is_empty()
     }
 
     pub fn print(&self, as_json: bool) {
         let mut figures =
-            [self.join_figures(), self.event_figures()].into_iter().flatten().collect::<Vec<_>>();
+            [self.join_figures(), self.delivery_figures(), self.event_figures()].into_iter().flatten().collect::<Vec<_>>();
         figures.extend(self.usage_figures());
         figures.retain(|figure| figure.count > 0);
         self.complaints().take(20).for_each(|complaint| eprintln!("{complaint}"));
@@ -105,16 +59,29 @@ impl Outcome {
 
     fn summary(&self) -> Value {
         let at = |stage, percent| {
-            let times = sorted(self.in_reach().map(|join| time_to(stage, join)));
-            (stage <= self.until).then(|| percentile(&times, percent))
+            percentile(&sorted(self.bound_for(stage).map(|join| time_to(stage, join))), percent)
+        };
+        let first_message = |percent| percentile(&sorted(self.in_reach().map(|it| it.first_message_ms)), percent);
+        let with_witnesses = |time: fn(&JoinRow) -> Option<f64>| {
+            percentile(&sorted(self.in_reach().filter(|it| !it.short_of_witnesses).map(time)), 99)
         };
         let apart = || self.joins.iter().filter(|join| !join.in_reach);
         json!({
             "joins": self.joins.len(),
             "wrong": self.wrong(),
             "unfinished": self.unfinished(),
+            "attackers": self.schedule.attackers(),
             "verified_p50_ms": at(Stage::Verified, 50),
             "verified_p99_ms": at(Stage::Verified, 99),
+            "first_message_p50_ms": first_message(50),
+            "first_message_p99_ms": first_message(99),
+            "with_witnesses": {
+                "verified_p99_ms": with_witnesses(|it| it.verified_ms),
+                "first_message_p99_ms": with_witnesses(|it| it.first_message_ms),
+                "left_out": self.in_reach().filter(|it| it.short_of_witnesses).count(),
+            },
+            "delivery_p99_ms": self.delivery_p99_ms(),
+            "undelivered": self.undelivered(),
             "whole_state_p50_ms": at(Stage::WholeState, 50),
             "whole_state_p99_ms": at(Stage::WholeState, 99),
             "no_honest_contact": apart().count(),
@@ -139,7 +106,11 @@ impl Outcome {
             format!("the join of server {} at {} ms is unfinished: {error}", it.server, it.at_ms)
         });
         let disagreeing = self.disagreeing.iter().map(|it| format!("server {it} disagrees"));
-        wrong.chain(self.troubles.iter().cloned()).chain(unfinished).chain(disagreeing)
+        let undelivered = self.joins.iter().filter(|it| it.undelivered > 0).map(|it| {
+            format!("the timeline of server {} lacks {} messages", it.server, it.undelivered)
+        });
+        let troubles = self.troubles.iter().cloned();
+        wrong.chain(troubles).chain(unfinished).chain(disagreeing).chain(undelivered)
     }
 
     fn join_figures(&self) -> Vec<Figure> {
@@ -153,29 +124,40 @@ impl Outcome {
         let each = |value: fn(&JoinRow) -> Option<u64>| {
             self.in_reach().filter_map(value).map(|value| Some(value as f64))
         };
-        let reached = |stage| self.in_reach().filter(move |_| stage <= self.until);
+        let reached = |stage| self.bound_for(stage);
         let after_end = |join: &JoinRow| {
             let ms = join.at_ms as f64 + join.resident_ms? - self.schedule.duration_ms as f64;
             Some(ms.max(0.0) / 1000.0)
         };
         let apart = self.joins.iter().filter(|join| !join.in_reach && join.verified_ms.is_some());
         vec![
-            verified("verified join", Some(3000.0), &|_| true),
+            verified("verified join", Some(1000.0), &|_| true),
             verified("  first contact honest and in reach", Some(1000.0), &|it| {
                 it.first_contact_in_reach
             }),
             verified("  too few witnesses in reach besides the contact", None, &|it| {
                 it.floor_ms.is_none()
             }),
-            verified("  in the 30 s after the heal", Some(3000.0), &is_after),
-            verified("    descends from both sides", Some(3000.0), &|it| {
+            verified("  too few witnesses in reach for 30 s", None, &|it| it.short_of_witnesses),
+            verified("  in the 30 s after the heal", Some(1500.0), &is_after),
+            verified("    descends from both sides", None, &|it| {
                 is_after(it) && it.from_both_sides
             }),
-            verified("    is itself the merge", Some(3000.0), &|it| {
+            verified("    is itself the merge", None, &|it| {
                 is_after(it) && it.is_the_merge
             }),
             Figure::new(("  the floor that round trips set", "ms"), None, each(|it| it.floor_ms)),
             Figure::new(("  certificate", "B"), None, each(|it| it.certificate_bytes)),
+            Figure::new(
+                ("the first message is acknowledged", "ms"),
+                Some(Target::P99(1500.0)),
+                self.in_reach().map(|join| join.first_message_ms),
+            ),
+            Figure::new(
+                ("  downloaded by then", "KiB"),
+                Some(Target::P99(256.0)),
+                each(|it| Some(it.downloaded_bytes? >> 10)),
+            ),
             Figure::new(
                 ("verified later, with no honest contact in reach at first", "ms"),
                 None,
@@ -215,18 +197,6 @@ impl Outcome {
             let probes = probes.filter(|(_, user)| !user.in_outage);
             probes.map(|(probe, user)| self.spread_ms(probe, user.server, user.at_ms))
         };
-        let merged = |disturbed| {
-            let heal = schedule.heal_ms.filter(|_| !schedule.users.is_empty()).map(|it| it as f64);
-            let timelines = heal
-                .into_iter()
-                .flat_map(|heal| self.timelines.values().zip(std::iter::repeat(heal)));
-            timelines
-                .filter(move |(it, heal)| {
-                    was_down(&self.outages, it.server, *heal, heal + AFTERMATH_MS as f64)
-                        == disturbed
-                })
-                .map(|(it, heal)| Some(f64::from(it.merged_ms?) - heal))
-        };
         let spread_target = Some(Target::P99(SPREAD_TARGET_MS as f64));
         vec![
             Figure::new(
@@ -236,78 +206,74 @@ impl Outcome {
             ),
             Figure::new(("  apart: its server is killed or paused", "ms"), None, users(true)),
             Figure::new(
-                ("an event reaches 99% of the residents in reach", "ms"),
+                ("a user's join reaches 99% of the residents in reach", "ms"),
                 spread_target,
                 spreads(false),
             ),
             Figure::new(
-                ("  apart: from 3 s before the heal to 30 s after", "ms"),
+                ("  apart: from 2 s before the heal to 30 s after", "ms"),
                 None,
                 spreads(true),
             ),
             Figure::new(
                 ("a resident has merged both sides, after the heal", "ms"),
-                Some(Target::Worst(AFTERMATH_MS as f64)),
-                merged(false),
+                Some(Target::Worst(MERGE_TARGET_MS)),
+                self.merge_times(false),
             ),
-            Figure::new(("  apart: killed or paused meanwhile", "ms"), None, merged(true)),
+            Figure::new(("  apart: killed or paused meanwhile", "ms"), None, self.merge_times(true)),
         ]
+    }
+
+    /// From the heal until each resident had merged both sides, for those that were down or not.
+    pub(super) fn merge_times(&self, disturbed: bool) -> impl Iterator<Item = Option<f64>> {
+        let heal = self.schedule.heal_ms.filter(|_| !self.schedule.users.is_empty());
+        heal.into_iter().map(|ms| ms as f64).flat_map(move |heal| {
+            let was_down = move |it| self.reach().was_down(it, heal, heal + AFTERMATH_MS as f64);
+            let timelines = self.timelines.values().filter(move |it| was_down(it.server) == disturbed);
+            timelines.map(move |it| Some(f64::from(it.merged_ms?) - heal))
+        })
     }
 
     /// From when a user asks to join until 99% of the honest, running residents in reach have it.
     fn spread_ms(&self, probe: usize, home: usize, at_ms: u64) -> Option<f64> {
         let (from, to) = (at_ms as f64, (at_ms + SPREAD_TARGET_MS) as f64);
-        let timelines = self.timelines.values().filter(|it| {
-            self.schedule.connects(home, it.server, at_ms)
-                && !was_down(&self.outages, it.server, from, to)
-        });
+        let in_reach = self.reach().throughout(home, from, to);
+        let timelines = self.timelines.values().filter(|it| in_reach(&&it.server));
         let times =
             sorted(timelines.map(|it| Some(f64::from((*it.probes_ms.get(probe)?)?) - from)));
         Some(percentile(&times, 99)).filter(|ms| ms.is_finite())
     }
 
     fn usage_figures(&self) -> Vec<Figure> {
-        let each = |value: fn(&Usage) -> Option<f64>, residents: bool| {
-            let is_wanted = move |it: &&Usage| (it.server < self.schedule.residents) == residents;
-            self.usage.iter().filter(is_wanted).filter_map(value).map(Some)
+        let stages = BTreeMap::from_iter(self.joins.iter().map(|it| (it.server, it.until)));
+        let mut figures = Vec::new();
+        let mut add = |what: &str, unit, limits: [Option<f64>; 3], value: fn(&Usage) -> Option<f64>| {
+            for (kind, who) in ["a resident", "a member", "a newcomer that goes on"].iter().enumerate() {
+                let kind_of = |server| stages.get(server).map_or(0, |it| 1 + usize::from(*it > Stage::Verified));
+                let usage = self.usage.iter().filter(|it| kind_of(&it.server) == kind);
+                let (name, target) = (format!("{what} {who}"), limits[kind].map(Target::Worst));
+                figures.push(Figure::new((&name, unit), target, usage.filter_map(value).map(Some)));
+            }
         };
-        let pair = |names: [&'static str; 2], unit, limit: Option<f64>, value| {
-            [true, false].map(|residents| {
-                let name = names[usize::from(!residents)];
-                Figure::new((name, unit), limit.map(Target::Worst), each(value, residents))
-            })
-        };
-        let pairs = [
-            pair(["memory of a resident", "memory of a newcomer"], "MiB", Some(700.0), |it| {
-                Some(it.memory_mib)
-            }),
-            pair(["disk of a resident", "disk of a newcomer"], "MiB", Some(1024.0), |it| {
-                Some(it.disk_mib)
-            }),
-            pair(["CPU of a resident", "CPU of a newcomer"], "s", None, |it| Some(it.cpu_seconds)),
-            pair(["sockets of a resident", "sockets of a newcomer"], "", None, |it| {
-                Some(it.connections as f64)
-            }),
-            pair(["sent by a resident", "sent by a newcomer"], "MiB", None, |it| it.sent_mib),
-        ];
-        let hosts = self.hosts_sent_mib.iter().copied().map(Some);
-        pairs
-            .into_iter()
-            .flatten()
-            .chain([
-                Figure::new(("sent by a host", "MiB"), None, hosts),
-                Figure::new(
-                    ("the network: a first handshake takes more than planned", "ms"),
-                    None,
-                    self.first_packets_ms.iter().copied().map(Some),
-                ),
-                Figure::new(
-                    ("the network: the heal comes later than planned", "ms"),
-                    None,
-                    self.healed_ms.iter().copied(),
-                ),
-            ])
-            .collect()
+        add("memory of", "MiB", [Some(350.0), Some(32.0), Some(700.0)], |it| Some(it.memory_mib));
+        add("disk of", "MiB", [Some(1024.0), None, Some(1024.0)], |it| Some(it.disk_mib));
+        add("CPU of", "s", [None; 3], |it| Some(it.cpu_seconds));
+        add("sockets of", "", [None; 3], |it| Some(it.connections as f64));
+        add("sent by", "MiB", [None; 3], |it| it.sent_mib);
+        figures.extend([
+            Figure::new(("sent by a host", "MiB"), None, self.hosts_sent_mib.iter().copied().map(Some)),
+            Figure::new(
+                ("the network: a first handshake takes more than planned", "ms"),
+                None,
+                self.first_packets_ms.iter().copied().map(Some),
+            ),
+            Figure::new(
+                ("the network: the heal comes later than planned", "ms"),
+                None,
+                self.healed_ms.iter().copied(),
+            ),
+        ]);
+        figures
     }
 
     fn fresh_share(&self) -> Option<f64> {
@@ -321,6 +287,15 @@ impl Outcome {
         self.joins.iter().filter(|join| join.in_reach)
     }
 
+    /// Those among them that were to go as far as this.
+    fn bound_for(&self, stage: Stage) -> impl Iterator<Item = &JoinRow> {
+        self.in_reach().filter(move |join| stage <= join.until)
+    }
+
+    fn undelivered(&self) -> usize {
+        self.joins.iter().map(|join| join.undelivered).sum()
+    }
+
     fn wrong(&self) -> usize {
         self.joins.iter().filter(|join| join.wrong.is_some()).count()
     }
@@ -329,7 +304,7 @@ impl Outcome {
     fn is_unfinished(&self, join: &JoinRow) -> bool {
         let has_failed_clearly =
             !join.in_reach && join.verified_ms.is_none() && join.error.is_some();
-        time_to(self.until, join).is_none() && !has_failed_clearly
+        time_to(join.until, join).and(join.first_message_ms).is_none() && !has_failed_clearly
     }
 
     fn unfinished(&self) -> usize {
@@ -345,30 +320,3 @@ fn time_to(stage: Stage, join: &JoinRow) -> Option<f64> {
     [join.verified_ms, join.whole_state_ms, join.resident_ms][place_of(stage)]
 }
 
-fn sorted(values: impl IntoIterator<Item = Option<f64>>) -> Vec<f64> {
-    let mut values: Vec<_> = values.into_iter().map(|it| it.unwrap_or(f64::INFINITY)).collect();
-    values.sort_by(f64::total_cmp);
-    values
-}
-
-/// By nearest rank, so it is a value that was measured. Not a number if there are none.
-fn percentile(sorted: &[f64], percent: usize) -> f64 {
-    let rank = (sorted.len() * percent).div_ceil(100);
-    rank.checked_sub(1).map_or(f64::NAN, |index| sorted[index])
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn what_never_finishes_counts_as_infinite() {
-        let figure = |unfinished| {
-            let values = (1..=200).map(|ms| (ms > unfinished).then_some(f64::from(ms)));
-            Figure::new(("", ""), Some(Target::P99(500.0)), values)
-        };
-        assert_eq!((figure(0).p50, figure(0).p99, figure(0).worst), (100.0, 198.0, 200.0));
-        assert_eq!((figure(2).met, figure(2).worst), (Some(true), f64::INFINITY));
-        assert_eq!((figure(3).met, figure(3).p99), (Some(false), f64::INFINITY));
-    }
-}

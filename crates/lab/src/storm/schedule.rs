@@ -119,6 +119,11 @@ impl Schedule {
         self.servers[server].conduct.is_none()
     }
 
+    /// How many servers are not honest.
+    pub fn attackers(&self) -> usize {
+        self.servers.iter().filter(|it| it.conduct.is_some()).count()
+    }
+
     pub fn honest_residents(&self) -> impl Iterator<Item = usize> {
         (0..self.residents).filter(|&server| self.is_honest(server))
     }
@@ -164,5 +169,10 @@ impl Schedule {
     /// Residents time the arrival of one user's join in so many, which keeps their records small.
     pub fn probe_stride(&self) -> usize {
         self.users.len().div_ceil(200).max(1)
+    }
+
+    /// The same for the newcomers' messages, which members time too.
+    pub fn message_stride(&self) -> usize {
+        self.arrivals.len().div_ceil(300).max(1)
     }
 }

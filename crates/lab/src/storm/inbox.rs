@@ -1,0 +1,197 @@
+//! A newcomer's user, who follows the timeline and notes the other newcomers' first messages.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roomstate_event::EventId;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::api::Api;
+use super::cast::Cast;
+use super::drive::Clock;
+
+const RETRY: Duration = Duration::from_millis(250);
+
+/// What one newcomer's timeline has shown. It is small although it covers every message, so that
+/// thousands of them can be collected.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inbox {
+    pub server: usize,
+    /// Every message that was made after this must be shown.
+    pub since_ms: Option<f64>,
+    /// A digit for each of the schedule's arrivals: how often its message was shown.
+    pub shown: String,
+    /// The sum of the [`fingerprint`]s of those messages.
+    pub fingerprints: u64,
+    /// When each of the messages that are timed was shown.
+    pub probes_ms: Vec<Option<u32>>,
+    /// Whether the timeline has said that it lacks events.
+    pub limited: bool,
+}
+
+/// Whose first message an event is.
+pub struct Authors {
+    arrivals: HashMap<String, usize>,
+    probe_stride: usize,
+}
+
+/// The clients of this host's newcomers. Each has a task of its own, so that a long page at one
+/// delays no measurement at another.
+pub struct Readers {
+    authors: Arc<Authors>,
+    inboxes: Mutex<Vec<Arc<Mutex<Inbox>>>>,
+    tasks: Mutex<JoinSet<()>>,
+}
+
+struct Reader {
+    api: Api,
+    authors: Arc<Authors>,
+    clock: Clock,
+    inbox: Arc<Mutex<Inbox>>,
+}
+
+#[derive(Deserialize)]
+struct Page<'a> {
+    #[serde(borrow)]
+    events: Vec<Shown<'a>>,
+    next: String,
+    limited: bool,
+}
+
+#[derive(Deserialize)]
+struct Shown<'a> {
+    event_id: EventId,
+    state_hash: &'a str,
+    #[serde(borrow)]
+    event: Fields<'a>,
+}
+
+#[derive(Deserialize)]
+struct Fields<'a> {
+    #[serde(borrow)]
+    sender: Cow<'a, str>,
+    #[serde(borrow, rename = "type")]
+    event_type: Cow<'a, str>,
+    #[serde(default)]
+    content: Content,
+}
+
+#[derive(Default, Deserialize)]
+struct Content {
+    #[serde(default)]
+    body: serde_json::Value,
+}
+
+/// Stands for a message as a timeline shows it: its ID, its text and the state before it.
+pub fn fingerprint(id: &EventId, body: &str, state_hash: &str) -> u64 {
+    let [a, b, c, d, e, ..]: [u8; 32] = Sha256::digest(format!("{id} {state_hash} {body}")).into();
+    // Sums of 40 bits stay exact in any reader of JSON.
+    u64::from_be_bytes([0, 0, 0, a, b, c, d, e])
+}
+
+impl Authors {
+    pub fn new(cast: &Cast) -> Self {
+        let users = cast.schedule.arrivals.iter().map(|it| cast.first_user(it.server));
+        Self { arrivals: users.zip(0..).collect(), probe_stride: cast.schedule.message_stride() }
+    }
+
+    /// The place in the schedule's `arrivals`, if the event is a newcomer's message.
+    pub fn arrival(&self, event_type: &str, sender: &str) -> Option<usize> {
+        self.arrivals.get(sender).copied().filter(|_| event_type == "m.room.message")
+    }
+
+    /// The place among the messages that are timed.
+    pub fn probe(&self, arrival: usize) -> Option<usize> {
+        arrival.is_multiple_of(self.probe_stride).then(|| arrival / self.probe_stride)
+    }
+
+    pub fn probes(&self) -> usize {
+        self.arrivals.len().div_ceil(self.probe_stride)
+    }
+}
+
+impl Inbox {
+    fn new(server: usize, authors: &Authors) -> Self {
+        let (shown, probes_ms) = ("0".repeat(authors.arrivals.len()), vec![None; authors.probes()]);
+        Self { server, shown, probes_ms, ..Self::default() }
+    }
+
+    pub fn times_shown(&self, arrival: usize) -> u8 {
+        self.shown.as_bytes().get(arrival).map_or(0, |digit| digit.saturating_sub(b'0'))
+    }
+
+    /// Whether a message that was made at this time should have been shown, and has not.
+    pub fn lacks(&self, arrival: usize, made_ms: f64) -> bool {
+        let is_due = self.since_ms.is_some_and(|since_ms| since_ms < made_ms);
+        is_due && !self.limited && self.times_shown(arrival) == 0
+    }
+
+    fn note(&mut self, page: &Page, authors: &Authors, now_ms: f64) {
+        self.limited |= page.limited;
+        for Shown { event_id, state_hash, event } in &page.events {
+            let Some(arrival) = authors.arrival(&event.event_type, &event.sender) else { continue };
+            let times = (self.times_shown(arrival) + 1).min(9);
+            self.shown.replace_range(arrival..=arrival, &times.to_string());
+            let body = event.content.body.as_str().unwrap_or_default();
+            self.fingerprints += fingerprint(event_id, body, state_hash);
+            if let Some(probe) = authors.probe(arrival) {
+                self.probes_ms[probe].get_or_insert(now_ms as u32);
+            }
+        }
+    }
+}
+
+impl Readers {
+    pub fn new(cast: &Cast) -> Self {
+        let authors = Authors::new(cast).into();
+        Self { authors, inboxes: Mutex::default(), tasks: Mutex::default() }
+    }
+
+    /// Begins to follow the timeline of a newcomer whose join is verified.
+    pub fn start(&self, server: usize, api: &Api, clock: Clock) {
+        let inbox = Arc::new(Mutex::new(Inbox::new(server, &self.authors)));
+        self.inboxes.lock().push(inbox.clone());
+        let reader = Reader { api: api.clone(), authors: self.authors.clone(), clock, inbox };
+        self.tasks.lock().spawn(reader.run());
+    }
+
+    /// Whether each has been shown the messages of those that began to follow after it.
+    pub fn have_all(&self, cast: &Cast) -> bool {
+        let inboxes = self.inboxes();
+        inboxes.iter().all(|author| {
+            let arrival = self.authors.arrivals[&cast.first_user(author.server)];
+            let made_ms = author.since_ms.unwrap_or(f64::INFINITY);
+            inboxes.iter().all(|inbox| !inbox.lacks(arrival, made_ms))
+        })
+    }
+
+    /// What they have been shown so far.
+    pub fn inboxes(&self) -> Vec<Inbox> {
+        self.inboxes.lock().iter().map(|inbox| inbox.lock().clone()).collect()
+    }
+}
+
+impl Reader {
+    /// Follows the timeline by long polling, until it is dropped.
+    async fn run(self) {
+        let mut from = String::new();
+        loop {
+            let (asked_ms, path) = (self.clock.now_ms(), format!("timeline?limit=500{from}"));
+            let bytes = self.api.get_bytes(&path).await.unwrap_or_default();
+            let Ok(page) = serde_json::from_slice::<Page>(&bytes) else {
+                sleep(RETRY).await;
+                continue;
+            };
+            let mut inbox = self.inbox.lock();
+            inbox.since_ms.get_or_insert(asked_ms);
+            inbox.note(&page, &self.authors, self.clock.now_ms());
+            from = format!("&timeout=30000&from={}", page.next);
+        }
+    }
+}
