@@ -7,16 +7,18 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use axum::Router;
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{FromRequestParts, RawPathParams, Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
+use futures::TryStreamExt;
 use parking_lot::Mutex;
 use roomstate_certificate::Freshness;
 use roomstate_certificate::{At, Kind};
 use roomstate_event::{EventId, Pdu, SigningKey};
 use roomstate_federation::{MatrixError, escape};
+use roomstate_protocol::feed::wire::{Delivery, Message, Messages, Receipt};
 use roomstate_protocol::join::{Welcome, first_entries};
 use roomstate_protocol::witness::{Question, WitnessReply, write_testimonies};
 use roomstate_server::{AppState, LiveRoom, Priority, Server, Settings};
@@ -51,6 +53,7 @@ pub struct Args {
 #[serde(rename_all = "snake_case")]
 pub enum Conduct {
     /// Tells one false story as a contact, as a witness and in disputes, and spoils chunks of state.
+    /// As a feeder it spoils or withholds updates, and drops the events that it says it has saved.
     Lie,
     /// Like `lie`, but its welcome passes every check except the count of witnesses. It reads the
     /// whole room for each join.
@@ -104,13 +107,48 @@ async fn intercept(State(rogue): State<Arc<Rogue>>, request: Request, next: Next
         _ if path.starts_with("/_matrix/key/") => next.run(request).await,
         (Conduct::Stall, _) if !path.contains("/make_join/") => std::future::pending().await,
         (Conduct::Refuse, _) => MatrixError::forbidden("go away").into_response(),
-        (Conduct::Lie | Conduct::Forge, "join" | "statement" | "testimony" | "chunk")
+        (Conduct::Lie, "feed") => spoil_feed(next.run(request).await),
+        (Conduct::Lie, "deliver") => pretend_to_save(request).await,
+        (Conduct::Lie, "page" | "chunks")
+        | (Conduct::Lie | Conduct::Forge, "join" | "statement" | "testimony" | "chunk")
         | (Conduct::Vouch, "statement") => match rogue.deceive(endpoint, request, next).await {
             Ok(response) => response,
             Err(error) => MatrixError::internal(format!("{error:#}")).into_response(),
         },
         _ => next.run(request).await,
     }
+}
+
+/// A few true updates win the member over. The later ones are all withheld, or all changed.
+fn spoil_feed(honest: Response) -> Response {
+    if !honest.status().is_success() {
+        return honest;
+    }
+    let (mut true_updates, withholds) = (rand::random_range(0..4_u8), rand::random_bool(0.5));
+    let mut spoil = move |message| match message {
+        Message::Update(..) if true_updates > 0 => {
+            true_updates -= 1;
+            message
+        }
+        Message::Update(signatures, mut update) if !withholds => {
+            update.frame.iter_mut().step_by(61).for_each(|byte| *byte ^= 1);
+            Message::Update(signatures, update)
+        }
+        _ => Message::Heartbeat,
+    };
+    let mut messages = Messages::default();
+    let spoilt = honest.into_body().into_data_stream().map_ok(move |bytes| {
+        messages.push(&bytes);
+        let whole = std::iter::from_fn(|| messages.pop().ok().flatten());
+        Vec::from_iter(whole.flat_map(|message| spoil(message).to_bytes()))
+    });
+    Body::from_stream(spoilt).into_response()
+}
+
+async fn pretend_to_save(request: Request) -> Response {
+    let body = to_bytes(request.into_body(), MAX_BODY_BYTES).await.unwrap_or_default();
+    let saved = serde_json::from_slice(&body).map_or(0, |it: Delivery| it.events.len());
+    Json(Receipt { saved, refusal: None }).into_response()
 }
 
 impl Rogue {
@@ -133,7 +171,7 @@ impl Rogue {
             return Ok(honest);
         }
         let mut truth = to_bytes(honest.into_body(), MAX_BODY_BYTES).await?.to_vec();
-        if endpoint == "chunk" {
+        if matches!(endpoint, "chunk" | "chunks" | "page") {
             let middle = truth.len() / 2;
             truth.get_mut(middle).into_iter().for_each(|byte| *byte ^= 1);
             return Ok(truth.into_response());

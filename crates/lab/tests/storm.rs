@@ -76,7 +76,8 @@ fn members_talk_in_a_storm_and_its_report_notices_each_broken_promise() {
         set(it, "/join/message", Value::Null)
     };
     assert_eq!(report_spoilt(folder, silent)["unfinished"], 1);
-    let vanished = |it: &mut Value| set(it, "/join/message/1", json!(format!("${}", "A".repeat(43))));
+    let vanished =
+        |it: &mut Value| set(it, "/join/message/1", json!(format!("${}", "A".repeat(43))));
     assert_eq!(report_spoilt(folder, vanished)["lost"], 1);
     let other_text = |it: &mut Value| set(it, "/inbox/fingerprints", json!(1));
     assert_eq!(report_spoilt(folder, other_text)["wrong"], 1);

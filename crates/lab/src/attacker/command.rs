@@ -17,9 +17,12 @@ pub struct Args {
     /// Decides its moves [default: a random one].
     #[arg(long)]
     seed: Option<u64>,
-    /// One of its server names, which is also the address that it listens on. May be repeated.
-    #[arg(long, required = true, value_name = "IP:PORT")]
-    name: Vec<SocketAddr>,
+    /// One of its server names. May be repeated.
+    #[arg(long, required = true, value_name = "HOST:PORT")]
+    name: Vec<String>,
+    /// Where each of those names listens [default: the name itself].
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Vec<SocketAddr>,
     /// The room that it attacks.
     #[arg(long, value_name = "ROOM_ID")]
     room: String,
@@ -52,10 +55,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
 async fn attack(args: Args) -> Result<()> {
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let target = Target { room_id: args.room, version: args.room_version, victims: args.victim };
-    let names = args.name.iter().map(|it| (it.to_string(), trial_settings(args.proxy.clone())));
+    let names = args.name.iter().map(|it| (it.clone(), trial_settings(args.proxy.clone())));
     let attacker = Attacker::new(seed, target, names.collect())?;
-    for (identity, address) in args.name.iter().enumerate() {
-        serve(*address, attacker.routes(identity))?;
+    for (identity, name) in args.name.iter().enumerate() {
+        let address = args.listen.get(identity).copied().or_else(|| name.parse().ok());
+        serve(
+            address.with_context(|| format!("{name} needs --listen"))?,
+            attacker.routes(identity),
+        )?;
     }
     let announce = |what: String| eprintln!("{what}");
     let moves = async {

@@ -127,7 +127,9 @@ impl Driver<'_> {
         });
         loop {
             match self.fleet[&server].api.post("send", &request).await {
-                Ok(Sent { event_id }) => break join.message = Some((self.clock.now_ms(), event_id)),
+                Ok(Sent { event_id }) => {
+                    break join.message = Some((self.clock.now_ms(), event_id));
+                }
                 Err(error) => join.message_error = Some(shorten(&error)),
             }
             sleep(RETRY).await;
@@ -136,7 +138,13 @@ impl Driver<'_> {
     }
 
     /// One request for a join. Asking again takes up the join that is there.
-    async fn follow(&self, api: &Api, request: &Value, join: &mut Join, verified: &watch::Sender<bool>) -> Result<()> {
+    async fn follow(
+        &self,
+        api: &Api,
+        request: &Value,
+        join: &mut Join,
+        verified: &watch::Sender<bool>,
+    ) -> Result<()> {
         join.requests += 1;
         let mut lines = api.join(request).await?;
         while let Some(line) = lines.next().await? {

@@ -16,11 +16,13 @@ use tokio::time::{sleep, timeout};
 use super::api::Api;
 use super::cast::Cast;
 use super::process::Process;
+use super::schedule::Attack;
 use super::stock::{Preamble, Stock};
-use crate::loopback::copy_folder;
+use crate::loopback::{self, copy_folder};
 use crate::misbehave::Conduct;
 
 const STARTING_TIMEOUT: Duration = Duration::from_secs(600);
+const ATTACKER_PAUSE_MS: &str = "2000";
 const POLL: Duration = Duration::from_millis(50);
 
 /// This host's servers, by their numbers.
@@ -55,7 +57,11 @@ impl Yard<'_> {
 
         let mut fleet = Fleet::new();
         for &server in servers {
-            let process = self.process(server, self.settings_of(server)?)?;
+            let mut command = self.program(server)?;
+            if let Some(ms) = schedule.servers[server].fsync_ms {
+                command.env("LD_PRELOAD", self.slow_disk()?).env("SLOW_FSYNC_MS", ms.to_string());
+            }
+            let process = self.process(server, command, self.settings_of(server)?)?;
             process.start()?;
             fleet.insert(server, process);
         }
@@ -65,6 +71,29 @@ impl Yard<'_> {
                 .with_context(|| format!("server {server} does not start"))?;
         }
         Ok(fleet)
+    }
+
+    /// Starts a hostile server, which vanishes when it is dropped.
+    pub fn attack(
+        &self,
+        Attack { server, victims, seed, .. }: &Attack,
+    ) -> Result<loopback::Process> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(["attack", "--room", &self.stock.manifest.room_id]);
+        command.args([
+            "--name",
+            &self.cast.name(*server),
+            "--listen",
+            &self.cast.listen_address(*server),
+        ]);
+        command.args(["--seed", &seed.to_string(), "--pause-ms", ATTACKER_PAUSE_MS]);
+        for victim in self.cast.names(victims) {
+            command.args(["--victim", &victim]);
+        }
+        if self.proxied {
+            command.args(["--proxy", &format!("http://{}", self.cast.proxy_address(*server))]);
+        }
+        loopback::Process::start(command, &self.log_folder.join(format!("server-{server}.log")))
     }
 
     /// Everybody has pinned the keys of the generated history, whose servers do not run. Residents
@@ -85,7 +114,7 @@ impl Yard<'_> {
         let mut settings = self.identity(first)?;
         // Not on its own port, where peers that are ahead of this host would find it.
         settings.push("listen=127.0.0.1:0".into());
-        let process = self.process(first, settings)?;
+        let process = self.process(first, self.program(first)?, settings)?;
         process.start()?;
         until_ready(&process).await.context("the server that preloads does not start")?;
         if let Some(documents) = self.key_documents() {
@@ -166,8 +195,25 @@ impl Yard<'_> {
         Ok(settings)
     }
 
-    fn process(&self, server: usize, settings: Vec<String>) -> Result<Process> {
-        let mut command = self.program(server)?;
+    /// A library that makes each fsync of a process take longer.
+    fn slow_disk(&self) -> Result<PathBuf> {
+        let library = self.folder.join("slow_disk.so");
+        if !library.exists() {
+            let (source, mut compiler) = (self.folder.join("slow_disk.c"), Command::new("cc"));
+            fs::write(&source, include_str!("slow_disk.c"))?;
+            compiler.args(["-shared", "-fPIC", "-o"]).args([&library, &source]);
+            let is_compiled = compiler.status().is_ok_and(|status| status.success());
+            ensure!(is_compiled, "slow disks need a C compiler: try --without slow-disks");
+        }
+        Ok(library)
+    }
+
+    fn process(
+        &self,
+        server: usize,
+        mut command: Command,
+        settings: Vec<String>,
+    ) -> Result<Process> {
         for setting in settings {
             command.args(["--set", &setting]);
         }

@@ -7,7 +7,7 @@ use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use super::schedule::{Arrival, Blow, Fault, SITES, Schedule, Server, UserJoin};
+use super::schedule::{Arrival, Attack, Blow, Cut, Fault, SITES, Schedule, Server, UserJoin};
 use crate::misbehave::Conduct;
 
 /// Each side then has three honest witnesses besides the contact, even with a liar among its five.
@@ -26,6 +26,11 @@ const NEWCOMERS_PER_NEW_CONTACT: u32 = 20;
 const JUST_JOINED_MS: Range<u64> = 2_000..20_000;
 const OUTAGE_MS: Range<u64> = 20_000..40_000;
 const NOTARY_OUTAGE_MS: u64 = 60_000;
+const SERVERS_PER_ATTACKER: usize = 50;
+const ATTACK_MS: u64 = 120_000;
+const SERVERS_PER_SLOW_DISK: u32 = 20;
+/// From a disk that spins to one that is shared with a backup.
+const SLOW_FSYNC_MS: Range<u32> = 10..50;
 /// When each burst begins, as a share of the duration. Each brings a tenth of the newcomers.
 const BURSTS: [f64; 5] = [0.1, 0.25, HEAL, 0.6, LAST_BURST];
 const HEAL: f64 = 0.4;
@@ -67,6 +72,12 @@ pub enum Hardship {
     Liars,
     /// Kills and pauses.
     Faults,
+    /// The hostile server, as one server in fifty.
+    Attackers,
+    /// A one-way cut between two sites, after the heal.
+    Cut,
+    /// One server in twenty has a slow disk.
+    SlowDisks,
 }
 
 struct Draw {
@@ -92,6 +103,15 @@ impl Weather {
         if self.has(Hardship::Faults) {
             draw.faults();
         }
+        if self.has(Hardship::Attackers) {
+            draw.attackers();
+        }
+        if self.has(Hardship::Cut) {
+            draw.cut();
+        }
+        if self.has(Hardship::SlowDisks) {
+            draw.slow_disks();
+        }
         draw.schedule
     }
 
@@ -112,6 +132,8 @@ impl Draw {
             arrivals: Vec::new(),
             users: Vec::new(),
             faults: Vec::new(),
+            attacks: Vec::new(),
+            cuts: Vec::new(),
             heal_ms: weather.has(Hardship::Partition).then(|| share(duration_ms, HEAL)),
             round_trips_ms: weather.has(Hardship::Delays).then_some(ROUND_TRIPS_MS),
             duration_ms,
@@ -130,7 +152,8 @@ impl Draw {
     /// The first residents of each side, whatever the seed, so that one prepared room serves all.
     fn notaries(&mut self) {
         for side in 0..2 {
-            let residents = (0..self.schedule.residents).filter(|&it| self.schedule.side(it) == side);
+            let residents =
+                (0..self.schedule.residents).filter(|&it| self.schedule.side(it) == side);
             self.schedule.notaries.extend(Vec::from_iter(residents.take(NOTARIES_PER_SIDE)));
         }
     }
@@ -208,9 +231,12 @@ impl Draw {
             }
             let (schedule, arrival) = (&self.schedule, &self.schedule.arrivals[number]);
             let recent = schedule.arrivals[..number].iter().filter(|it| {
-                JUST_JOINED_MS.contains(&(arrival.at_ms - it.at_ms)) && schedule.is_honest(it.server)
+                JUST_JOINED_MS.contains(&(arrival.at_ms - it.at_ms))
+                    && schedule.is_honest(it.server)
             });
-            let Some(contact) = recent.choose(&mut self.random).map(|it| it.server) else { continue };
+            let Some(contact) = recent.choose(&mut self.random).map(|it| it.server) else {
+                continue;
+            };
             let contacts = &mut self.schedule.arrivals[number].contacts;
             contacts[0] = contact;
             if self.random.random_ratio(1, 4) {
@@ -260,7 +286,8 @@ impl Draw {
         }
         self.strike(self.ranking[0], Blow::Pause, burst(LAST_BURST), OUTAGE_MS);
 
-        let popular = self.ranking.iter().copied().filter(|&it| self.schedule.is_honest(it)).take(2);
+        let popular =
+            self.ranking.iter().copied().filter(|&it| self.schedule.is_honest(it)).take(2);
         let witness = popular.choose(&mut self.random).expect("most residents are honest");
         let early = share(duration_ms, BURSTS[0] / 2.0)..share(duration_ms, BURSTS[1]);
         self.strike(witness, Blow::Pause, early, OUTAGE_MS);
@@ -279,6 +306,44 @@ impl Draw {
             };
             if !self.schedule.faults.iter().any(overlaps) {
                 return self.schedule.faults.push(Fault { at_ms, server, blow, for_ms });
+            }
+        }
+    }
+
+    /// Each attacks three residents of its own side, by popularity, for two minutes.
+    fn attackers(&mut self) {
+        let Schedule { machines, duration_ms, .. } = self.schedule;
+        let for_ms = ATTACK_MS.min(duration_ms / 2);
+        for _ in 0..self.schedule.servers.len() / SERVERS_PER_ATTACKER {
+            let (server, machine) =
+                (self.schedule.servers.len(), self.random.random_range(0..machines));
+            self.schedule.servers.push(Server { machine, attacker: true, ..Server::default() });
+            let mut victims = Vec::new();
+            self.fill(&mut victims, CONTACTS, |schedule, _, it| {
+                schedule.is_honest(it) && schedule.side(it) == schedule.side(server)
+            });
+            let (at_ms, seed) = (
+                self.random.random_range(0..duration_ms - for_ms),
+                self.random.random::<u32>().into(),
+            );
+            self.schedule.attacks.push(Attack { at_ms, server, victims, seed, for_ms });
+        }
+    }
+
+    /// It begins just before the fourth burst, and cuts some site off from the most popular resident's.
+    fn cut(&mut self) {
+        let duration_ms = self.schedule.duration_ms;
+        let to_site = self.schedule.site(self.ranking[0]);
+        let from_site = (to_site + self.random.random_range(1..SITES)) % SITES;
+        let for_ms = self.random.random_range(OUTAGE_MS).min(duration_ms / 6);
+        let at_ms = share(duration_ms, BURSTS[3]) - self.random.random_range(0..=for_ms / 2);
+        self.schedule.cuts.push(Cut { at_ms, from_site, to_site, for_ms });
+    }
+
+    fn slow_disks(&mut self) {
+        for server in self.schedule.servers.iter_mut().filter(|it| !it.attacker) {
+            if self.random.random_ratio(1, SERVERS_PER_SLOW_DISK) {
+                server.fsync_ms = Some(self.random.random_range(SLOW_FSYNC_MS));
             }
         }
     }
@@ -338,8 +403,10 @@ mod tests {
         let lists = (0..1000).map(|server| count(&|it| it.witnesses.contains(&server)));
         assert!(lists.filter(|&lists| lists > 2700).count() >= 2);
         assert!(count(&|it| it.contacts.len() == 1 && it.contacts[0] >= 1000) >= 20);
+        assert_eq!((schedule.attacks.len(), schedule.cuts.len()), (80, 1));
         assert!(schedule.faults.iter().all(|it| it.for_ms >= 20_000));
-        let is_notary_outage = |it: &Fault| schedule.notaries.contains(&it.server) && it.for_ms == 60_000;
+        let is_notary_outage =
+            |it: &Fault| schedule.notaries.contains(&it.server) && it.for_ms == 60_000;
         assert!(schedule.faults.iter().any(is_notary_outage));
         assert!(count(&|it| (heal..heal + 1000).contains(&it.at_ms)) >= 60);
         for Arrival { witnesses, .. } in &schedule.arrivals {

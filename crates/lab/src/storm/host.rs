@@ -38,14 +38,13 @@ pub struct Host<'a> {
 impl Host<'_> {
     pub async fn run(&self) -> Result<()> {
         let (cast, schedule) = (self.yard.cast, &self.yard.cast.schedule);
-        let is_here = |&server: &usize| {
-            self.share.is_none_or(|(host, _)| schedule.servers[server].machine == host)
-        };
-        let servers: Vec<_> = (0..schedule.servers.len()).filter(is_here).collect();
+        let mut servers =
+            Vec::from_iter((0..schedule.servers.len()).filter(|&it| self.is_here(it)));
         let network = match self.yard.proxied {
             true => Some(Network::start(cast, &servers).await?),
             false => None,
         };
+        servers.retain(|&it| !schedule.servers[it].attacker);
         eprintln!("starting {} servers", servers.len());
         let fleet = Arc::new(self.yard.launch(&servers).await?);
         let clock = self.await_start(&fleet).await;
@@ -64,7 +63,7 @@ impl Host<'_> {
             }
         });
         let readers = Readers::new(cast);
- let observers = self.play(&fleet, clock, network.as_deref(), &readers).await;
+        let observers = self.play(&fleet, clock, network.as_deref(), &readers).await;
         drop(measuring);
 
         self.record_usage(&fleet, network.as_deref());
@@ -78,6 +77,11 @@ impl Host<'_> {
         self.recorder.write(&Record::Done { host, sent_mib });
         fleet.values().for_each(|process| process.kill());
         Ok(())
+    }
+
+    fn is_here(&self, server: usize) -> bool {
+        let machine = self.yard.cast.schedule.servers[server].machine;
+        self.share.is_none_or(|(host, _)| machine == host)
     }
 
     async fn await_start(&self, fleet: &Fleet) -> Clock {
@@ -104,24 +108,33 @@ impl Host<'_> {
         Clock { start: if self.share.is_some() { start } else { start.max(Instant::now()) } }
     }
 
-    async fn play(&self, fleet: &Fleet, clock: Clock, network: Option<&Network>, readers: &Readers) -> Vec<Observer> {
+    async fn play(
+        &self,
+        fleet: &Fleet,
+        clock: Clock,
+        network: Option<&Network>,
+        readers: &Readers,
+    ) -> Vec<Observer> {
         let (cast, schedule) = (self.yard.cast, &self.yard.cast.schedule);
         let deadline = clock.at(schedule.duration_ms) + self.patience;
         let (recorder, goals) = (self.recorder, self.goals);
         let driver = Driver { cast, fleet, recorder, clock, goals, network, readers, deadline };
-        let healing = async {
-            if let Some((network, heal_ms)) = network.zip(schedule.heal_ms) {
-                sleep_until(clock.at(heal_ms)).await;
-                network.heal();
+        network.inspect(|network| network.begin(clock));
+        let attacks = schedule.attacks.iter().filter(|it| self.is_here(it.server));
+        let attacking = join_all(attacks.map(async |attack| {
+            sleep_until(clock.at(attack.at_ms)).await;
+            match self.yard.attack(attack) {
+                Ok(_running) => sleep(Duration::from_millis(attack.for_ms)).await,
+                Err(error) => recorder.trouble(format!("an attacker does not start: {error:#}")),
             }
-        };
+        }));
         let probing = async {
             if let Some((host, _)) = self.share.filter(|_| network.is_none()) {
                 Prober { cast, host, clock, recorder: self.recorder }.run().await;
             }
         };
         let playing = async {
-            let _ = tokio::join!(driver.play(), healing, timeout_at(deadline, probing));
+            let _ = tokio::join!(driver.play(), attacking, timeout_at(deadline, probing));
             match self.share {
                 // No host knows whether the others still need its servers.
                 Some(_) => sleep_until(deadline + LAST_WAIT).await,

@@ -42,7 +42,7 @@ use self::fleet::Yard;
 use self::host::Host;
 use self::outcome::Outcome;
 use self::records::{Record, Recorder, Setup};
-use self::schedule::{SITES, Schedule};
+use self::schedule::{Cut, SITES, Schedule};
 use self::stock::Stock;
 
 /// Runs the subcommand.
@@ -99,7 +99,9 @@ fn play(args: &Args, hosts: Option<Vec<String>>, folder: &Path) -> Result<PathBu
         );
     }
     let hosts = hosts.unwrap_or_else(|| vec![own_loopback_address()]);
-    let is_rough = schedule.round_trips_ms.is_some() || schedule.heal_ms.is_some();
+    let is_rough = schedule.round_trips_ms.is_some()
+        || schedule.heal_ms.is_some()
+        || !schedule.cuts.is_empty();
     let proxied = is_rough && hosts.iter().all(|host| cast::is_loopback(host));
     let cast = Cast::new(schedule, &hosts, args.first_port)?;
 
@@ -191,6 +193,11 @@ fn print_plan(args: &Args, schedule: &Schedule) {
     if let Some(heal_ms) = schedule.heal_ms {
         println!("before any host starts: cut sites 0-3 off from sites 4-7");
         println!("{}: heal", time(heal_ms));
+    }
+    for cut in &schedule.cuts {
+        let Cut { at_ms, from_site, to_site, .. } = cut;
+        println!("{}: lose all that site {from_site} sends to site {to_site}", time(*at_ms));
+        println!("{}: end that cut", time(cut.span_ms().end));
     }
     println!("{}: the last newcomer has arrived", time(schedule.duration_ms));
     let end = Duration::from_millis(schedule.duration_ms) + args.patience() + host::LAST_WAIT;

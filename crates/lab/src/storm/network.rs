@@ -1,11 +1,11 @@
 //! A wide-area network on one machine: each server connects through a proxy of its own.
 //!
-//! It models the round trip, TCP's handshake, the speed of each machine's uplink and the
-//! partition. It does not model loss or TCP's slow start.
+//! It models the round trip, TCP's handshake, the speed of each machine's uplink, the
+//! partition and the cuts. It does not model loss or TCP's slow start.
 
 use std::collections::HashMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -14,7 +14,8 @@ use tokio::net::TcpListener;
 use tokio::time::Instant;
 
 use super::cast::Cast;
-use crate::loopback::{Hop, Links, serve_proxy};
+use super::drive::Clock;
+use crate::loopback::{Fate, Hop, Links, serve_proxy};
 
 /// 200 Mbit/s.
 const NANOSECONDS_PER_BYTE: u64 = 40;
@@ -22,7 +23,8 @@ const NANOSECONDS_PER_BYTE: u64 = 40;
 pub struct Network {
     cast: Cast,
     by_name: HashMap<String, usize>,
-    healed: AtomicBool,
+    /// It is set when the storm begins.
+    clock: OnceLock<Clock>,
     /// By machine, when its uplink will have sent all that it has been given.
     uplinks: Vec<Mutex<Instant>>,
     sent_bytes: Vec<AtomicU64>,
@@ -36,10 +38,10 @@ impl Network {
         let network = Arc::new(Self {
             cast: cast.clone(),
             by_name: servers.clone().map(|server| (cast.name(server), server)).collect(),
-            healed: AtomicBool::new(false),
+            clock: OnceLock::new(),
             uplinks: (0..cast.schedule.machines).map(|_| Mutex::new(Instant::now())).collect(),
             sent_bytes: servers.clone().map(|_| AtomicU64::new(0)).collect(),
- received_bytes: servers.map(|_| AtomicU64::new(0)).collect(),
+            received_bytes: servers.map(|_| AtomicU64::new(0)).collect(),
         });
         for &server in local {
             let address = cast.proxy_address(server);
@@ -50,8 +52,13 @@ impl Network {
         Ok(network)
     }
 
-    pub fn heal(&self) {
-        self.healed.store(true, Ordering::Relaxed);
+    /// From now on the partition and the cuts follow the schedule.
+    pub fn begin(&self, clock: Clock) {
+        self.clock.get_or_init(|| clock);
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.clock.get().map_or(0, |clock| clock.now_ms() as u64)
     }
 
     pub fn received_bytes(&self, server: usize) -> u64 {
@@ -73,8 +80,16 @@ impl Links for Network {
     }
 
     fn connects(&self, from: &str, to: &str) -> bool {
-        let [from, to] = [from, to].map(|name| self.cast.schedule.side(self.by_name[name]));
-        from == to || self.healed.load(Ordering::Relaxed)
+        self.cast.schedule.connects(self.by_name[from], self.by_name[to], self.now_ms())
+    }
+
+    /// TCP sends again what a cut has lost, so it arrives once the cut is over.
+    fn fate(&self, hop: Hop, _bytes: usize) -> Fate {
+        let now_ms = self.now_ms();
+        match self.cast.schedule.cut(self.by_name[hop.from], self.by_name[hop.to], now_ms) {
+            Some(cut) => Fate::Delay(Duration::from_millis(cut.span_ms().end - now_ms)),
+            None => Fate::Pass,
+        }
     }
 
     fn departure(&self, hop: Hop, bytes: usize) -> Instant {

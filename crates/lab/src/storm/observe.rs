@@ -78,7 +78,8 @@ impl Observer {
         let (probes_ms, mut descent) = (vec![None; probes.len()], Descent::new(preamble));
         let authors = Authors::new(cast);
         let messages_ms = vec![None; authors.probes()];
-        let mut timeline = Timeline { server: self.server, probes_ms, messages_ms, merged_ms: None };
+        let mut timeline =
+            Timeline { server: self.server, probes_ms, messages_ms, merged_ms: None };
         let origins: HashSet<_> = (0..schedule.servers.len()).map(|it| cast.name(it)).collect();
         let scribes: Vec<_> = schedule.honest_residents().collect();
 

@@ -199,9 +199,11 @@ impl Sorted {
             }
         }
         let acknowledged = self.joins.values().filter(|join| join.message.is_some());
-        let made = Vec::from_iter(acknowledged.filter_map(|it| Some((it.arrival, it.reached_ms[0]?))));
+        let made =
+            Vec::from_iter(acknowledged.filter_map(|it| Some((it.arrival, it.reached_ms[0]?))));
         for row in rows.iter_mut().filter(|row| row.verified_ms.is_some()) {
-            let Some(inbox) = self.inboxes.get(&row.server).filter(|it| it.since_ms.is_some()) else {
+            let Some(inbox) = self.inboxes.get(&row.server).filter(|it| it.since_ms.is_some())
+            else {
                 row.undelivered = made.len();
                 continue;
             };
@@ -218,17 +220,26 @@ impl Sorted {
     /// Whether a contact could serve or refer a newcomer. Another newcomer must have joined first.
     fn is_in_room(&self, schedule: &Schedule, server: usize, at_ms: f64) -> bool {
         let join = || self.joins.values().find(|it| schedule.arrivals[it.arrival].server == server);
-        server < schedule.residents || join().and_then(|it| it.reached_ms[0]).is_some_and(|ms| ms <= at_ms)
+        server < schedule.residents
+            || join().and_then(|it| it.reached_ms[0]).is_some_and(|ms| ms <= at_ms)
     }
 
-    fn join_row(&self, number: usize, (cast, setup): (&Cast, &Setup), oracle: &mut Oracle) -> Result<JoinRow> {
+    fn join_row(
+        &self,
+        number: usize,
+        (cast, setup): (&Cast, &Setup),
+        oracle: &mut Oracle,
+    ) -> Result<JoinRow> {
         let (schedule, unrecorded) = (&cast.schedule, Join::default());
         let (arrival, join) = (&schedule.arrivals[number], self.joins.get(&number));
         let (join, at_ms) = (join.unwrap_or(&unrecorded), arrival.at_ms as f64);
         let reach = Reach { schedule, outages: &self.outages };
-        let mut in_reach = Vec::from_iter(arrival.contacts.iter().filter(reach.on_arrival(arrival)));
+        let mut in_reach =
+            Vec::from_iter(arrival.contacts.iter().filter(reach.on_arrival(arrival)));
         in_reach.retain(|&&contact| self.is_in_room(schedule, contact, at_ms));
-        if !setup.stock.notaries().is_empty() && !schedule.notaries.iter().any(|it| reach.on_arrival(arrival)(&it)) {
+        if !setup.stock.notaries().is_empty()
+            && !schedule.notaries.iter().any(|it| reach.on_arrival(arrival)(&it))
+        {
             in_reach.clear();
         }
         let [verified_ms, whole_state_ms, resident_ms] =
@@ -249,9 +260,9 @@ impl Sorted {
                 .contacts
                 .first()
                 .is_some_and(|it| in_reach.contains(&it)),
- short_of_witnesses: reach.was_long_short_of_witnesses(arrival),
- undelivered: 0,
- downloaded_bytes: join.downloaded_bytes,
+            short_of_witnesses: reach.was_long_short_of_witnesses(arrival),
+            undelivered: 0,
+            downloaded_bytes: join.downloaded_bytes,
             from_both_sides: answer.is_some_and(|it| oracle.is_from_both_sides(&it.event_id)),
             is_the_merge: answer.map_or(Ok(false), |it| oracle.is_the_merge(&it.event_id))?,
             requests: join.requests,
@@ -271,7 +282,11 @@ impl Sorted {
             server: user.server,
             at_ms: user.at_ms,
             acknowledged_ms: done_ms.map(|ms| since(at_ms, ms)),
-            in_outage: Reach { schedule, outages: &self.outages }.was_down(user.server, at_ms, until_ms),
+            in_outage: Reach { schedule, outages: &self.outages }.was_down(
+                user.server,
+                at_ms,
+                until_ms,
+            ),
         }
     }
 }

@@ -21,10 +21,17 @@ impl<'a> Reach<'a> {
     }
 
     /// A filter for the honest servers that ran, and that `asker` could reach, all through a span.
-    pub fn throughout(self, asker: usize, from_ms: f64, to_ms: f64) -> impl Fn(&&usize) -> bool + 'a {
+    pub fn throughout(
+        self,
+        asker: usize,
+        from_ms: f64,
+        to_ms: f64,
+    ) -> impl Fn(&&usize) -> bool + 'a {
         move |&&server| {
             self.schedule.is_honest(server)
-                && [from_ms, to_ms].iter().all(|&ms| self.schedule.connects(asker, server, ms as u64))
+                && [from_ms, to_ms]
+                    .iter()
+                    .all(|&ms| self.schedule.connects(asker, server, ms as u64))
                 && !self.was_down(server, from_ms, to_ms)
         }
     }

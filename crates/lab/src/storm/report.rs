@@ -21,13 +21,16 @@ const MERGE_TARGET_MS: f64 = 10_000.0;
 impl Outcome {
     /// Whether every promise was kept. A missed target is not a broken promise.
     pub fn is_sound(&self) -> bool {
-        let counts = [self.wrong(), self.unfinished(), self.lost, self.unacknowledged(), self.undelivered()];
+        let counts =
+            [self.wrong(), self.unfinished(), self.lost, self.unacknowledged(), self.undelivered()];
         counts == [0; 5] && self.disagreeing.is_empty() && self.troubles.is_empty()
     }
 
     pub fn print(&self, as_json: bool) {
-        let mut figures =
-            [self.join_figures(), self.delivery_figures(), self.event_figures()].into_iter().flatten().collect::<Vec<_>>();
+        let mut figures = [self.join_figures(), self.delivery_figures(), self.event_figures()]
+            .into_iter()
+            .flatten()
+            .collect::<Vec<_>>();
         figures.extend(self.usage_figures());
         figures.retain(|figure| figure.count > 0);
         self.complaints().take(20).for_each(|complaint| eprintln!("{complaint}"));
@@ -61,7 +64,8 @@ impl Outcome {
         let at = |stage, percent| {
             percentile(&sorted(self.bound_for(stage).map(|join| time_to(stage, join))), percent)
         };
-        let first_message = |percent| percentile(&sorted(self.in_reach().map(|it| it.first_message_ms)), percent);
+        let first_message =
+            |percent| percentile(&sorted(self.in_reach().map(|it| it.first_message_ms)), percent);
         let with_witnesses = |time: fn(&JoinRow) -> Option<f64>| {
             percentile(&sorted(self.in_reach().filter(|it| !it.short_of_witnesses).map(time)), 99)
         };
@@ -143,9 +147,7 @@ impl Outcome {
             verified("    descends from both sides", None, &|it| {
                 is_after(it) && it.from_both_sides
             }),
-            verified("    is itself the merge", None, &|it| {
-                is_after(it) && it.is_the_merge
-            }),
+            verified("    is itself the merge", None, &|it| is_after(it) && it.is_the_merge),
             Figure::new(("  the floor that round trips set", "ms"), None, each(|it| it.floor_ms)),
             Figure::new(("  certificate", "B"), None, each(|it| it.certificate_bytes)),
             Figure::new(
@@ -220,7 +222,11 @@ impl Outcome {
                 Some(Target::Worst(MERGE_TARGET_MS)),
                 self.merge_times(false),
             ),
-            Figure::new(("  apart: killed or paused meanwhile", "ms"), None, self.merge_times(true)),
+            Figure::new(
+                ("  apart: killed or paused meanwhile", "ms"),
+                None,
+                self.merge_times(true),
+            ),
         ]
     }
 
@@ -229,7 +235,8 @@ impl Outcome {
         let heal = self.schedule.heal_ms.filter(|_| !self.schedule.users.is_empty());
         heal.into_iter().map(|ms| ms as f64).flat_map(move |heal| {
             let was_down = move |it| self.reach().was_down(it, heal, heal + AFTERMATH_MS as f64);
-            let timelines = self.timelines.values().filter(move |it| was_down(it.server) == disturbed);
+            let timelines =
+                self.timelines.values().filter(move |it| was_down(it.server) == disturbed);
             timelines.map(move |it| Some(f64::from(it.merged_ms?) - heal))
         })
     }
@@ -247,9 +254,16 @@ impl Outcome {
     fn usage_figures(&self) -> Vec<Figure> {
         let stages = BTreeMap::from_iter(self.joins.iter().map(|it| (it.server, it.until)));
         let mut figures = Vec::new();
-        let mut add = |what: &str, unit, limits: [Option<f64>; 3], value: fn(&Usage) -> Option<f64>| {
-            for (kind, who) in ["a resident", "a member", "a newcomer that goes on"].iter().enumerate() {
-                let kind_of = |server| stages.get(server).map_or(0, |it| 1 + usize::from(*it > Stage::Verified));
+        let mut add = |what: &str,
+                       unit,
+                       limits: [Option<f64>; 3],
+                       value: fn(&Usage) -> Option<f64>| {
+            for (kind, who) in
+                ["a resident", "a member", "a newcomer that goes on"].iter().enumerate()
+            {
+                let kind_of = |server| {
+                    stages.get(server).map_or(0, |it| 1 + usize::from(*it > Stage::Verified))
+                };
                 let usage = self.usage.iter().filter(|it| kind_of(&it.server) == kind);
                 let (name, target) = (format!("{what} {who}"), limits[kind].map(Target::Worst));
                 figures.push(Figure::new((&name, unit), target, usage.filter_map(value).map(Some)));
@@ -261,7 +275,11 @@ impl Outcome {
         add("sockets of", "", [None; 3], |it| Some(it.connections as f64));
         add("sent by", "MiB", [None; 3], |it| it.sent_mib);
         figures.extend([
-            Figure::new(("sent by a host", "MiB"), None, self.hosts_sent_mib.iter().copied().map(Some)),
+            Figure::new(
+                ("sent by a host", "MiB"),
+                None,
+                self.hosts_sent_mib.iter().copied().map(Some),
+            ),
             Figure::new(
                 ("the network: a first handshake takes more than planned", "ms"),
                 None,
@@ -319,4 +337,3 @@ impl Outcome {
 fn time_to(stage: Stage, join: &JoinRow) -> Option<f64> {
     [join.verified_ms, join.whole_state_ms, join.resident_ms][place_of(stage)]
 }
-

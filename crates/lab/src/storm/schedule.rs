@@ -1,5 +1,7 @@
 //! All that happens in a storm, decided before it begins. `docs/storm.md` describes the JSON.
 
+use std::ops::Range;
+
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,10 @@ pub struct Schedule {
     pub users: Vec<UserJoin>,
     #[serde(default)]
     pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub attacks: Vec<Attack>,
+    #[serde(default)]
+    pub cuts: Vec<Cut>,
     /// When the partition ends. It has been there since before the servers started.
     #[serde(default)]
     pub heal_ms: Option<u64>,
@@ -39,6 +45,12 @@ pub struct Server {
     /// How it misbehaves, unless it is honest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub conduct: Option<Conduct>,
+    /// Whether it is the hostile server, which runs none of roomstate. See `attacks`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub attacker: bool,
+    /// How long each of its fsyncs takes on top.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fsync_ms: Option<u32>,
     /// A resident's `peers` setting.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub peers: Vec<usize>,
@@ -73,6 +85,33 @@ pub struct Fault {
     pub for_ms: u64,
 }
 
+/// A hostile server joins, and then makes moves that `seed` decides.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Attack {
+    pub at_ms: u64,
+    pub server: usize,
+    pub victims: Vec<usize>,
+    pub seed: u64,
+    pub for_ms: u64,
+}
+
+/// All that one site sends to another is lost for a while.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cut {
+    pub at_ms: u64,
+    pub from_site: usize,
+    pub to_site: usize,
+    pub for_ms: u64,
+}
+
+impl Cut {
+    pub fn span_ms(&self) -> Range<u64> {
+        self.at_ms..self.at_ms + self.for_ms
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Blow {
@@ -86,9 +125,15 @@ impl Schedule {
         ensure!((1..=self.servers.len()).contains(&self.residents), "there must be residents");
         let mut named = (self.servers.iter().flat_map(|it| &it.peers).chain(&self.notaries))
             .chain(self.arrivals.iter().flat_map(|it| it.contacts.iter().chain(&it.witnesses)))
+            .chain(self.attacks.iter().flat_map(|it| it.victims.iter().chain([&it.server])))
             .chain(self.faults.iter().map(|it| &it.server));
         ensure!(named.all(|&server| server < self.servers.len()), "a server is not in `servers`");
-        let mut waiting = vec![true; self.servers.len()];
+        let is_attacker = |server: usize| self.servers[server].attacker;
+        let is_complete = |it: &Attack| is_attacker(it.server) && !it.victims.is_empty();
+        ensure!(self.attacks.iter().all(is_complete), "an attack needs an attacker and victims");
+        let mut running = (0..self.residents).chain(self.faults.iter().map(|it| it.server));
+        ensure!(!running.any(is_attacker), "an attacker is no resident, and has no faults");
+        let mut waiting = Vec::from_iter(self.servers.iter().map(|it| !it.attacker));
         for &Arrival { server, .. } in &self.arrivals {
             let is_new = waiting.get_mut(server).is_some_and(std::mem::take);
             ensure!(is_new && server >= self.residents, "server {server} cannot arrive");
@@ -116,21 +161,30 @@ impl Schedule {
     }
 
     pub fn is_honest(&self, server: usize) -> bool {
-        self.servers[server].conduct.is_none()
+        self.servers[server].conduct.is_none() && !self.servers[server].attacker
     }
 
     /// How many servers are not honest.
     pub fn attackers(&self) -> usize {
-        self.servers.iter().filter(|it| it.conduct.is_some()).count()
+        (0..self.servers.len()).filter(|&it| !self.is_honest(it)).count()
     }
 
     pub fn honest_residents(&self) -> impl Iterator<Item = usize> {
         (0..self.residents).filter(|&server| self.is_honest(server))
     }
 
-    /// Whether the partition lets one reach the other.
+    /// Whether the partition and the cuts let a request and its answer pass between two servers.
     pub fn connects(&self, one: usize, other: usize, at_ms: u64) -> bool {
-        self.side(one) == self.side(other) || self.heal_ms.is_none_or(|heal| at_ms >= heal)
+        (self.side(one) == self.side(other) || self.heal_ms.is_none_or(|heal| at_ms >= heal))
+            && self.cut(one, other, at_ms).or(self.cut(other, one, at_ms)).is_none()
+    }
+
+    /// The cut that loses what one server sends to another at this time.
+    pub fn cut(&self, from: usize, to: usize, at_ms: u64) -> Option<&Cut> {
+        let sites = (self.site(from), self.site(to));
+        self.cuts
+            .iter()
+            .find(|it| (it.from_site, it.to_site) == sites && it.span_ms().contains(&at_ms))
     }
 
     pub fn round_trip_ms(&self, one: usize, other: usize) -> u64 {
