@@ -189,6 +189,13 @@ impl Clients {
                 Some(proof) => proof,
                 None => self.check_history(server, &answer, link).await,
             };
+            if proof == Proof::Denied && answer.is_from_a_member() {
+                // A member has no history, so its inline certificate must do.
+                let path = path.replace("inline=false", "inline=true");
+                let answer = Answer::read(&parse(&self.fetch(server, &path, None).await?)?)?;
+                let proof = answer.check_inline(self.verifier()).unwrap_or(Proof::Denied);
+                return Ok(Got::State(Box::new(answer.state(proof))));
+            }
             Ok(Got::State(Box::new(answer.state(proof))))
         };
         self.call(server, room, at.map_or(Asked::Current, Asked::StateAt), asking).await
@@ -213,6 +220,9 @@ impl Clients {
             let mut reply = self.open(server, &path, Some(request)).await?;
             while let Some(line) = reply.line().await? {
                 let status = parse(&line)?;
+                if matches!(status["withdrawn"].as_str(), Some("removed" | "resolved_away")) {
+                    return Err(Got::Forbidden);
+                }
                 status["error"].as_str().map_or(Ok(()), |error| Err(nonsense(error)))?;
                 let answer = Answer::read(&status)?;
                 let proof = answer.check_inline(self.verifier()).unwrap_or(Proof::Unseen);

@@ -87,8 +87,10 @@ async fn suffer(
     mut random: Random,
 ) -> Result<(Report, usize)> {
     testbed.note(&format!("seed {seed}: {cast:?}"));
+    // Only a forged welcome gets as far as the count of witnesses.
+    let conduct = if random.random() { Conduct::Lie } else { Conduct::Forge };
     let setup = |server| {
-        let mut setup = cast.setup(server, testbed.names(), random.random_bool(0.6), Conduct::Lie);
+        let mut setup = cast.setup(server, testbed.names(), random.random_bool(0.6), conduct);
         setup.settings.extend(random.random_ratio(1, 3).then(|| "limits.room_queue=8".into()));
         setup
     };

@@ -133,7 +133,10 @@ impl Member {
         let mut replies = self.services.witnesses.ask_all(witnesses, inquiry);
         let (mut signed, mut refusals) = (Vec::new(), 0);
         while let Some((_, reply)) = replies.next().await {
-            refusals += usize::from(matches!(reply, Err(ClientError::Refused(_))));
+            // A witness that asks for another try may only be catching up.
+            let is_final =
+                matches!(&reply, Err(ClientError::Refused(it)) if it.retry_after().is_none());
+            refusals += usize::from(is_final);
             let Ok(reply) = reply else { continue };
             let Statement { create, claim } = reply.signed.statement;
             signed.extend(
