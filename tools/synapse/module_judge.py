@@ -1,9 +1,10 @@
 """Feeds rooms to a real Synapse on PostgreSQL, with or without the module.
 
-    module_judge.py DATABASE CONFIG [wrong | panicking]
+    module_judge.py DATABASE CONFIG [wrong | panicking | cramped]
 
 CONFIG is the module's, as JSON, or `null` for a Synapse without it. The last argument plants a
-broken resolver in the module. Standard input has one room a line, as for `judge.py`, with a "name"
+broken resolver in the module, or one whose rooms take ever more memory.
+Standard input has one room a line, as for `judge.py`, with a "name"
 and the name of a "feed" from `feeds.py`. Each is answered by a line with:
 
     digest        a hash of every state, verdict and current state that Synapse has arrived at
@@ -47,6 +48,22 @@ class Panicking(Wrong):
         raise roomstate.Panicked("planted")
 
 
+class Cramped(Wrong):
+    """Rooms that grow, until one alone is too large for the default of 512 MiB."""
+
+    resolutions = 0
+
+    def resolve(self, states):
+        self.resolutions += 1
+        return self.real.resolve(states)
+
+    def bytes(self):
+        return self.resolutions * (20 << 20)
+
+
+PLANTED = {"": REAL_ROOM, "wrong": Wrong, "panicking": Panicking, "cramped": Cramped}
+
+
 def counts() -> Counter:
     found = Counter()
     for metric in REGISTRY.collect():
@@ -70,7 +87,7 @@ def install(homeserver: Homeserver, config: dict, background: list):
 def take_reproducers(directory: Path) -> int:
     planted, roomstate.Room = roomstate.Room, REAL_ROOM
     reproduced = 0
-    for path in directory.glob("roomstate-reproducers/*"):
+    for path in directory.glob("roomstate/reproducers/*"):
         differences = reproducers.replay(path)
         if planted is REAL_ROOM:
             print(f"a disagreement: {differences}", file=sys.stderr)
@@ -86,7 +103,7 @@ async def main(_reactor, directory: Path, database: str, config: str, planted: s
     updates = homeserver.store.db_pool.updates
     while not await updates.has_completed_background_updates():
         await updates.do_next_background_update(False)
-    roomstate.Room = {"": REAL_ROOM, "wrong": Wrong, "panicking": Panicking}[planted]
+    roomstate.Room = PLANTED[planted]
     if config != "null":
         install(homeserver, json.loads(config), background)
     for line in sys.stdin.buffer:

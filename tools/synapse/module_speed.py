@@ -40,7 +40,7 @@ ANNOUNCE_COMMITS = """
 class Synapse:
     """A process with default caches, which runs statistics and the user directory as usual."""
 
-    def __init__(self, name: str, template: str, folder: Path, **overrides):
+    def __init__(self, name: str, template: str, folder: Path, listeners=(), **overrides):
         self.name, self.database, self.port = name, f"{template}_{name}", free_port()
         self.figures = defaultdict(list)
         postgres.create(self.database, template, **PLANNER)
@@ -49,7 +49,7 @@ class Synapse:
         self._commits.cursor().execute("LISTEN stored")
         self.config = settings(folder) | {
             "database": postgres.synapse_settings(self.database),
-            "listeners": [listener(self.port, "federation", "metrics")],
+            "listeners": [listener(self.port, "federation", "metrics"), *listeners],
             "enable_metrics": True,
             "federation_domain_whitelist": SERVERS,
             "federation_sender_instances": [],
@@ -184,8 +184,10 @@ def steps(room: LargeRoom, head, rounds: int):
         yield first + "fork", sides[1:]
         yield first + "merge", [head]
     near, far = chain(room, "near", head, NEAR * rounds), chain(room, "far", head, FAR * rounds)
-    yield "near_side", near
-    yield "far_side", far
+    # In pieces, so that both Synapses meet the same load from whatever else the machine does.
+    for figure, events, piece in (("near_side", near, 10), ("far_side", far, FAR)):
+        for at in range(0, len(events), piece):
+            yield figure, events[at : at + piece]
     yield "heal", [room.by_admin("m.room.message", None, {"body": "healed"}, [near[-1], far[-1]])]
 
 

@@ -11,6 +11,8 @@ pub mod generate;
 pub mod interop;
 pub mod judge;
 pub mod misbehave;
+#[cfg(target_os = "linux")]
+pub mod module;
 pub mod peers;
 #[cfg(target_os = "linux")]
 pub mod race;

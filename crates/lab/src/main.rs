@@ -19,6 +19,9 @@ enum Command {
     Faults(roomstate_lab::faults::Args),
     /// Put a real Synapse and roomstate servers in the same rooms, and compare them.
     Interop(roomstate_lab::interop::Args),
+    /// Check and time the Synapse module, in real Synapses with and without it.
+    #[cfg(target_os = "linux")]
+    Module(roomstate_lab::module::Args),
     /// Time joins of one room by Synapse and by roomstate, side by side.
     #[cfg(target_os = "linux")]
     Race(roomstate_lab::race::Args),
@@ -43,6 +46,8 @@ fn main() -> ExitCode {
         #[cfg(target_os = "linux")]
         Command::Faults(args) => roomstate_lab::faults::run(args),
         Command::Interop(args) => roomstate_lab::interop::run(args),
+        #[cfg(target_os = "linux")]
+        Command::Module(args) => roomstate_lab::module::run(args),
         #[cfg(target_os = "linux")]
         Command::Race(args) => roomstate_lab::race::run(args),
         #[cfg(target_os = "linux")]

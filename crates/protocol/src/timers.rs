@@ -216,6 +216,8 @@ timers! {
     history_per_event: Duration = Duration::from_micros(15),
     /// A newcomer offers its join to further residents after these pauses, until two have it.
     join_spreading: RangeInclusive<Duration> = secs(2)..=secs(600),
+    /// A room of `auto_join` may not exist yet, or not be open to this server for days.
+    automatic_joins: RangeInclusive<Duration> = secs(1)..=secs(600),
     /// A server that has joined looks this often, at most, whether its user is still in the room.
     membership_check: Duration = secs(1),
     /// A resident asks the witnesses that its newcomers name this often. Their signatures count for

@@ -12,6 +12,7 @@ use roomstate_event::ServerName;
 use roomstate_federation::HostPort;
 use roomstate_protocol::Timers;
 use roomstate_protocol::budget::Rates;
+use roomstate_protocol::join::RoomName;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -40,6 +41,8 @@ pub struct Settings {
     pub replicas: Vec<String>,
     /// How many replicas must have saved an event before it is acknowledged, if there are any.
     pub copies: usize,
+    /// Rooms that the server joins by itself, as a witness must: aliases, or `!id?via=server`.
+    pub auto_join: Vec<String>,
     /// Threads for the network and for checking signatures. 0 means one a core, and 4 at most.
     pub threads: usize,
     /// How other servers are reached and trusted.
@@ -189,6 +192,10 @@ impl Settings {
         {
             ensure!(HostPort::parse(name).is_some(), "{name:?} is not a server name (HOST:PORT)");
         }
+        for room in &self.auto_join {
+            let forms = "#alias:server, !id:server or !id?via=server";
+            ensure!(RoomName::parse(room).is_some(), "{room:?} in auto_join is none of {forms}");
+        }
         ensure!(self.api_token.as_deref() != Some(""), "api_token is empty");
         ensure!(
             self.api_listen.ip().is_loopback() || self.api_token.is_some(),
@@ -287,6 +294,7 @@ impl Default for Settings {
             signing_key: None,
             keys: None,
             replicas: Vec::new(),
+            auto_join: Vec::new(),
             copies: 1,
             threads: 0,
             federation: FederationSettings::default(),

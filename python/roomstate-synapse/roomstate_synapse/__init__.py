@@ -2,6 +2,7 @@
 """roomstate as a Synapse module. `docs/synapse-module.md` is the operator's guide."""
 
 import logging
+from pathlib import Path
 
 from .config import Config
 from .internals import why_unknown
@@ -23,11 +24,17 @@ class Roomstate:
             return
         # These import Synapse's private modules, which an unknown Synapse may lack.
         from .evictions import Evictions
+        from .joins import Joins
         from .mirrors import Mirrors
         from .resolving import Resolver
 
+        beside_media = Path(api._hs.config.media.media_store_path).parent / "roomstate"
+        directory = Path(config.directory or beside_media)
         self.mirrors = Mirrors(api, config.memory_bytes, self.metrics)
         Evictions(api._hs, self.mirrors).install()
-        Resolver(api, config, self.mirrors, self.metrics).install()
+        Resolver(api, config, self.mirrors, self.metrics, directory / "reproducers").install()
+        # Only the main process joins rooms on other servers.
+        if config.witnesses and api.worker_app is None:
+            Joins(api, config, self.metrics, directory / "joins").install()
         self.metrics.installed.set(1)
         logger.info("roomstate is installed in mode %r", "on" if config.is_on else "shadow")

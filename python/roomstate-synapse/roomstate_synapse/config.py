@@ -12,7 +12,11 @@ class Config:
     # The share of answers that Synapse works out as well.
     cross_check: float
     memory_bytes: int
-    reproducer_directory: str | None
+    directory: str | None
+    witnesses: list[str]
+    threshold: int
+    # Whether a join goes ahead where the witnesses cannot vouch.
+    joins_unverified: bool
     also_on_synapse: list[str]
 
     @staticmethod
@@ -29,13 +33,27 @@ class Config:
         mode = take("mode", "shadow", lambda it: it in ("shadow", "on", True), "be shadow or on")
         is_on = mode != "shadow"
         cross_check = take("cross_check", 0, is_share, "be between 0 and 1")
+        witnesses = sorted(set(take("witnesses", [], are_strings, "be a list of server names")))
+        threshold = take(
+            "threshold",
+            len(witnesses) // 2 + 1,
+            lambda it: is_count(it) and it <= max(1, len(witnesses)),
+            "be from 1 to the number of `witnesses`",
+        )
+        unverifiable = take(
+            "unverifiable",
+            "join",
+            lambda it: it == "join" or (it == "refuse" and witnesses),
+            "be join, or refuse if there are `witnesses`",
+        )
         config = Config(
             is_on=is_on,
             cross_check=cross_check if is_on else 1,
             memory_bytes=take("memory_mib", 512, is_count, "be a positive integer") << 20,
-            reproducer_directory=take(
-                "reproducer_directory", None, lambda it: isinstance(it, str | None), "be a path"
-            ),
+            directory=take("directory", None, lambda it: isinstance(it, str | None), "be a path"),
+            witnesses=witnesses,
+            threshold=threshold,
+            joins_unverified=unverifiable == "join",
             also_on_synapse=take("also_on_synapse", [], are_strings, "be a list of versions"),
         )
         if unread:

@@ -10,6 +10,9 @@ KNOWN_RELEASES = ("1.162.0", "1.163.2", "1.167.1")
 
 STATE = "synapse.state:"
 PERSISTENCE = "synapse.storage.controllers.persist_events:EventsPersistenceStorageController."
+JOINING = "synapse.handlers.federation:FederationHandler."
+RECEIVING = "synapse.handlers.federation_event:FederationEventHandler."
+CLIENT = "synapse.federation.federation_client:FederationClient."
 STORE = "synapse.storage.databases.main:DataStore."
 
 # The names of the parameters of all that is replaced or called.
@@ -32,6 +35,16 @@ SIGNATURES = {
     STORE + "_invalidate_caches_for_room_events": "self room_id",
     STORE + "_send_invalidation_to_replication": "self txn cache_name keys",
     STORE + "register_external_cached_function": "self cache_name func",
+    JOINING + "_make_and_verify_event": (
+        "self target_hosts room_id user_id membership content params"
+    ),
+    JOINING + "_sync_partial_state_room": "self initial_destination other_destinations room_id",
+    RECEIVING + "_compute_event_context_with_maybe_missing_prevs": "self dest event",
+    CLIENT + "send_join": "self destinations pdu room_version partial_state",
+    CLIENT + "_do_send_join": "self room_version destination pdu omit_members",
+    CLIENT + "_try_destination_list": (
+        "self description destinations callback failover_errcodes failover_on_unknown_endpoint"
+    ),
 }
 
 

@@ -16,6 +16,9 @@ CHECKED_SECONDS = Counter(
 DISAGREEMENTS = Counter("roomstate_disagreements", "Checked answers that differed", [LABEL])
 FALLBACKS = Counter("roomstate_fallbacks", "Answers that were left to Synapse", [LABEL, "reason"])
 EVICTIONS = Counter("roomstate_evictions", "Rooms that were dropped from memory", [LABEL, "reason"])
+JOINS = Counter("roomstate_joins", "Joins, by what the witnesses made of them", [LABEL, "outcome"])
+WHOLE_STATES = Counter("roomstate_whole_states", "Checks of a join's members", [LABEL, "outcome"])
+LIES = Counter("roomstate_lies", "Answers that contradict the witnesses", [LABEL, "source"])
 ROOMS = Gauge("roomstate_rooms", "Rooms in memory", [LABEL])
 BYTES = Gauge("roomstate_memory_bytes", "The estimated size of the rooms in memory", [LABEL])
 
@@ -31,5 +34,8 @@ class Metrics:
         self.disagreements = DISAGREEMENTS.labels(server_name)
         self.fallbacks = partial(FALLBACKS.labels, server_name)
         self.evictions = partial(EVICTIONS.labels, server_name)
+        self.joins = partial(JOINS.labels, server_name)
+        self.whole_states = partial(WHOLE_STATES.labels, server_name)
+        self.lies = partial(LIES.labels, server_name)
         self.rooms = ROOMS.labels(server_name)
         self.bytes = BYTES.labels(server_name)

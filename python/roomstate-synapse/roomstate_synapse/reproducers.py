@@ -26,9 +26,8 @@ EVENTS_AT_ONCE = 2000
 
 
 class Reproducers:
-    def __init__(self, api, directory: str | None):
-        beside_media = Path(api._hs.config.media.media_store_path).parent / "roomstate-reproducers"
-        self._api, self._directory = api, Path(directory or beside_media)
+    def __init__(self, api, directory: Path):
+        self._api, self._directory = api, directory
 
     def keep(self, room_id: str, room_version: str, job, ours: dict, theirs: dict):
         """Writes a file in the background."""

@@ -19,6 +19,7 @@ from collections import ChainMap
 from dataclasses import dataclass
 from functools import partial
 from math import inf
+from pathlib import Path
 
 import roomstate
 import synapse.state
@@ -56,10 +57,10 @@ class Resolved:
 
 
 class Resolver:
-    def __init__(self, api, config: Config, mirrors: Mirrors, metrics: Metrics):
+    def __init__(self, api, config: Config, mirrors: Mirrors, metrics: Metrics, directory: Path):
         self._api, self._hs, self._stores = api, api._hs, mirrors.stores
         self._config, self._mirrors, self._metrics = config, mirrors, metrics
-        self._reproducers = Reproducers(api, config.reproducer_directory)
+        self._reproducers = Reproducers(api, directory)
         self._seconds = {"synapse": 0.0, "roomstate": 0.0}
 
     def install(self):

@@ -2,6 +2,8 @@
 //!
 //! Every call that can take long releases the interpreter's lock, so run those in a thread.
 
+mod joins;
+
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 
@@ -21,6 +23,8 @@ fn initialise(module: &Bound<PyModule>) -> PyResult<()> {
     module.add("EMPTY", State(hosted::State::EMPTY))?;
     module.add("Unsupported", module.py().get_type::<Unsupported>())?;
     module.add("Panicked", module.py().get_type::<Panicked>())?;
+    module.add_function(wrap_pyfunction!(joins::check_join_proof, module)?)?;
+    module.add_function(wrap_pyfunction!(joins::is_state, module)?)?;
     module.add_class::<Room>()?;
     module.add_class::<State>()
 }

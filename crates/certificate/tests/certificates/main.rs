@@ -10,6 +10,7 @@ mod frames;
 mod framing;
 mod honest;
 mod invites;
+mod join_proofs;
 mod rooms;
 mod states;
 mod subgraph;

@@ -5,7 +5,7 @@
 
 mod course;
 mod homeserver;
-mod postgres;
+pub(crate) mod postgres;
 mod processor;
 mod residents;
 mod results;

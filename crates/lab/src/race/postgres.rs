@@ -59,8 +59,13 @@ impl Postgres {
 
     /// The rows of a query, as text.
     pub fn rows(&self, query: &str) -> Result<Vec<String>> {
+        self.rows_in("postgres", query)
+    }
+
+    /// The same in another database.
+    pub fn rows_in(&self, database: &str, query: &str) -> Result<Vec<String>> {
         let mut psql = self.command("psql");
-        psql.args(["-XAt", "-U", USER, "-d", "postgres", "-p", &self.port.to_string()]);
+        psql.args(["-XAt", "-U", USER, "-d", database, "-p", &self.port.to_string()]);
         let text = output(psql.arg("-h").arg(self.data.path()).args(["-c", query]))?;
         Ok(text.lines().map(Into::into).collect())
     }

@@ -16,6 +16,7 @@ mod newcomer;
 mod outcome;
 mod quorum;
 mod request;
+mod room_name;
 mod second_template;
 mod template;
 #[cfg(test)]
@@ -31,6 +32,7 @@ use roomstate_event::{EventId, Pdu, ServerName, SigningKey};
 pub use self::failure::{Failure, Refusal};
 pub use self::kept::{KeptStatements, SignedParents};
 pub use self::newcomer::Newcomer;
+pub use self::room_name::{RoomAddress, RoomName};
 pub use self::template::{
     AUTHORISER, JoinTemplate, MAX_REFERRALS, MAX_TEMPLATE_BYTES, MAX_WITNESSES_NAMED, Referral,
     TemplateQuery, TemplateResponse,

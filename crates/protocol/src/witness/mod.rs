@@ -9,6 +9,6 @@ pub use self::disagreement::accusations;
 pub use self::freshness::{Age, Clocks};
 pub use self::recent_parents::{Dag, RecentParents, present};
 pub use self::wire::{
-    MAX_QUESTION_BYTES, MAX_QUESTION_HEADS, MAX_REPLY_BYTES, Question, WitnessReply,
-    read_testimonies, write_testimonies,
+    JoinProofResponse, MAX_QUESTION_BYTES, MAX_QUESTION_HEADS, MAX_REPLY_BYTES, Question,
+    WitnessReply, read_testimonies, write_testimonies,
 };

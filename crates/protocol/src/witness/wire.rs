@@ -72,6 +72,13 @@ impl WitnessReply {
     }
 }
 
+/// The answer to `POST …/join_proof`. It is JSON, since a homeserver's client may read nothing else.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JoinProofResponse {
+    /// A [`JoinProof`](roomstate_certificate::JoinProof), in unpadded base64.
+    pub proof: String,
+}
+
 /// The answer to `POST …/testimony`, whose body is a JSON array of event IDs.
 pub fn write_testimonies(testimonies: impl IntoIterator<Item = Testimony>) -> Vec<u8> {
     let mut out = Vec::new();

@@ -15,7 +15,9 @@ pub use history::HistoryProver;
 pub use plan::Budget;
 use roomstate_certificate::chunk::{self, Contents, Range};
 use roomstate_certificate::steps::{self, Anchor};
-use roomstate_certificate::{At, Claim, Finding, Invalid, Kind, MAX_HEADS, RoomRef, Statement};
+use roomstate_certificate::{
+    At, Claim, Finding, Hash, Invalid, Kind, MAX_HEADS, RoomRef, Statement,
+};
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, Keys, Pdu, SigningKey};
 use roomstate_resolve::{Event, Record, Roots, StateId};
@@ -129,6 +131,15 @@ impl<L: Log> Room<L> {
         };
         Ok(Some(chunk::write(&proof, Contents::Events(packed)))
             .filter(|bytes| bytes.len() <= chunk::MAX_BYTES))
+    }
+
+    /// The hash of the members' half of the state at `at`. With it, the other entries can be checked alone.
+    pub fn members_hash(&mut self, at: &At) -> Result<Hash, RoomError> {
+        let (state, dag) = (self.state_at(at)?, &mut self.dag);
+        let (mut trie, root) =
+            dag.commitments.open(&mut dag.history, &dag.seals, state, Trie::State);
+        let Ok((_, proof)) = subtree(&mut trie, root, &Default::default(), 1);
+        Ok(proof.0.first().copied().unwrap_or_default())
     }
 
     /// The proof that `state` has this entry, with its event, or that it has none.

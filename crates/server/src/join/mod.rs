@@ -7,6 +7,7 @@
 //! `stages` takes a join through them, and `upkeep` looks after it meanwhile and afterwards. Until
 //! stage 3 has passed, the server takes part by its `membership`. `resident` is the contact's side.
 
+mod automatic;
 pub(crate) mod client;
 mod history;
 mod membership;
@@ -20,6 +21,7 @@ mod state_file;
 mod status;
 mod upkeep;
 mod verified;
+mod vouched;
 mod whole_state;
 
 use std::collections::BTreeMap;
@@ -38,6 +40,7 @@ pub(crate) use self::stages::PlainJoins;
 pub(crate) use self::state_file::StateFile;
 pub use self::status::{JoinRequest, JoinStatus, Stage, Withdrawal};
 pub use self::verified::{SealedJoin, VerifiedJoin};
+pub(crate) use self::vouched::Vouched;
 use crate::member::Members;
 use crate::rooms::{Rooms, has_lost_its_place};
 use crate::{JobError, Priority, Standing, errors};
@@ -117,13 +120,16 @@ impl Joins {
         Ok(join.statuses(saved.status, until))
     }
 
-    /// Takes up the joins that a restart has interrupted.
+    /// Takes up the joins that a restart has interrupted, and begins those of `auto_join`.
     pub fn resume(self: &Arc<Self>, plain: Arc<dyn PlainJoins>) -> Result<(), MatrixError> {
         for saved in saved::all(&self.parts.records)? {
             let join = Join::new(saved.status.room_id.as_str().into(), self.parts.records.clone());
             join.conclude_stage_1(Ok(saved));
             self.by_room.lock().insert(join.room_id.clone(), join.clone());
             self.parts.stop.spawn(stages::carry_on(self.clone(), plain.clone(), join));
+        }
+        for entry in &self.rooms.context().settings.auto_join {
+            self.parts.stop.spawn(automatic::join(self.clone(), plain.clone(), entry.clone()));
         }
         Ok(())
     }

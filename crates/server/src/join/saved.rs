@@ -52,11 +52,20 @@ impl Saved {
     }
 
     pub(super) fn verified(Passed { verified, joined, certificate_bytes }: Passed) -> Self {
+        let mut saved = Self::of(verified);
+        let passed_over = joined.passed_over.iter().map(|(name, why)| format!("{name}: {why}"));
+        saved.status.passed_over = passed_over.collect();
+        (saved.status.behind, saved.status.stale) = (joined.behind, joined.is_stale);
+        saved.status.certificate_bytes = certificate_bytes;
+        saved
+    }
+
+    /// A join whose state hash is proven.
+    pub fn of(verified: VerifiedJoin) -> Self {
         let VerifiedJoin { create, join, finding, basis, sealed, entries, sender, residents } =
             verified;
         let unverified = Self::unverified(&join, &create, &sender, residents);
         let statements = sealed.iter().flat_map(|sealed| &sealed.statements);
-        let passed_over = joined.passed_over.iter();
         let status = JoinStatus {
             stage: Stage::Verified,
             status: "accepted".into(),
@@ -68,10 +77,6 @@ impl Saved {
                 Basis::Witnesses { witnesses, .. } => witnesses,
                 _ => Vec::new(),
             },
-            behind: joined.behind,
-            stale: joined.is_stale,
-            passed_over: passed_over.map(|(name, failure)| format!("{name}: {failure}")).collect(),
-            certificate_bytes,
             certificate: sealed.as_ref().map(|it| BASE64_STANDARD.encode(&it.certificate)),
             statements: statements.map(|it| BASE64_STANDARD.encode(it.to_bytes())).collect(),
             events: entries

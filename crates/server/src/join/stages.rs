@@ -92,7 +92,7 @@ impl Begun {
         let parts = &joins.parts;
         let contacts = Vec::from_iter(request.via.iter().map(|name| name.as_str().into()));
         let subject = (&join.room_id, user.as_str());
-        let mut beginning = None;
+        let beginning;
         let mut saved = match newcomer::run(parts, subject, contacts, join.holders.clone()).await? {
             Ok(passed) => {
                 beginning = membership::beginning(&passed.verified, Some(parts.witnesses.clocks()));
@@ -102,7 +102,12 @@ impl Begun {
                 if joins.rooms.context().settings.federation.plain_joins
                     && has_plain_contact(&failed) =>
             {
-                plain.begin(&join.room_id, user, &request.via).await?
+                let mut saved = plain.begin(&join.room_id, user, &request.via).await?;
+                let verified = saved.verified_join().ok();
+                let clocks = Some(parts.witnesses.clocks());
+                beginning = verified.and_then(|it| membership::beginning(&it, clocks));
+                saved.until = last_stage(&saved.status, request.until);
+                saved
             }
             Err(failed) => return Err(explain(&failed, user)),
         };

@@ -1,6 +1,7 @@
 //! The join through a server that speaks only Matrix, and so has no certificates.
 //!
-//! Such a server's word on the state is not taken. The join stays `unverified` until we have
+//! Such a server's word on the state is not taken. If our witnesses hold the room, they prove the
+//! join, which then goes on as any verified one. Otherwise it stays `unverified` until we have
 //! fetched all that comes before it and computed the state ourselves, and we are then a resident.
 
 use std::collections::HashSet;
@@ -19,7 +20,7 @@ use super::Matrix;
 use super::backfill::Backfill;
 use super::handshake::{Handshake, Proposal, Receipt, all_failed};
 use crate::join::resident::Change;
-use crate::join::{Join, PlainJoins, Saved, Stage};
+use crate::join::{Join, PlainJoins, Saved, Stage, Vouched};
 use crate::rooms::can_start_room;
 use crate::{LiveRoom, Priority, RoomHandle, Source, Standing};
 
@@ -87,13 +88,27 @@ async fn begin(
 
 async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<Saved, ClientError> {
     let Handshake { matrix, resident, .. } = *handshake;
+    let policy = matrix.rooms.context().settings.witnesses.policy().ok().flatten();
+    let vouched = match &policy {
+        Some(policy) => Vouched::ask((&matrix.witness_client, policy), resident, &join).await,
+        None => None,
+    };
     let (join, Receipt { state, servers_in_room, .. }) = handshake.send(join).await?;
-    let events = state.iter().filter_map(|it| Pdu::parse(it.get().as_bytes(), join.version()).ok());
-    let creates =
-        events.filter(|event| event.is_create() && begins(event, &join)).take(1).collect();
+    let state = state.iter().filter_map(|it| Pdu::parse(it.get().as_bytes(), join.version()).ok());
+    let state = Vec::from_iter(state);
+    if vouched.as_ref().is_some_and(|vouched| !vouched.is_state(&state)) {
+        return Err(ClientError::BadResponse("its state is not the one that is proven".into()));
+    }
+    let creates = state.iter().filter(|event| event.is_create() && begins(event, &join));
+    let creates = creates.take(1).cloned().collect();
     let create = matrix.sync.keep_signed(creates, resident).await.pop().ok_or_else(|| {
         ClientError::BadResponse("no create event whose signature can be checked".into())
     })?;
+    if let Some(vouched) = vouched
+        && let Some(verified) = vouched.verify(&join, &create, &state).await
+    {
+        return Ok(Saved::of(verified));
+    }
     let is_other = |name: &String| {
         HostPort::parse(name).is_some() && name != matrix.name() && name != resident
     };

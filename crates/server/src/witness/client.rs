@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use parking_lot::RwLock;
-use roomstate_certificate::{At, Policy, Statement};
-use roomstate_event::ServerName;
+use roomstate_certificate::{At, JoinProof, Policy, Statement};
+use roomstate_event::{ServerName, base64};
 use roomstate_federation::{Client, ClientError, Keyring, Lane, escape, now};
-use roomstate_protocol::witness::{Clocks, MAX_REPLY_BYTES, Question, WitnessReply};
+use roomstate_protocol::witness::{
+    Clocks, JoinProofResponse, MAX_REPLY_BYTES, Question, WitnessReply,
+};
 
 use super::Convictions;
 
@@ -45,17 +48,13 @@ impl WitnessClient {
     pub async fn ask(
         &self,
         witness: &str,
-        Inquiry { room_id, at, via, timeout }: Inquiry<'_>,
+        inquiry: Inquiry<'_>,
     ) -> Result<WitnessReply, ClientError> {
-        let (room_id, via) = (escape(room_id), escape(via));
-        let path = format!("/_roomstate/v1/rooms/{room_id}/statement?via={via}");
-        let request = self.client.post(witness, path).json(&Question::from(at.clone()));
-        let request = request.lane(Lane::Join).timeout(timeout).max_response_bytes(MAX_REPLY_BYTES);
-        let (bytes, received) = (request.send().await?.bytes().await?, now());
+        let (bytes, received) = (self.send(witness, "statement", inquiry).await?, now());
 
         let reply = WitnessReply::from_bytes(&bytes).map_err(bad_response)?;
         let signature = &reply.signed.signature;
-        if reply.signed.statement.claim.at() != *at || signature.server != witness {
+        if reply.signed.statement.claim.at() != *inquiry.at || signature.server != witness {
             return Err(bad_response("its statement is not the one that was asked for"));
         }
         self.keyring.obtain_one(witness, &signature.key_id).await;
@@ -87,10 +86,7 @@ impl WitnessClient {
         inquiry: Inquiry<'_>,
         is_wanted: impl Fn(&Statement) -> bool,
     ) -> (Option<Vec<WitnessReply>>, Vec<WitnessReply>) {
-        let counts = |name: &&String| {
-            *name != inquiry.via && *name != self.own_name() && !self.convictions.names(name)
-        };
-        let witnesses = policy.witnesses().iter().filter(counts).map(|it| it.as_str().into());
+        let witnesses = self.counted(policy, inquiry.via).map(ServerName::from);
         let (mut asking, mut replies) =
             (self.ask_all(Vec::from_iter(witnesses), inquiry), Vec::new());
         while let Some((_, reply)) = asking.next().await {
@@ -107,6 +103,63 @@ impl WitnessClient {
         }
         replies.retain(|reply| !is_wanted(&reply.signed.statement));
         (None, replies)
+    }
+
+    /// Asks the witnesses of a policy about the parents of a join, which `inquiry.at` names, until
+    /// enough have given the same proof. The same witnesses count as in [`Self::until_upheld`].
+    pub async fn join_proofs(
+        &self,
+        policy: &Policy,
+        inquiry: Inquiry<'_>,
+    ) -> Option<Vec<JoinProof>> {
+        let witnesses = self.counted(policy, inquiry.via);
+        let mut asking =
+            FuturesUnordered::from_iter(witnesses.map(|it| self.join_proof(it, inquiry)));
+        let mut proofs = Vec::<JoinProof>::new();
+        while let Some(proof) = asking.next().await {
+            let Ok(proof) = proof else { continue };
+            let said = (proof.members, proof.signed.statement.clone());
+            let agrees = |it: &JoinProof| (it.members, &it.signed.statement) == (said.0, &said.1);
+            proofs.push(proof);
+            if proofs.iter().filter(|it| agrees(it)).count() >= policy.threshold() {
+                return Some(proofs.into_iter().filter(agrees).collect());
+            }
+        }
+        None
+    }
+
+    async fn join_proof(
+        &self,
+        witness: &str,
+        inquiry: Inquiry<'_>,
+    ) -> Result<JoinProof, ClientError> {
+        let response = self.send(witness, "join_proof", inquiry).await?;
+        let response: JoinProofResponse =
+            serde_json::from_slice(&response).map_err(bad_response)?;
+        let proof = base64::decode(&response.proof).unwrap_or_default();
+        let proof = JoinProof::from_bytes(&proof).map_err(bad_response)?;
+        self.keyring.obtain_one(witness, &proof.signed.signature.key_id).await;
+        proof.check(inquiry.at, witness, &self.keyring.keys()).map_err(bad_response)?;
+        Ok(proof)
+    }
+
+    async fn send(
+        &self,
+        witness: &str,
+        endpoint: &str,
+        Inquiry { room_id, at, via, timeout }: Inquiry<'_>,
+    ) -> Result<Bytes, ClientError> {
+        let (room_id, via) = (escape(room_id), escape(via));
+        let path = format!("/_roomstate/v1/rooms/{room_id}/{endpoint}?via={via}");
+        let request = self.client.post(witness, path).json(&Question::from(at.clone()));
+        let request = request.lane(Lane::Join).timeout(timeout).max_response_bytes(MAX_REPLY_BYTES);
+        request.send().await?.bytes().await
+    }
+
+    fn counted<'a>(&'a self, policy: &'a Policy, via: &'a str) -> impl Iterator<Item = &'a str> {
+        let witnesses = policy.witnesses().iter().map(String::as_str);
+        witnesses
+            .filter(move |&it| it != via && it != self.own_name() && !self.convictions.names(it))
     }
 
     pub(crate) fn own_name(&self) -> &str {

@@ -79,6 +79,7 @@ impl Resident {
         Router::new()
             .route("/_roomstate/v1/rooms/{room_id}/join", put(serve_join))
             .route("/_roomstate/v1/rooms/{room_id}/statement", post(statement::serve))
+            .route("/_roomstate/v1/rooms/{room_id}/join_proof", post(statement::serve_join_proof))
             .route("/_roomstate/v1/rooms/{room_id}/signers", get(serve_signers))
             .route("/_roomstate/v1/rooms/{room_id}/state/{event_id}/history", get(serve_history))
             .route("/_roomstate/v1/rooms/{room_id}/state/{event_id}/chunk", get(serve_chunk))

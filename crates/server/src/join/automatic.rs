@@ -1,0 +1,51 @@
+//! The rooms of the `auto_join` setting. A witness can vouch only in rooms that it holds.
+
+use std::sync::Arc;
+
+use roomstate_federation::{Client, HostPort, MatrixError, escape};
+use roomstate_protocol::join::{RoomAddress, RoomName};
+use roomstate_protocol::{Backoff, Timers};
+use tokio::time::sleep;
+
+use super::{JoinError, JoinRequest, Joins, MAX_CONTACTS, PlainJoins, Stage};
+use crate::errors;
+
+/// Tries until the join has passed stage 1. From there it goes on as any other join does.
+pub(super) async fn join(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, entry: String) {
+    let mut pauses = Backoff::new(&Timers::DEFAULT.automatic_joins);
+    while let Err(error) = attempt(&joins, plain.clone(), &entry).await {
+        tracing::warn!(room = entry, %error, "cannot join a room of `auto_join` yet");
+        let pause = pauses.fail(&mut rand::rng());
+        sleep(pause).await;
+    }
+}
+
+async fn attempt(
+    joins: &Arc<Joins>,
+    plain: Arc<dyn PlainJoins>,
+    entry: &str,
+) -> Result<(), MatrixError> {
+    let Some(name) = RoomName::parse(entry) else { return Ok(()) };
+    let RoomAddress { room_id, servers: mut via } = locate(&joins.parts.client, name).await?;
+    // A room that has removed this server is not joined again behind its operator's back.
+    if joins.get(&room_id).is_ok_and(|join| join.saved().is_some()) {
+        return Ok(());
+    }
+    via.retain(|name| name != joins.name() && HostPort::parse(name).is_some());
+    via.truncate(MAX_CONTACTS);
+    let request = JoinRequest { user: None, via, until: Some(Stage::Resident) };
+    match joins.join(plain, &room_id, request).await {
+        Ok(_) | Err(JoinError::Held) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+async fn locate(client: &Client, name: RoomName<'_>) -> Result<RoomAddress, MatrixError> {
+    let (alias, server) = match name {
+        RoomName::Id(address) => return Ok(address),
+        RoomName::Alias { alias, server } => (alias, server),
+    };
+    let path = format!("/_matrix/federation/v1/query/directory?room_alias={}", escape(alias));
+    let query = async { client.get(server, path).send().await?.json().await };
+    query.await.map_err(errors::unavailable)
+}

@@ -1,0 +1,158 @@
+# SPDX-License-Identifier: AGPL-3.0-or-later
+"""Asks the witnesses for the state before a join, and keeps what they have proven."""
+
+import hashlib
+import json
+import logging
+import os
+from collections import defaultdict
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from urllib.parse import quote
+
+import roomstate
+from synapse.api.errors import HttpResponseException
+from synapse.logging.context import PreserveLoggingContext
+from synapse.module_api import make_deferred_yieldable, run_in_background
+from twisted.internet.defer import Deferred, DeferredList
+
+from .config import Config
+from .metrics import Metrics
+
+logger = logging.getLogger(__name__)
+
+# A witness waits three seconds for events that are on their way to it.
+TIMEOUT_MS = 5000
+
+
+@dataclass(frozen=True)
+class Proof:
+    """The state before a join, as enough witnesses have signed it."""
+
+    state_hash: str
+    members_hash: str
+    witnesses: list[str]
+
+
+class Unvouched(Exception):
+    """Too few witnesses agree. That may be the contact's doing, unless too few hold the room."""
+
+    def __init__(self, why: str, suspects_contact: bool):
+        super().__init__(why)
+        self.suspects_contact = suspects_contact
+
+
+class Witnesses:
+    def __init__(self, api, config: Config, metrics: Metrics):
+        self._api, self._config, self._metrics = api, config, metrics
+        self._client = api._hs.get_federation_http_client()
+
+    async def prove(self, join, contact: str) -> Proof:
+        """Takes one round trip, and returns as soon as enough agree. The contact does not count."""
+        if join.room_version.identifier not in roomstate.ROOM_VERSIONS:
+            raise Unvouched("roomstate does not know the room's version", suspects_contact=False)
+        votes, failures, decided = defaultdict(list), {}, Deferred()
+
+        def decide(proof: Proof | None):
+            if not decided.called:
+                with PreserveLoggingContext():
+                    decided.callback(proof)
+
+        async def hear(witness: str):
+            try:
+                hashes = await self._ask(witness, join, contact)
+            except Exception as error:
+                failures[witness] = error
+                return
+            votes[hashes].append(witness)
+            if len(votes[hashes]) == self._config.threshold:
+                decide(Proof(*hashes, list(votes[hashes])))
+
+        async def hear_all():
+            others = [name for name in self._config.witnesses if name != contact]
+            hearings = [run_in_background(hear, witness) for witness in others]
+            await make_deferred_yieldable(DeferredList(hearings))
+            if len(votes) > 1:
+                self._metrics.lies("witness").inc()
+                logger.error("Witnesses contradict each other about %s: %s", join.room_id, votes)
+            decide(None)
+
+        self._api.run_as_background_process("roomstate_ask_witnesses", hear_all)
+        if proof := await make_deferred_yieldable(decided):
+            return proof
+        absent = sum(is_not_found(error) for error in failures.values())
+        reasons = [f"{witness}: {error}" for witness, error in failures.items()]
+        reasons += [f"{' and '.join(names)}: {hashes[0]}" for hashes, names in votes.items()]
+        raise Unvouched(
+            f"fewer than {self._config.threshold} witnesses agree ({'; '.join(reasons)})",
+            suspects_contact=len(self._config.witnesses) - absent >= self._config.threshold,
+        )
+
+    async def _ask(self, witness: str, join, contact: str) -> tuple[str, str]:
+        parents, options = list(join.prev_event_ids()), {"timeout": TIMEOUT_MS}
+        options["ignore_backoff"] = True
+        path = f"/_roomstate/v1/rooms/{quote(join.room_id, safe='')}/join_proof"
+        question = {"data": {"heads": parents}, "args": {"via": contact}}
+        requests = [
+            run_in_background(self._client.post_json, witness, path, **question, **options),
+            run_in_background(self._client.get_json, witness, "/_matrix/key/v2/server", **options),
+        ]
+        replies = await make_deferred_yieldable(DeferredList(requests, consumeErrors=True))
+        for has_succeeded, reply in replies:
+            if not has_succeeded:
+                reply.raiseException()
+        (_, answer), (_, published) = replies
+        keys = [(key_id, it["key"]) for key_id, it in published["verify_keys"].items()]
+        return roomstate.check_join_proof(answer["proof"], parents, witness, keys)
+
+
+def is_not_found(error: Exception) -> bool:
+    return isinstance(error, HttpResponseException) and error.code == 404
+
+
+class PendingProofs:
+    """The proofs of joins whose members are still to come. A file for each outlasts a restart."""
+
+    def __init__(self, api, directory: Path):
+        self._in_thread, self._directory = api.defer_to_thread, directory
+        # By the join's event ID: its room, and its proof.
+        self._proofs: dict[str, tuple[str, Proof]] = {}
+        for path in directory.glob("*.json"):
+            try:
+                saved = json.loads(path.read_text())
+                self._proofs[saved["event_id"]] = saved["room_id"], Proof(**saved["proof"])
+            except (OSError, ValueError, LookupError, TypeError):
+                logger.exception("%s is unusable, so that join's members will go unchecked", path)
+
+    def of(self, event_id: str) -> Proof | None:
+        return self._proofs[event_id][1] if event_id in self._proofs else None
+
+    async def add(self, join, proof: Proof):
+        self._proofs[join.event_id] = join.room_id, proof
+        saved = {"event_id": join.event_id, "room_id": join.room_id, "proof": asdict(proof)}
+        try:
+            await self._in_thread(write_durably, self._path(join.event_id), json.dumps(saved))
+        except OSError:
+            logger.exception("The proof for %s will not outlast a restart", join.room_id)
+
+    async def forget(self, room_id: str):
+        for event_id in [key for key, (room, _) in self._proofs.items() if room == room_id]:
+            del self._proofs[event_id]
+            await self._in_thread(self._path(event_id).unlink, missing_ok=True)
+
+    def _path(self, event_id: str) -> Path:
+        return self._directory / f"{hashlib.sha256(event_id.encode()).hexdigest()}.json"
+
+
+def write_durably(path: Path, text: str):
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with path.with_suffix(".new").open("w") as file:
+        file.write(text)
+        file.flush()
+        os.fsync(file.fileno())
+    path.with_suffix(".new").replace(path)
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)
