@@ -12,7 +12,7 @@ use roomstate_fuzz::{ROOMS, TARGETS};
 use roomstate_lab::hostile;
 use roomstate_room::{Log, MemoryLog, Room};
 use roomstate_protocol::join::Welcome;
-use roomstate_server::sync::chunk::Packer;
+use roomstate_node::sync::chunk::Packer;
 use roomstate_protocol::witness::WitnessReply;
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;

@@ -4,8 +4,8 @@
 
 use roomstate_event::Pdu;
 use roomstate_protocol::join::Welcome;
-use roomstate_server::sync::chunk::{Packer, unpack};
-use roomstate_server::sync::{Heads, read_message};
+use roomstate_node::sync::chunk::{Packer, unpack};
+use roomstate_node::sync::{Heads, read_message};
 use roomstate_protocol::witness::{Question, WitnessReply, read_testimonies, write_testimonies};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

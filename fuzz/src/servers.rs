@@ -15,7 +15,8 @@ use roomstate_event::{Pdu, RoomVersion};
 use roomstate_federation::{Carry, ClientError};
 use roomstate_lab::generate::{GeneratedRoom, Recipe, Shape, generate};
 use roomstate_lab::hostile;
-use roomstate_server::{Routers, Server, Settings, Standing};
+use roomstate_node::{Standing};
+use roomstate_server::{Routers, Server, Settings};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
@@ -54,7 +55,7 @@ struct Line(Arc<Wires>);
 
 /// Dropping it stops every server that was started on it.
 pub fn runtime() -> Runtime {
-    roomstate_server::simulate_threads(|| None);
+    roomstate_node::simulate_threads(|| None);
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap()
 }
 

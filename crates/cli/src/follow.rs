@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use roomstate_federation::escape;
-use roomstate_server::member::MemberStatus;
+use roomstate_node::member::MemberStatus;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 

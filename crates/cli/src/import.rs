@@ -37,7 +37,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let (mut summary, mut unresolved) = (String::new(), 0);
     let keys = read_keys(&args.files.keys)?;
-    roomstate_server::preload(&args.data, keys.clone(), |log| {
+    roomstate_node::preload(&args.data, keys.clone(), |log| {
         let imported = args.files.import_into(log)?;
         unresolved = imported.unresolved().len();
         let mut room = imported.room.context("the file has no create event under a known key")?;
@@ -56,7 +56,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn keep_notes(room: &mut Room<Database>, file: &Path, keys: &Keys) -> Result<()> {
     let input = serde_json::Deserializer::from_reader(BufReader::new(File::open(file)?));
     for (line, note) in (1..).zip(input.into_iter()) {
-        if !roomstate_server::keep_note(room, &note?, keys)? {
+        if !roomstate_node::keep_note(room, &note?, keys)? {
             tell(format_args!("note {line}: its signature does not hold"));
         }
     }

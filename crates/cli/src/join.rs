@@ -8,7 +8,7 @@ use std::{fmt, fs};
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
-use roomstate_server::join::{JoinRequest, JoinStatus, Stage};
+use roomstate_node::join::{JoinRequest, JoinStatus, Stage};
 use roomstate_server::{Server, Settings};
 use serde::Serialize;
 

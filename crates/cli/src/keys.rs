@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use console::style;
 use roomstate_federation::escape;
-use roomstate_server::keys::KeyStatus;
+use roomstate_node::keys::KeyStatus;
 use serde_json::{Value, json};
 
 use crate::api::LocalApi;

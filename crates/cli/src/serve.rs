@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use roomstate_server::{DiskFailure, Settings};
+use roomstate_node::DiskFailure;
+use roomstate_server::Settings;
 
 use crate::output::tell;
 

@@ -98,7 +98,7 @@ pub fn key(args: KeyArgs) -> Result<ExitCode> {
         Some(path) if path.exists() => read_keys(path)?,
         _ => Keys::default(),
     };
-    let key = roomstate_server::load_or_create_key(&args.name, &args.file)?;
+    let key = roomstate_node::load_or_create_key(&args.name, &args.file)?;
     keys.insert(key.server(), key.key_id(), key.verifying_key());
     let is_there = keys.with_id(key.server(), key.key_id()).len() == 1;
     ensure!(is_there, "{} already has another key called {}", key.server(), key.key_id());

@@ -18,10 +18,11 @@ use roomstate_certificate::Freshness;
 use roomstate_certificate::{At, Kind};
 use roomstate_event::{EventId, Pdu, SigningKey};
 use roomstate_federation::{MatrixError, escape};
+use roomstate_node::{LiveRoom, Priority};
 use roomstate_protocol::feed::wire::{Delivery, Message, Messages, Receipt};
 use roomstate_protocol::join::{Welcome, first_entries};
 use roomstate_protocol::witness::{Question, WitnessReply, write_testimonies};
-use roomstate_server::{AppState, LiveRoom, Priority, Server, Settings};
+use roomstate_server::{AppState, Server, Settings};
 use serde::{Deserialize, Serialize};
 
 use crate::liar::Liar;

@@ -17,7 +17,7 @@ pub fn miscompute(
     events: impl IntoIterator<Item = Pdu>,
     wrong: EventId,
 ) -> Result<()> {
-    roomstate_server::preload(data, keys, |log| {
+    roomstate_node::preload(data, keys, |log| {
         let mut events = events.into_iter();
         let mut room = Room::create(events.next().context("there are no events")?, log)?;
         for event in events {

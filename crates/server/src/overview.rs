@@ -6,16 +6,17 @@ use std::time::Duration;
 use futures::future::join_all;
 use roomstate_event::{EventId, RoomVersion};
 use roomstate_federation::KeyName;
+use roomstate_node::join::JoinStatus;
+use roomstate_node::{LiveRoom, Priority, RoomHandle, Standing, Summary};
 use roomstate_store::{Cause, Loss};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
-pub use crate::intake::ParkedOverview;
-use crate::join::JoinStatus;
-pub use crate::member::MemberStatus;
-pub use crate::rooms::{StateReset, UndoneEntry};
-use crate::{LiveRoom, Priority, RoomHandle, Server, Standing, Summary};
+use crate::Server;
+pub use roomstate_node::intake::ParkedOverview;
+pub use roomstate_node::member::MemberStatus;
+pub use roomstate_node::rooms::{StateReset, UndoneEntry};
 
 /// Of rooms, joins and convictions each.
 const MOST_LISTED: usize = 100;
@@ -122,7 +123,7 @@ pub struct RoomDetail {
     pub missing_keys: Vec<KeyName>,
     /// Whose word about keys counts, and what is amiss.
     #[serde(default)]
-    pub keys: crate::keys::KeyStatus,
+    pub keys: roomstate_node::keys::KeyStatus,
     /// How many of the waiting events lack nothing, and are put off because their parents are so old.
     pub postponed: usize,
     /// How many assumptions the operator has made.

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Router;
+use roomstate_node::{LogSettings, Settings};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use crate::{AppState, LogSettings, Server, Settings, federation_routes, serve};
+use crate::{AppState, Server, federation_routes, serve};
 
 /// One for each busy room. They are started on demand and end when they have been idle a while.
 const MAX_BLOCKING_THREADS: usize = 256;
@@ -59,7 +60,14 @@ fn start_logging(settings: &LogSettings) -> Result<()> {
     // The gossip library announces itself for every room, and warns of every message that a slow
     // neighbour misses, which pulling makes up for. Naming it in the settings undoes this.
     let levels = format!("libp2p=error,{}", settings.level);
-    let levels: Targets = levels.parse().context("cannot use log.level")?;
+    let mut levels: Targets = levels.parse().context("cannot use log.level")?;
+    // To an operator, `roomstate_server` is the whole server, whichever crate writes the line.
+    let whole = levels.iter().find(|(target, _)| *target == "roomstate_server").map(|it| it.1);
+    for part in ["roomstate_node", "roomstate_matrix"] {
+        if !levels.iter().any(|(target, _)| target == part) {
+            levels.extend(whole.map(|level| (part, level)));
+        }
+    }
     let lines = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false);
     let lines = match settings.json {
         true => lines.json().flatten_event(true).boxed(),

@@ -5,24 +5,23 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result};
 use axum::extract::FromRef;
 use roomstate_event::{Pdu, SigningKey};
-use roomstate_federation::{Carrier, Client, ClientSettings, Keyring, MatrixError};
-use roomstate_protocol::Timers;
-use roomstate_protocol::budget::Budget;
-use roomstate_store::{Folder, Losses, Store};
+use roomstate_federation::{Carrier, Client, Keyring, MatrixError};
+use roomstate_node::author::{Author, AuthorError};
+use roomstate_node::directory::Directory;
+use roomstate_node::feed::Feeds;
+use roomstate_node::intake::Intake;
+use roomstate_node::key_exchange::KeyExchange;
+use roomstate_node::member::Members;
+use roomstate_node::metrics::Metrics;
+use roomstate_node::replicas::Replicas;
+use roomstate_node::rooms::{Context, Rooms};
+use roomstate_node::write_batch::WriteBatches;
+use roomstate_node::{Draft, Records, RoomHandle, Settings, Standing, Stop};
+use roomstate_node::{join, keys, proving, sync, witness};
+use roomstate_store::{Folder, Losses};
 use tokio::sync::{Semaphore, SetOnce};
 
-use crate::author::{Author, AuthorError};
-use crate::directory::Directory;
-use crate::feed::Feeds;
-use crate::intake::Intake;
-use crate::key_exchange::KeyExchange;
-use crate::member::Members;
-use crate::metrics::Metrics;
-use crate::replicas::Replicas;
-use crate::rooms::{Allowance, Context, Rooms};
-use crate::write_batch::WriteBatches;
-use crate::{Draft, Records, RoomHandle, Settings, Standing, Stop};
-use crate::{identity, join, keys, matrix, proving, sync, witness};
+use crate::assumed::AssumedGaps;
 
 /// Each holds a copy of its conflict, and keeps a core busy.
 const MAX_EXPLANATIONS: usize = 2;
@@ -44,7 +43,7 @@ pub struct Server {
     pub(crate) sync: sync::Syncing,
     pub(crate) feeds: Feeds,
     pub(crate) members: Members,
-    pub(crate) matrix: matrix::Matrix,
+    pub(crate) matrix: roomstate_matrix::Matrix,
     pub(crate) joins: Arc<join::Joins>,
     pub(crate) directory: Directory,
     pub(crate) key_exchange: KeyExchange,
@@ -86,7 +85,7 @@ impl Server {
     pub fn open_on(settings: Settings, carrier: Option<Carrier>) -> Result<Arc<Self>> {
         settings.check()?;
         let data = settings.data.clone();
-        let (context, client) = open_context(settings, carrier)
+        let (context, client) = Context::open(settings, carrier, Box::new(AssumedGaps))
             .with_context(|| format!("cannot use {}", data.display()))?;
         let (settings, keyring) = (&context.settings, context.keys.keyring().clone());
         let convictions =
@@ -134,7 +133,7 @@ impl Server {
         let joins =
             Arc::new(join::Joins::new(join_parts, rooms.clone(), members.clone(), residency));
         let author = Author::new(rooms.clone(), replicas.clone(), client.signing_key().clone());
-        let matrix = matrix::Matrix::load(matrix::Parts {
+        let matrix = roomstate_matrix::Matrix::load(roomstate_matrix::Parts {
             rooms: rooms.clone(),
             directory: directory.clone(),
             client: client.clone(),
@@ -320,44 +319,5 @@ impl Server {
 
     pub(crate) fn metrics(&self) -> &Metrics {
         &self.context.metrics
-    }
-}
-
-fn open_context(settings: Settings, carrier: Option<Carrier>) -> Result<(Arc<Context>, Client)> {
-    let (metrics, stop) = (Metrics::new(), Stop::default());
-    let stopper = stop.clone();
-    let on_failure = move |error: &_| stopper.fail(format!("server.db: {error}"));
-    let Store { folder, records, losses, room_files } =
-        Store::open(&settings.data, Some(&settings.name), on_failure)?;
-    let records = Records(records);
-    let allowance = Allowance::new(&settings.limits);
-    let key_file = settings.signing_key.clone().unwrap_or_else(|| folder.signing_key());
-    let key = identity::open_server_key(&settings.name, &key_file, &folder, &records, &losses)?;
-    let client = Client::new(key, &ClientSettings { carrier, ..client_settings(&settings) })?;
-    let keys = keys::KeyStore::open(&settings, &folder, &records, client.clone(), &key_file)?;
-    let context = Context {
-        budget: Budget::new(settings.limits.sender_rates(), &Timers::DEFAULT).into(),
-        gaps: Box::new(crate::assumed::AssumedGaps),
-        settings,
-        folder,
-        records,
-        losses,
-        room_files,
-        keys,
-        allowance,
-        metrics,
-        stop,
-    };
-    Ok((Arc::new(context), client))
-}
-
-fn client_settings(Settings { federation, .. }: &Settings) -> ClientSettings {
-    ClientSettings {
-        accept_self_signed: federation.accept_self_signed,
-        ca_file: federation.ca_file.clone(),
-        allow_private_addresses: federation.allow_private_addresses,
-        proxy: federation.proxy.clone(),
-        quic: federation.quic,
-        carrier: None,
     }
 }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result};
 use axum::Router;
 use roomstate_federation::{Identity, Listener, Proxies};
+use roomstate_node::join::resident::Resident;
+use roomstate_node::{Priority, Settings};
 
-use crate::join::resident::Resident;
 use crate::sync_host::SyncHost;
-use crate::{AppState, Priority, Server, Settings, api, http};
+use crate::{AppState, Server, api, http};
 
 /// What answers requests.
 #[derive(Clone)]
@@ -44,7 +45,7 @@ pub fn federation_routes(server: &Server) -> Router<AppState> {
         .merge(resident.into_routes())
         .layer(axum::middleware::from_fn_with_state(
             server.rooms.clone(),
-            crate::key_exchange::prepare_for_join,
+            roomstate_node::key_exchange::prepare_for_join,
         ))
 }
 
@@ -118,18 +119,20 @@ fn start_tasks(server: &Arc<Server>) {
     server.spawn(async move { intake.parked.keep_seeking_keys().await });
     server.spawn(server.keys().clone().run());
     let keys = server.keys().clone();
-    server
-        .rooms
-        .for_each_room(move |room| crate::key_exchange::complete_documents(keys.clone(), room));
+    server.rooms.for_each_room(move |room| {
+        roomstate_node::key_exchange::complete_documents(keys.clone(), room)
+    });
     let convictions = server.witnessing.convictions().clone();
     let is_convicted = move |name: &str| convictions.names(name);
-    server.spawn(crate::intake::keep_evicting(server.rooms.clone(), is_convicted));
-    server.rooms.for_each_room(crate::rooms::keep_resuming);
+    server.spawn(roomstate_node::intake::keep_evicting(server.rooms.clone(), is_convicted));
+    server.rooms.for_each_room(roomstate_node::rooms::keep_resuming);
     server.sync.start(SyncHost(Arc::downgrade(server)));
     server.replicas().start(SyncHost(Arc::downgrade(server)));
     server.matrix.start();
     let records = server.records().clone();
-    server.rooms.for_each_room(move |room| crate::rooms::keep_scrubbing(room, records.clone()));
+    server
+        .rooms
+        .for_each_room(move |room| roomstate_node::rooms::keep_scrubbing(room, records.clone()));
 }
 
 fn tls_identity(settings: &Settings) -> Result<Identity> {

@@ -1,4 +1,4 @@
-//! The wiring from [`sync`](crate::sync) and [`replicas`] to the parts above them.
+//! The wiring from [`sync`](roomstate_node::sync) and [`replicas`] to the parts above them.
 
 use std::sync::{Arc, Weak};
 
@@ -6,11 +6,12 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use roomstate_event::{EventId, Pdu, base64};
-
-use crate::sync::Host;
-use crate::{
-    JobError, LiveRoom, Outcomes, Priority, RoomHandle, Server, Source, Standing, matrix, replicas,
+use roomstate_node::sync::Host;
+use roomstate_node::{
+    JobError, LiveRoom, Outcomes, Priority, RoomHandle, Source, Standing, replicas,
 };
+
+use crate::Server;
 
 const PARKED_PER_PAGE: usize = 128;
 
@@ -50,7 +51,7 @@ impl Host for SyncHost {
     }
 
     fn followers_digest(&self, room: &mut LiveRoom) -> Result<u32, JobError> {
-        crate::matrix::followers_digest(room)
+        roomstate_matrix::followers_digest(room)
     }
 
     fn compare_followers(
@@ -62,7 +63,7 @@ impl Host for SyncHost {
         let (server, room, name) = (self.0.upgrade(), room.clone(), name.to_owned());
         async move {
             if let Some(server) = server {
-                matrix::compare_followers(&server.matrix, &room, &name, theirs).await;
+                roomstate_matrix::compare_followers(&server.matrix, &room, &name, theirs).await;
             }
         }
         .boxed()
@@ -75,9 +76,13 @@ impl Host for SyncHost {
         ids: Vec<EventId>,
     ) -> BoxFuture<'static, Outcomes> {
         match self.0.upgrade() {
-            Some(server) => {
-                matrix::fetch_missing(server.matrix.clone(), room.clone(), name.into(), ids).boxed()
-            }
+            Some(server) => roomstate_matrix::fetch_missing(
+                server.matrix.clone(),
+                room.clone(),
+                name.into(),
+                ids,
+            )
+            .boxed(),
             None => async { Outcomes::new() }.boxed(),
         }
     }

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use roomstate_event::{EventId, Pdu, RoomVersion, Template};
+use roomstate_node::{NewRoom, Priority, Source};
 use roomstate_protocol::Timers;
-use roomstate_server::{NewRoom, Priority, Server, Settings, Source};
+use roomstate_server::{Server, Settings};
 
 #[tokio::test]
 async fn only_the_waiting_events_that_nobody_was_told_are_saved_expire() {
@@ -59,9 +60,8 @@ async fn only_the_waiting_events_that_nobody_was_told_are_saved_expire() {
     let mut summary = room.watch();
     let expired = summary.wait_for(|summary| summary.waiting <= kept.len());
     tokio::time::timeout(Duration::from_secs(60), expired).await.unwrap().unwrap();
-    let list = |room: &mut roomstate_server::LiveRoom| {
-        Ok((Vec::from_iter(room.waiting()), room.missing(9)))
-    };
+    let list =
+        |room: &mut roomstate_node::LiveRoom| Ok((Vec::from_iter(room.waiting()), room.missing(9)));
     let (mut waiting, absent) = room.run(Priority::Live, list).await.unwrap();
     waiting.sort();
     kept.sort();

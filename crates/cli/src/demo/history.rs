@@ -49,7 +49,7 @@ impl History {
 
         let keys = manifest.servers().keys();
         let history = Self { manifest, sides, common_events: partition.common.len(), file };
-        roomstate_server::preload(&stage.stock(), keys.clone(), |log| {
+        roomstate_node::preload(&stage.stock(), keys.clone(), |log| {
             history.resolve(&Import::new(&keys), log)
         })?;
         Ok(history)

@@ -11,7 +11,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template};
 use roomstate_federation::{Gossip, Keyring, Signed, Validation, escape};
-use roomstate_server::sync::chunk::Packer;
+use roomstate_node::sync::chunk::Packer;
 use serde_json::{Value, json};
 
 use crate::abusing::{export, send};

@@ -159,7 +159,7 @@ fn stock(generated: &GeneratedRoom, events: usize) -> TempDir {
         generated.events[..events].iter().try_for_each(|event| room.insert(event).map(drop))?;
         Ok(room)
     };
-    roomstate_server::preload(folder.path(), generated.servers.keys(), build).unwrap();
+    roomstate_node::preload(folder.path(), generated.servers.keys(), build).unwrap();
     folder
 }
 

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use roomstate_event::EventId;
 use roomstate_federation::MatrixError;
 use roomstate_lab::loopback::copy_folder;
+use roomstate_node::{Draft, LiveRoom, Priority};
 use roomstate_room::Log;
-use roomstate_server::{Draft, LiveRoom, Priority};
 use serde_json::json;
 use tokio::runtime::Runtime;
 

@@ -11,7 +11,7 @@ use roomstate_federation::{
     escape,
 };
 use roomstate_lab::generate::{Recipe, Shape, generate};
-use roomstate_server::sync::chunk::Packer;
+use roomstate_node::sync::chunk::Packer;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 

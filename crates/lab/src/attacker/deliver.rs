@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{Gossip, Validation, escape, now_ms};
-use roomstate_server::sync::chunk::Packer;
+use roomstate_node::sync::chunk::Packer;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 

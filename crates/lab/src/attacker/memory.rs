@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use roomstate_event::{EventId, Pdu};
-use roomstate_server::sync::chunk;
+use roomstate_node::sync::chunk;
 use serde_json::Value;
 
 use super::Target;

@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use percent_encoding::percent_decode_str;
 use rand::Rng;
 use roomstate_event::{EventId, Pdu};
-use roomstate_server::sync::chunk::Packer;
+use roomstate_node::sync::chunk::Packer;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use roomstate_event::{EventId, Pdu};
 use roomstate_explain::Explanation;
-use roomstate_server::sync::room_path;
+use roomstate_node::sync::room_path;
 use serde_json::{Value, json};
 
 use super::harbor::Harbor;

@@ -38,7 +38,7 @@ impl<'a> Course<'a> {
             generate(&Recipe { members, state_events, ..harbor })?;
 
         let mut state = State::new();
-        roomstate_server::preload(&folder.join("stock"), servers.keys(), |log| {
+        roomstate_node::preload(&folder.join("stock"), servers.keys(), |log| {
             let mut room = Room::create(events[0].clone(), log)?;
             for event in &events {
                 room.insert(event)?;

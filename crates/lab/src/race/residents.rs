@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use roomstate_federation::escape;
-use roomstate_server::join::{JoinStatus, Stage};
+use roomstate_node::join::{JoinStatus, Stage};
 use serde_json::{Value, json};
 
 use super::course::{Course, State, check};

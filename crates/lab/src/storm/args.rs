@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use roomstate_server::join::Stage;
+use roomstate_node::join::Stage;
 
 use super::harborline::{Hardship, MIN_RESIDENTS, Weather};
 use super::records::{Goals, Script, place_of};

@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::future::{FutureExt, LocalBoxFuture};
 use futures::stream::FuturesUnordered;
 use roomstate_event::EventId;
-use roomstate_server::join::Stage;
+use roomstate_node::join::Stage;
 use rustix::process::Signal;
 use serde::Deserialize;
 use serde_json::{Value, json};

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use roomstate_event::Pdu;
-use roomstate_server::join::Stage;
+use roomstate_node::join::Stage;
 use serde::Serialize;
 
 use super::cast::Cast;

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use roomstate_event::EventId;
-use roomstate_server::join::Stage;
+use roomstate_node::join::Stage;
 use serde::{Deserialize, Serialize};
 
 use super::harborline::Weather;

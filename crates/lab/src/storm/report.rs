@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
-use roomstate_server::join::Stage;
+use roomstate_node::join::Stage;
 use serde::Serialize;
 use serde_json::{Value, json};
 

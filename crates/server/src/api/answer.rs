@@ -7,14 +7,15 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use roomstate_certificate::{At, Checkpoint};
 use roomstate_event::EventId;
 use roomstate_federation::{KeyName, MatrixError};
+use roomstate_node::member::{MemberStatus, Proven};
+use roomstate_node::proving::{InlineError, Start};
+use roomstate_node::{JobError, LiveRoom, RoomHandle};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use utoipa::{IntoParams, ToSchema};
 
 use super::place::{Located, MAX_HEADS_IN_LINK, Present, link, parse_event_ids};
-use crate::member::{MemberStatus, Proven};
-use crate::proving::{InlineError, Start};
-use crate::{JobError, LiveRoom, RoomHandle, Server};
+use crate::Server;
 
 /// A state. Given its event or its heads, it never changes.
 #[derive(Serialize, ToSchema)]
@@ -188,7 +189,8 @@ impl Resolved {
             None => match server.settings().witnesses.policy().ok().flatten() {
                 Some(policy) => {
                     let parts = (&server.witness_client, &server.disputes);
-                    let anchor = crate::witness::vouched_anchor(parts, &policy, room, &self.at);
+                    let anchor =
+                        roomstate_node::witness::vouched_anchor(parts, &policy, room, &self.at);
                     anchor.await.map_or(Start::Parents, Start::Witnesses)
                 }
                 None => Start::Parents,

@@ -8,6 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use roomstate_event::EventId;
 use roomstate_federation::{MatrixError, read_body};
+use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_room::assumed::{Assumed, Place, Standing, Subject};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -16,8 +17,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Error;
 use super::place::{parked_in, parse_event_id};
+use crate::Server;
 use crate::assumed::{Claim, Listed};
-use crate::{JobError, LiveRoom, Priority, Server};
 
 /// Enough for the IDs of a million entries.
 const MAX_CLAIM_BYTES: usize = 64 << 20;
@@ -233,7 +234,7 @@ pub(super) async fn state(
             })?);
         }
         // A room whose history has a gap never stops joining, so that must not count.
-        if standing == crate::Standing::Behind {
+        if standing == roomstate_node::Standing::Behind {
             room.require_caught_up()?;
         }
         Ok(crate::assumed::assuming(room, |all, room| all.current(room, with_state))?)

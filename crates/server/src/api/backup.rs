@@ -16,9 +16,10 @@ use axum::response::IntoResponse;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use roomstate_federation::MatrixError;
+use roomstate_node::{Priority, RoomHandle, errors};
 use roomstate_store::Database;
 
-use crate::{Priority, RoomHandle, Server, errors};
+use crate::Server;
 
 const SLICE_BYTES: u64 = 512 << 10;
 const BLOCK_BYTES: u64 = 512;

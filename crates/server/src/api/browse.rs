@@ -8,6 +8,8 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::MatrixError;
+use roomstate_node::keys::RoomKeys;
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::Membership;
 use roomstate_room::browse::{Filter, Landmark, Scan, Search, Seek, Spot, Vicinity};
 use serde::{Deserialize, Serialize};
@@ -17,8 +19,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::Error;
 use super::answer::NotYetResolvable;
 use super::place::{Located, Place, Present, parse_event_id};
-use crate::keys::RoomKeys;
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Server};
+use crate::Server;
 
 const EVENTS_PER_SLICE: usize = 16_384;
 const DEFAULT_LIMIT: usize = 50;

@@ -10,13 +10,14 @@ use axum::response::IntoResponse;
 use roomstate_event::EventId;
 use roomstate_explain::{SealPage, keys_of, seals_of};
 use roomstate_federation::{MatrixError, read_body};
+use roomstate_node::{LiveRoom, Priority, errors};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Error;
 use super::answer::NotYetResolvable;
 use super::place::Place;
-use crate::{LiveRoom, Priority, Server, errors};
+use crate::Server;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

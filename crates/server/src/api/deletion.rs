@@ -5,12 +5,13 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use roomstate_federation::MatrixError;
+use roomstate_node::errors;
+use roomstate_node::join::JoinError;
 use roomstate_store::Database;
 use serde_json::{Value, json};
 
 use super::Error;
-use crate::join::JoinError;
-use crate::{Server, errors};
+use crate::Server;
 
 /// Delete a room
 ///

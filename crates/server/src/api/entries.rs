@@ -8,6 +8,8 @@ use roomstate_certificate::RoomRef;
 use roomstate_certificate::chunk::{self, Range};
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::MatrixError;
+use roomstate_node::member::Chunk;
+use roomstate_node::{JobError, LiveRoom, Priority, errors};
 use roomstate_room::StateId;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -16,8 +18,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::answer::{NotYetResolvable, Resolved, Wishes, padded_base64};
 use super::place::Place;
 use super::{Error, raw_json};
-use crate::member::Chunk;
-use crate::{JobError, LiveRoom, Priority, Server, errors};
+use crate::Server;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -174,7 +175,7 @@ pub(super) async fn page(
 
 /// A chunk's events have no signatures, so the room's own copies are checked.
 async fn contradicted_among(
-    room: &crate::RoomHandle,
+    room: &roomstate_node::RoomHandle,
     ids: Vec<EventId>,
 ) -> Result<Vec<EventId>, JobError> {
     if ids.is_empty() {
@@ -185,7 +186,7 @@ async fn contradicted_among(
     };
     let (events, keys) = (room.run(Priority::Bulk, read).await?, room.keys().clone());
     let check = move || events.iter().filter(|it| keys.is_contradicted(it)).map(Pdu::id).collect();
-    crate::blocking::spawn(check).await.map_err(JobError::unavailable)
+    roomstate_node::blocking::spawn(check).await.map_err(JobError::unavailable)
 }
 
 impl PageWishes {

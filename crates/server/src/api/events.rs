@@ -9,12 +9,13 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use roomstate_event::EventId;
 use roomstate_federation::MatrixError;
+use roomstate_node::Priority;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Error;
 use super::lines::Lines;
-use crate::{Priority, Server};
+use crate::Server;
 
 /// A body with more bad lines than this is not a file of events.
 const MAX_REFUSED: usize = 100_000;
@@ -174,7 +175,7 @@ pub(super) async fn one(
         let json = member.event(id).await?.pdu.to_json();
         return Ok(([(header::CONTENT_TYPE, "application/json")], json));
     }
-    let job = move |room: &mut crate::LiveRoom| match room.event(&id)? {
+    let job = move |room: &mut roomstate_node::LiveRoom| match room.event(&id)? {
         Some(event) => Ok(event),
         None => Err(room.unknown_event()),
     };

@@ -6,6 +6,8 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use roomstate_explain::{ExplainError, Explanation, Inquiry, Question};
 use roomstate_federation::MatrixError;
+use roomstate_node::unhurried::Pace;
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, errors};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -13,8 +15,7 @@ use super::Error;
 use super::answer::NotYetResolvable;
 use super::place::{Located, Place, parse_event_id};
 use super::state::resolved;
-use crate::unhurried::Pace;
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, errors};
+use crate::Server;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -60,19 +61,19 @@ pub(super) async fn explain(
         let key = focus.r#type.map(|it| (it, focus.state_key.unwrap_or_default()));
         let limit = focus.limit.unwrap_or(Question::USUAL_LIMIT);
         let question = Question { at, key, limit };
-        Ok((Inquiry::new(room, question)?, room.incarnation()))
+        Ok((Inquiry::new(room, question).map_err(job_error)?, room.incarnation()))
     };
     let (inquiry, incarnation) = room.run(Priority::Bulk, begin).await?;
     let inquiry = visit(&room, incarnation, inquiry, |it, room| it.gather(room)).await?;
     // The turn goes along, since this work goes on even if the client hangs up.
     let resolve = move || Ok((Pace::Polite.run(|| inquiry.resolve()), turn));
     let (findings, _turn) = errors::blocking(resolve).await?;
-    let findings = findings.map_err(JobError::from)?;
+    let findings = findings.map_err(job_error)?;
     let findings = visit(&room, incarnation, findings, |it, room| it.search(room)).await?;
     let describe = move |room: &mut LiveRoom| {
         room.require_incarnation(incarnation)?;
         // The findings go back too: freeing a large trace is no work for the room.
-        Ok((findings.describe(room)?, findings))
+        Ok((findings.describe(room).map_err(job_error)?, findings))
     };
     let (explanation, _) = room.run(Priority::Bulk, describe).await?;
     let (waiting, unmerged) = present.map(|it| (it.waiting, it.unmerged)).unzip();
@@ -98,12 +99,10 @@ async fn visit<T: Send + 'static>(
     }
 }
 
-impl From<ExplainError> for JobError {
-    fn from(error: ExplainError) -> Self {
-        match error {
-            ExplainError::Room(error) => error.into(),
-            ExplainError::Heads => MatrixError::invalid_param(error).into(),
-            ExplainError::Incomplete => MatrixError::internal(error).into(),
-        }
+fn job_error(error: ExplainError) -> JobError {
+    match error {
+        ExplainError::Room(error) => error.into(),
+        ExplainError::Heads => MatrixError::invalid_param(error).into(),
+        ExplainError::Incomplete => MatrixError::internal(error).into(),
     }
 }

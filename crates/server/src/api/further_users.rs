@@ -6,12 +6,13 @@ use roomstate_certificate::At;
 use roomstate_certificate::steps::Draft as Certificate;
 use roomstate_event::{Pdu, base64};
 use roomstate_federation::MatrixError;
+use roomstate_matrix::{Change, MEMBER};
+use roomstate_node::join::JoinStatus;
+use roomstate_node::rooms::membership_of;
+use roomstate_node::{LiveRoom, Priority};
 
 use super::rooms::send_event;
-use crate::join::JoinStatus;
-use crate::matrix::{Change, MEMBER};
-use crate::rooms::membership_of;
-use crate::{LiveRoom, Priority, Server};
+use crate::Server;
 
 /// Lets the user in, unless that user is joined, and describes that join.
 pub(super) async fn join(

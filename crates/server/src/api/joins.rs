@@ -12,14 +12,15 @@ use futures::StreamExt;
 use roomstate_certificate::chunk::Range;
 use roomstate_event::EventId;
 use roomstate_federation::MatrixError;
+use roomstate_node::errors;
+use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, Stage};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Error, json_body};
-use crate::join::{JoinError, JoinRequest, JoinStatus, Stage};
+use crate::Server;
 use crate::overview::Convicted;
-use crate::{Server, errors};
 
 /// Join a room that this server does not hold
 ///

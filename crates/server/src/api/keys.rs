@@ -9,14 +9,15 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use roomstate_event::{Keys, RoomId, ServerName, VerifyingKey};
 use roomstate_federation::{MatrixError, read_body};
+use roomstate_node::Priority;
+use roomstate_node::keys::{KeyStore, MissingKey};
 use roomstate_protocol::keys::{Appointment, KeyDocument};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Error, json_body};
-use crate::keys::{KeyStore, MissingKey};
-use crate::{Priority, Server};
+use crate::Server;
 
 const MAX_DOCUMENTS_BYTES: usize = 32 << 20;
 
@@ -179,7 +180,7 @@ pub(super) async fn add_key_documents(
 }
 
 /// A room's key documents are read from its file by its first job.
-async fn loaded(server: &Server, room_id: &str) -> Result<crate::RoomHandle, MatrixError> {
+async fn loaded(server: &Server, room_id: &str) -> Result<roomstate_node::RoomHandle, MatrixError> {
     let room = server.room(room_id)?;
     if !room.summary().loaded {
         room.run(Priority::Live, |_| Ok(())).await?;

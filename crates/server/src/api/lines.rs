@@ -5,8 +5,7 @@ use axum::http::StatusCode;
 use bytes::{Buf, Bytes, BytesMut};
 use futures::StreamExt;
 use roomstate_federation::MatrixError;
-
-use crate::replicas::copies::MAX_EVENTS;
+use roomstate_node::replicas::copies::MAX_EVENTS;
 
 const BATCH_BYTES: usize = 1 << 20;
 /// An event is at most 64 KiB, but its line can have spaces, escapes and `unsigned` too.

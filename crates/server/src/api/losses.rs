@@ -4,12 +4,12 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use roomstate_federation::{MatrixError, read_body};
+use roomstate_node::errors;
 use roomstate_store::{Loss, Losses};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::MAX_JSON_BYTES;
-use crate::errors;
 use crate::overview::KnownLoss;
 
 #[derive(Default, Deserialize, ToSchema)]

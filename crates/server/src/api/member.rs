@@ -2,10 +2,10 @@
 
 use roomstate_certificate::chunk::Range;
 use roomstate_federation::MatrixError;
+use roomstate_node::member::{Chunk, Member, Proven};
 
 use super::answer::{Resolved, Wishes};
 use super::place::Place;
-use crate::member::{Chunk, Member, Proven};
 
 /// The state at a place.
 pub(super) async fn state(

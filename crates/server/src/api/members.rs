@@ -6,14 +6,15 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use roomstate_federation::MatrixError;
+use roomstate_matrix::{Change, Invite, MEMBER};
+use roomstate_node::{AuthorError, Draft};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
 use super::rooms::{Sent, send_draft};
 use super::{Error, json_body};
-use crate::matrix::{self, Change, Invite, MEMBER};
-use crate::{AuthorError, Draft, Server};
+use crate::Server;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -72,7 +73,7 @@ pub(super) async fn change(
     if via.is_empty() && own_change == Some(Change::Leave) {
         via = server.matrix.inviters(&room_id, &user_id);
         // Anybody can claim to invite. A member's leave must not be theirs to drop.
-        if !via.is_empty() && matrix::is_in(&server.matrix, &room_id).await? {
+        if !via.is_empty() && roomstate_matrix::is_in(&server.matrix, &room_id).await? {
             via.clear();
         }
     }
@@ -87,7 +88,8 @@ pub(super) async fn change(
         )
     })?;
     let (event, room_state) =
-        matrix::change_through(&server.matrix, &via, &room_id, &user_id, change, content).await?;
+        roomstate_matrix::change_through(&server.matrix, &via, &room_id, &user_id, change, content)
+            .await?;
     let copied = server.replicas().save_copies(&[event.to_json().into()]).await;
     copied.map_err(|cause| AuthorError::EventLeft { cause, event_id: event.id() })?;
     Sent::of(&server, &event, room_state)

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use roomstate_federation::MatrixError;
+use roomstate_node::sync::PeerAgreement;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Error;
 use crate::Server;
 use crate::overview::Overview;
-use crate::sync::PeerAgreement;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

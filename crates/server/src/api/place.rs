@@ -4,13 +4,14 @@ use axum::http::HeaderName;
 use roomstate_certificate::{At, Hash};
 use roomstate_event::EventId;
 use roomstate_federation::{MatrixError, escape};
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, proving};
 use roomstate_protocol::Timers;
 use roomstate_room::Answer;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::answer;
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Server, proving};
+use crate::Server;
 
 /// A link spells out at most this many heads, which keeps it within the 8 KiB that proxies take.
 pub(super) const MAX_HEADS_IN_LINK: usize = 64;
@@ -97,7 +98,7 @@ impl Place {
             Ok((at, moment, is_costly, waiting))
         };
         let (at, moment, is_costly, waiting) = handle.run(Priority::Live, job).await?;
-        let caught_up = handle.summary().standing == crate::Standing::Current;
+        let caught_up = handle.summary().standing == roomstate_node::Standing::Current;
         let present = waiting.map(|waiting| Present { waiting, caught_up, ..Present::default() });
         Ok(Located { room: handle, at, present, moment, is_costly })
     }

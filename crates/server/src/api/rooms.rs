@@ -8,15 +8,16 @@ use axum::body::Body;
 use axum::extract::{Path, State};
 use roomstate_event::{EventId, Pdu, RoomVersion, ServerName};
 use roomstate_federation::MatrixError;
+use roomstate_matrix::{MEMBER, Stripped, change_as_member};
+use roomstate_node::member::MemberError;
+use roomstate_node::{Draft, NewRoom, RoomHandle, Standing};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
 use super::{Error, json_body, raw_json};
-use crate::matrix::{MEMBER, Stripped, change_as_member};
-use crate::member::MemberError;
-use crate::{Draft, NewRoom, RoomHandle, Server, Standing};
+use crate::Server;
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct RoomList {
@@ -123,7 +124,7 @@ pub(super) async fn list(State(server): State<Arc<Server>>) -> Json<RoomList> {
     let parked = server.intake().parked.overview(|_| true, usize::MAX, 0).into_iter();
     let parked: HashMap<_, _> = parked.map(|room| (room.room_id, room.events)).collect();
     let describe = |room: &RoomHandle| {
-        let crate::Summary { loaded, standing, resolved, waiting, .. } = room.summary();
+        let roomstate_node::Summary { loaded, standing, resolved, waiting, .. } = room.summary();
         let (room_id, room_version) = (room.room_id().into(), room.version());
         let create_event_id = room.create().id();
         RoomSummary {

@@ -10,14 +10,15 @@ use axum::response::IntoResponse;
 use roomstate_certificate::At;
 use roomstate_event::EventId;
 use roomstate_federation::{MatrixError, read_body};
+use roomstate_node::proving::Reader;
+use roomstate_node::{LiveRoom, Priority, errors};
 use roomstate_room::Answer;
 use roomstate_room::assumed::Subject;
 
 use super::answer::{NotYetResolvable, Resolved, Wishes, not_yet_resolvable};
 use super::place::{Located, Place, parse_event_id};
 use super::{Error, assumed};
-use crate::proving::Reader;
-use crate::{LiveRoom, Priority, Server, errors};
+use crate::Server;
 
 /// How often an event is looked up while its ancestors keep arriving.
 const LOOKS: usize = 4;

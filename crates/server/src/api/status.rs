@@ -6,12 +6,13 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use roomstate_federation::MatrixError;
+use roomstate_node::{RoomHandle, errors};
 use roomstate_store::Cause;
 use serde_json::json;
 
 use super::Error;
+use crate::Server;
 use crate::overview::KnownLoss;
-use crate::{RoomHandle, Server, errors};
 
 /// Whether the process is alive
 #[utoipa::path(get, path = "/health", responses((status = 200, body = String)))]
@@ -56,7 +57,7 @@ pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoRespo
     metrics.rooms.set(rooms.len() as i64);
     metrics.resolved_events.set(rooms.iter().map(|room| room.resolved as i64).sum());
     metrics.waiting_events.set(rooms.iter().map(|room| room.waiting as i64).sum());
-    metrics.parked_events.set(server.intake().parked.len() as i64);
+    metrics.parked_events.set(server.intake().parked.count() as i64);
     metrics.peers.set(server.replicas().all().len() as i64);
     metrics.convicted_servers.set(server.witnessing.convictions().all().len() as i64);
     metrics.awaited_peers.set(server.replicas().awaited().len() as i64);

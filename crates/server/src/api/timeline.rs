@@ -8,6 +8,8 @@ use axum::extract::{Path, Query, State};
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::EventId;
 use roomstate_federation::MatrixError;
+use roomstate_node::member::MemberStatus;
+use roomstate_node::timeline::{Batch, Timeline, Token};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout_at};
@@ -15,8 +17,6 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Error, raw_json};
 use crate::Server;
-use crate::member::MemberStatus;
-use crate::timeline::{Batch, Timeline, Token};
 
 const DEFAULT_LIMIT: usize = 50;
 const MAX_LIMIT: usize = 500;

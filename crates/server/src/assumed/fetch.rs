@@ -3,9 +3,8 @@
 use axum::http::StatusCode;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, HostPort, MatrixError};
-
-use crate::matrix::{Archive, Matrix};
-use crate::{LiveRoom, Priority, RoomHandle, Source};
+use roomstate_matrix::{Archive, Matrix};
+use roomstate_node::{LiveRoom, Priority, RoomHandle, Source};
 
 const EVENTS_AT_ONCE: usize = 1024;
 

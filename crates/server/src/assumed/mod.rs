@@ -9,14 +9,14 @@ use std::io;
 
 use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_federation::{MatrixError, now_ms};
+use roomstate_matrix::Matrix;
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::assumed::{Assumption, Assumptions, Standing, Subject};
 use roomstate_room::{Room, RoomError};
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
 use self::fetch::Holder;
-use crate::matrix::Matrix;
-use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// In the room's file, beside its log.
 const TABLE: &str = "assumptions";
@@ -155,7 +155,7 @@ fn kept(room: &mut LiveRoom) -> io::Result<(&mut Kept, &mut Room<Database>)> {
 /// Tells a room's door which of its gaps are bridged by assumptions.
 pub(crate) struct AssumedGaps;
 
-impl crate::rooms::Gaps for AssumedGaps {
+impl roomstate_node::rooms::Gaps for AssumedGaps {
     fn are_assumed(&self, room: &mut LiveRoom) -> Result<bool, JobError> {
         Ok(!kept(room)?.0.origins.is_empty())
     }

@@ -84,7 +84,7 @@ impl Stock {
         let (scene, folder) = (Scene::new(harbor.keys.clone(), random)?, tempfile::tempdir()?);
         let oracle = std::thread::scope(|scope| {
             let oracle = scope.spawn(|| load(harbor, FileLog::scratch()?));
-            roomstate_server::preload(folder.path(), scene.keys.clone(), |log| load(harbor, log))?;
+            roomstate_node::preload(folder.path(), scene.keys.clone(), |log| load(harbor, log))?;
             oracle.join().expect("no panic")
         })?;
         Ok(Self { scene: Arc::new(scene), folder, oracle })

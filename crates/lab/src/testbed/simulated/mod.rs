@@ -49,7 +49,7 @@ pub fn simulate<T>(
 ) -> Result<T> {
     let mut platform = Platform::connect()?;
     trace::begin();
-    roomstate_server::simulate_threads(thread_delay);
+    roomstate_node::simulate_threads(thread_delay);
     let (director, latency) = (Host::new()?, Duration::from_millis(1 << random.random_range(1..8)));
     trace::note(format_args!("! one way takes up to {latency:?}"));
     let network = Network::new(servers, latency, director.handle.clone());

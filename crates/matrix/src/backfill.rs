@@ -1,0 +1,155 @@
+//! Fetching a room's whole history from a server that speaks only Matrix.
+//!
+//! Matrix hands history out backwards, a hundred events at a time. So all of it waits in the room
+//! until the oldest page has come, and what the room misses is where to go on after a restart.
+//! Only events that are cited by hash from what we already have are taken.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::{Duration, Instant};
+
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::{ClientError, MatrixError};
+use roomstate_node::keys::Verified;
+use roomstate_node::sync::{CONSIDERED, some_of};
+use roomstate_node::unhurried::Pace;
+use roomstate_node::{Delivery, LiveRoom, Priority, RoomHandle, Source, intake};
+use roomstate_room::Inserted;
+
+use super::Archive;
+use super::Matrix;
+
+/// A hundred events each.
+const MAX_BRIDGED_PAGES: usize = 5_000;
+const LONGEST_DESCENT: Duration = Duration::from_secs(600);
+
+/// Missing parents, each with the depth of a child, so that the newest sort last.
+type Frontier = BTreeSet<(u64, EventId)>;
+
+/// A walk down one room's history, through one server.
+pub(crate) struct Backfill<'a> {
+    matrix: &'a Matrix,
+    archive: Archive<'a>,
+    frontier: Frontier,
+    /// Whether an event came redacted that counts only whole.
+    pub was_given_redacted: bool,
+}
+
+impl<'a> Backfill<'a> {
+    pub fn new(matrix: &'a Matrix, room: &'a RoomHandle, holder: &'a str) -> Self {
+        let archive = Archive { matrix, room, holder };
+        Self { matrix, archive, frontier: Frontier::new(), was_given_redacted: false }
+    }
+
+    /// Fetches for as long as that brings something new. `progress` is called after each page.
+    pub async fn run(&mut self, progress: impl Fn()) -> Result<(), ClientError> {
+        let _backfilling = self.matrix.sync.room(self.archive.room).hold_off_asking();
+        while self.next_page().await? || self.some_missing().await? {
+            progress();
+        }
+        Ok(())
+    }
+
+    /// Fills a gap that is longer than the holder's events are allowed to wait. It goes down
+    /// noting only where each page begins, and then fetches the pages again, the oldest first.
+    pub(crate) async fn bridge(&mut self) -> Result<(), ClientError> {
+        let missing = some_of(self.missing().await?.into_iter()).into_iter();
+        self.frontier = missing.take(Archive::MAX_ASKED).map(|id| (u64::MAX, id)).collect();
+        let (mut pages, began) = (Vec::new(), Instant::now());
+        while !self.frontier.is_empty() {
+            if pages.len() == MAX_BRIDGED_PAGES || began.elapsed() > LONGEST_DESCENT {
+                return Err(ClientError::BadResponse("the gap has no end".into()));
+            }
+            let seeds = self.seeds();
+            let events = ancestry(&seeds, self.archive.backfill(&seeds).await?);
+            self.frontier.retain(|(_, id)| !events.is_empty() || !seeds.contains(id));
+            self.pass(&events);
+            // Saving nothing still takes what the room holds off the frontier.
+            self.save(Vec::new()).await.map_err(ClientError::Refused)?;
+            pages.push(seeds);
+        }
+        let source = Source::Fetched(self.archive.holder.into());
+        while let Some(seeds) = pages.pop().filter(|_| began.elapsed() < 2 * LONGEST_DESCENT) {
+            let events = ancestry(&seeds, self.archive.backfill(&seeds).await?);
+            let saving = self.matrix.intake.submit(source.clone(), Priority::Bulk, events);
+            saving.await.map_err(ClientError::Refused)?;
+        }
+        Ok(())
+    }
+
+    /// Takes what the room misses from the state at an event. Synapse redacts history that its
+    /// visibility hides, power levels and all, but never a state or its auth chain.
+    pub async fn take_from_state(&mut self, at: EventId) -> Result<bool, ClientError> {
+        let events = self.archive.state(at).await?;
+        self.absorb(&self.missing().await?, events).await
+    }
+
+    async fn next_page(&mut self) -> Result<bool, ClientError> {
+        let seeds = self.seeds();
+        let events = self.archive.backfill(&seeds).await?;
+        self.absorb(&seeds, events).await
+    }
+
+    fn seeds(&self) -> Vec<EventId> {
+        self.frontier.iter().rev().take(Archive::MAX_ASKED).map(|(_, id)| *id).collect()
+    }
+
+    /// Moves the frontier past these events.
+    fn pass(&mut self, events: &[Pdu]) {
+        for event in events {
+            self.frontier.extend(event.prev_events().iter().map(|id| (event.depth(), *id)));
+        }
+        let came: BTreeSet<_> = events.iter().map(Pdu::id).collect();
+        self.frontier.retain(|(_, id)| !came.contains(id));
+    }
+
+    /// The slow way, which also finds rejected events and those that are only auth events there.
+    async fn some_missing(&mut self) -> Result<bool, ClientError> {
+        self.frontier.clear();
+        let seeds = some_of(self.missing().await?.into_iter());
+        let events = self.archive.each_with_ancestors(&seeds).await?;
+        self.absorb(&seeds, events).await
+    }
+
+    async fn missing(&self) -> Result<Vec<EventId>, ClientError> {
+        let list = |room: &mut LiveRoom| Ok(room.missing(CONSIDERED));
+        Ok(self.archive.room.run(Priority::Bulk, list).await?)
+    }
+
+    /// Saves those of the events that the seeds lead to, and says whether any was new.
+    async fn absorb(&mut self, seeds: &[EventId], events: Vec<Pdu>) -> Result<bool, ClientError> {
+        let events = ancestry(seeds, events);
+        self.was_given_redacted |= events.iter().any(|it| it.needs_whole() && !it.is_whole());
+        self.matrix.intake.redacted.note_among(&events);
+        self.pass(&events);
+        let Archive { room, holder, .. } = self.archive;
+        let events = self.matrix.sync.keep_verified(room.keys(), events, holder, Pace::Full).await;
+        self.save(events).await.map_err(ClientError::Refused)
+    }
+
+    async fn save(&mut self, events: Vec<Verified>) -> Result<bool, MatrixError> {
+        let Archive { room, holder, .. } = self.archive;
+        let delivery = Delivery::new(Source::Fetched(holder.into()));
+        let outcomes = intake::deliver(room, delivery, Priority::Bulk, events).await?;
+        let mut frontier = std::mem::take(&mut self.frontier);
+        let keep_missing = move |room: &mut LiveRoom| {
+            frontier.retain(|(_, id)| room.position(id).is_none() && !room.is_waiting(id));
+            Ok(frontier)
+        };
+        self.frontier = room.run(Priority::Bulk, keep_missing).await?;
+        Ok(outcomes.iter().flatten().any(|inserted| *inserted != Inserted::Duplicate))
+    }
+}
+
+/// Those of the events that are seeds, or are cited from a seed through the others. Oldest first.
+pub(crate) fn ancestry(seeds: &[EventId], events: Vec<Pdu>) -> Vec<Pdu> {
+    let mut by_id: HashMap<_, _> = events.into_iter().map(|event| (event.id(), event)).collect();
+    let (mut unvisited, mut found) = (seeds.to_vec(), Vec::new());
+    while let Some(id) = unvisited.pop() {
+        if let Some(event) = by_id.remove(&id) {
+            unvisited.extend(event.prev_events().iter().chain(event.auth_events()));
+            found.push(event);
+        }
+    }
+    found.sort_by_key(Pdu::depth);
+    found
+}

@@ -1,0 +1,91 @@
+//! Finding the room of an event that a server asks for by its ID alone.
+//!
+//! Only the rooms that the asker has a chance of reading are searched. To know which those are, a
+//! room is asked about its new events once, and not once for every request.
+
+use std::collections::{HashMap, HashSet};
+
+use parking_lot::Mutex;
+use roomstate_event::{EventId, RoomId, ServerName, server_of};
+use roomstate_node::rooms::Rooms;
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
+use roomstate_protocol::admission::Sender;
+
+#[derive(Default)]
+pub(super) struct EventFinder {
+    readers: Mutex<HashMap<RoomId, Readers>>,
+    /// Where the last event was found. A server that catches up asks about one room many times.
+    last_room: Mutex<Option<RoomId>>,
+}
+
+/// Who may ever have been allowed to read a room, going by its first `events` events.
+#[derive(Default)]
+struct Readers {
+    incarnation: u64,
+    events: usize,
+    servers: HashSet<ServerName>,
+    everybody: bool,
+}
+
+impl EventFinder {
+    /// The room that has the event, if the asker may read it there.
+    pub async fn find(
+        &self,
+        rooms: &Rooms,
+        asker: &Sender,
+        id: EventId,
+    ) -> Result<Option<RoomHandle>, JobError> {
+        let is_replica = rooms.context().is_replica(&asker.name);
+        let is_reader = |room: &RoomHandle| is_replica || self.is_reader(room, &asker.name);
+        let (mut all, last) = (rooms.all(), self.last_room.lock().clone());
+        all.sort_by_cached_key(|room| (!is_reader(room), Some(room.room_id()) != last.as_deref()));
+        for room in all {
+            if !is_reader(&room) {
+                self.update_readers(&room).await;
+            }
+            let name = asker.name.clone();
+            let look = move |room: &mut LiveRoom| {
+                Ok(room.position(&id).is_some()
+                    && room.present().may_read(&name, &id).unwrap_or(false))
+            };
+            if is_reader(&room) && room.run_as(asker.clone(), Priority::Bulk, look).await? {
+                *self.last_room.lock() = Some(room.room_id().into());
+                return Ok(Some(room));
+            }
+        }
+        Ok(None)
+    }
+
+    fn is_reader(&self, room: &RoomHandle, server: &str) -> bool {
+        let readers = self.readers.lock();
+        readers.get(room.room_id()).is_some_and(|it| it.everybody || it.servers.contains(server))
+    }
+
+    /// A failure is not reported, since it would tell the asker of a room that is not its own.
+    async fn update_readers(&self, room: &RoomHandle) {
+        let known = self.readers.lock().get(room.room_id()).map(|it| (it.incarnation, it.events));
+        let (incarnation, events) = known.unwrap_or_default();
+        if events == room.summary().resolved {
+            return;
+        }
+        let read = move |room: &mut LiveRoom| {
+            readers_since(room, if incarnation == room.incarnation() { events } else { 0 })
+        };
+        let Ok(new) = room.run(Priority::Bulk, read).await else { return };
+        let mut readers = self.readers.lock();
+        let readers = readers.entry(room.room_id().into()).or_default();
+        (readers.incarnation, readers.events) = (new.incarnation, new.events);
+        readers.servers.extend(new.servers);
+        readers.everybody |= new.everybody;
+    }
+}
+
+fn readers_since(room: &mut LiveRoom, start: usize) -> Result<Readers, JobError> {
+    let mut everybody = false;
+    for position in room.positions_of("m.room.history_visibility", "", start) {
+        everybody |= room.event_at(position)?.content().contains("world_readable");
+    }
+    let origins = (start..room.len()).filter_map(|position| server_of(room.sender_at(position)));
+    let servers = HashSet::<_>::from_iter(origins).into_iter().map(ServerName::from).collect();
+    Ok(Readers { incarnation: room.incarnation(), events: room.len(), servers, everybody })
+}

@@ -1,0 +1,334 @@
+//! *Followers*: the servers in a room that speak only Matrix, and so hear no gossip.
+//!
+//! Nothing in an event says what its server runs, and asking thousands of servers would cost what
+//! gossip saves. So a server counts as a follower once some roomstate server has met it, or its
+//! events, on Matrix's own API. Residents tell one another. A mistake costs one transaction, whose
+//! answer says that it comes from roomstate.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::{Path, State};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use roomstate_event::{EventId, server_of};
+use roomstate_federation::{HostPort, MatrixError, Signed};
+use roomstate_node::sync::{self, room_path};
+use roomstate_node::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source, errors};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use tokio::time::timeout;
+
+use super::Matrix;
+use super::outbox;
+
+const TABLE: &str = "followers";
+const TAKEN_TABLE: &str = "taken";
+/// In one room.
+const MAX_FOLLOWERS: usize = 4096;
+const MAX_TAKEN: usize = 4096;
+/// A follower that we learn of late gets what is due to it among this many of the newest events.
+const LOOK_BACK: usize = 1024;
+/// How long a list that we have read is not asked for again, if ours still differs.
+const LIST_MEMORY: Duration = Duration::from_secs(10);
+/// How many residents are told of a new follower at once. Its join is answered when one has heard.
+const TOLD_AT_ONCE: usize = 3;
+const TELLING_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Which events a follower gets from us.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+pub(super) enum Share {
+    /// Those of our own users and those that we took for others: memberships, and members' events.
+    OwnEvents,
+    /// Those of all roomstate servers, since one of us joined through the other. So it also gets
+    /// the events of servers that have yet to hear of it, or that went down before they could send.
+    Everything,
+}
+
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub(super) struct Follower {
+    pub share: Share,
+    /// The last event that was dealt with. An ID, since damage can change positions.
+    pub after: EventId,
+}
+
+/// One room's followers. It is read from the room's file when it is first needed.
+#[derive(Default)]
+pub(super) struct Roster {
+    pub followers: BTreeMap<String, Follower>,
+    /// By position, the newest events that other servers have handed to us.
+    pub taken: BTreeMap<usize, EventId>,
+    /// Servers that were taken for followers, and have turned out to run roomstate.
+    mistaken: HashSet<String>,
+    lists_read: HashMap<u32, Instant>,
+    digest: u32,
+}
+
+pub(super) fn roster(room: &mut LiveRoom) -> Result<&mut Roster, JobError> {
+    let roster = match room.slot::<Option<Roster>>().0.take() {
+        Some(roster) => roster,
+        None => read_roster(room)?,
+    };
+    Ok(room.slot::<Option<Roster>>().0.insert(roster))
+}
+
+fn read_roster(room: &mut LiveRoom) -> Result<Roster, JobError> {
+    let (mut roster, mut taken) = (Roster::default(), Vec::new());
+    room.log_mut().each(TABLE, |name, json| {
+        if let Ok(follower) = serde_json::from_slice(json) {
+            roster.followers.insert(String::from_utf8_lossy(name).into(), follower);
+            roster.digest ^= digest_of(name);
+        }
+    })?;
+    room.log_mut()
+        .each(TAKEN_TABLE, |id, _| taken.extend(id.try_into().map(EventId::from_bytes)))?;
+    roster.taken.extend(taken.into_iter().filter_map(|id| Some((room.position(&id)?, id))));
+    Ok(roster)
+}
+
+/// Stands for the followers' names, and is 0 if there are none.
+pub fn followers_digest(room: &mut LiveRoom) -> Result<u32, JobError> {
+    Ok(roster(room)?.digest)
+}
+
+/// Notes that it is up to us to pass on this event of another server's user.
+pub(super) fn note_taken(room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
+    let Some(position) = room.position(&id) else { return Ok(()) };
+    let Roster { followers, taken, .. } = roster(room)?;
+    if followers.is_empty() {
+        return Ok(());
+    }
+    taken.insert(position, id);
+    if let Some((_, oldest)) = (taken.len() > MAX_TAKEN).then(|| taken.pop_first()).flatten() {
+        room.log_mut().delete(TAKEN_TABLE, oldest.as_bytes())?;
+    }
+    Ok(room.log_mut().put(TAKEN_TABLE, id.as_bytes(), &[])?)
+}
+
+pub(super) fn store_follower(
+    room: &mut LiveRoom,
+    name: &str,
+    it: Follower,
+) -> Result<(), JobError> {
+    let roster = roster(room)?;
+    if roster.followers.insert(name.into(), it).is_none() {
+        roster.digest ^= digest_of(name.as_bytes());
+        roster.mistaken.remove(name);
+    }
+    let json = serde_json::to_vec(&it).map_err(MatrixError::internal)?;
+    Ok(room.log_mut().put(TABLE, name.as_bytes(), &json)?)
+}
+
+pub(super) fn drop_follower(
+    room: &mut LiveRoom,
+    name: &str,
+    mistaken: bool,
+) -> Result<(), JobError> {
+    let roster = roster(room)?;
+    if roster.followers.remove(name).is_some() {
+        roster.digest ^= digest_of(name.as_bytes());
+    }
+    roster.mistaken.extend(mistaken.then(|| name.to_owned()));
+    Ok(room.log_mut().delete(TABLE, name.as_bytes())?)
+}
+
+fn follower_names(room: &mut LiveRoom) -> Result<Vec<String>, JobError> {
+    Ok(roster(room)?.followers.keys().cloned().collect())
+}
+
+/// Makes followers of those servers that have a joined user, and returns the new ones.
+fn enrol(
+    room: &mut LiveRoom,
+    mut names: Vec<String>,
+    hearsay: bool,
+) -> Result<Vec<String>, JobError> {
+    let (context, roster) = (room.context.clone(), roster(room)?);
+    let places = MAX_FOLLOWERS.saturating_sub(roster.followers.len());
+    names.retain(|name| {
+        let runs_roomstate = roster.mistaken.contains(name) || context.settings.is_replica(name);
+        let is_known = roster.followers.contains_key(name) || hearsay && runs_roomstate;
+        !is_known && *name != context.settings.name && HostPort::parse(name).is_some()
+    });
+    let mut enrolled = Vec::new();
+    for name in BTreeSet::from_iter(names) {
+        let present = room.present().state()?;
+        let joins = room.joins_of(present, &name);
+        let first = joins.iter().filter_map(|id| room.position(id)).min();
+        let Some(first) = first.filter(|_| enrolled.len() < places) else { continue };
+        let after = room.id_at(first.max(room.len().saturating_sub(LOOK_BACK)));
+        store_follower(room, &name, Follower { share: Share::OwnEvents, after })?;
+        enrolled.push(name);
+    }
+    Ok(enrolled)
+}
+
+fn digest_of(name: &[u8]) -> u32 {
+    let [a, b, c, d, ..]: [u8; 32] = Sha256::digest(name).into();
+    u32::from_le_bytes([a, b, c, d])
+}
+
+/// Says that `name` speaks only Matrix, and that one of us has joined through the other.
+pub(crate) async fn become_gateway(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    name: &str,
+    join: EventId,
+) -> Result<(), MatrixError> {
+    let follower = name.to_owned();
+    let enrol = move |room: &mut LiveRoom| {
+        let followers = &roster(room)?.followers;
+        let known = followers.get(&follower).map(|it| it.after);
+        if known.is_some() || followers.len() < MAX_FOLLOWERS {
+            let after = known.unwrap_or(join);
+            store_follower(room, &follower, Follower { share: Share::Everything, after })?;
+        }
+        Ok(vec![follower])
+    };
+    follow_with(matrix, room, enrol).await?;
+    // If we go down right after the join, they must know whom to send to.
+    let mut telling = FuturesUnordered::new();
+    for resident in matrix.sync.room(room).last_heard(TOLD_AT_ONCE) {
+        let (matrix, room) = (matrix.clone(), room.clone());
+        let tell = async move { swap_followers(&matrix, &room, &resident, Some(join)).await };
+        telling.push(tokio::spawn(tell));
+    }
+    while telling.next().await.is_some_and(|told| !matches!(told, Ok(Some(())))) {}
+    Ok(())
+}
+
+/// Says that we have got the room from Matrix servers, so that any server in it may be one.
+pub(crate) async fn enrol_everyone(matrix: &Matrix, room: &RoomHandle) -> Result<(), MatrixError> {
+    let enrol = |room: &mut LiveRoom| {
+        let present = room.present().state()?;
+        let names = room.joined_servers(present);
+        enrol(room, names, true)
+    };
+    follow_with(matrix, room, enrol).await
+}
+
+/// Says that a request has shown `name` to speak only Matrix.
+pub(super) async fn enrol_follower(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    name: &str,
+) -> Result<(), MatrixError> {
+    let names = vec![name.to_owned()];
+    follow_with(matrix, room, move |room| enrol(room, names, false)).await
+}
+
+/// Swaps lists with a resident whose digest is this, unless there is nothing to learn.
+pub async fn compare_followers(matrix: &Matrix, room: &RoomHandle, peer: &str, theirs: u32) {
+    let is_news = move |room: &mut LiveRoom| {
+        let Roster { lists_read, digest, .. } = roster(room)?;
+        lists_read.retain(|_, at| at.elapsed() < LIST_MEMORY);
+        let is_news = theirs != *digest && !lists_read.contains_key(&theirs);
+        lists_read.entry(theirs).or_insert_with(Instant::now);
+        Ok(is_news)
+    };
+    if theirs != 0 && room.run(Priority::Live, is_news).await.unwrap_or(false) {
+        swap_followers(matrix, room, peer, None).await;
+    }
+}
+
+async fn swap_followers(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    peer: &str,
+    after: Option<EventId>,
+) -> Option<()> {
+    let followers = room.run(Priority::Live, follower_names).await.ok()?;
+    let request = matrix.client.post(peer, room_path(room.room_id(), "followers"));
+    let response =
+        request.json(&List { followers, after }).timeout(TELLING_TIMEOUT).send().await.ok()?;
+    hear_of(matrix, room, response.json().await.ok()?).await.ok()
+}
+
+async fn hear_of(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    mut names: Vec<String>,
+) -> Result<(), MatrixError> {
+    names.truncate(MAX_FOLLOWERS);
+    follow_with(matrix, room, move |room| enrol(room, names, true)).await
+}
+
+/// Runs a job that names followers, and sees to it that each is being sent to.
+async fn follow_with(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    job: impl FnOnce(&mut LiveRoom) -> Result<Vec<String>, JobError> + Send + 'static,
+) -> Result<(), MatrixError> {
+    let (matrix, room) = (matrix.clone(), room.clone());
+    errors::detached(async move {
+        for name in room.run_admitted(Priority::Live, 1, job).await? {
+            outbox::start_sending(&matrix, &room, &name, false);
+        }
+        Ok(())
+    })
+    .await
+}
+
+#[derive(Deserialize, Serialize)]
+struct List {
+    followers: Vec<String>,
+    /// The join of the newest, which may still be on its way.
+    after: Option<EventId>,
+}
+
+/// Takes a resident's list, and answers with ours.
+pub(super) async fn swap(
+    State(matrix): State<Matrix>,
+    Path(room_id): Path<String>,
+    request: Signed,
+) -> Result<Json<Vec<String>>, MatrixError> {
+    let room = matrix.room(&room_id)?;
+    let List { followers, after } = request.json()?;
+    let ours = room.run_for(&request.origin, Priority::Live, follower_names).await?;
+    if let Some(join) = after {
+        matrix.sync.room(&room).heard_from(&request.origin, true);
+        let arrival = timeout(TELLING_TIMEOUT, sync::resolved(&room, &mut vec![join])).await;
+        arrival.map_err(|_| errors::unavailable("that join has not come yet"))??;
+    }
+    hear_of(&matrix, &room, followers).await?;
+    Ok(Json(ours))
+}
+
+/// Resumes sending to the followers of every room.
+pub(super) async fn resume(matrix: Matrix) {
+    for room in matrix.rooms.all() {
+        let list = |room: &mut LiveRoom| Ok(roster(room)?.followers.clone());
+        for (name, follower) in room.run_admitted(Priority::Bulk, 1, list).await.unwrap_or_default()
+        {
+            let is_gateway = follower.share == Share::Everything;
+            if is_gateway || room.summary().waiting > 0 {
+                matrix.sync.room(&room).ask_for_ancestors(&name);
+            }
+            outbox::start_sending(&matrix, &room, &name, is_gateway);
+        }
+    }
+}
+
+/// Wakes the senders for our own events, and enrols the servers whose events followers bring.
+pub(super) async fn keep_watching(matrix: Matrix, room: RoomHandle) {
+    let mut commits = room.commits();
+    while let Some(Commit { positions, source, .. }) = commits.next().await {
+        match source {
+            Some(Source::Operator) | None => matrix.outbox.ring(&room),
+            Some(Source::Pushed(from) | Source::Gossiped(from) | Source::Fetched(from))
+                if matrix.is_follower(&room, &from.name) =>
+            {
+                let enrol = move |room: &mut LiveRoom| {
+                    let positions = positions.start..positions.end.min(room.len());
+                    let origins = positions.filter_map(|at| server_of(room.sender_at(at)));
+                    let origins =
+                        BTreeSet::from_iter(origins).into_iter().map(Into::into).collect();
+                    enrol(room, origins, true)
+                };
+                let (matrix, enrolled) = (matrix.clone(), room.clone());
+                room.spawn(async move { drop(follow_with(&matrix, &enrolled, enrol).await) });
+            }
+            Some(_) => {}
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! Fetching missing events from a server that speaks only Matrix.
+
+use std::sync::Arc;
+
+use roomstate_event::EventId;
+use roomstate_node::{LiveRoom, Outcomes, Priority, RoomHandle, Source};
+use roomstate_protocol::Timers;
+
+use super::Archive;
+use super::Matrix;
+use super::backfill::{Backfill, ancestry};
+
+/// Held while a room's long gap is being filled.
+#[derive(Default)]
+struct Bridging(Arc<tokio::sync::Mutex<()>>);
+
+/// Fetches and saves events with some of their ancestors.
+pub async fn fetch_missing(
+    matrix: Matrix,
+    room: RoomHandle,
+    holder: String,
+    ids: Vec<EventId>,
+) -> Outcomes {
+    let archive = Archive { matrix: &matrix, room: &room, holder: &holder };
+    let events = ancestry(&ids, archive.each_with_ancestors(&ids).await.unwrap_or_default());
+    let source = Source::Fetched(holder.as_str().into());
+    let outcomes = matrix.intake.submit(source, Priority::Live, events).await.unwrap_or_default();
+    let is_full = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()));
+    if is_full && matrix.is_follower(&room, &holder) {
+        room.spawn(bridge(matrix, room.clone(), holder));
+    }
+    outcomes
+}
+
+/// Fills a gap from its old end, beside the asking, which a slow server must not hold up.
+async fn bridge(matrix: Matrix, room: RoomHandle, holder: String) {
+    let lock = |room: &mut LiveRoom| Ok(room.slot::<Bridging>().0.0.clone().try_lock_owned());
+    let Ok(Ok(_alone)) = room.run(Priority::Live, lock).await else { return };
+    if let Err(error) = Backfill::new(&matrix, &room, &holder).bridge().await {
+        tracing::info!(room = room.room_id(), holder, %error, "cannot fill a long gap");
+    }
+    matrix.sync.room(&room).tell_partners();
+    // A gap that cannot be filled is not walked all the time.
+    tokio::time::sleep(*Timers::DEFAULT.whole_copies.start()).await;
+}

@@ -1,0 +1,203 @@
+//! Joining, knocking and leaving through another server: `make_…`, and then `send_…`.
+
+use std::collections::VecDeque;
+use std::fmt::Display;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
+use roomstate_node::join::client::ask_for_template;
+use roomstate_node::{Priority, RoomHandle, Source};
+use roomstate_protocol::join::{MAX_REFERRALS, Referral, TemplateQuery};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use serde_json::{Map, Value};
+
+use super::Matrix;
+use super::backfill::Backfill;
+use super::invites::{Stripped, stripped};
+use super::{Change, V1, V2, escaped, raw};
+
+const MAX_RESIDENTS: usize = 16;
+/// A state without its members, and its auth chain.
+const MAX_RECEIPT_BYTES: usize = 64 << 20;
+const SEND_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// One of our users' changes, and the server in the room that is to take it.
+pub(crate) struct Handshake<'a> {
+    pub matrix: &'a Matrix,
+    pub resident: &'a str,
+    pub room_id: &'a str,
+    pub user: &'a str,
+    pub change: Change,
+}
+
+/// The change, signed on the resident's template.
+pub(crate) struct Proposal {
+    pub event: Pdu,
+    /// Whether the resident runs roomstate, and so has certificates.
+    pub by_roomstate: bool,
+}
+
+/// What the resident answers to the signed event. Nothing in it has been checked.
+#[derive(Deserialize)]
+pub(crate) struct Receipt {
+    event: Option<Box<RawValue>>,
+    #[serde(default, alias = "knock_room_state")]
+    pub state: Vec<Box<RawValue>>,
+    pub servers_in_room: Option<Vec<String>>,
+}
+
+/// Has the first of some residents that will take a user's change. After a knock, it also
+/// returns what that server says about the room.
+pub async fn change_through(
+    matrix: &Matrix,
+    residents: &[String],
+    room_id: &str,
+    user: &str,
+    change: Change,
+    content: Map<String, Value>,
+) -> Result<(Pdu, Vec<Stripped>), MatrixError> {
+    matrix.author.require_own_user(user)?;
+    let is_held = matrix.rooms.get(room_id).is_some();
+    if change == Change::Join && !is_held && matrix.members.taking_part(room_id).is_none() {
+        return Err(MatrixError::not_found("this server does not hold that room: use `join`"));
+    }
+    let (mut untried, mut failures) = (VecDeque::from(residents.to_vec()), Vec::new());
+    while let Some(resident) = untried.pop_front().filter(|_| failures.len() < MAX_RESIDENTS) {
+        let handshake = Handshake { matrix, resident: &resident, room_id, user, change };
+        let attempt = async {
+            let Proposal { event, by_roomstate } = handshake.propose(content.clone()).await?;
+            Ok((handshake.send(event).await?, by_roomstate))
+        };
+        match attempt.await {
+            Ok(((event, receipt), by_roomstate)) => {
+                handshake.conclude(&event, by_roomstate).await?;
+                let preview = (change == Change::Knock).then(|| stripped(&receipt.state));
+                return Ok((event, preview.unwrap_or_default()));
+            }
+            Err(error) => {
+                failures.push((resident, error));
+                untried.extend(failures.last().into_iter().flat_map(|(_, error)| referred(error)));
+                untried.retain(|name| {
+                    name != matrix.name() && failures.iter().all(|it| it.0 != *name)
+                });
+            }
+        }
+    }
+    let error = all_failed(&format!("the {}", change.as_str()), &failures);
+    // An invite that its own server will not hear declined is worth nothing.
+    if change == Change::Leave && error.status.is_client_error() {
+        super::invites::close_invites(matrix, room_id, user).await?;
+    }
+    Err(error)
+}
+
+/// The residents that a member has named in place of an answer.
+fn referred(error: &ClientError) -> Vec<String> {
+    let ClientError::Refused(error) = error else { return Vec::new() };
+    let residents = error.fields().into_iter().flat_map(|it: Referral| it.residents);
+    residents.take(MAX_REFERRALS).map(|name| name.to_string()).collect()
+}
+
+/// Whether one of our users is joined to the room, which we hold or are a member of.
+pub async fn is_in(matrix: &Matrix, room_id: &str) -> Result<bool, MatrixError> {
+    if matrix.members.taking_part(room_id).is_some() {
+        return Ok(true);
+    }
+    let Some(room) = matrix.rooms.get(room_id) else { return Ok(false) };
+    let own_name = matrix.name().to_owned();
+    Ok(room.run(Priority::Live, move |room| room.present().is_in_room(&own_name)).await?)
+}
+
+/// Fetches what has happened in a room while we were not in it.
+async fn come_back(matrix: Matrix, room: RoomHandle, resident: String, join: EventId) {
+    let _ = Backfill::new(&matrix, &room, &resident).run(|| ()).await;
+    matrix.sync.room(&room).ask_for_ancestors(&resident);
+    let _ = super::followers::become_gateway(&matrix, &room, &resident, join).await;
+    let _ = super::followers::enrol_everyone(&matrix, &room).await;
+}
+
+impl Handshake<'_> {
+    /// Asks for a template, and signs the change with this further content, such as a `reason`.
+    pub async fn propose(&self, mut content: Map<String, Value>) -> Result<Proposal, ClientError> {
+        let Self { matrix, resident, room_id, user, change } = *self;
+        let (subject, query) = ((change.as_str(), room_id, user), TemplateQuery::default());
+        let response = ask_for_template(&matrix.client, resident, subject, &query).await?;
+        content.insert("membership".into(), change.as_str().into());
+        let template = response.template_for(resident, (room_id, user), content);
+        let event = template.and_then(|template| template.sign(now_ms(), matrix.signing_key()));
+        let event = event.map_err(|failure| ClientError::BadResponse(failure.to_string()))?;
+        Ok(Proposal { event, by_roomstate: response.events.is_some() })
+    }
+
+    /// Brings our own view of the room up to a change that the resident has taken.
+    async fn conclude(&self, event: &Pdu, by_roomstate: bool) -> Result<(), MatrixError> {
+        let Self { matrix, resident, room_id, user, change } = *self;
+        super::invites::close_invites(matrix, room_id, user).await?;
+        match (matrix.members.taking_part(room_id), matrix.rooms.get(room_id)) {
+            (Some(member), _) if change == Change::Join => member.until_in_force(event).await?,
+            // The resident passes the event on to every server but ours.
+            (None, Some(room)) if change == Change::Join || is_in(matrix, room_id).await? => {
+                matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
+                if change == Change::Join && by_roomstate {
+                    matrix.sync.room(&room).add_contact(resident);
+                } else if change == Change::Join {
+                    matrix.spawn(come_back(matrix.clone(), room, resident.into(), event.id()));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Hands the signed change over, and returns it with all the signatures that it needs.
+    pub async fn send(&self, event: Pdu) -> Result<(Pdu, Receipt), ClientError> {
+        let (prefix, query) = match self.change {
+            Change::Join => (V2, "?omit_members=true"),
+            Change::Knock => (V1, ""),
+            Change::Leave => (V2, ""),
+        };
+        let (room, id) = (escape(self.room_id), escaped(&event.id()));
+        let path = format!("{prefix}/send_{}/{room}/{id}{query}", self.change.as_str());
+        let request = self.matrix.client.put(self.resident, path).json(&raw(&event));
+        let request = request.timeout(SEND_TIMEOUT).max_response_bytes(MAX_RECEIPT_BYTES);
+        let receipt: Receipt = request.send().await?.json().await?;
+        if event.required_signers().count() == 1 {
+            return Ok((event, receipt));
+        }
+        let signed = countersigned(self.matrix, self.resident, &event, receipt.event.as_deref());
+        Ok((signed.await?, receipt))
+    }
+}
+
+/// The first refusal that any of the servers gave, or else 502, with what became of each.
+pub(crate) fn all_failed(what: &str, failures: &[(impl Display, ClientError)]) -> MatrixError {
+    let each: Vec<_> = failures.iter().map(|(name, error)| format!("{name}: {error}")).collect();
+    let refusal = failures.iter().find_map(|(_, error)| match error {
+        _ if !referred(error).is_empty() => None,
+        // 401 would tell our own client that its token is wrong.
+        ClientError::Refused(error) if matches!(error.status.as_u16(), 400 | 403 | 404) => {
+            Some(error.clone())
+        }
+        _ => None,
+    });
+    let mut error = refusal.unwrap_or(MatrixError::new(StatusCode::BAD_GATEWAY, "M_UNKNOWN", ""));
+    error.message = format!("no server took {what} ({})", each.join("; "));
+    error
+}
+
+/// The copy of our own event that `signer` has returned, if it is the same and both have signed.
+pub(super) async fn countersigned(
+    matrix: &Matrix,
+    signer: &str,
+    ours: &Pdu,
+    returned: Option<&RawValue>,
+) -> Result<Pdu, ClientError> {
+    let copy = returned.and_then(|json| Pdu::parse(json.get().as_bytes(), ours.version()).ok());
+    let copy = copy.filter(|copy| copy.id() == ours.id() && copy.is_whole());
+    let copy = copy.filter(|copy| copy.signatures().any(|it| it.server == signer));
+    let signed = matrix.sync.keep_signed(Vec::from_iter(copy), signer).await.pop();
+    signed.ok_or_else(|| ClientError::BadResponse("it has not signed the event".into()))
+}

@@ -1,0 +1,340 @@
+//! Invites between servers. The invited user's server signs the event too, and keeps a note of it,
+//! since it may know nothing else of the room.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use parking_lot::Mutex;
+use roomstate_event::{EventId, Pdu, RoomVersion, json, server_of};
+use roomstate_federation::{ClientError, MatrixError, Signed, escape, now_ms};
+use roomstate_node::{
+    Draft, JobError, LiveRoom, Memberships, Priority, Records, RoomHandle, Source, errors,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_json::{Map, Value};
+use utoipa::ToSchema;
+
+use super::Matrix;
+use super::handshake::countersigned;
+use super::outbox::send_transaction;
+use super::{MEMBER, V2, all_failed, escaped, membership_of, raw};
+
+const TABLE: &str = "invites";
+/// Past this, the oldest is forgotten.
+const MAX_INVITES: usize = 4096;
+/// Past this, a server's invites are refused.
+const MAX_FROM_ONE_SERVER: usize = 256;
+const MAX_PREVIEW_BYTES: usize = 8 << 10;
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// The pauses before each try at telling a server that an invite no longer stands.
+const WITHDRAWAL_PAUSES_S: [u64; 4] = [0, 2, 10, 60];
+
+/// An invite of one of this server's users that has not been answered.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct Invite {
+    room_id: String,
+    #[schema(value_type = String)]
+    room_version: RoomVersion,
+    user_id: String,
+    /// Who invites. That user's server is the one to join or decline through.
+    sender: String,
+    #[schema(value_type = String)]
+    event_id: EventId,
+    received_ts: i64,
+    /// What the sender's server says about the room. None of it is verified.
+    room_state: Vec<Stripped>,
+}
+
+/// A state event without its place in the room.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct Stripped {
+    #[serde(rename = "type")]
+    event_type: String,
+    state_key: String,
+    sender: String,
+    #[schema(value_type = Object)]
+    content: Map<String, Value>,
+}
+
+/// The room, the user and the inviting server. Any server can claim to invite to any room, so
+/// one's invite must not replace another's.
+type Key = [String; 3];
+
+/// The open invites.
+pub(crate) struct Invites(Mutex<BTreeMap<Key, Invite>>);
+
+impl Invite {
+    fn key(&self) -> Key {
+        [&self.room_id, &self.user_id, server_of(&self.sender).unwrap_or_default()].map(Into::into)
+    }
+}
+
+impl Invites {
+    pub fn load(records: &Records) -> Result<Self, MatrixError> {
+        let mut stored = Vec::<Invite>::new();
+        records
+            .transact(|it| it.each(TABLE, |_, json| stored.extend(serde_json::from_slice(json))))?;
+        Ok(Self(Mutex::new(stored.into_iter().map(|it| (it.key(), it)).collect())))
+    }
+
+    pub fn all(&self) -> Vec<Invite> {
+        self.0.lock().values().cloned().collect()
+    }
+
+    /// The servers that have invited a user to a room.
+    pub fn inviters(&self, room_id: &str, user: &str) -> Vec<String> {
+        let (invites, first) = (self.0.lock(), [room_id, user, ""].map(String::from));
+        let keys = invites.range(first..).map(|(key, _)| key);
+        keys.take_while(|key| key[0] == room_id && key[1] == user).map(|it| it[2].clone()).collect()
+    }
+}
+
+/// The content of `PUT invite`, and of its answer.
+#[derive(Deserialize, Serialize)]
+pub(super) struct Envelope {
+    event: Box<RawValue>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    room_version: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    invite_room_state: Vec<Box<RawValue>>,
+}
+
+pub(super) async fn receive(
+    State(matrix): State<Matrix>,
+    Path((room_id, id)): Path<(String, EventId)>,
+    request: Signed,
+) -> Result<Json<Envelope>, MatrixError> {
+    let Envelope { event, room_version, invite_room_state } = request.json()?;
+    let version =
+        RoomVersion::ALL.into_iter().find(|it| Some(it.as_str()) == room_version.as_deref());
+    let version = version.ok_or_else(|| {
+        let message = "this server has only room versions 10, 11 and 12";
+        MatrixError::new(StatusCode::BAD_REQUEST, "M_INCOMPATIBLE_ROOM_VERSION", message)
+            .with("room_version", room_version)
+    })?;
+    let event = Pdu::parse(event.get().as_bytes(), version).map_err(MatrixError::bad_json)?;
+    let user =
+        event.state_key().filter(|it| it.starts_with('@') && server_of(it) == Some(matrix.name()));
+    let is_invite = membership_of(&event).as_deref() == Some("invite") && event.is_whole();
+    let Some(user) = user.filter(|_| is_invite && (event.room_id(), event.id()) == (&room_id, id))
+    else {
+        return Err(MatrixError::invalid_param("that is not this invite of one of our users"));
+    };
+    if event.origin() != request.origin || event.origin() == matrix.name() {
+        return Err(MatrixError::forbidden("that is not a user of your server"));
+    }
+    if let Ok(room) = matrix.room(&room_id) {
+        let origin = request.origin.clone();
+        room.run(Priority::Live, move |room| room.present().check_acl(&origin)).await?;
+    }
+    matrix.rooms.context().keys.own_sources().verify_seeking(&event, None).await?;
+    let invite = Invite {
+        room_id,
+        room_version: version,
+        user_id: user.into(),
+        sender: event.sender().into(),
+        event_id: id,
+        received_ts: now_ms(),
+        room_state: stripped(&invite_room_state),
+    };
+    keep_invite(&matrix, invite).await?;
+    let event = raw(&event.sign(matrix.signing_key()));
+    Ok(Json(Envelope { event, room_version: None, invite_room_state: Vec::new() }))
+}
+
+/// As many of these events as there is room for.
+pub(crate) fn stripped(events: &[Box<RawValue>]) -> Vec<Stripped> {
+    let mut bytes_left = MAX_PREVIEW_BYTES;
+    let fits = |event: &Stripped| {
+        let bytes = serde_json::to_vec(event).map_or(usize::MAX, |json| json.len());
+        bytes_left.checked_sub(bytes).map(|left| bytes_left = left).is_some()
+    };
+    events.iter().filter_map(|json| serde_json::from_str(json.get()).ok()).filter(fits).collect()
+}
+
+async fn keep_invite(matrix: &Matrix, invite: Invite) -> Result<(), MatrixError> {
+    let (key, json) = (invite.key(), serde_json::to_vec(&invite).map_err(MatrixError::internal)?);
+    let oldest = {
+        let mut invites = matrix.invites.0.lock();
+        let others = invites.keys().filter(|other| other[2] == key[2] && **other != key);
+        if others.count() >= MAX_FROM_ONE_SERVER {
+            return Err(errors::overloaded("too many of your server's invites are unanswered"));
+        }
+        invites.insert(key.clone(), invite);
+        let all = invites.values().filter(|_| invites.len() > MAX_INVITES);
+        all.min_by_key(|it| it.received_ts).map(Invite::key)
+    };
+    matrix
+        .rooms
+        .context()
+        .records
+        .run(move |it| it.put(TABLE, key.join("\n").as_bytes(), &json))
+        .await?;
+    forget(matrix, Vec::from_iter(oldest)).await
+}
+
+/// Says that a user has answered all invites to a room.
+pub(crate) async fn close_invites(
+    matrix: &Matrix,
+    room_id: &str,
+    user: &str,
+) -> Result<(), MatrixError> {
+    let inviters = matrix.invites.inviters(room_id, user).into_iter();
+    forget(matrix, inviters.map(|name| [room_id.into(), user.into(), name]).collect()).await
+}
+
+/// Forgets the invites from `origin` that the events of its transaction take back.
+pub(super) async fn note_withdrawals(
+    matrix: &Matrix,
+    origin: &str,
+    pdus: &[Box<RawValue>],
+) -> Result<(), MatrixError> {
+    let withdrawn = pdus.iter().filter_map(|pdu| {
+        let event = json::canonical(pdu.get().as_bytes()).ok()?;
+        let text = |object, field| json::get(object, field).and_then(json::string);
+        let membership = text(json::get(&event, "content")?, "membership")?;
+        let key =
+            [text(&event, "room_id")?.into(), text(&event, "state_key")?.into(), origin.into()];
+        // An old leave, which comes late, does not cite the invite.
+        let invite = matrix.invites.0.lock().get(&key)?.event_id.to_string();
+        let cites = json::get(&event, "auth_events")?.contains(&invite);
+        (cites && matches!(&*membership, "leave" | "ban")).then_some(key)
+    });
+    if matrix.invites.0.lock().is_empty() {
+        return Ok(());
+    }
+    forget(matrix, withdrawn.collect()).await
+}
+
+async fn forget(matrix: &Matrix, keys: Vec<Key>) -> Result<(), MatrixError> {
+    for key in keys {
+        matrix.invites.0.lock().remove(&key);
+        matrix
+            .rooms
+            .context()
+            .records
+            .run(move |it| it.delete(TABLE, key.join("\n").as_bytes()))
+            .await?;
+    }
+    Ok(())
+}
+
+/// Makes an invite of another server's user, and saves it once that server has signed it too.
+pub(crate) async fn invite(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    draft: Draft,
+    invited: &str,
+) -> Result<Pdu, MatrixError> {
+    let key = matrix.signing_key().clone();
+    let make = move |room: &mut LiveRoom| {
+        if let Some(event) = roomstate_node::author::already_sent(room, &draft)? {
+            return Ok((event, None));
+        }
+        let event = room.present().draft(draft)?.sign(&key);
+        let before = room.state_after(event.prev_events())?;
+        let preview = super::membership::preview(room, before, Some(event.sender()))?;
+        Ok((event, Some(preview)))
+    };
+    let (event, preview) = room.run(Priority::Live, make).await?;
+    let Some(invite_room_state) = preview else { return Ok(event) };
+    let event = deliver(matrix, invited, &event, invite_room_state).await?;
+    let outcomes =
+        matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
+    outcomes.into_iter().try_for_each(|outcome| outcome.map(drop)).map(|()| event)
+}
+
+/// Hands an invite to the invited server, and returns it with that server's signature.
+pub(super) async fn deliver(
+    matrix: &Matrix,
+    invited: &str,
+    event: &Pdu,
+    invite_room_state: Vec<Box<RawValue>>,
+) -> Result<Pdu, MatrixError> {
+    let delivering = async {
+        let path = format!("{V2}/invite/{}/{}", escape(event.room_id()), escaped(&event.id()));
+        let room_version = Some(event.version().as_str().into());
+        let envelope = Envelope { event: raw(event), room_version, invite_room_state };
+        let request = matrix.client.put(invited, path).json(&envelope).timeout(TIMEOUT);
+        let answer: Envelope = request.send().await?.json().await?;
+        countersigned(matrix, invited, event, Some(&answer.event)).await
+    };
+    delivering.await.map_err(|error: ClientError| all_failed("the invite", &[(invited, error)]))
+}
+
+/// If this event of ours ends another server's invite or knock, tells that server.
+fn tell_of_withdrawal(matrix: &Matrix, room: &RoomHandle, event: &Pdu) {
+    if !is_removal(event) || event.state_key().and_then(server_of) == Some(matrix.name()) {
+        return;
+    }
+    let (sender, room, event) = (matrix.clone(), room.clone(), event.clone());
+    matrix.spawn(async move {
+        let removal = event.clone();
+        let was_pending = room.run(Priority::Live, move |room| was_pending(room, &removal));
+        if was_pending.await.unwrap_or(false) {
+            tell_of_removal(sender, event).await;
+        }
+    });
+}
+
+pub(super) fn is_removal(event: &Pdu) -> bool {
+    matches!(membership_of(event).as_deref(), Some("leave" | "ban"))
+}
+
+/// Sends a kick or a ban to its user's server, which need not be in the room.
+pub(super) async fn tell_of_removal(matrix: Matrix, event: Pdu) {
+    let Some(name) = event.state_key().and_then(server_of) else { return };
+    for pause in WITHDRAWAL_PAUSES_S {
+        tokio::time::sleep(Duration::from_secs(pause)).await;
+        if send_transaction(&matrix, name, vec![raw(&event)]).await.is_ok() {
+            return;
+        }
+    }
+}
+
+fn was_pending(room: &mut LiveRoom, removal: &Pdu) -> Result<bool, JobError> {
+    let before = room.state_before(&removal.id())?;
+    let membership = super::membership_in(room, before, removal.state_key().unwrap_or_default())?;
+    Ok(matches!(membership.as_deref(), Some("invite" | "knock")))
+}
+
+/// The other server whose user a draft invites.
+pub(super) fn invited_server<'a>(draft: &'a Draft, own_name: &str) -> Option<&'a str> {
+    let user = draft.state_key.as_deref().filter(|_| draft.event_type == MEMBER)?;
+    let server = server_of(user).filter(|name| *name != own_name)?;
+    let content = json::canonical(draft.content.as_bytes()).ok()?;
+    (json::get(&content, "membership") == Some(r#""invite""#)).then_some(server)
+}
+
+impl Memberships for Matrix {
+    async fn remote_invite(
+        &self,
+        room: &RoomHandle,
+        draft: &Draft,
+    ) -> Result<Option<Pdu>, JobError> {
+        let Some(invited) = invited_server(draft, self.name()) else { return Ok(None) };
+        Ok(Some(invite(self, room, draft.clone(), invited).await?))
+    }
+
+    async fn authorised_join(
+        &self,
+        room: &RoomHandle,
+        draft: Draft,
+        refused: JobError,
+    ) -> Result<Draft, JobError> {
+        Ok(roomstate_node::rooms::restricted::authorise(&self.rooms, room, draft, refused.into())
+            .await?)
+    }
+
+    async fn settle_invites(&self, room: &RoomHandle, event: &Pdu) -> Result<(), JobError> {
+        tell_of_withdrawal(self, room, event);
+        if event.event_type() == MEMBER && event.state_key() == Some(event.sender()) {
+            close_invites(self, room.room_id(), event.sender()).await?;
+        }
+        Ok(())
+    }
+}

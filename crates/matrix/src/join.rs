@@ -1,0 +1,155 @@
+//! `make_join` and `send_join`, and the state that the latter answers with.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::response::Response;
+use bytes::Bytes;
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::{MatrixError, Signed};
+use roomstate_node::join::resident::{Asker, Change, MatrixRelay, offer_template, take_membership};
+use roomstate_node::rooms::restricted;
+use roomstate_node::{JobError, Joiner, LiveRoom, Priority, RoomHandle};
+use roomstate_protocol::join::{MAX_REFERRALS, TemplateQuery, TemplateResponse};
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::Matrix;
+use super::membership::read_event;
+use super::reply::{self, Piece, events_json, large_turn};
+use super::state::{self, PartialState};
+use super::{MEMBER, repeated};
+
+impl MatrixRelay for Matrix {
+    fn note_taken(&self, room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
+        super::followers::note_taken(room, id)
+    }
+
+    fn pass_on(&self, room: &RoomHandle) {
+        self.outbox.ring(room);
+    }
+}
+
+pub(super) async fn make_join(
+    State(matrix): State<Matrix>,
+    Path((room_id, user)): Path<(String, String)>,
+    Query(query): Query<Vec<(String, String)>>,
+    request: Signed,
+) -> Result<Json<TemplateResponse>, MatrixError> {
+    let room = matrix.room(&room_id)?;
+    require_version(&room, &query)?;
+    let (sync, sender) = (matrix.sync.room(&room), request.sender());
+    let (joiner, query, residents) = match request.is_roomstate {
+        true => (
+            Joiner::Verifying { is_wide: sync.is_wide() },
+            TemplateQuery::from_pairs(&query),
+            sync.near_residents(MAX_REFERRALS).iter().map(|name| name.as_str().into()).collect(),
+        ),
+        false => (Joiner::Trusting, TemplateQuery::default(), Vec::new()),
+    };
+    let (parts, asker) = ((&matrix.rooms, &matrix.witness_client), Asker { sender, joiner, query });
+    Ok(Json(TemplateResponse { residents, ..offer_template(parts, &room, asker, &user).await? }))
+}
+
+/// Refuses unless the query's `ver` lists the room's version.
+pub(super) fn require_version(
+    room: &RoomHandle,
+    query: &[(String, String)],
+) -> Result<(), MatrixError> {
+    let version = room.version().as_str();
+    if repeated(query, "ver").any(|supported| supported == version) {
+        return Ok(());
+    }
+    let (errcode, message) =
+        ("M_INCOMPATIBLE_ROOM_VERSION", "your server lacks this room's version");
+    Err(MatrixError::new(StatusCode::BAD_REQUEST, errcode, message).with("room_version", version))
+}
+
+#[derive(Deserialize)]
+pub(super) struct Options {
+    #[serde(default)]
+    omit_members: bool,
+}
+
+pub(super) async fn send_join(
+    State(matrix): State<Matrix>,
+    Path((room_id, id)): Path<(String, EventId)>,
+    Query(Options { omit_members }): Query<Options>,
+    request: Signed,
+) -> Result<Response, MatrixError> {
+    let room = matrix.room(&room_id)?;
+    let (join, key) = (read_event(&request.body, &room, id)?, matrix.signing_key());
+    let join = restricted::countersign((&matrix.rooms, key), &room, join).await?;
+    let turn = (!omit_members).then(|| large_turn(&matrix)).transpose()?;
+    take_membership(
+        (&room, Arc::new(matrix.clone())),
+        request.sender(),
+        (Change::Join, &join),
+        |_, _| Ok(()),
+    )
+    .await?;
+    if !request.is_roomstate {
+        super::followers::become_gateway(&matrix, &room, &request.origin, id).await?;
+    }
+    let json = Bytes::from(join.to_json());
+    matrix.replicas.save_copies_with_past(&join).await?;
+
+    let origin = format!(r#"{{"origin":{},"event":"#, Value::from(matrix.name()));
+    let mut pieces = vec![Piece::text(origin), Piece::Text(json)];
+    pieces.extend(match omit_members {
+        true => {
+            room.run_admitted(Priority::Join, 1, move |room| without_members(room, &join)).await?
+        }
+        false => {
+            room.run_admitted(Priority::Bulk, 1, move |room| with_members(room, &join)).await?
+        }
+    });
+    Ok(reply::stream(room, pieces, turn))
+}
+
+/// The shared partial state, and the little that is this user's own.
+fn without_members(room: &mut LiveRoom, join: &Pdu) -> Result<Vec<Piece>, JobError> {
+    let state = room.state_before(&join.id())?;
+    let partial = PartialState::of(room, state)?;
+    let own_entry = Vec::from_iter(room.get(state, MEMBER, join.sender()));
+    let cited_by = [&own_entry[..], &[join.id()]].concat();
+    let own_chain = room.auth_chain_of(&cited_by, |id| partial.included.contains(id));
+    // Neither shared list is empty: a room that others can join has a create event and join rules.
+    let mut after_shared = |ids: &[EventId]| {
+        let comma = if ids.is_empty() { "" } else { "," };
+        events_json(room, ids).map(|events| Piece::text(format!("{comma}{events}")))
+    };
+    let (own_entry, own_chain) = (after_shared(&own_entry)?, after_shared(&own_chain)?);
+    let servers = Value::from(room.joined_servers(state));
+    Ok(vec![
+        Piece::text(format!(r#","members_omitted":true,"servers_in_room":{servers},"state":["#)),
+        partial.state.clone(),
+        own_entry,
+        Piece::text(r#"],"auth_chain":["#),
+        partial.auth_chain.clone(),
+        own_chain,
+        Piece::text("]}"),
+    ])
+}
+
+fn with_members(room: &mut LiveRoom, join: &Pdu) -> Result<Vec<Piece>, JobError> {
+    let (state, chain) = state::whole(room, &join.id())?;
+    let before = room.state_before(&join.id())?;
+    let partial = PartialState::of(room, before)?;
+    let mut own_chain = room.auth_chain_of(&[join.id()], |id| partial.included.contains(id));
+    own_chain.extend(join.auth_events());
+    let mut unlisted: HashSet<_> = own_chain.into_iter().collect();
+    for id in chain.iter() {
+        unlisted.remove(id);
+    }
+    Ok(vec![
+        Piece::text(r#","members_omitted":false,"state":["#),
+        Piece::Events(state),
+        Piece::text(r#"],"auth_chain":["#),
+        Piece::Events(chain.iter().copied().chain(unlisted).collect()),
+        Piece::text("]}"),
+    ])
+}

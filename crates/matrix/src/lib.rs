@@ -1,0 +1,220 @@
+//! Matrix's server-server API, so that servers which know nothing of roomstate can take part.
+
+mod archive;
+mod backfill;
+mod event_finder;
+mod followers;
+mod gaps;
+mod handshake;
+mod history;
+mod invites;
+mod join;
+mod members;
+mod membership;
+mod outbox;
+mod plain_join;
+mod relay;
+mod reply;
+mod state;
+mod transactions;
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use axum::extract::FromRef;
+use axum::middleware::from_fn_with_state;
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use roomstate_event::{EventId, Pdu, SigningKey};
+use roomstate_federation::{Client, Keyring, MatrixError, escape};
+use roomstate_node::directory::Directory;
+use roomstate_node::join::Joins;
+use roomstate_node::member::Members;
+use roomstate_node::rooms::{Rooms, membership_in, membership_of};
+use roomstate_node::sync::Syncing;
+use roomstate_node::witness::{Convictions, WitnessClient};
+use roomstate_node::{Author, Intake, JobError, Replicas, RoomHandle};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
+
+pub use self::archive::Archive;
+pub use self::followers::compare_followers;
+pub use self::followers::followers_digest;
+pub use self::gaps::fetch_missing;
+use self::handshake::all_failed;
+pub use self::handshake::change_through;
+pub use self::handshake::is_in;
+pub use self::invites::Invite;
+pub use self::invites::Stripped;
+pub use self::members::change_as_member;
+pub use roomstate_node::join::resident::Change;
+
+const V1: &str = "/_matrix/federation/v1";
+const V2: &str = "/_matrix/federation/v2";
+/// The type of membership events.
+pub const MEMBER: &str = "m.room.member";
+/// Responses that list a whole state or auth chain, which can be hundreds of megabytes.
+const MAX_LARGE_REPLIES: usize = 4;
+
+/// The parts of the server that the support for Matrix servers works through.
+pub struct Parts {
+    /// The rooms that the server holds.
+    pub rooms: Rooms,
+    /// Finds the room that a request names.
+    pub directory: Directory,
+    /// For requests to other servers.
+    pub client: Client,
+    /// The way in for the events that Matrix servers send.
+    pub intake: Arc<Intake>,
+    /// Tells roomstate servers of those events.
+    pub sync: Syncing,
+    /// Saves copies before a transaction is acknowledged.
+    pub replicas: Replicas,
+    /// Knows which users are this server's own.
+    pub author: Author,
+    /// This server's own joins.
+    pub joins: Arc<Joins>,
+    /// The rooms in which this server takes part without their history.
+    pub members: Members,
+    /// Asks a newcomer's witnesses, for its join template.
+    pub witness_client: WitnessClient,
+    /// The servers that are proven to have lied.
+    pub convictions: Convictions,
+}
+
+/// The support for servers that speak only Matrix. Cheap to clone.
+#[derive(Clone)]
+pub struct Matrix {
+    parts: Arc<Parts>,
+    large_replies: Arc<Semaphore>,
+    outbox: Arc<outbox::Outbox>,
+    invites: Arc<invites::Invites>,
+    event_finder: Arc<event_finder::EventFinder>,
+}
+
+impl Deref for Matrix {
+    type Target = Parts;
+
+    fn deref(&self) -> &Parts {
+        &self.parts
+    }
+}
+
+impl FromRef<Matrix> for Keyring {
+    fn from_ref(matrix: &Matrix) -> Self {
+        matrix.rooms.context().keys.keyring().clone()
+    }
+}
+
+impl Matrix {
+    /// Reads the open invites from disk. Nothing is sent before [`start`](Self::start).
+    pub fn load(parts: Parts) -> Result<Self, MatrixError> {
+        Ok(Self {
+            large_replies: Arc::new(Semaphore::new(MAX_LARGE_REPLIES)),
+            outbox: Arc::default(),
+            invites: Arc::new(invites::Invites::load(&parts.rooms.context().records)?),
+            event_finder: Arc::default(),
+            parts: Arc::new(parts),
+        })
+    }
+
+    /// Begins to listen to every room's committed events, and to send them on.
+    pub fn start(&self) {
+        let matrix = self.clone();
+        self.rooms.for_each_room(move |room| followers::keep_watching(matrix.clone(), room));
+        self.spawn(followers::resume(self.clone()));
+    }
+
+    /// Matrix's federation endpoints.
+    pub fn routes<S>(&self) -> Router<S> {
+        routes(self).with_state(self.clone())
+    }
+
+    /// The open invites of this server's users.
+    pub fn invites(&self) -> Vec<Invite> {
+        self.invites.all()
+    }
+
+    /// The servers that have invited a user to a room.
+    pub fn inviters(&self, room_id: &str, user: &str) -> Vec<String> {
+        self.invites.inviters(room_id, user)
+    }
+
+    /// The room that a request names. A member that is fetching the history does not say that it is
+    /// unavailable, which would make Synapse leave it alone in all rooms.
+    fn room(&self, room_id: &str) -> Result<RoomHandle, JobError> {
+        match self.members.taking_part(room_id) {
+            Some(_) => Err(JobError::not_found("this server is only a member of that room")),
+            None => self.directory.room(room_id),
+        }
+    }
+
+    fn name(&self) -> &str {
+        self.signing_key().server()
+    }
+
+    fn signing_key(&self) -> &SigningKey {
+        self.client.signing_key()
+    }
+
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.rooms.context().stop.spawn(task);
+    }
+
+    /// Forgets a deleted room.
+    pub fn forget(&self, room_id: &str) {
+        self.outbox.forget(room_id);
+    }
+
+    /// Whether a server is in the room, and is taken to speak only Matrix.
+    pub fn is_follower(&self, room: &RoomHandle, name: &str) -> bool {
+        self.outbox.sends_to(room, name)
+    }
+}
+
+fn routes(matrix: &Matrix) -> Router<Matrix> {
+    // It covers the routes above it.
+    let relay = from_fn_with_state(matrix.clone(), relay::through_members);
+    let v1 = Router::new()
+        .route("/make_join/{room_id}/{user_id}", get(join::make_join))
+        .route("/make_knock/{room_id}/{user_id}", get(membership::make_knock))
+        .route("/make_leave/{room_id}/{user_id}", get(membership::make_leave))
+        .route("/send_knock/{room_id}/{event_id}", put(membership::send_knock))
+        .route_layer(relay.clone())
+        .route("/version", get(version))
+        .route("/send/{transaction_id}", put(transactions::receive))
+        .route("/event/{event_id}", get(history::event))
+        .route("/backfill/{room_id}", get(history::backfill))
+        .route("/get_missing_events/{room_id}", post(history::missing_events))
+        .route("/event_auth/{room_id}/{event_id}", get(state::event_auth))
+        .route("/state_ids/{room_id}", get(state::state_ids))
+        .route("/state/{room_id}", get(state::state));
+    let v2 = Router::new()
+        .route("/send_join/{room_id}/{event_id}", put(join::send_join))
+        .route("/send_leave/{room_id}/{event_id}", put(membership::send_leave))
+        .route_layer(relay)
+        .route("/invite/{room_id}/{event_id}", put(invites::receive));
+    let ours =
+        Router::new().route("/_roomstate/v1/rooms/{room_id}/followers", post(followers::swap));
+    ours.nest(V1, v1).nest(V2, v2)
+}
+
+async fn version() -> Json<Value> {
+    Json(json!({"server": {"name": "roomstate", "version": env!("CARGO_PKG_VERSION")}}))
+}
+
+/// An event ID as a part of a path or a query.
+fn escaped(id: &EventId) -> String {
+    escape(&id.to_string()).to_string()
+}
+
+/// An event as a part of a request or a response.
+fn raw(event: &Pdu) -> Box<RawValue> {
+    RawValue::from_string(event.to_json()).unwrap_or_default()
+}
+
+/// The values of one parameter of a query, in which Matrix writes a list by repeating the name.
+fn repeated<'a>(query: &'a [(String, String)], name: &'a str) -> impl Iterator<Item = &'a str> {
+    query.iter().filter(move |(key, _)| key == name).map(|(_, value)| value.as_str())
+}

@@ -1,0 +1,278 @@
+//! Transactions to [followers](super::followers).
+//!
+//! The queue is the room's log itself. A follower is just a place in it, saved with the room.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roomstate_event::{EventId, base64, server_of};
+use roomstate_federation::ClientError;
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use sha2::{Digest, Sha256};
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+use super::Matrix;
+use super::followers::{Follower, Share};
+use super::transactions::{MAX_PDUS, Transaction};
+use super::{V1, raw};
+
+/// Positions that one job looks through. Only the events that are due are read.
+const MAX_SCANNED: usize = 4096;
+/// Each pause is a quarter longer, and so about a quarter of the time that the follower has been away.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(600);
+/// An idle sender looks at the room this often, in case it has missed the bell.
+const IDLE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The tasks that send, one for each room and follower.
+#[derive(Default)]
+pub(super) struct Outbox {
+    rooms: Mutex<HashMap<String, Senders>>,
+    lines: Mutex<HashMap<String, Weak<Line>>>,
+}
+
+/// One room's tasks.
+#[derive(Default)]
+struct Senders {
+    names: HashSet<String>,
+    /// Rings for events that all followers get from us. Most sleep through the others.
+    bell: watch::Sender<()>,
+}
+
+/// What all rooms share of one follower.
+#[derive(Default)]
+struct Line {
+    /// Synapse refuses a server's transaction while it works on another.
+    turn: tokio::sync::Mutex<()>,
+    heard_from: Notify,
+}
+
+impl Outbox {
+    /// Says that the room has a new event for all its followers.
+    pub fn ring(&self, room: &RoomHandle) {
+        if let Some(senders) = self.rooms.lock().get(room.room_id()) {
+            senders.bell.send_replace(());
+        }
+    }
+
+    /// Ends the pause after a failure, since the server is back.
+    pub fn heard_from(&self, name: &str) {
+        if let Some(line) = self.lines.lock().get(name).and_then(Weak::upgrade) {
+            line.heard_from.notify_waiters();
+        }
+    }
+
+    /// Forgets a deleted room, whose tasks have ended with it.
+    pub fn forget(&self, room_id: &str) {
+        self.rooms.lock().remove(room_id);
+    }
+
+    pub fn sends_to(&self, room: &RoomHandle, name: &str) -> bool {
+        self.rooms.lock().get(room.room_id()).is_some_and(|it| it.names.contains(name))
+    }
+
+    fn line(&self, name: &str) -> Arc<Line> {
+        let mut lines = self.lines.lock();
+        let line = lines.get(name).and_then(Weak::upgrade).unwrap_or_default();
+        if lines.len() == lines.capacity() {
+            lines.retain(|_, line| line.strong_count() > 0);
+        }
+        lines.insert(name.into(), Arc::downgrade(&line));
+        line
+    }
+}
+
+/// Starts a follower's task, or wakes it. After a restart, an empty transaction as a `greeting`
+/// tells Synapse that we are back, and it sends what we have missed.
+pub(super) fn start_sending(matrix: &Matrix, room: &RoomHandle, name: &str, greeting: bool) {
+    let outbox = &matrix.outbox;
+    let mut rooms = outbox.rooms.lock();
+    let senders = rooms.entry(room.room_id().into()).or_default();
+    if !senders.names.insert(name.into()) {
+        senders.bell.send_replace(());
+        return;
+    }
+    let (line, bell) = (outbox.line(name), senders.bell.subscribe());
+    let sender =
+        Sender { matrix: matrix.clone(), room: room.clone(), name: name.into(), line, bell };
+    room.spawn(sender.run(greeting));
+}
+
+struct Sender {
+    matrix: Matrix,
+    room: RoomHandle,
+    name: String,
+    line: Arc<Line>,
+    bell: watch::Receiver<()>,
+}
+
+/// What the last transaction has achieved.
+#[derive(Clone, Copy)]
+enum Progress {
+    None,
+    DeliveredUpTo(EventId),
+    RunsRoomstate,
+}
+
+enum Next {
+    /// These events, which deals with the log up to that one.
+    Send(Vec<Box<RawValue>>, EventId),
+    LookFurther,
+    Wait(Share),
+    /// The follower has left the room, and has been told all that it may know.
+    Gone,
+}
+
+impl Sender {
+    async fn run(mut self, greeting: bool) {
+        if greeting {
+            let _ = send_transaction(&self.matrix, &self.name, Vec::new()).await;
+        }
+        let (mut summary, mut pause, mut progress) =
+            (self.room.watch(), FIRST_PAUSE, Progress::None);
+        loop {
+            summary.mark_unchanged();
+            self.bell.mark_unchanged();
+            let (matrix, name) = (self.matrix.clone(), self.name.clone());
+            let look = move |room: &mut LiveRoom| next(&matrix, room, &name, progress);
+            let Ok(next) = self.room.run(Priority::Live, look).await else {
+                sleep(FIRST_PAUSE).await;
+                continue;
+            };
+            progress = Progress::None;
+            match next {
+                Next::Gone => return,
+                Next::LookFurther => {}
+                Next::Wait(Share::Everything) => drop(summary.changed().await),
+                Next::Wait(Share::OwnEvents) => drop(timeout(IDLE, self.bell.changed()).await),
+                Next::Send(pdus, up_to) => match self.send(pdus, up_to).await {
+                    Some(made) => (progress, pause) = (made, FIRST_PAUSE),
+                    None => {
+                        let woken = self.line.heard_from.notified();
+                        let _ = tokio::join!(timeout(pause, woken), sleep(FIRST_PAUSE));
+                        pause = pause.mul_f64(1.25).min(LONGEST_PAUSE);
+                    }
+                },
+            }
+        }
+    }
+
+    async fn send(&self, pdus: Vec<Box<RawValue>>, up_to: EventId) -> Option<Progress> {
+        let Self { matrix, room, name, .. } = self;
+        match send_transaction(matrix, name, pdus).await {
+            Ok(Answer { roomstate: false }) => Some(Progress::DeliveredUpTo(up_to)),
+            Ok(Answer { roomstate: true }) => {
+                matrix.sync.room(room).add_contact(name);
+                Some(Progress::RunsRoomstate)
+            }
+            Err(error) => {
+                tracing::info!(room = room.room_id(), server = name, %error, "cannot send a transaction");
+                None
+            }
+        }
+    }
+}
+
+/// Saves the progress, and looks at what comes after it.
+fn next(
+    matrix: &Matrix,
+    room: &mut LiveRoom,
+    name: &str,
+    progress: Progress,
+) -> Result<Next, JobError> {
+    room.require_caught_up()?;
+    let end = |room: &mut LiveRoom, mistaken| {
+        // Inside the job, so that a join right after it finds no task and starts one.
+        matrix.outbox.rooms.lock().get_mut(room.room_id()).map(|it| it.names.remove(name));
+        super::followers::drop_follower(room, name, mistaken).map(|()| Next::Gone)
+    };
+    let Some(mut follower) = super::followers::roster(room)?.followers.get(name).copied() else {
+        return end(room, false);
+    };
+    match progress {
+        Progress::None => {}
+        Progress::RunsRoomstate => return end(room, true),
+        Progress::DeliveredUpTo(after) => {
+            follower.after = after;
+            super::followers::store_follower(room, name, follower)?;
+        }
+    }
+    let start =
+        room.position(&follower.after).map_or(room.len().saturating_sub(MAX_SCANNED), |at| at + 1);
+    if start == room.len() {
+        return if room.present().is_in_room(name)? {
+            Ok(Next::Wait(follower.share))
+        } else {
+            end(room, false)
+        };
+    }
+    let (pdus, after) = batch(room, name, follower.share, start)?;
+    if !pdus.is_empty() {
+        return Ok(Next::Send(pdus, after));
+    }
+    // It is not worth a write: a restart only looks through these events again.
+    super::followers::roster(room)?.followers.insert(name.into(), Follower { after, ..follower });
+    Ok(Next::LookFurther)
+}
+
+/// The events from a position on that are due to a follower, and the last one that was looked at.
+fn batch(
+    room: &mut LiveRoom,
+    name: &str,
+    share: Share,
+    start: usize,
+) -> Result<(Vec<Box<RawValue>>, EventId), JobError> {
+    let (context, present) = (room.context.clone(), room.present().state()?);
+    let is_allowed = room.present().check_acl(name).is_ok();
+    let is_joined = room.has_joined_member(present, name);
+    let (mut pdus, mut last) = (Vec::new(), start);
+    for position in (start..room.len()).take(MAX_SCANNED) {
+        last = position;
+        let origin = server_of(room.sender_at(position)).unwrap_or_default().to_owned();
+        let roster = super::followers::roster(room)?;
+        let is_due = origin == context.settings.name
+            || roster.taken.contains_key(&position) && origin != name
+            || share == Share::Everything && !roster.followers.contains_key(&origin);
+        if !is_due || !is_allowed || room.verdict_at(position).is_err() {
+            continue;
+        }
+        let id = room.id_at(position);
+        let before = room.state_before(&id)?;
+        if is_joined || room.has_joined_member(before, name) {
+            pdus.extend(room.present().event_for(name, &id)?.as_ref().map(raw));
+        }
+        if pdus.len() == MAX_PDUS {
+            break;
+        }
+    }
+    Ok((pdus, room.id_at(last)))
+}
+
+/// The answer to a transaction. What became of each event is the receiver's business.
+#[derive(Deserialize)]
+pub(super) struct Answer {
+    #[serde(default)]
+    roomstate: bool,
+}
+
+pub(super) async fn send_transaction(
+    matrix: &Matrix,
+    name: &str,
+    pdus: Vec<Box<RawValue>>,
+) -> Result<Answer, ClientError> {
+    // The receiver drops a transaction whose ID it has seen, so the ID follows from the contents.
+    let mut hash = Sha256::new();
+    pdus.iter().for_each(|pdu| hash.update(pdu.get()));
+    let id: [u8; 32] = if pdus.is_empty() { rand::random() } else { hash.finalize().into() };
+    let id = base64::encode(&id[..18]).replace(['+', '/'], "_");
+    let line = matrix.outbox.line(name);
+    let _turn = line.turn.lock().await;
+    let request = matrix.client.put(name, format!("{V1}/send/{id}"));
+    request.json(&Transaction::new(matrix, pdus)).timeout(TIMEOUT).send().await?.json().await
+}

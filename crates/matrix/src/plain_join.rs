@@ -1,0 +1,212 @@
+//! The join through a server that speaks only Matrix, and so has no certificates.
+//!
+//! Such a server's word on the state is not taken. If our witnesses hold the room, they prove the
+//! join, which then goes on as any verified one. Otherwise it stays `unverified` until we have
+//! fetched all that comes before it and computed the state ourselves, and we are then a resident.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use roomstate_certificate::At;
+use roomstate_event::{Pdu, ServerName};
+use roomstate_federation::{ClientError, HostPort, MatrixError};
+use roomstate_node::join::resident::Change;
+use roomstate_node::join::{Join, PlainJoins, Saved, Stage, Vouched};
+use roomstate_node::rooms::can_start_room;
+use roomstate_node::{LiveRoom, Priority, RoomHandle, Source, Standing};
+use roomstate_protocol::join::MAX_RESIDENTS;
+use tokio::time::{sleep, timeout};
+
+use super::Matrix;
+use super::backfill::Backfill;
+use super::handshake::{Handshake, Proposal, Receipt, all_failed};
+
+/// Between rounds of asking every known server for what is still missing.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// How many missing events the status names.
+const MOST_NAMED: usize = 16;
+
+impl PlainJoins for Matrix {
+    fn begin<'a>(
+        &'a self,
+        room_id: &'a str,
+        user: &'a str,
+        contacts: &'a [String],
+    ) -> BoxFuture<'a, Result<Saved, MatrixError>> {
+        begin(self, room_id, user, contacts).boxed()
+    }
+
+    fn finish<'a>(
+        &'a self,
+        join: &'a Join,
+        saved: &'a Saved,
+    ) -> BoxFuture<'a, Result<(), MatrixError>> {
+        finish(self, join, saved).boxed()
+    }
+
+    fn note_joined<'a>(
+        &'a self,
+        room_id: &'a str,
+        user: &'a str,
+    ) -> BoxFuture<'a, Result<(), MatrixError>> {
+        super::invites::close_invites(self, room_id, user).boxed()
+    }
+}
+
+async fn begin(
+    matrix: &Matrix,
+    room_id: &str,
+    user: &str,
+    contacts: &[String],
+) -> Result<Saved, MatrixError> {
+    let propose = async |resident| {
+        let handshake = Handshake { matrix, resident, room_id, user, change: Change::Join };
+        (handshake.propose(Default::default()).await, handshake)
+    };
+    let mut proposals = FuturesUnordered::new();
+    for resident in contacts.iter().filter(|it| !matrix.convictions.names(it)) {
+        proposals.push(propose(resident));
+    }
+    let mut failures = Vec::new();
+    while let Some((proposal, handshake)) = proposals.next().await {
+        let outcome = match proposal {
+            Ok(Proposal { by_roomstate: true, .. }) => continue,
+            Ok(Proposal { event, .. }) => join_through(&handshake, event).await,
+            Err(error) => Err(error),
+        };
+        match outcome {
+            Ok(saved) => return Ok(saved),
+            Err(error) => failures.push((handshake.resident, error)),
+        }
+    }
+    Err(all_failed("the join", &failures))
+}
+
+async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<Saved, ClientError> {
+    let Handshake { matrix, resident, .. } = *handshake;
+    let policy = matrix.rooms.context().settings.witnesses.policy().ok().flatten();
+    let vouched = match &policy {
+        Some(policy) => Vouched::ask((&matrix.witness_client, policy), resident, &join).await,
+        None => None,
+    };
+    let (join, Receipt { state, servers_in_room, .. }) = handshake.send(join).await?;
+    let state = state.iter().filter_map(|it| Pdu::parse(it.get().as_bytes(), join.version()).ok());
+    let state = Vec::from_iter(state);
+    if vouched.as_ref().is_some_and(|vouched| !vouched.is_state(&state)) {
+        return Err(ClientError::BadResponse("its state is not the one that is proven".into()));
+    }
+    let creates = state.iter().filter(|event| event.is_create() && begins(event, &join));
+    let creates = creates.take(1).cloned().collect();
+    let create = matrix.sync.keep_signed(creates, resident).await.pop().ok_or_else(|| {
+        ClientError::BadResponse("no create event whose signature can be checked".into())
+    })?;
+    if let Some(vouched) = vouched
+        && let Some(verified) = vouched.verify(&join, &create, &state).await
+    {
+        return Ok(Saved::of(verified));
+    }
+    let is_other = |name: &String| {
+        HostPort::parse(name).is_some() && name != matrix.name() && name != resident
+    };
+    let others = servers_in_room.into_iter().flatten().filter(is_other).take(MAX_RESIDENTS);
+    let residents = others.chain([resident.into()]).map(ServerName::from).collect();
+    Ok(Saved::unverified(&join, &create, resident, residents))
+}
+
+/// Whether this is the create event that the join builds on.
+fn begins(create: &Pdu, join: &Pdu) -> bool {
+    let is_cited =
+        join.version().room_id_is_create_id() || join.auth_events().contains(&create.id());
+    can_start_room(create) && create.room_id() == join.room_id() && is_cited
+}
+
+/// Fetches the history, from whoever has it and for as long as it takes.
+async fn finish(matrix: &Matrix, join: &Join, saved: &Saved) -> Result<(), MatrixError> {
+    let (event, create) = saved.events()?;
+    let room = matrix.directory.hold(create, Standing::Joining).await?;
+    matrix.intake.submit(Source::Operator, Priority::Bulk, vec![event.clone()]).await?;
+    matrix.sync.room(&room).ask_for_ancestors(&saved.status.sender);
+
+    let (mut pause, mut states_read) = (FIRST_PAUSE, HashSet::new());
+    loop {
+        for holder in saved.residents.iter().rev() {
+            let mut backfill = Backfill::new(matrix, &room, holder);
+            let fetching = async {
+                backfill.run(|| report(join, &room)).await?;
+                if backfill.was_given_redacted && !states_read.contains(holder) {
+                    backfill.take_from_state(event.id()).await?;
+                    states_read.insert(holder);
+                    backfill.run(|| report(join, &room)).await?;
+                }
+                Ok::<_, ClientError>(())
+            };
+            if let Err(error) = fetching.await {
+                tracing::info!(room = room.room_id(), %holder, %error, "cannot fetch history");
+            }
+            if conclude(matrix, join, &room, &event, &saved.status.sender).await? {
+                return Ok(());
+            }
+        }
+        sleep(FIRST_PAUSE).await;
+        // Whatever else brings events, such as the operator, ends the pause.
+        let mut changes = room.watch();
+        changes.mark_unchanged();
+        let _ = timeout(pause, changes.changed()).await;
+        pause = (pause * 2).min(LONGEST_PAUSE);
+    }
+}
+
+fn report(join: &Join, room: &RoomHandle) {
+    let summary = room.summary();
+    join.update(|saved| saved.status.events_fetched = (summary.resolved + summary.waiting) as u64);
+}
+
+/// Completes the join if it has resolved, and otherwise says what it waits for.
+async fn conclude(
+    matrix: &Matrix,
+    join: &Join,
+    room: &RoomHandle,
+    event: &Pdu,
+    contact: &str,
+) -> Result<bool, MatrixError> {
+    let id = event.id();
+    let look = move |room: &mut LiveRoom| {
+        if room.position(&id).is_none() {
+            let mut missing = room.missing(MOST_NAMED);
+            missing.sort_unstable();
+            return Ok(Err(missing));
+        }
+        room.mark_caught_up();
+        Ok(Ok(room.finding(&At::Event(id))?))
+    };
+    let finding = match room.run_admitted(Priority::Live, 1, look).await? {
+        Ok(finding) => finding,
+        Err(missing) => {
+            if join.status().is_some_and(|status| status.missing != missing) {
+                join.update(|saved| saved.status.missing = missing);
+            }
+            return Ok(false);
+        }
+    };
+    super::followers::become_gateway(matrix, room, contact, id).await?;
+    super::followers::enrol_everyone(matrix, room).await?;
+    let events = room.summary().resolved as u64;
+    tracing::info!(room = room.room_id(), events, "computed the state at the join");
+    let record = |Saved { status, .. }: &mut Saved| {
+        (status.state_hash, status.entries) = (finding.state_hash.to_string(), finding.entries);
+        (status.basis, status.events_fetched) = ("recomputed".into(), events);
+        status.assumes = "cryptography holds, and the servers' keys are theirs".into();
+        status.missing.clear();
+        if finding.accepted {
+            (status.stage, status.status) = (Stage::Resident, "accepted".into());
+        } else {
+            status.status = "rejected".into();
+            status.error = Some(format!("{contact} took the join, but the rules reject it"));
+        }
+    };
+    join.save(record).await.map(|()| true)
+}

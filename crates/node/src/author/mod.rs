@@ -1,0 +1,248 @@
+//! Events and rooms that this server makes for its own users.
+
+mod create;
+mod retries;
+
+use std::sync::Arc;
+
+use roomstate_event::{EventId, Keys, Pdu, RoomId, SigningKey, json, server_of};
+use roomstate_federation::{MatrixError, now};
+use roomstate_protocol::Timers;
+
+pub use self::create::NewRoom;
+use self::retries::{Refusals, Transaction};
+use crate::keys::Verified;
+use crate::replicas::Replicas;
+use crate::rooms::Rooms;
+use crate::{Delivery, Draft, JobError, LiveRoom, Priority, RoomHandle, Source};
+
+/// Makes, signs and saves the events of this server's users. Cheap to clone.
+#[derive(Clone)]
+pub struct Author {
+    rooms: Rooms,
+    replicas: Replicas,
+    key: Arc<SigningKey>,
+    refusals: Arc<Refusals>,
+    /// Held while a room is created, so that two requests of one transaction make one room.
+    creating: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// Why an event or a room was not acknowledged.
+#[derive(Debug, thiserror::Error)]
+pub enum AuthorError {
+    /// Nothing was made.
+    #[error(transparent)]
+    Refused(#[from] JobError),
+    /// The event was made, and may reach other servers.
+    #[error(
+        "{cause}. The event {event_id} is saved here, and may reach other servers. \
+         Repeat the request to have it acknowledged"
+    )]
+    EventLeft {
+        /// What failed afterwards.
+        cause: JobError,
+        /// The event.
+        event_id: EventId,
+    },
+    /// The room was made.
+    #[error(
+        "{cause}. The room {room_id} exists here. Repeat the request to finish it, or delete it"
+    )]
+    RoomLeft {
+        /// What failed afterwards.
+        cause: JobError,
+        /// The room.
+        room_id: RoomId,
+    },
+}
+
+impl From<AuthorError> for MatrixError {
+    fn from(error: AuthorError) -> Self {
+        let message = error.to_string();
+        let mut response = match error {
+            AuthorError::Refused(cause) => return cause.into(),
+            AuthorError::EventLeft { cause, event_id } => {
+                Self::from(cause).with("event_id", event_id.to_string())
+            }
+            AuthorError::RoomLeft { cause, room_id } => {
+                Self::from(cause).with("room_id", &*room_id)
+            }
+        };
+        response.message = message;
+        response
+    }
+}
+
+/// The steps of a membership change that involve other servers or other rooms.
+pub trait Memberships: Sync {
+    /// If the draft invites a remote server's user: the invite, saved once that server has signed it.
+    fn remote_invite(
+        &self,
+        room: &RoomHandle,
+        draft: &Draft,
+    ) -> impl Future<Output = Result<Option<Pdu>, JobError>> + Send;
+
+    /// If the draft is a join that was `refused` for want of an authoriser: the draft with one.
+    fn authorised_join(
+        &self,
+        room: &RoomHandle,
+        draft: Draft,
+        refused: JobError,
+    ) -> impl Future<Output = Result<Draft, JobError>> + Send;
+
+    /// Settles the invites that a saved event answers or takes back.
+    fn settle_invites(
+        &self,
+        room: &RoomHandle,
+        event: &Pdu,
+    ) -> impl Future<Output = Result<(), JobError>> + Send;
+}
+
+impl Author {
+    /// An author that signs with `key`, and has `replicas` save copies.
+    pub fn new(rooms: Rooms, replicas: Replicas, key: SigningKey) -> Self {
+        Self {
+            rooms,
+            replicas,
+            key: key.into(),
+            refusals: Arc::default(),
+            creating: Arc::default(),
+        }
+    }
+
+    /// Sends an event as one of this server's users, and returns it once it is acknowledged.
+    ///
+    /// A [retry](retries) acknowledges the event of the earlier request instead.
+    pub async fn send(
+        &self,
+        room: &RoomHandle,
+        draft: Draft,
+        txn_id: Option<&str>,
+        memberships: &impl Memberships,
+    ) -> Result<Pdu, AuthorError> {
+        self.require_own_user(&draft.sender)?;
+        room.keys().certify_own_key().await.map_err(uncertified)?;
+        let Draft { sender, event_type, state_key, content } = &draft;
+        let scope = [room.room_id(), sender, event_type];
+        let transaction = txn_id.map(|id| Transaction::named(&scope, id)).transpose()?;
+        let request = txn_id.is_none().then(|| retries::digest(&(scope, state_key, content)));
+        // A state event needs no such memory, since the state shows whether it was sent.
+        let request = request.filter(|_| state_key.is_none());
+
+        let event = match request.and_then(|request| self.refusals.take(request)) {
+            Some(id) => {
+                let read = room.run_admitted(Priority::Live, 1, move |room| Ok(room.event(&id)?));
+                read.await.inspect_err(|_| self.refusals.remember(request, id))?
+            }
+            None => None,
+        };
+        let event = match event {
+            Some(event) => event,
+            None => self.make(room, draft, transaction, memberships).await?,
+        };
+        let acknowledge = async {
+            memberships.settle_invites(room, &event).await?;
+            self.replicas.save_copies_with_past(&event).await
+        };
+        if let Err(cause) = acknowledge.await {
+            self.refusals.remember(request, event.id());
+            return Err(AuthorError::EventLeft { cause, event_id: event.id() });
+        }
+        Ok(event)
+    }
+
+    /// Refuses a user of another server.
+    pub fn require_own_user(&self, user: &str) -> Result<(), JobError> {
+        let name = self.key.server();
+        if user.starts_with('@') && server_of(user) == Some(name) {
+            return Ok(());
+        }
+        Err(JobError::forbidden(format!(
+            "{user} is not a user of this server, such as @alice:{name}"
+        )))
+    }
+
+    /// Saves the event for a draft in its room, unless an earlier request has.
+    async fn make(
+        &self,
+        room: &RoomHandle,
+        draft: Draft,
+        transaction: Option<Transaction>,
+        memberships: &impl Memberships,
+    ) -> Result<Pdu, JobError> {
+        let is_member_event = draft.event_type == "m.room.member";
+        let is_own = is_member_event && draft.state_key.as_ref() == Some(&draft.sender);
+        let priority = if is_own { Priority::Join } else { Priority::Live };
+        if is_member_event && !is_own {
+            let find = move |room: &mut LiveRoom| retries::event_of(room, transaction);
+            if let Some(event) = room.run(priority, find).await? {
+                return Ok(event);
+            }
+            if let Some(invite) = memberships.remote_invite(room, &draft).await? {
+                let id = invite.id();
+                let note = move |room: &mut LiveRoom| retries::note(room, transaction, id);
+                return room.run_admitted(priority, 1, note).await.map(|()| invite);
+            }
+        }
+        let save = |draft| {
+            let key = self.key.clone();
+            room.run(priority, move |room| save_once(room, draft, transaction, &key))
+        };
+        match save(draft.clone()).await {
+            Err(refused) => save(memberships.authorised_join(room, draft, refused).await?).await,
+            saved => saved,
+        }
+    }
+}
+
+/// The event and its transaction are committed together.
+fn save_once(
+    room: &mut LiveRoom,
+    draft: Draft,
+    transaction: Option<Transaction>,
+    key: &SigningKey,
+) -> Result<Pdu, JobError> {
+    if let Some(event) = retries::event_of(room, transaction)? {
+        return Ok(event);
+    }
+    let event = match already_sent(room, &draft)? {
+        Some(event) => event,
+        None => {
+            let unsigned = room.present().draft(draft)?;
+            let unsigned = transaction.map_or(Ok(unsigned.clone()), |it| it.mark(&unsigned))?;
+            sign_and_admit(room, unsigned, key)?
+        }
+    };
+    retries::note(room, transaction, event.id()).map(|()| event)
+}
+
+fn sign_and_admit(room: &mut LiveRoom, unsigned: Pdu, key: &SigningKey) -> Result<Pdu, JobError> {
+    // Parsing it as others will catches an event that its signature made too large.
+    let event = Pdu::parse(unsigned.sign(key).to_json().as_bytes(), room.version())?;
+    let mut own = Keys::default();
+    own.insert(key.server(), key.key_id(), key.verifying_key());
+    event.verify(&own).map_err(JobError::forbidden)?;
+    Delivery::new(Source::Operator).admit(room, Verified::own(event.clone()))??;
+    Ok(event)
+}
+
+/// The state event of an earlier request for the same change, if that is still in force.
+pub fn already_sent(room: &mut LiveRoom, draft: &Draft) -> Result<Option<Pdu>, JobError> {
+    let Some(state_key) = &draft.state_key else { return Ok(None) };
+    room.require_caught_up()?;
+    let state = room.present().state()?;
+    let Some(id) = room.get(state, &draft.event_type, state_key) else { return Ok(None) };
+    let content = json::canonical(draft.content.as_bytes());
+    let event = room.held(&id)?;
+    let is_same = event.sender() == draft.sender && content.is_ok_and(|it| it == event.content());
+    // A branch that is yet to be merged may have replaced it, unless this is a retry.
+    let age_ms = now().unix_ms.abs_diff(event.origin_server_ts());
+    let stands = !room.present().has_deferred()
+        || u128::from(age_ms) < Timers::DEFAULT.state_retry.as_millis();
+    Ok((is_same && stands).then_some(event))
+}
+
+/// We make no event that the room's other servers could not admit.
+fn uncertified(error: crate::keys::Unverified) -> JobError {
+    JobError::unavailable(error)
+}

@@ -1,0 +1,60 @@
+//! Finding the room that a request names, and beginning to hold a room.
+
+use std::sync::Arc;
+
+use roomstate_event::Pdu;
+use roomstate_protocol::join::Referral;
+
+use crate::member::Members;
+use crate::replicas::Replicas;
+use crate::rooms::Rooms;
+use crate::{Intake, JobError, Priority, RoomHandle, Standing, blocking};
+
+/// Looks rooms up for requests, and says why one is not here. Cheap to clone.
+#[derive(Clone)]
+pub struct Directory {
+    rooms: Rooms,
+    replicas: Replicas,
+    members: Members,
+    intake: Arc<Intake>,
+}
+
+impl Directory {
+    /// A directory of `rooms`. The other parts know why a room may be absent.
+    pub fn new(rooms: Rooms, replicas: Replicas, members: Members, intake: Arc<Intake>) -> Self {
+        Self { rooms, replicas, members, intake }
+    }
+
+    /// The room, or `NotFound`. A server that may be back from a lost disk says `Unavailable`.
+    pub fn room(&self, room_id: &str) -> Result<RoomHandle, JobError> {
+        self.rooms.get(room_id).ok_or_else(|| match self.replicas.has_room_list() {
+            _ if self.rooms.context().room_files.is_deleted(room_id) => {
+                JobError::not_found("this server's operator has deleted that room")
+            }
+            _ if self.members.get(room_id).is_some() => JobError::not_found(
+                "this server is a member of that room, and only a resident can do that",
+            ),
+            true => JobError::not_found("this server does not hold that room"),
+            false => JobError::unavailable("this server is catching up with its replicas"),
+        })
+    }
+
+    /// The residents that a newcomer should turn to, if this server is only a member of the room.
+    pub fn referral(&self, room_id: &str) -> Option<Referral> {
+        self.members.taking_part(room_id).map(|member| member.referral())
+    }
+
+    /// Starts to hold the room of a create event whose signature the caller has checked. If a room
+    /// with that ID is held already it stays as it is, and must have the same create event.
+    pub async fn hold(&self, create: Pdu, standing: Standing) -> Result<RoomHandle, JobError> {
+        let (rooms, id) = (self.rooms.clone(), create.id());
+        let adding = blocking::spawn(move || rooms.add(create, standing));
+        let room = adding.await.map_err(roomstate_federation::MatrixError::internal)??;
+        if room.create().id() != id {
+            return Err(JobError::forbidden("the room held here has another create event"));
+        }
+        self.intake.parked.bell.notify_one();
+        room.run_admitted(Priority::Live, 1, |_| Ok(())).await?;
+        Ok(room)
+    }
+}

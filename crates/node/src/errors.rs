@@ -1,0 +1,156 @@
+//! The error that the server's parts have in common, and the HTTP response for each kind.
+
+use std::fmt::Display;
+use std::io;
+use std::time::Duration;
+
+use roomstate_event::EventError;
+use roomstate_federation::{ClientError, MatrixError};
+use roomstate_protocol::Timers;
+use roomstate_protocol::admission::Refusal;
+use roomstate_room::RoomError;
+
+const RETRY_AFTER: Duration = Timers::DEFAULT.retry_hint;
+
+/// Why a job on a room failed, or was never run. A handler turns it into a response with `?`.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum JobError {
+    /// A queue is full, or the sender has used up its budget for now. It becomes a 429.
+    #[error("{reason}")]
+    Overloaded {
+        /// What is used up.
+        reason: String,
+        /// When to try again.
+        retry_after: Duration,
+    },
+    /// The room cannot answer yet, or not any more. It becomes a 503.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The room's file failed, and the room will be read from disk again. It becomes a 503.
+    #[error("{0}")]
+    Storage(String),
+    /// The rules of admission keep an event out. It becomes a 403, or a 503 if that may change.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// There is no such room or event. It becomes a 404.
+    #[error("{0}")]
+    NotFound(String),
+    /// The rules or the sender's place in the room do not allow it. It becomes a 403.
+    #[error("{0}")]
+    Forbidden(String),
+    /// An event cannot be parsed or built. It becomes a 400.
+    #[error("{0}")]
+    Malformed(String),
+    /// The room cannot do what was asked with these arguments. It becomes a 400.
+    #[error("{0}")]
+    Invalid(String),
+    /// A job that a handler wrote has chosen the response itself.
+    #[error(transparent)]
+    Response(#[from] MatrixError),
+}
+
+impl JobError {
+    /// [`Overloaded`](Self::Overloaded), with the usual retry hint.
+    pub fn overloaded(reason: impl Display) -> Self {
+        Self::Overloaded { reason: reason.to_string(), retry_after: RETRY_AFTER }
+    }
+
+    /// [`Unavailable`](Self::Unavailable), for this reason.
+    pub fn unavailable(reason: impl Display) -> Self {
+        Self::Unavailable(reason.to_string())
+    }
+
+    /// [`NotFound`](Self::NotFound), for this reason.
+    pub fn not_found(reason: impl Display) -> Self {
+        Self::NotFound(reason.to_string())
+    }
+
+    /// [`Forbidden`](Self::Forbidden), for this reason.
+    pub fn forbidden(reason: impl Display) -> Self {
+        Self::Forbidden(reason.to_string())
+    }
+
+    /// [`Invalid`](Self::Invalid), for this reason.
+    pub fn invalid(reason: impl Display) -> Self {
+        Self::Invalid(reason.to_string())
+    }
+
+    /// When to try again, or `None` if the error is final.
+    pub fn retry_after(&self) -> Option<Duration> {
+        match self {
+            Self::Overloaded { retry_after, .. } => Some(*retry_after),
+            Self::Unavailable(_) | Self::Storage(_) => Some(RETRY_AFTER),
+            Self::Refused(refusal) => refusal.is_temporary().then_some(RETRY_AFTER),
+            Self::Response(response) => response.retry_after(),
+            Self::NotFound(_) | Self::Forbidden(_) | Self::Malformed(_) | Self::Invalid(_) => None,
+        }
+    }
+}
+
+impl From<JobError> for MatrixError {
+    fn from(error: JobError) -> Self {
+        match error {
+            JobError::Overloaded { reason, retry_after } => Self::overloaded(reason, retry_after),
+            JobError::Unavailable(reason) | JobError::Storage(reason) => unavailable(reason),
+            JobError::Refused(refusal) if refusal.is_temporary() => unavailable(refusal),
+            JobError::Refused(refusal) => Self::forbidden(refusal),
+            JobError::NotFound(reason) => Self::not_found(reason),
+            JobError::Forbidden(reason) => Self::forbidden(reason),
+            JobError::Malformed(reason) => Self::bad_json(reason),
+            JobError::Invalid(reason) => Self::invalid_param(reason),
+            JobError::Response(response) => response,
+        }
+    }
+}
+
+/// A job that an exchange with another server needed has failed.
+impl From<JobError> for ClientError {
+    fn from(error: JobError) -> Self {
+        Self::Refused(error.into())
+    }
+}
+
+impl From<io::Error> for JobError {
+    fn from(error: io::Error) -> Self {
+        Self::Storage(error.to_string())
+    }
+}
+
+impl From<EventError> for JobError {
+    fn from(error: EventError) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}
+
+impl From<RoomError> for JobError {
+    fn from(error: RoomError) -> Self {
+        match error {
+            RoomError::Log(error) => error.into(),
+            other => Self::invalid(other),
+        }
+    }
+}
+
+/// 429 with a retry hint: a queue is full.
+pub fn overloaded(message: impl Display) -> MatrixError {
+    MatrixError::overloaded(message, RETRY_AFTER)
+}
+
+/// 503 with a retry hint: the server cannot answer yet, or not any more.
+pub fn unavailable(message: impl Display) -> MatrixError {
+    MatrixError::unavailable(message, RETRY_AFTER)
+}
+
+/// Runs work that would hold up the network's threads.
+pub async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, MatrixError> + Send + 'static,
+) -> Result<T, MatrixError> {
+    crate::blocking::spawn(work).await.map_err(MatrixError::internal)?
+}
+
+/// Runs a future to its end even if the client hangs up, for steps that must not stop halfway.
+pub async fn detached<T: Send + 'static>(
+    work: impl Future<Output = Result<T, MatrixError>> + Send + 'static,
+) -> Result<T, MatrixError> {
+    tokio::spawn(work).await.map_err(MatrixError::internal)?
+}

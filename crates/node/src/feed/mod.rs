@@ -1,0 +1,91 @@
+//! What a resident does for members: it feeds them, proves what they ask for, and takes their
+//! events. `docs/members.md` has the whole picture, and `member` is the other side.
+
+mod packing;
+mod publishing;
+mod requests;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use axum::extract::FromRef;
+use axum::routing::post;
+use axum::{Extension, Router};
+use parking_lot::Mutex;
+use roomstate_event::{RoomId, ServerName};
+use roomstate_federation::{Client, Keyring};
+use tokio::sync::mpsc;
+
+use self::publishing::Application;
+use crate::join::resident::MatrixRelay;
+use crate::replicas::Replicas;
+use crate::rooms::Rooms;
+use crate::sync::Syncing;
+use crate::witness::WitnessClient;
+use crate::{JobError, RoomHandle};
+
+/// How many other residents a member is referred to.
+const REFERRALS: usize = 8;
+
+/// The feeds of all rooms. Clones share everything.
+#[derive(Clone)]
+pub struct Feeds {
+    rooms: Rooms,
+    client: Client,
+    witnesses: WitnessClient,
+    replicas: Replicas,
+    syncs: Syncing,
+    /// The way to the task of each room that has ever had a member.
+    publishers: Arc<Mutex<HashMap<RoomId, mpsc::Sender<Application>>>>,
+}
+
+impl Feeds {
+    /// A room's feed starts when its first member asks for it.
+    pub fn new(
+        rooms: Rooms,
+        client: Client,
+        witnesses: WitnessClient,
+        replicas: Replicas,
+        syncs: Syncing,
+    ) -> Self {
+        Self { rooms, client, witnesses, replicas, syncs, publishers: Arc::default() }
+    }
+
+    /// The endpoints that members use. Their events go on to Matrix servers through `relay`.
+    pub fn routes<S>(&self, relay: Arc<dyn MatrixRelay>) -> Router<S> {
+        Router::new()
+            .route("/_roomstate/v1/rooms/{room_id}/feed", post(requests::feed))
+            .route("/_roomstate/v1/rooms/{room_id}/page", post(requests::page))
+            .route("/_roomstate/v1/rooms/{room_id}/chunks", post(requests::chunks))
+            .route("/_roomstate/v1/rooms/{room_id}/changes", post(requests::changes))
+            .route("/_roomstate/v1/rooms/{room_id}/place", post(requests::place))
+            .route(
+                "/_roomstate/v1/rooms/{room_id}/deliver",
+                post(requests::deliver).layer(Extension(relay)),
+            )
+            .with_state(self.clone())
+    }
+
+    fn room(&self, room_id: &str) -> Result<RoomHandle, JobError> {
+        self.rooms
+            .get(room_id)
+            .ok_or_else(|| JobError::not_found("this server is no resident there"))
+    }
+
+    fn publisher(&self, room: &RoomHandle) -> mpsc::Sender<Application> {
+        let mut publishers = self.publishers.lock();
+        publishers.retain(|_, publisher| !publisher.is_closed());
+        let start = || publishing::start(self.clone(), room.clone());
+        publishers.entry(room.room_id().into()).or_insert_with(start).clone()
+    }
+
+    fn referrals(&self, room: &RoomHandle) -> Vec<ServerName> {
+        self.syncs.room(room).residents(REFERRALS).into_iter().map(Into::into).collect()
+    }
+}
+
+impl FromRef<Feeds> for Keyring {
+    fn from_ref(feeds: &Feeds) -> Self {
+        feeds.rooms.context().keys.keyring().clone()
+    }
+}

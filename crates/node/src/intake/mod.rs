@@ -1,0 +1,333 @@
+//! How events get in, from the operator and from other servers alike.
+//!
+//! An event is *screened* (parsed, its signatures checked), and then either offered to its room's
+//! [door](Delivery) or, if its key or its room is still unknown, *parked*. Either way it is durable before the
+//! caller hears back.
+
+mod key_eviction;
+mod parked;
+mod redacted;
+mod release;
+mod screen;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::{MatrixError, now};
+use roomstate_protocol::Timers;
+use roomstate_protocol::budget::Cost;
+use roomstate_room::Inserted;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+pub use self::key_eviction::keep_evicting;
+pub use self::parked::Parked;
+pub use self::parked::ParkedOverview;
+pub(crate) use self::parked::Wanting;
+pub use self::redacted::Redacted;
+use self::screen::Screened;
+use crate::keys::Verified;
+use crate::rooms::{Claim, Rooms};
+use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Settings, Source, errors};
+
+/// About what it takes to parse a small event and check its signature, good or bad.
+const SCREENING_TIME: Duration = Duration::from_micros(80);
+const BULK_BATCHES_AT_ONCE: usize = 2;
+
+/// An event on its way in. Its signatures have yet to be checked.
+#[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "it lives for the length of one request")]
+pub enum Incoming {
+    /// As JSON, of any room version.
+    Json(Bytes),
+    /// Already parsed or unpacked, under its room's version.
+    Parsed(Pdu),
+}
+
+impl From<Bytes> for Incoming {
+    fn from(json: Bytes) -> Self {
+        Self::Json(json)
+    }
+}
+
+impl From<Pdu> for Incoming {
+    fn from(event: Pdu) -> Self {
+        Self::Parsed(event)
+    }
+}
+
+impl Incoming {
+    fn weight(&self) -> usize {
+        match self {
+            Self::Json(json) => weight_of(json.len()),
+            Self::Parsed(event) => weight_of(event.content().len()),
+        }
+    }
+
+    fn json(&self) -> Bytes {
+        match self {
+            Self::Json(json) => json.clone(),
+            Self::Parsed(event) => event.to_json().into(),
+        }
+    }
+}
+
+/// An event that is durable here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Saved {
+    /// Its ID.
+    pub id: EventId,
+    /// What its room made of it, or `None` if it is parked.
+    pub inserted: Option<Inserted>,
+}
+
+/// What became of each event of a submission, in order. An error with a retry hint is not final.
+pub type Outcomes = Vec<Result<Saved, MatrixError>>;
+
+/// The events of one room whose signatures are good, each with its index in the submission.
+type Ready = VecDeque<(usize, Verified)>;
+
+/// The way in for events whose signatures are yet to be checked.
+pub struct Intake {
+    rooms: Rooms,
+    /// The events that await a key or a room.
+    pub parked: Parked,
+    /// The events that have come only as redacted copies.
+    pub redacted: Redacted,
+    /// Whether the server knows of every room that it held before its start.
+    has_room_list: Box<dyn Fn() -> bool + Send + Sync>,
+    /// One permit for each live event that awaits screening. Taken before any work is spent on it, so that
+    /// under overload a refusal costs next to nothing.
+    live: Arc<Semaphore>,
+    bulk: Arc<Semaphore>,
+    screening: Semaphore,
+    /// Held while parked events are released, so that no two tasks release the same ones.
+    releasing: tokio::sync::Mutex<()>,
+}
+
+impl Intake {
+    /// Reads the parked events from disk. Until `has_room_list`, an unknown room may be a lost one.
+    pub fn open(
+        rooms: Rooms,
+        has_room_list: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Result<Arc<Self>, MatrixError> {
+        let context = rooms.context().clone();
+        let settings = &context.settings;
+        Ok(Arc::new(Self {
+            live: Arc::new(Semaphore::new(settings.limits.intake_events as usize)),
+            bulk: Arc::new(Semaphore::new(BULK_BATCHES_AT_ONCE)),
+            screening: Semaphore::new(settings.thread_count()),
+            releasing: tokio::sync::Mutex::new(()),
+            parked: Parked::load(context.clone(), rooms.clone())?,
+            redacted: Redacted::default(),
+            has_room_list: Box::new(has_room_list),
+            rooms,
+        }))
+    }
+
+    /// Waits for the batches that are queued for screening just now. They then reach their rooms
+    /// together, and share each room's fsync.
+    async fn let_others_catch_up(&self) {
+        drop(self.screening.acquire().await);
+    }
+
+    fn settings(&self) -> &Settings {
+        &self.rooms.context().settings
+    }
+
+    /// Takes in events of any rooms, in any order. They are durable *here* when this
+    /// returns; an acknowledgement also needs copies on the replicas.
+    ///
+    /// When the server is busy, `Live` events get 429 and `Bulk` ones wait for their turn.
+    pub async fn submit(
+        self: &Arc<Self>,
+        source: Source,
+        priority: Priority,
+        events: Vec<impl Into<Incoming>>,
+    ) -> Result<Outcomes, MatrixError> {
+        let events: Vec<Incoming> = events.into_iter().map(Into::into).collect();
+        let weight = events.iter().map(Incoming::weight).sum();
+        if let Source::Pushed(sender) | Source::Gossiped(sender) = &source {
+            let (context, time) = (self.rooms.context(), SCREENING_TIME * weight as u32);
+            context.check_budget(sender)?;
+            context.charge(sender, Cost { time, bytes: 0 });
+        }
+        let permit = self.reserve(priority, weight).await?;
+        let intake = self.clone();
+        errors::detached(async move {
+            let screened = intake.screen(&source, priority, events.clone()).await?;
+            if source == Source::Operator && priority == Priority::Live && events.len() > 1 {
+                intake.let_others_catch_up().await;
+            }
+            // From here on each room's own queue is the bound, so a stuck room holds up no other.
+            drop(permit);
+            let outcomes = intake.take_in(source, priority, events, screened).await?;
+            outcomes.iter().for_each(|outcome| intake.count(outcome));
+            Ok(outcomes)
+        })
+        .await
+    }
+
+    /// Takes a place among the events that await screening.
+    async fn reserve(
+        &self,
+        priority: Priority,
+        weight: usize,
+    ) -> Result<Option<OwnedSemaphorePermit>, MatrixError> {
+        Ok(match priority {
+            Priority::Join => None,
+            Priority::Backlog | Priority::Bulk => self.bulk.clone().acquire_owned().await.ok(),
+            Priority::Live => {
+                let permits = weight.min(self.settings().limits.intake_events as usize) as u32;
+                let permit = self.live.clone().try_acquire_many_owned(permits);
+                Some(
+                    permit
+                        .map_err(|_| errors::overloaded("too many events are on their way in"))?,
+                )
+            }
+        })
+    }
+
+    async fn take_in(
+        self: &Arc<Self>,
+        source: Source,
+        priority: Priority,
+        events: Vec<Incoming>,
+        (screened, opened): (Vec<Screened>, bool),
+    ) -> Result<Outcomes, MatrixError> {
+        let delivery = || Delivery::new(source.clone());
+        let (mut outcomes, mut wanting) = insert(delivery, priority, screened).await?;
+        if self.remote_server(&source).is_some() {
+            let mut admissible = Vec::new();
+            for (index, it) in wanting {
+                match self.check_unverified(delivery(), priority, &it.event).await {
+                    Ok(()) => admissible.push((index, it)),
+                    Err(error) => outcomes[index] = Err(error.into()),
+                }
+            }
+            wanting = admissible;
+        }
+        if !wanting.is_empty() {
+            let (intake, indices) =
+                (self.clone(), wanting.iter().map(|it| it.0).collect::<Vec<_>>());
+            let wanting =
+                wanting.into_iter().map(|(index, it)| (it, events[index].json())).collect();
+            let stranger = self.remote_server(&source);
+            let parked =
+                errors::blocking(move || Ok(intake.parked.park(&source, stranger, wanting)?));
+            indices.into_iter().zip(parked.await?).for_each(|(index, it)| outcomes[index] = it);
+        }
+        if opened {
+            self.release_parked().await?;
+        }
+        Ok(outcomes)
+    }
+
+    /// Refuses to park an event that its room would not take once the key has come.
+    async fn check_unverified(
+        &self,
+        delivery: Delivery,
+        priority: Priority,
+        event: &Pdu,
+    ) -> Result<(), JobError> {
+        let Some(room) = self.rooms.get(event.room_id()) else { return Ok(()) };
+        let (event, sender) = (event.clone(), delivery.sender().cloned());
+        let check = move |room: &mut LiveRoom| delivery.check_unverified(room, &event);
+        room.run_admitted_as(sender, priority, 1, check).await
+    }
+
+    /// The deliverer, unless it is the operator or a replica. Only those can start a room.
+    fn remote_server(&self, source: &Source) -> Option<Arc<str>> {
+        let name = &source.sender()?.name;
+        (!self.settings().is_replica(name)).then(|| name.as_str().into())
+    }
+
+    fn count(&self, outcome: &Result<Saved, MatrixError>) {
+        let outcome = match outcome.as_ref().map(|saved| saved.inserted) {
+            Ok(Some(Inserted::Resolved)) => "resolved",
+            Ok(Some(Inserted::Waiting)) => "waiting",
+            Ok(Some(Inserted::Duplicate)) => "duplicate",
+            Ok(None) => "parked",
+            Err(_) => "refused",
+        };
+        self.rooms.context().metrics.events.get_or_create(&[("outcome", outcome)]).inc();
+    }
+}
+
+/// A large event counts as several, so that a limit on events is one on memory too.
+fn weight_of(bytes: usize) -> usize {
+    1 + bytes / 4096
+}
+
+/// Offers the events that are ready to their rooms, and returns the others with their indices.
+async fn insert(
+    delivery: impl Fn() -> Delivery,
+    priority: Priority,
+    screened: Vec<Screened>,
+) -> Result<(Outcomes, Vec<(usize, Wanting)>), JobError> {
+    let (mut outcomes, mut wanting) = (Outcomes::new(), Vec::new());
+    let mut by_room = BTreeMap::<String, (RoomHandle, Ready)>::new();
+    for (index, screened) in screened.into_iter().enumerate() {
+        outcomes.push(match screened {
+            Screened::Refused(error) => Err(error),
+            Screened::Wanting(it) => {
+                let id = it.event.id();
+                wanting.push((index, it));
+                Ok(Saved { id, inserted: None })
+            }
+            Screened::Ready(room, event) => {
+                let id = event.id();
+                let (_, ready) =
+                    by_room.entry(room.room_id().into()).or_insert((room, Ready::new()));
+                ready.push_back((index, event));
+                Ok(Saved { id, inserted: None })
+            }
+        });
+    }
+    let deliveries = by_room.into_values().map(|(room, ready)| {
+        let delivery = delivery();
+        async move {
+            let (indices, events): (Vec<_>, Vec<_>) = ready.into_iter().unzip();
+            let admitted = deliver(&room, delivery, priority, events).await?;
+            Ok::<_, JobError>(indices.into_iter().zip(admitted))
+        }
+    });
+    for (index, admitted) in futures::future::try_join_all(deliveries).await?.into_iter().flatten()
+    {
+        match (&mut outcomes[index], admitted) {
+            (Ok(saved), Ok(inserted)) => saved.inserted = Some(inserted),
+            (outcome, Err(error)) => *outcome = Err(error.into()),
+            (Err(_), Ok(_)) => {}
+        }
+    }
+    Ok((outcomes, wanting))
+}
+
+/// Offers events to a room in their order, in as many short jobs as that takes. Joins and other
+/// senders get their turns between the jobs.
+pub async fn deliver(
+    room: &RoomHandle,
+    mut delivery: Delivery,
+    priority: Priority,
+    events: Vec<Verified>,
+) -> Result<Vec<Result<Inserted, JobError>>, JobError> {
+    let (mut events, mut outcomes) = (VecDeque::from(events), Vec::new());
+    while !events.is_empty() {
+        let weight = events.iter().map(|event| weight_of(event.content().len())).sum();
+        let sender = delivery.sender().cloned();
+        let job = move |room: &mut LiveRoom| {
+            let began = now().time;
+            while let Some(event) = events.pop_front() {
+                outcomes.push(delivery.admit(room, event)?);
+                if now().since(began) >= Timers::DEFAULT.delivery_slice {
+                    break;
+                }
+            }
+            Ok((delivery, events, outcomes))
+        };
+        (delivery, events, outcomes) = room.run_admitted_as(sender, priority, weight, job).await?;
+    }
+    Ok(outcomes)
+}

@@ -1,0 +1,400 @@
+//! Events that are saved but cannot enter a room yet, for want of a key or of the create event.
+//!
+//! They are in the server's records, under the hash of their bytes and not their ID: the signatures
+//! may be unchecked, and a bad copy must not take the place of a good one.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
+use roomstate_federation::{KeyName, now, sleep_until};
+use roomstate_protocol::Random;
+use roomstate_protocol::keys::Searches;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use tokio::sync::Notify;
+use utoipa::ToSchema;
+
+use super::{Claim, Outcomes, Saved, Source};
+use crate::JobError;
+use crate::errors;
+use crate::keys::{MissingKey, RoomKeys};
+use crate::rooms::{Context, Rooms};
+
+const TABLE: &str = "parked";
+
+pub(crate) type Name = [u8; 32];
+
+/// What has to arrive before an event is screened again.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Awaits {
+    Key(MissingKey),
+    Room(String),
+}
+
+pub struct Wanting {
+    pub event: Pdu,
+    pub awaits: Awaits,
+}
+
+/// What keeps a parked event from resolving, as far as other parked events tell.
+#[derive(Default)]
+pub struct Lacks {
+    /// Ancestors that are not parked. The room may well hold them.
+    pub events: Vec<EventId>,
+    pub keys: BTreeSet<KeyName>,
+}
+
+/// The events that are saved, but await a signing key or their room.
+pub struct Parked {
+    context: Arc<Context>,
+    rooms: Rooms,
+    index: Mutex<Index>,
+    /// The keys that events await, by the server that delivered them. The operator is `None`.
+    searches: Mutex<Searches<Option<ServerName>, (RoomId, MissingKey)>>,
+    /// Rung whenever something is parked.
+    pub bell: Notify,
+    /// Rung when a key may be wanted that was not wanted before.
+    key_bell: Notify,
+}
+
+#[derive(Default)]
+struct Index {
+    entries: BTreeMap<Name, Entry>,
+    by_id: HashMap<EventId, Vec<Name>>,
+    by_awaits: BTreeMap<(RoomId, Awaits), BTreeSet<Name>>,
+    trusted_bytes: usize,
+}
+
+/// On disk this is a line of JSON, with the event after it.
+#[derive(Clone, Serialize, Deserialize)]
+struct Entry {
+    id: EventId,
+    room_id: RoomId,
+    cited: Vec<EventId>,
+    awaits: Awaits,
+    source: Source,
+    stranger: Option<String>,
+    bytes: usize,
+}
+
+/// The parked events of one room.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct ParkedOverview {
+    /// The room, which the server need not hold.
+    pub room_id: String,
+    /// How many there are.
+    pub events: usize,
+    /// Whether some wait for the room's create event.
+    pub needs_create: bool,
+    /// Up to 20 of the keys that others wait for, as pairs of server and key ID.
+    #[schema(value_type = Vec<Vec<String>>)]
+    pub missing_keys: Vec<KeyName>,
+}
+
+impl Parked {
+    /// Reads the index of parked events from disk.
+    pub fn load(context: Arc<Context>, rooms: Rooms) -> Result<Self, JobError> {
+        let mut index = Index::default();
+        context.records.transact(|records| {
+            records.each(TABLE, |name, stored| {
+                let entry =
+                    split(stored).and_then(|(line, _)| serde_json::from_slice::<Entry>(line).ok());
+                if let (Ok(name), Some(entry)) = (name.try_into(), entry) {
+                    if let Some(stranger) = &entry.stranger {
+                        context.allowance.charge(stranger, entry.bytes, Claim::Saved);
+                    }
+                    index.insert(name, entry);
+                }
+            })
+        })?;
+        let searches = Mutex::new(Searches::new(Random::from_rng(&mut rand::rng())));
+        let (index, bell, key_bell) = (Mutex::new(index), Notify::new(), Notify::new());
+        let parked = Self { context, rooms, index, searches, bell, key_bell };
+        parked.index.lock().entries.values().for_each(|entry| parked.want_key_of(entry));
+        Ok(parked)
+    }
+
+    /// Saves events, as far as their source's allowance goes. It blocks.
+    pub fn park(
+        &self,
+        source: &Source,
+        stranger: Option<Arc<str>>,
+        events: Vec<(Wanting, Bytes)>,
+    ) -> Result<Outcomes, JobError> {
+        let outcomes = self.context.records.transact(|records| {
+            let mut outcomes = Outcomes::new();
+            for (Wanting { event, awaits }, json) in events {
+                let (name, id) = (Name::from(Sha256::digest(&json)), event.id());
+                let entry = Entry {
+                    id,
+                    room_id: event.room_id().into(),
+                    cited: [event.prev_events(), event.auth_events()].concat(),
+                    awaits,
+                    source: source.clone(),
+                    stranger: stranger.as_deref().map(Into::into),
+                    bytes: json.len(),
+                };
+                let mut index = self.index.lock();
+                // The operator's word for an event outranks a stranger's: it may start a room.
+                let held = index.entries.get(&name);
+                if held.is_none_or(|held| held.stranger.is_some() && stranger.is_none()) {
+                    if !self.charge(&index, &entry) {
+                        let message = "too many events are waiting for a key or a create event";
+                        outcomes.push(Err(errors::overloaded(message)));
+                        continue;
+                    }
+                    let line = serde_json::to_vec(&entry)?;
+                    records.put(TABLE, &name, &[&line, &b"\n"[..], &json].concat())?;
+                    self.forget(&mut index, &name);
+                    self.want_key_of(&entry);
+                    index.insert(name, entry);
+                }
+                outcomes.push(Ok(Saved { id, inserted: None }));
+            }
+            Ok(outcomes)
+        });
+        self.bell.notify_one();
+        outcomes
+    }
+
+    fn charge(&self, index: &Index, entry: &Entry) -> bool {
+        match &entry.stranger {
+            Some(stranger) => self.context.allowance.charge(stranger, entry.bytes, Claim::Unknown),
+            None => {
+                index.trusted_bytes + entry.bytes <= self.context.settings.limits.parked_mib << 20
+            }
+        }
+    }
+
+    fn forget(&self, index: &mut Index, name: &Name) {
+        if let Some(Entry { stranger: Some(stranger), bytes, .. }) = index.remove(name) {
+            self.context.allowance.refund(&stranger, bytes);
+        }
+    }
+
+    /// Drops events that have entered their room or turned out bad. It blocks.
+    pub fn remove(&self, names: &[Name]) -> Result<(), JobError> {
+        self.context.records.transact(|records| {
+            names.iter().try_for_each(|name| {
+                self.forget(&mut self.index.lock(), name);
+                records.delete(TABLE, name)
+            })
+        })
+    }
+
+    /// The names of one room's events.
+    pub fn of_room(&self, room_id: &str) -> Vec<Name> {
+        let index = self.index.lock();
+        index
+            .entries
+            .iter()
+            .filter(|(_, it)| it.room_id == *room_id)
+            .map(|(name, _)| *name)
+            .collect()
+    }
+
+    /// Notes what an event awaits after another screening, and says whether that has changed.
+    /// The disk keeps the old reason, which costs one more screening after a restart.
+    pub fn now_awaits(&self, name: Name, awaits: Awaits) -> bool {
+        let mut index = self.index.lock();
+        let Some(old) = index.remove(&name) else { return false };
+        let has_changed = old.awaits != awaits;
+        let entry = Entry { awaits, ..old };
+        self.want_key_of(&entry);
+        index.insert(name, entry);
+        has_changed
+    }
+
+    /// Seeks the keys that parked events await, for as long as it is polled.
+    pub async fn keep_seeking_keys(&self) {
+        let (mut running, mut new_rooms) = (FuturesUnordered::new(), self.rooms.subscribe());
+        loop {
+            let timeout = {
+                let mut searches = self.searches.lock();
+                while let Some((sender, wanted)) = searches.poll_action(now()) {
+                    running.push(self.search(sender, wanted));
+                }
+                searches.poll_timeout()
+            };
+            tokio::select! {
+                Some(()) = running.next() => {}
+                () = self.key_bell.notified() => {}
+                () = sleep_until(timeout) => {}
+                // The room's notaries may have what our own sources did not.
+                Some(_) = new_rooms.recv() => self.searches.lock().hurry(),
+            }
+        }
+    }
+
+    async fn search(&self, sender: Option<ServerName>, wanted: Vec<(RoomId, MissingKey)>) {
+        let is_awaited = |index: &Index, (room_id, key): &(RoomId, MissingKey)| {
+            index.by_awaits.contains_key(&(room_id.clone(), Awaits::Key(key.clone())))
+        };
+        let mut by_room = BTreeMap::<_, Vec<_>>::new();
+        for (room_id, key) in wanted.into_iter().filter(|it| is_awaited(&self.index.lock(), it)) {
+            by_room.entry(room_id).or_default().push(key);
+        }
+        let deliverer = sender.as_deref();
+        let seeking = by_room.into_iter().map(|(room_id, keys)| async move {
+            self.keys_of(&room_id).seek(keys, deliverer).await
+        });
+        futures::future::join_all(seeking).await;
+        let index = self.index.lock();
+        self.searches.lock().finished(now(), &sender, |key| is_awaited(&index, key));
+    }
+
+    fn want_key_of(&self, entry: &Entry) {
+        if let Awaits::Key(key) = &entry.awaits {
+            let sender = entry.source.sender().map(|sender| sender.name.clone());
+            self.searches.lock().want(sender, (entry.room_id.clone(), key.clone()));
+            self.key_bell.notify_one();
+        }
+    }
+
+    fn keys_of(&self, room_id: &str) -> RoomKeys {
+        let room = self.rooms.get(room_id);
+        room.map_or_else(|| self.context.keys.own_sources(), |room| room.keys().clone())
+    }
+
+    /// Up to `limit` events of one source, for which what they await has come.
+    pub fn due(&self, limit: usize) -> Option<(Source, Vec<Name>)> {
+        let index = self.index.lock();
+        let due = index.by_awaits.iter().filter(|((room_id, awaits), _)| match awaits {
+            Awaits::Key(key) => self.keys_of(room_id).has(key),
+            Awaits::Room(_) => self.rooms.get(room_id).is_some(),
+        });
+        let mut names: Vec<Name> = due.flat_map(|(_, names)| names).take(limit).copied().collect();
+        let source = index.entries[names.first()?].source.clone();
+        names.retain(|name| index.entries[name].source == source);
+        Some((source, names))
+    }
+
+    /// The names of some sources' events that come after `after`.
+    pub fn left_by(
+        &self,
+        is_wanted: impl Fn(&Source) -> bool,
+        after: Option<Name>,
+        limit: usize,
+    ) -> Vec<Name> {
+        let index = self.index.lock();
+        let left =
+            index.entries.iter().filter(|(name, it)| Some(**name) > after && is_wanted(&it.source));
+        left.map(|(name, _)| *name).take(limit).collect()
+    }
+
+    /// The events' JSON, or nothing in place of one that has gone. It blocks.
+    pub fn read(&self, names: &[Name]) -> Result<Vec<Bytes>, JobError> {
+        self.context.records.transact(|records| {
+            let read = |name: &Name| {
+                let stored = records.get(TABLE, name)?.unwrap_or_default();
+                Ok(Bytes::copy_from_slice(split(&stored).unwrap_or_default().1))
+            };
+            names.iter().map(read).collect()
+        })
+    }
+
+    /// How many events are parked.
+    pub fn count(&self) -> usize {
+        self.index.lock().entries.len()
+    }
+
+    /// What is parked for up to `most_rooms` of the `wanted` rooms, with `most_keys` keys for each.
+    pub fn overview(
+        &self,
+        wanted: impl Fn(&str) -> bool,
+        most_rooms: usize,
+        most_keys: usize,
+    ) -> Vec<ParkedOverview> {
+        let (index, mut rooms) = (self.index.lock(), BTreeMap::<_, ParkedOverview>::new());
+        for entry in index.entries.values().filter(|entry| wanted(&entry.room_id)) {
+            let room = rooms.entry(&entry.room_id).or_default();
+            room.events += 1;
+            match entry.awaits.key() {
+                None => room.needs_create = true,
+                Some(key) if room.missing_keys.len() < most_keys => {
+                    room.missing_keys.extend((!room.missing_keys.contains(&key)).then_some(key));
+                }
+                Some(_) => {}
+            }
+        }
+        let rooms = rooms.into_iter().take(most_rooms);
+        rooms
+            .map(|(room_id, room)| ParkedOverview { room_id: room_id.to_string(), ..room })
+            .collect()
+    }
+
+    /// Whether an event of this room is parked.
+    pub fn holds(&self, room_id: &str, id: &EventId) -> bool {
+        self.index.lock().entry(room_id, id).is_some()
+    }
+
+    /// Follows events through the parked ones among them to what is not parked. It blocks.
+    pub fn lacks(&self, room_id: &str, mut stack: Vec<EventId>) -> Lacks {
+        let index = self.index.lock();
+        let (mut lacks, mut seen) = (Lacks::default(), HashSet::new());
+        while let Some(id) = stack.pop() {
+            match index.entry(room_id, &id) {
+                _ if !seen.insert(id) => {}
+                None => lacks.events.push(id),
+                Some(entry) => {
+                    lacks.keys.extend(entry.awaits.key());
+                    stack.extend(&entry.cited);
+                }
+            }
+        }
+        lacks
+    }
+}
+
+impl Awaits {
+    fn key(&self) -> Option<KeyName> {
+        match self {
+            Self::Key(key) => Some((key.server.to_string(), key.key_id.clone())),
+            Self::Room(_) => None,
+        }
+    }
+}
+
+impl Index {
+    fn entry(&self, room_id: &str, id: &EventId) -> Option<&Entry> {
+        self.entries.get(self.by_id.get(id)?.first()?).filter(|entry| entry.room_id == *room_id)
+    }
+
+    fn insert(&mut self, name: Name, entry: Entry) {
+        self.by_id.entry(entry.id).or_default().push(name);
+        self.by_awaits
+            .entry((entry.room_id.clone(), entry.awaits.clone()))
+            .or_default()
+            .insert(name);
+        self.trusted_bytes += if entry.stranger.is_none() { entry.bytes } else { 0 };
+        self.entries.insert(name, entry);
+    }
+
+    fn remove(&mut self, name: &Name) -> Option<Entry> {
+        let entry = self.entries.remove(name)?;
+        self.trusted_bytes -= if entry.stranger.is_none() { entry.bytes } else { 0 };
+        let copies = self.by_id.get_mut(&entry.id)?;
+        copies.retain(|copy| copy != name);
+        if copies.is_empty() {
+            self.by_id.remove(&entry.id);
+        }
+        let awaits = (entry.room_id.clone(), entry.awaits.clone());
+        let alike = self.by_awaits.get_mut(&awaits)?;
+        alike.remove(name);
+        if alike.is_empty() {
+            self.by_awaits.remove(&awaits);
+        }
+        Some(entry)
+    }
+}
+
+fn split(stored: &[u8]) -> Option<(&[u8], &[u8])> {
+    let end = stored.iter().position(|byte| *byte == b'\n')?;
+    Some((&stored[..end], &stored[end + 1..]))
+}

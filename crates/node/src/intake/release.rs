@@ -1,0 +1,61 @@
+//! Moving parked events into their rooms, once what they await has come.
+
+use std::sync::Arc;
+
+use roomstate_federation::MatrixError;
+use roomstate_protocol::{Backoff, Timers};
+use tokio::time::sleep;
+
+use super::{Incoming, Intake};
+use crate::{Delivery, Priority, errors};
+
+const EVENTS_AT_ONCE: usize = 1024;
+
+impl Intake {
+    /// Releases every parked event that is due. Each stays parked until it is durable in its room.
+    pub async fn release_parked(self: &Arc<Self>) -> Result<(), MatrixError> {
+        let _alone = self.releasing.lock().await;
+        while let Some((source, names)) = self.parked.due(EVENTS_AT_ONCE) {
+            let (intake, wanted) = (self.clone(), names.clone());
+            let events = errors::blocking(move || Ok(intake.parked.read(&wanted)?)).await?;
+            let events = events.into_iter().map(Incoming::Json).collect();
+            let (screened, _) = self.screen(&source, Priority::Bulk, events).await?;
+            let delivery = || Delivery::parked(source.clone());
+            let (_, wanting) = super::insert(delivery, Priority::Bulk, screened).await?;
+
+            let mut done: Vec<_> = names.into_iter().map(Some).collect();
+            for (index, wanting) in wanting {
+                // What still awaits the very thing that has come would be released for ever.
+                done[index].take_if(|name| self.parked.now_awaits(*name, wanting.awaits));
+            }
+            let (intake, done) = (self.clone(), Vec::from_iter(done.into_iter().flatten()));
+            errors::blocking(move || Ok(intake.parked.remove(&done)?)).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether some parked event only has yet to be released.
+    pub fn has_parked_due(&self) -> bool {
+        self.parked.due(1).is_some()
+    }
+
+    /// Releases parked events whenever that may have become possible.
+    pub async fn keep_releasing(self: Arc<Self>) {
+        let (mut keys, mut backoff) =
+            (self.rooms.context().keys.changes(), Backoff::new(&Timers::DEFAULT.retry));
+        loop {
+            if let Err(error) = self.release_parked().await {
+                tracing::warn!(%error, "cannot release parked events yet");
+                let pause = backoff.fail(&mut rand::rng());
+                sleep(pause).await;
+                continue;
+            }
+            backoff.reset();
+            tokio::select! {
+                // What an event awaits can arrive between its screening and its parking.
+                () = self.parked.bell.notified() => {}
+                () = keys.next() => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! A joining server's requests to a resident.
+
+use axum::http::StatusCode;
+use roomstate_event::Pdu;
+use roomstate_federation::{Client, ClientError, Lane, MatrixError, Request, Response, escape};
+use roomstate_protocol::Timers;
+use roomstate_protocol::join::{
+    Failure, MAX_TEMPLATE_BYTES, MAX_WELCOME_BYTES, Referral, Refusal, TemplateQuery,
+    TemplateResponse, Welcome,
+};
+
+use crate::keys::{RoomKeys, Unverified};
+
+/// The field of a resident's 503 that names an event which the join cites and the resident lacks.
+pub(crate) const MISSING: &str = "missing";
+
+/// Sends `make_join`, `make_knock` or `make_leave`, by the name of the `membership`.
+pub async fn ask_for_template(
+    client: &Client,
+    resident: &str,
+    (membership, room_id, user): (&str, &str, &str),
+    query: &TemplateQuery,
+) -> Result<TemplateResponse, ClientError> {
+    let (room_id, user) = (escape(room_id), escape(user));
+    let mut path =
+        format!("/_matrix/federation/v1/make_{membership}/{room_id}/{user}?ver=10&ver=11&ver=12");
+    path.extend(query.to_pairs().iter().map(|(name, value)| format!("&{name}={}", escape(value))));
+    let request = client.get(resident, path).lane(Lane::Join).timeout(Timers::DEFAULT.join_request);
+    request.max_response_bytes(MAX_TEMPLATE_BYTES).send().await?.json().await
+}
+
+/// Hands a signed join to a resident. Nothing in the welcome has been checked.
+pub(crate) async fn send_join(
+    client: &Client,
+    resident: &str,
+    join: &Pdu,
+) -> Result<Welcome, Failure> {
+    welcome_in(join_request(client, resident, join).send().await).await
+}
+
+/// The same for a room whose keys we know. If the resident cannot have our key signed, as when it is
+/// cut off from the room's notaries, we ask them ourselves and try once more with their signature.
+pub(super) async fn send_join_certifying(
+    client: &Client,
+    resident: &str,
+    join: &Pdu,
+    room_keys: impl FnOnce() -> Option<RoomKeys>,
+) -> Result<Welcome, Failure> {
+    let mut response = join_request(client, resident, join).send().await;
+    if matches!(&response, Err(ClientError::Refused(error)) if error.has(Unverified::UNSIGNED_KEY))
+        && let Some(keys) = room_keys()
+        && keys.certify_own_key().await.is_ok()
+        && let Some(document) = keys.latest_document_of(join.origin())
+    {
+        response = join_request(client, resident, join).staple(&document).send().await;
+    }
+    welcome_in(response).await
+}
+
+fn join_request(client: &Client, resident: &str, join: &Pdu) -> Request {
+    let path = format!("/_roomstate/v1/rooms/{}/join", escape(join.room_id()));
+    let request = client.put(resident, path).lane(Lane::Join).bytes(join.to_json());
+    request.timeout(Timers::DEFAULT.join_request).max_response_bytes(MAX_WELCOME_BYTES)
+}
+
+async fn welcome_in(response: Result<Response, ClientError>) -> Result<Welcome, Failure> {
+    Ok(Welcome::from_bytes(&response.map_err(failure)?.bytes().await.map_err(failure)?)?)
+}
+
+/// What a failed request means for a join.
+pub(crate) fn failure(error: ClientError) -> Failure {
+    match error {
+        ClientError::Unreachable(reason) => Failure::Unreachable(reason),
+        ClientError::TimedOut => Failure::TimedOut,
+        ClientError::Refused(error) => refusal(error),
+        ClientError::BadResponse(reason) => Failure::Invalid(reason),
+        never_sent => Failure::Refused(Refusal {
+            status: StatusCode::BAD_GATEWAY.as_u16(),
+            errcode: "M_UNKNOWN".into(),
+            message: never_sent.to_string(),
+        }),
+    }
+}
+
+fn refusal(error: MatrixError) -> Failure {
+    match (error.retry_after(), error.fields::<Referral>()) {
+        (Some(_), _) if error.has(MISSING) => Failure::LacksParents(error.to_string()),
+        (Some(hint), _) => Failure::Busy(error.to_string(), hint),
+        (None, Some(referral)) => Failure::Referred(referral),
+        // A server that has failed may have done so after saving the join.
+        (None, None) if error.status.is_server_error() => {
+            Failure::Busy(error.to_string(), Timers::DEFAULT.retry_hint)
+        }
+        (None, None) => Failure::Refused(Refusal {
+            status: error.status.as_u16(),
+            errcode: error.errcode.into(),
+            message: error.message,
+        }),
+    }
+}

@@ -1,0 +1,270 @@
+//! The verified join. `docs/joining.md` has the whole picture.
+//!
+//! 1. `newcomer`: a contact saves the join, and the state hash at it is verified.
+//! 2. `whole_state`: every entry comes from many residents, and is checked against that hash.
+//! 3. `settle`: all history is fetched and recomputed, and must give the same hash.
+//!
+//! `stages` takes a join through them, and `upkeep` looks after it meanwhile and afterwards. Until
+//! stage 3 has passed, the server takes part by its `membership`. `resident` is the contact's side.
+
+mod automatic;
+pub mod client;
+mod history;
+mod membership;
+mod newcomer;
+mod progress;
+pub mod resident;
+mod saved;
+mod settle;
+mod stages;
+mod state_file;
+mod status;
+mod upkeep;
+mod verified;
+mod vouched;
+mod whole_state;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::Stream;
+use parking_lot::Mutex;
+use roomstate_event::{RoomId, server_of};
+use roomstate_federation::{HostPort, MatrixError};
+
+pub use self::newcomer::Parts;
+pub use self::progress::Join;
+pub use self::saved::Saved;
+pub use self::saved::unfinished_rooms;
+pub use self::settle::Residency;
+pub use self::stages::PlainJoins;
+pub(crate) use self::state_file::StateFile;
+pub use self::status::{JoinRequest, JoinStatus, Stage, Withdrawal};
+pub use self::verified::{SealedJoin, VerifiedJoin};
+pub use self::vouched::Vouched;
+use crate::member::Members;
+use crate::rooms::{Rooms, has_lost_its_place};
+use crate::{JobError, Priority, Standing, errors};
+
+const MAX_CONTACTS: usize = 16;
+/// How many joins may be in stage 1 at once.
+const MAX_JOINS: usize = 1024;
+
+/// This server's joins, under way or done.
+pub struct Joins {
+    parts: Parts,
+    rooms: Rooms,
+    members: Members,
+    residency: Residency,
+    by_room: Mutex<BTreeMap<RoomId, Arc<Join>>>,
+}
+
+/// Why a join is not begun, found or forgotten.
+#[derive(Debug, thiserror::Error)]
+pub enum JoinError {
+    /// There is no join of that room.
+    #[error("this server has not joined that room")]
+    NotFound,
+    /// The user belongs to another server than this one, which is named.
+    #[error("the user must be of the form @name:{0}")]
+    ForeignUser(String),
+    /// The room was joined by another user.
+    #[error("{first} has joined that room already, so {further} joins through the local API")]
+    OtherUser {
+        /// The user who has joined.
+        first: String,
+        /// The user who asks now.
+        further: String,
+    },
+    /// The room is held, and was not joined.
+    #[error("this server holds that room already: change the user's membership instead")]
+    Held,
+    /// The contacts are too few, too many or no servers.
+    #[error("`via` must name 1 to {MAX_CONTACTS} other servers")]
+    Contacts,
+    /// Too many joins are in stage 1.
+    #[error("too many joins are under way")]
+    TooMany,
+    /// The join no longer counts, for this reason.
+    #[error("{0}, so what this server holds of the room is no longer current. It can join again")]
+    Withdrawn(String),
+    /// Stage 1 or the disk has failed.
+    #[error(transparent)]
+    Failed(#[from] MatrixError),
+}
+
+impl Joins {
+    /// No join is known before [`resume`](Self::resume).
+    pub fn new(parts: Parts, rooms: Rooms, members: Members, residency: Residency) -> Self {
+        Self { parts, rooms, members, residency, by_room: Mutex::default() }
+    }
+
+    /// The join of a room.
+    pub fn get(&self, room_id: &str) -> Result<Arc<Join>, JoinError> {
+        self.by_room.lock().get(room_id).cloned().ok_or(JoinError::NotFound)
+    }
+
+    /// Every join, in the order of their room IDs.
+    pub fn all(&self) -> Vec<Arc<Join>> {
+        self.by_room.lock().values().cloned().collect()
+    }
+
+    /// Whether a join of the room may have been taken already, although the room is not held yet.
+    pub fn is_beginning(&self, room_id: &str) -> bool {
+        self.get(room_id).is_ok_and(|join| join.status().is_none_or(|it| it.is_unverified()))
+    }
+
+    /// Joins a room, or takes its join further. Returns once stage 1 has passed or failed.
+    /// The stream gives each new status until the join has gone as far as asked.
+    pub async fn join(
+        self: &Arc<Self>,
+        plain: Arc<dyn PlainJoins>,
+        room_id: &str,
+        request: JoinRequest,
+    ) -> Result<impl Stream<Item = JoinStatus> + use<>, JoinError> {
+        let wish = request.until;
+        let user = request.user.clone().unwrap_or_else(|| format!("@roomstate:{}", self.name()));
+        let join = self.find_or_begin(plain, room_id, &user, request)?;
+        let saved = join.stage_1().await?;
+        if saved.status.user != user {
+            return Err(JoinError::OtherUser { first: saved.status.user, further: user });
+        }
+        let until = wish.unwrap_or(stages::last_stage(&saved.status, None).max(saved.until));
+        if saved.until < until {
+            join.save(|saved| saved.until = until).await?;
+        }
+        Ok(join.statuses(saved.status, until))
+    }
+
+    /// Takes up the joins that a restart has interrupted, and begins those of `auto_join`.
+    pub fn resume(self: &Arc<Self>, plain: Arc<dyn PlainJoins>) -> Result<(), MatrixError> {
+        for saved in saved::all(&self.parts.records)? {
+            let join = Join::new(saved.status.room_id.as_str().into(), self.parts.records.clone());
+            join.conclude_stage_1(Ok(saved));
+            self.by_room.lock().insert(join.room_id.clone(), join.clone());
+            self.parts.stop.spawn(stages::carry_on(self.clone(), plain.clone(), join));
+        }
+        for entry in &self.rooms.context().settings.auto_join {
+            self.parts.stop.spawn(automatic::join(self.clone(), plain.clone(), entry.clone()));
+        }
+        Ok(())
+    }
+
+    /// Stops a join and deletes what is stored of it, so that the next request starts afresh. The
+    /// user does not leave the room by this, and a room that has caught up stays.
+    pub async fn forget(&self, room_id: &str) -> Result<(), JoinError> {
+        let join = self.by_room.lock().remove(room_id);
+        if let Some(join) = &join {
+            join.update(|saved| saved.status.error = Some("the join is forgotten".into()));
+            join.ended.cancel();
+        }
+        // Without its join, half a history would pass for the room after a restart.
+        if self.rooms.get(room_id).is_some_and(|it| it.summary().standing == Standing::Joining) {
+            let (rooms, room_id) = (self.rooms.clone(), room_id.to_owned());
+            let delete = move || {
+                rooms.delete(&room_id)?;
+                rooms.context().room_files.undelete(&room_id).map(drop).map_err(errors::unavailable)
+            };
+            errors::blocking(delete).await?;
+        }
+        self.members.forget(room_id).await.map_err(MatrixError::from)?;
+        let (key, file) = (room_id.to_owned(), self.rooms.context().folder.state_file(room_id));
+        let copy = self.rooms.context().folder.current_state_file(room_id);
+        let delete = move |records: &mut _| {
+            roomstate_store::remove_if_there(&file)?;
+            crate::member::remove_whole_state(&copy)?;
+            saved::delete(records, &key)
+        };
+        let was_stored = self.parts.records.run(delete).await.map_err(MatrixError::from)?;
+        (was_stored || join.is_some()).then_some(()).ok_or(JoinError::NotFound)
+    }
+
+    /// Refuses if state resolution has undone the join by which this server got the room. Residents
+    /// then tell it nothing more, so its newest state would pass for the current one for ever.
+    pub async fn require_not_resolved_away(&self, room_id: &str) -> Result<(), JoinError> {
+        let status = self.get(room_id).ok().and_then(|join| join.status());
+        let status = status.filter(|status| status.withdrawn == Some(Withdrawal::ResolvedAway));
+        let Some(reason) = status.and_then(|status| status.error) else { return Ok(()) };
+        let is_cut_off = match self.rooms.get(room_id) {
+            Some(room) => room.run(Priority::Live, has_lost_its_place).await,
+            None => Ok::<_, JobError>(true),
+        };
+        match is_cut_off.map_err(MatrixError::from)? {
+            true => Err(JoinError::Withdrawn(reason)),
+            false => Ok(()),
+        }
+    }
+
+    /// For a server that is about to leave for good. Nobody can check its join without its key.
+    pub async fn leave_key_behind(&self, room_id: &str) {
+        let Some(saved) = self.get(room_id).ok().and_then(|join| join.saved()) else { return };
+        let mut keepers = self.rooms.context().settings.federation.notaries.clone();
+        keepers.extend(saved.residents.iter().map(ToString::to_string));
+        keepers.sort_unstable();
+        keepers.dedup();
+        self.parts.keys.keyring().leave_own_key_with(&keepers).await;
+    }
+
+    fn find_or_begin(
+        self: &Arc<Self>,
+        plain: Arc<dyn PlainJoins>,
+        room_id: &str,
+        user: &str,
+        request: JoinRequest,
+    ) -> Result<Arc<Join>, JoinError> {
+        if !user.starts_with('@') || server_of(user) != Some(self.name()) {
+            return Err(JoinError::ForeignUser(self.name().into()));
+        }
+        self.rooms.require_not_deleted(room_id).map_err(MatrixError::from)?;
+        let mut joins = self.by_room.lock();
+        let earlier = joins.get(room_id).cloned();
+        let stands = |join: &&Arc<Join>| join.status().is_none_or(|it| !it.gives_way_to(&request));
+        if let Some(join) = earlier.as_ref().filter(stands) {
+            return Ok(join.clone());
+        }
+        let is_serving =
+            self.rooms.get(room_id).is_some_and(|it| it.summary().standing.is_serving());
+        if earlier.is_none() && is_serving {
+            return Err(JoinError::Held);
+        }
+        let is_contact = |name: &String| HostPort::parse(name).is_some() && name != self.name();
+        if !(1..=MAX_CONTACTS).contains(&request.via.len()) || !request.via.iter().all(is_contact) {
+            return Err(JoinError::Contacts);
+        }
+        if joins.values().filter(|join| join.saved().is_none()).count() >= MAX_JOINS {
+            return Err(JoinError::TooMany);
+        }
+        let join = Join::new(room_id.into(), self.parts.records.clone());
+        joins.insert(join.room_id.clone(), join.clone());
+        let begun = stages::Begun { join: join.clone(), user: user.into(), request, earlier };
+        self.parts.stop.spawn(begun.run(self.clone(), plain));
+        Ok(join)
+    }
+
+    /// Takes a failed join off the list, and puts back the one that it was to replace.
+    fn give_up(&self, failed: &Arc<Join>, earlier: Option<Arc<Join>>) {
+        let mut joins = self.by_room.lock();
+        if joins.get(&failed.room_id).is_some_and(|join| Arc::ptr_eq(join, failed)) {
+            joins.remove(&failed.room_id);
+            joins.extend(earlier.map(|earlier| (earlier.room_id.clone(), earlier)));
+        } else if let Some(forgotten) = earlier {
+            forgotten.ended.cancel();
+        }
+    }
+
+    fn name(&self) -> &str {
+        self.parts.client.signing_key().server()
+    }
+}
+
+impl From<JoinError> for MatrixError {
+    fn from(error: JoinError) -> Self {
+        match error {
+            JoinError::Failed(error) => error,
+            JoinError::NotFound => Self::not_found(error),
+            JoinError::TooMany => errors::overloaded(error),
+            JoinError::Withdrawn(_) => errors::unavailable(error),
+            _ => Self::invalid_param(error),
+        }
+    }
+}

@@ -1,0 +1,353 @@
+//! The driver of stage 1: it carries out what [`Newcomer`] decides.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, Shared};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use roomstate_certificate::{At, Invalid, Policy, Signed, Trust};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
+use roomstate_federation::{Client, KeyDocument, MatrixError, now, sleep_until};
+use roomstate_protocol::join::{
+    Action, Config, Delivery, Failure, Input, Joined, Newcomer, NotJoined, TemplateQuery,
+    TemplateResponse, Welcome,
+};
+use roomstate_protocol::{Random, Timers};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::client::{self, failure};
+use super::verified::{VerifiedJoin, invalid};
+use super::{history, saved};
+use crate::keys::KeyStore;
+use crate::witness::{Disputes, Inquiry, WitnessClient};
+use crate::{Records, Stop};
+
+/// How long a join waits for a notary. It then goes without, and all residents must fetch our key.
+const STAPLING: Duration = Duration::from_millis(600);
+
+/// The parts of a server that stage 1 needs.
+#[derive(Clone)]
+pub struct Parts {
+    /// For requests to contacts and residents.
+    pub client: Client,
+    /// The keys that count in each room.
+    pub keys: KeyStore,
+    /// Asks this server's witnesses.
+    pub witnesses: WitnessClient,
+    /// Which witnesses count and how many are needed, if the operator has named any.
+    pub policy: Option<Policy>,
+    /// Pursues those who sign what is wrong.
+    pub disputes: Disputes,
+    /// Where joins are saved.
+    pub records: Records,
+    /// Runs the joins' tasks.
+    pub stop: Stop,
+}
+
+/// The residents that have answered a join event with a welcome.
+pub(super) type Holders = Arc<Mutex<BTreeSet<Delivery>>>;
+
+/// A join that has passed stage 1.
+pub(super) struct Passed {
+    pub verified: VerifiedJoin,
+    pub joined: Joined,
+    pub certificate_bytes: u64,
+}
+
+/// What the requests and checks of one join share.
+struct Errand {
+    parts: Parts,
+    room_id: RoomId,
+    user: String,
+    holders: Holders,
+    /// Ends once our key is stapled, or has been waited for long enough.
+    stapled: Shared<BoxFuture<'static, ()>>,
+    evidence: Mutex<Evidence>,
+}
+
+/// What the state machine has no need to see.
+#[derive(Default)]
+struct Evidence {
+    welcomes: BTreeMap<Delivery, (Pdu, Arc<Welcome>)>,
+    /// The welcomes that have passed, each with the size of its certificate.
+    verified: BTreeMap<Delivery, (VerifiedJoin, u64)>,
+    /// Everything that a witness or a sender has signed, with the parents that it was asked about.
+    statements: Vec<(At, Signed)>,
+    /// The create event that each contact's template came with. Nothing vouches for it yet.
+    creates: BTreeMap<ServerName, String>,
+    /// Templates whose kept statements have yet to be checked.
+    unchecked: Vec<TemplateResponse>,
+}
+
+struct Driver {
+    errand: Arc<Errand>,
+    running: FuturesUnordered<BoxFuture<'static, Option<Input>>>,
+    template_requests: BTreeMap<ServerName, CancellationToken>,
+    /// Cancels the work whose outcome is of no use once stage 1 is over.
+    finished: CancellationToken,
+}
+
+/// Runs stage 1. The outer error is this server's own failure.
+pub(super) async fn run(
+    parts: &Parts,
+    (room_id, user): (&RoomId, &str),
+    contacts: Vec<ServerName>,
+    holders: Holders,
+) -> Result<Result<Passed, NotJoined>, MatrixError> {
+    let keyring = parts.keys.keyring().clone();
+    let stapled = async move { drop(timeout(STAPLING, keyring.until_stapled()).await) };
+    let stapled = stapled.boxed().shared();
+    // The first look has the notaries asked.
+    stapled.clone().now_or_never();
+    let config = Config {
+        key: parts.client.signing_key().clone(),
+        contacts,
+        policy: parts.policy.clone(),
+        convicted: parts.disputes.convictions().all().iter().map(|it| it.server().into()).collect(),
+        earlier_joins: saved::signed_joins(&parts.records, room_id, user).await?,
+        timers: Timers::DEFAULT,
+        random: Random::seed_from_u64(rand::random()),
+    };
+    let (parts, room_id, user) = (parts.clone(), room_id.clone(), user.into());
+    let errand = Errand { parts, room_id, user, holders, stapled, evidence: Mutex::default() };
+    let mut driver = Driver {
+        errand: Arc::new(errand),
+        running: FuturesUnordered::new(),
+        template_requests: BTreeMap::new(),
+        finished: CancellationToken::new(),
+    };
+    let outcome = driver.drive(Newcomer::new(config, now())).await?;
+    let errand = driver.errand.clone();
+    errand.parts.stop.spawn(driver.hear_everyone_out());
+    Ok(match outcome {
+        Ok(joined) => {
+            let verified = errand.evidence.lock().verified.get(&joined.delivery).cloned();
+            let (verified, certificate_bytes) =
+                verified.ok_or_else(|| MatrixError::internal("the verified join is lost"))?;
+            Ok(Passed { verified, joined, certificate_bytes })
+        }
+        Err(not_joined) => {
+            errand.record(not_joined.maybe_saved.clone()).await?;
+            Err(not_joined)
+        }
+    })
+}
+
+impl Driver {
+    async fn drive(
+        &mut self,
+        mut newcomer: Newcomer,
+    ) -> Result<Result<Joined, NotJoined>, MatrixError> {
+        loop {
+            while let Some(action) = newcomer.poll_action() {
+                tracing::debug!(room = %self.errand.room_id, "{action}");
+                match action {
+                    Action::Finish(outcome) => return Ok(outcome),
+                    Action::Record(joins) => self.errand.record(joins).await?,
+                    other => self.start(other),
+                }
+            }
+            let input = tokio::select! {
+                biased;
+                Some(input) = self.running.next() => input,
+                () = sleep_until(newcomer.poll_timeout()) => Some(Input::Timeout),
+            };
+            self.check_kept_statements();
+            if let Some(input) = input {
+                newcomer.handle(now(), input);
+            }
+        }
+    }
+
+    fn start(&mut self, action: Action) {
+        let (errand, finished) = (self.errand.clone(), self.finished.clone());
+        let task = match action {
+            Action::Connect(name) => {
+                let keyring = errand.parts.keys.keyring().clone();
+                return errand.parts.stop.spawn(async move { keyring.get_acquainted(&name).await });
+            }
+            Action::WithdrawTemplateRequest(name) => {
+                return self.template_requests.remove(&name).iter().for_each(|it| it.cancel());
+            }
+            Action::AskForTemplate { server, wants_signed } => {
+                let withdrawn = finished.child_token();
+                self.template_requests.insert(server.clone(), withdrawn.clone());
+                withdrawn.run_until_cancelled_owned(errand.template(server, wants_signed)).boxed()
+            }
+            Action::AskWitness { witness, at, via } => {
+                // A task of its own sends the question while this one writes the join to disk.
+                tokio::spawn(errand.ask_witness(witness, at, via)).map(Result::ok).boxed()
+            }
+            Action::SendJoin(sender, join) => errand.send_join(sender, *join).map(Some).boxed(),
+            Action::CheckWelcome(delivery, statements) => {
+                errand.check_welcome(delivery, statements).map(Some).boxed()
+            }
+            Action::CheckHistory(delivery) => {
+                finished.run_until_cancelled_owned(errand.check_history(delivery)).boxed()
+            }
+            Action::Record(_) | Action::Finish(_) => return,
+        };
+        self.running.push(task);
+    }
+
+    /// Finding the key of a witness that is down can take a while, so no template waits for that.
+    fn check_kept_statements(&mut self) {
+        for response in std::mem::take(&mut self.errand.evidence.lock().unchecked) {
+            let documents = Arc::new(response.key_documents.clone());
+            for signed in response.kept_statements() {
+                let checking = self.errand.clone().check_kept(signed, documents.clone());
+                let checking = self.finished.clone().run_until_cancelled_owned(checking);
+                self.running.push(checking.map(Option::flatten).boxed());
+            }
+        }
+    }
+
+    /// Waits for the answers that are on their way. If any two disagree, somebody lies.
+    async fn hear_everyone_out(mut self) {
+        self.finished.cancel();
+        // By the end of this pause, the join has also reached the residents that are to dispute.
+        let _ = timeout(Timers::DEFAULT.dispute_delay, async {
+            while self.running.next().await.is_some() {}
+            std::future::pending::<()>().await;
+        })
+        .await;
+        let statements = std::mem::take(&mut self.errand.evidence.lock().statements);
+        let Errand { parts, room_id, .. } = &*self.errand;
+        parts.disputes.settle_disagreements(room_id, &statements).await;
+    }
+}
+
+impl Errand {
+    async fn record(&self, joins: Vec<Pdu>) -> Result<(), MatrixError> {
+        saved::set_signed_joins(&self.parts.records, &self.room_id, &self.user, joins).await
+    }
+
+    async fn template(self: Arc<Self>, server: ServerName, wants_signed: bool) -> Input {
+        let query = self.parts.policy.as_ref().map(|policy| TemplateQuery {
+            witnesses: policy.witnesses().iter().map(|name| name.as_str().into()).collect(),
+            threshold: policy.threshold(),
+            wants_signed,
+        });
+        let (subject, query) = (("join", &*self.room_id, &*self.user), query.unwrap_or_default());
+        let response = client::ask_for_template(&self.parts.client, &server, subject, &query).await;
+        let template = response.map_err(failure).and_then(|response| {
+            let content = [("membership".into(), "join".into())].into_iter().collect();
+            let template = response.template_for(&server, (&self.room_id, &self.user), content)?;
+            let mut evidence = self.evidence.lock();
+            evidence.creates.extend(response.create.clone().map(|create| (server.clone(), create)));
+            evidence.unchecked.push(response);
+            Ok(Box::new(template))
+        });
+        Input::Template(server, template)
+    }
+
+    async fn check_kept(
+        self: Arc<Self>,
+        signed: Signed,
+        documents: Arc<Vec<String>>,
+    ) -> Option<Input> {
+        let (keyring, signature) = (self.parts.keys.keyring(), &signed.signature);
+        self.parts.policy.as_ref().filter(|it| it.witnesses().contains(&signature.server))?;
+        if keyring.keys().get(&signature.server, &signature.key_id).is_none() {
+            let mut documents = documents.iter().filter_map(|json| KeyDocument::parse(json));
+            if let Some(document) = documents.find(|it| it.server() == signature.server) {
+                keyring.offer(&document).await;
+            }
+            keyring.obtain_one(&signature.server, &signature.key_id).await;
+        }
+        signed.check(&keyring.keys()).is_ok().then_some(Input::KeptStatement(signed))
+    }
+
+    async fn ask_witness(self: Arc<Self>, witness: ServerName, at: At, via: ServerName) -> Input {
+        let timeout = Timers::DEFAULT.join_request;
+        let inquiry = Inquiry { room_id: &self.room_id, at: &at, via: &via, timeout };
+        let reply = self.parts.witnesses.ask(&witness, inquiry).await.map_err(failure);
+        let signed = reply.iter().map(|reply| (at.clone(), reply.signed.clone()));
+        self.evidence.lock().statements.extend(signed);
+        Input::Reply(witness, at, reply)
+    }
+
+    async fn send_join(self: Arc<Self>, sender: ServerName, join: Pdu) -> Input {
+        let delivery = Delivery { join: join.id(), sender };
+        let welcomed = async {
+            self.stapled.clone().await;
+            let (keyring, sender) = (self.parts.keys.keyring(), delivery.sender.as_str());
+            let room_keys = || {
+                let create = self.evidence.lock().creates.get(sender)?.clone();
+                let create = Pdu::parse(create.as_bytes(), join.version()).ok()?;
+                (create.room_id() == join.room_id()).then(|| self.parts.keys.room(&create))
+            };
+            let welcome =
+                client::send_join_certifying(&self.parts.client, sender, &join, room_keys).await?;
+            let signed = welcome.statement.clone();
+            if signed.signature.server != sender {
+                return Err(invalid("its statement is another server's"));
+            }
+            let key = keyring.obtain_one(sender, &signed.signature.key_id).await;
+            key.ok_or_else(|| Failure::UnknownKey(sender.into()))?;
+            signed.check(&keyring.keys()).map_err(Invalid::from)?;
+            self.holders.lock().insert(delivery.clone());
+            let mut evidence = self.evidence.lock();
+            evidence.statements.push((At::heads(join.prev_events().to_vec()), signed.clone()));
+            evidence.welcomes.insert(delivery.clone(), (join, Arc::new(welcome)));
+            Ok(signed.statement)
+        };
+        let outcome = welcomed.await;
+        Input::Welcome(delivery, outcome)
+    }
+
+    /// Each welcome is checked on a thread of its own, so that none can delay another.
+    async fn check_welcome(self: Arc<Self>, delivery: Delivery, statements: Vec<Signed>) -> Input {
+        let checked = async {
+            let ((join, welcome), parts) = (self.welcome(&delivery)?, self.parts.clone());
+            let signers = statements.iter().map(|signed| signed.signature.server.as_str());
+            let signers =
+                signers.chain([&*delivery.sender]).map(Into::into).chain(join.required_signers());
+            let keys = parts.keys.keyring().keys().only_of(signers);
+            let check = move || {
+                let (at, convictions) = (At::Event(join.id()), parts.disputes.convictions().all());
+                let trust = Trust {
+                    policy: parts.policy.as_ref(),
+                    statements: &statements,
+                    convictions: &convictions,
+                    ..Trust::new(&at, &keys)
+                };
+                let verified = VerifiedJoin::on_witnesses(join, &welcome, trust)?;
+                Ok((verified, welcome.certificate.len() as u64))
+            };
+            crate::blocking::spawn(check).await.map_err(|_| invalid("it cannot be checked"))?
+        };
+        let outcome = checked.await.map(|verified| self.keep(&delivery, verified));
+        Input::WelcomeChecked(delivery, outcome)
+    }
+
+    async fn check_history(self: Arc<Self>, delivery: Delivery) -> Input {
+        let checked = async {
+            let (join, welcome) = self.welcome(&delivery)?;
+            let (verified, bytes) =
+                history::check(&self.parts, &delivery.sender, &join, &welcome.create).await?;
+            Ok((VerifiedJoin::under(verified, join, &welcome)?, bytes))
+        };
+        let outcome = checked.await.map(|verified| self.keep(&delivery, verified));
+        Input::HistoryChecked(delivery, outcome)
+    }
+
+    fn welcome(&self, delivery: &Delivery) -> Result<(Pdu, Arc<Welcome>), Failure> {
+        let welcome = self.evidence.lock().welcomes.get(delivery).cloned();
+        welcome.ok_or_else(|| invalid("its welcome is lost"))
+    }
+
+    fn keep(&self, delivery: &Delivery, verified: (VerifiedJoin, u64)) {
+        self.evidence.lock().verified.insert(delivery.clone(), verified);
+    }
+}
+
+/// The residents that have saved this join event.
+pub(super) fn holders_of(holders: &Holders, join: EventId) -> BTreeSet<ServerName> {
+    holders.lock().iter().filter(|it| it.join == join).map(|it| it.sender.clone()).collect()
+}

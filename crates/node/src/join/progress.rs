@@ -1,0 +1,155 @@
+//! One join, as the tasks that work on it and the clients that watch it share it.
+
+use std::sync::Arc;
+
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use roomstate_event::RoomId;
+use roomstate_federation::MatrixError;
+use roomstate_store::Database;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use super::newcomer::Holders;
+use super::saved::Saved;
+use super::{JoinStatus, Stage, StateFile, Withdrawal};
+use crate::Records;
+
+/// One join.
+pub struct Join {
+    /// The room that is joined.
+    pub room_id: RoomId,
+    records: Records,
+    began: Instant,
+    /// Empty until stage 1 has passed or failed.
+    progress: watch::Sender<Option<Result<Saved, MatrixError>>>,
+    /// Held from reading the status until its change is stored and shown.
+    saving: tokio::sync::Mutex<()>,
+    /// The entries of stage 2, for as long as there is no room to ask instead.
+    pub(super) state: Mutex<Option<Arc<StateFile>>>,
+    pub(super) holders: Holders,
+    /// Cancelled when the join is forgotten or made anew. Nothing of it is stored after that.
+    pub ended: CancellationToken,
+}
+
+impl Join {
+    pub(super) fn new(room_id: RoomId, records: Records) -> Arc<Self> {
+        Arc::new(Self {
+            room_id,
+            records,
+            began: Instant::now(),
+            progress: watch::Sender::new(None),
+            saving: Default::default(),
+            state: Mutex::default(),
+            holders: Holders::default(),
+            ended: CancellationToken::new(),
+        })
+    }
+
+    /// What is stored of the join, once stage 1 has passed.
+    pub fn saved(&self) -> Option<Saved> {
+        self.progress.borrow().clone()?.ok()
+    }
+
+    /// Where the join stands, once stage 1 has passed.
+    pub fn status(&self) -> Option<JoinStatus> {
+        self.saved().map(|saved| saved.status)
+    }
+
+    /// The whole state at the join, once stage 2 has passed and until stage 3 has.
+    pub fn whole_state(&self) -> Option<Arc<StateFile>> {
+        let is_sound = self.status().is_some_and(|status| status.error.is_none());
+        self.state.lock().clone().filter(|_| is_sound)
+    }
+
+    /// Publishes the outcome of stage 1.
+    pub(super) fn conclude_stage_1(&self, outcome: Result<Saved, MatrixError>) {
+        self.progress.send_replace(Some(outcome));
+    }
+
+    /// Waits for the outcome of stage 1.
+    pub(super) async fn stage_1(&self) -> Result<Saved, MatrixError> {
+        let mut progress = self.progress.subscribe();
+        let outcome = progress.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
+        outcome.unwrap_or_else(|| Err(MatrixError::internal("the join has no outcome")))
+    }
+
+    /// Waits until stage 1 has passed and the join meets a condition.
+    pub async fn until(&self, condition: impl Fn(&Saved) -> bool) {
+        let holds = |it: &Option<Result<Saved, _>>| matches!(it, Some(Ok(it)) if condition(it));
+        drop(self.progress.subscribe().wait_for(holds).await);
+    }
+
+    /// `first`, and then each change without the evidence, until the stage `until` or an error.
+    pub(super) fn statuses(
+        self: Arc<Self>,
+        first: JoinStatus,
+        until: Stage,
+    ) -> impl Stream<Item = JoinStatus> {
+        let goes_on = move |status: &JoinStatus| status.stage < until && status.error.is_none();
+        let mut progress = self.progress.subscribe();
+        if self.status().is_some_and(|status| !goes_on(&status)) {
+            progress.mark_changed();
+        }
+        let later = stream::unfold(goes_on(&first).then_some(progress), move |it| async move {
+            let mut progress = it?;
+            progress.changed().await.ok()?;
+            let status = progress.borrow_and_update().clone()?.ok()?.status.without_evidence();
+            let progress = goes_on(&status).then_some(progress);
+            Some((status, progress))
+        });
+        stream::once(async { first }).chain(later)
+    }
+
+    pub(super) fn elapsed_ms(&self) -> u64 {
+        self.began.elapsed().as_millis() as u64
+    }
+
+    /// Changes the status in memory alone, which is enough for progress.
+    pub fn update(&self, change: impl FnOnce(&mut Saved)) {
+        self.progress.send_modify(|progress| {
+            if let Some(Ok(saved)) = progress {
+                change(saved);
+                saved.status.elapsed_ms = self.elapsed_ms();
+            }
+        });
+    }
+
+    /// Changes the status durably. Nobody sees the change before it is on disk.
+    pub async fn save(&self, change: impl Fn(&mut Saved)) -> Result<(), MatrixError> {
+        let _turn = self.saving.lock().await;
+        let Some(mut saved) = self.saved() else { return Ok(()) };
+        change(&mut saved);
+        self.store(saved).await.map(|()| self.update(change))
+    }
+
+    pub(super) async fn store(&self, saved: Saved) -> Result<(), MatrixError> {
+        let ended = self.ended.clone();
+        let store = move |records: &mut Database| match ended.is_cancelled() {
+            true => Ok(()),
+            false => saved.store(records),
+        };
+        Ok(self.records.run(store).await?)
+    }
+
+    /// Says that the join no longer holds, and why. Its evidence stays in the status. Asking for
+    /// the room again makes a new join.
+    pub async fn withdraw(&self, withdrawal: Withdrawal, reason: String) {
+        let room = self.room_id.as_str();
+        match withdrawal {
+            Withdrawal::Refuted => tracing::error!(
+                room,
+                reason,
+                "THE VERIFIED JOIN WAS WRONG: too many witnesses lied, or keys were forged"
+            ),
+            Withdrawal::Left => tracing::info!(room, reason, "the join is withdrawn"),
+            _ => tracing::warn!(room, reason, "the join is withdrawn"),
+        }
+        let error = (withdrawal != Withdrawal::Left).then_some(reason);
+        let record = |Saved { status, .. }: &mut Saved| {
+            (status.withdrawn, status.error) = (Some(withdrawal), error.clone());
+        };
+        let _ = self.save(record).await;
+    }
+}

@@ -1,0 +1,228 @@
+//! The resident's side of the three stages.
+
+mod membership;
+mod statement;
+mod template;
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{FromRef, Path, Query, State};
+use axum::http::StatusCode;
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use roomstate_certificate::chunk::Range;
+use roomstate_certificate::steps::Anchor;
+use roomstate_certificate::{At, Freshness, Kind};
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::{Client, KeyName, Keyring, MatrixError, Signed, Unchecked};
+use roomstate_protocol::join::{MAX_RESIDENTS, Welcome, first_entries};
+use serde::Deserialize;
+use tokio::sync::Semaphore;
+
+pub use self::membership::Change;
+pub use self::membership::MatrixRelay;
+pub use self::membership::require_user_of;
+pub use self::membership::take_membership;
+pub use self::template::Asker;
+pub use self::template::offer_template;
+pub use self::template::unhashed;
+use super::history::SIGNERS_PAGE_BYTES;
+use crate::directory::Directory;
+use crate::proving::{Proving, Reader};
+use crate::rooms::{Rooms, restricted};
+use crate::sync::Syncing;
+use crate::witness::Witness;
+use crate::{JobError, LiveRoom, Priority, Replicas, errors};
+
+/// Chunks of state that may be waiting to be made, for all newcomers together.
+const MAX_UPLOADS: usize = 32;
+
+/// The parts of the server that answer newcomers.
+pub struct Resident {
+    /// Finds the room that a request names.
+    pub directory: Directory,
+    /// The rooms that the server holds.
+    pub rooms: Rooms,
+    /// Has the server's signing key.
+    pub client: Client,
+    /// Knows the room's other residents.
+    pub sync: Syncing,
+    /// Save copies of a join before it is welcomed.
+    pub replicas: Replicas,
+    /// Signs statements.
+    pub witness: Witness,
+    /// Streams histories.
+    pub proving: Proving,
+    /// Passes joins on to the servers that speak only Matrix.
+    pub relay: Arc<dyn MatrixRelay>,
+}
+
+/// The state of the routes.
+#[derive(Clone)]
+struct Serving {
+    resident: Arc<Resident>,
+    uploads: Arc<Semaphore>,
+}
+
+impl FromRef<Serving> for Arc<Resident> {
+    fn from_ref(serving: &Serving) -> Self {
+        serving.resident.clone()
+    }
+}
+
+impl FromRef<Serving> for Keyring {
+    fn from_ref(serving: &Serving) -> Self {
+        serving.resident.rooms.context().keys.keyring().clone()
+    }
+}
+
+impl Resident {
+    /// The endpoints that a newcomer asks, of its contacts and of its witnesses.
+    pub fn into_routes<S>(self) -> Router<S> {
+        let uploads = Arc::new(Semaphore::new(MAX_UPLOADS));
+        Router::new()
+            .route("/_roomstate/v1/rooms/{room_id}/join", put(serve_join))
+            .route("/_roomstate/v1/rooms/{room_id}/statement", post(statement::serve))
+            .route("/_roomstate/v1/rooms/{room_id}/join_proof", post(statement::serve_join_proof))
+            .route("/_roomstate/v1/rooms/{room_id}/signers", get(serve_signers))
+            .route("/_roomstate/v1/rooms/{room_id}/state/{event_id}/history", get(serve_history))
+            .route("/_roomstate/v1/rooms/{room_id}/state/{event_id}/chunk", get(serve_chunk))
+            .with_state(Serving { resident: Arc::new(self), uploads })
+    }
+}
+
+/// Sending the same join again is harmless, and gets the same answer. The event's signature stands
+/// for the request's: whoever else has the event has also seen all that the answer shows.
+async fn serve_join(
+    State(resident): State<Arc<Resident>>,
+    Path(room_id): Path<String>,
+    Unchecked { origin, key_id, body, address }: Unchecked,
+) -> Result<Vec<u8>, MatrixError> {
+    if let Some(referral) = resident.directory.referral(&room_id) {
+        return Err(referral.into());
+    }
+    let room = resident.directory.room(&room_id)?;
+    let join = Pdu::parse(&body, room.version()).map_err(MatrixError::bad_json)?;
+    if !join.signatures().any(|it| (it.server, it.key_id) == (&origin, &key_id)) {
+        return Err(MatrixError::forbidden("the join is not signed with the request's key"));
+    }
+    let join =
+        restricted::countersign((&resident.rooms, resident.client.signing_key()), &room, join)
+            .await?;
+    let residents = resident.sync.room(&room).residents(MAX_RESIDENTS);
+    let (prover, create) = (resident.clone(), room.create().to_json());
+    let welcome =
+        move |room: &mut LiveRoom, join: &Pdu| welcome(room, &prover, join, create, residents);
+    let welcome = take_membership(
+        (&room, resident.relay.clone()),
+        address.sender(&origin),
+        (Change::Join, &join),
+        welcome,
+    )
+    .await?;
+    resident.replicas.save_copies_with_past(&join).await?;
+    Ok(welcome.to_bytes())
+}
+
+/// It walks no auth chain and reads no state but a few paths of the tries.
+fn welcome(
+    room: &mut LiveRoom,
+    resident: &Resident,
+    join: &Pdu,
+    create: String,
+    residents: Vec<String>,
+) -> Result<Welcome, JobError> {
+    let (key, at) = (resident.client.signing_key(), At::Event(join.id()));
+    let statement = room.statement(&At::heads(join.prev_events().iter().copied()))?;
+    let anchor = Anchor { claim: statement.claim.clone(), signatures: Vec::new() };
+    let certificate = room.prove_steps(
+        Kind::Witnesses,
+        &at,
+        vec![anchor],
+        &resident.rooms.context().keys.keyring().keys(),
+        key,
+    )?;
+    let (state, mut entries) = (room.state_at(&at)?, <[Vec<u8>; 4]>::default());
+    for (proof, (event_type, state_key)) in entries.iter_mut().zip(first_entries(join.sender())) {
+        *proof = room.prove_entry(state, event_type, state_key)?;
+    }
+    Ok(Welcome {
+        certificate,
+        statement: resident.witness.sign(statement, Freshness::UNKNOWN),
+        entries,
+        create,
+        residents,
+    })
+}
+
+#[derive(Deserialize)]
+struct SignersQuery {
+    /// How many names to pass over.
+    #[serde(default)]
+    from: usize,
+}
+
+/// A page of the names of the keys that a `history` certificate may need. The keys themselves must
+/// come from their servers or from the verifier's notaries. The page after the last is empty.
+async fn serve_signers(
+    State(resident): State<Arc<Resident>>,
+    Path(room_id): Path<String>,
+    Query(SignersQuery { from }): Query<SignersQuery>,
+    request: Signed,
+) -> Result<Json<Vec<KeyName>>, MatrixError> {
+    let keys = resident.rooms.context().keys.snapshot();
+    let list = move |room: &mut LiveRoom| {
+        let signers = keys.iter().filter(|(server, ..)| room.has_heard_of(server));
+        let mut signers = Vec::from_iter(signers.map(|(server, key_id, _)| (server, key_id)));
+        signers.sort_unstable();
+        signers.dedup();
+        let mut bytes = 0;
+        let page = signers.into_iter().skip(from).take_while(|(server, key_id)| {
+            // JSON takes six bytes at most for one.
+            let is_full = bytes > SIGNERS_PAGE_BYTES / 2;
+            bytes += 6 * (server.len() + key_id.len()) + 8;
+            !is_full
+        });
+        Ok(Json(page.map(|(server, key_id)| (server.into(), key_id.into())).collect()))
+    };
+    resident.directory.room(&room_id)?.run_for(&request.origin, Priority::Bulk, list).await
+}
+
+async fn serve_history(
+    State(resident): State<Arc<Resident>>,
+    Path((room_id, id)): Path<(String, EventId)>,
+    request: Signed,
+) -> Result<Body, MatrixError> {
+    let room = resident.directory.room(&room_id)?;
+    room.run_for(&request.origin, Priority::Live, |room| room.require_caught_up()).await?;
+    let reader = Reader::Remote(request.origin.as_str().into());
+    Ok(resident.proving.stream_history(&room, At::Event(id), reader).await?)
+}
+
+#[derive(Deserialize)]
+struct ChunkQuery {
+    range: String,
+}
+
+async fn serve_chunk(
+    State(Serving { resident, uploads }): State<Serving>,
+    Path((room_id, id)): Path<(String, EventId)>,
+    Query(query): Query<ChunkQuery>,
+    request: Signed,
+) -> Result<Vec<u8>, MatrixError> {
+    let range: Range = query.range.parse().map_err(MatrixError::invalid_param)?;
+    let _turn = uploads.try_acquire().map_err(|_| errors::overloaded("too many transfers"))?;
+    let read = move |room: &mut LiveRoom| {
+        let state = room.state_before(&id).map_err(|_| room.unknown_event())?;
+        let too_large = || {
+            MatrixError::new(
+                StatusCode::PAYLOAD_TOO_LARGE,
+                "M_TOO_LARGE",
+                "ask for that range in halves",
+            )
+        };
+        Ok(room.chunk(state, range)?.ok_or_else(too_large)?)
+    };
+    resident.directory.room(&room_id)?.run_for(&request.origin, Priority::Bulk, read).await
+}

@@ -1,0 +1,149 @@
+//! The templates that this server offers, and the witnesses' statements that it keeps for them.
+
+use futures::StreamExt;
+use roomstate_certificate::{At, Signed};
+use roomstate_event::{Pdu, base64};
+use roomstate_federation::{MatrixError, now};
+use roomstate_protocol::Timers;
+use roomstate_protocol::admission::Sender;
+use roomstate_protocol::join::{KeptStatements, SignedParents, TemplateQuery, TemplateResponse};
+use roomstate_protocol::witness::present;
+use serde_json::Value;
+use tokio::time::{Instant, sleep_until};
+
+use super::membership::{Change, require_user_of};
+use crate::rooms::{Rooms, freshness_of, restricted};
+use crate::witness::{Inquiry, WitnessClient};
+use crate::{Draft, JobError, Joiner, LiveRoom, Priority, RoomHandle};
+
+/// What a server that asks for a template is like.
+pub struct Asker {
+    /// The server that asks, and its address.
+    pub sender: Sender,
+    /// The user who is to join.
+    pub joiner: Joiner,
+    /// What a roomstate server adds to `make_join`.
+    pub query: TemplateQuery,
+}
+
+/// The answer to `make_join`, but for the names of other residents.
+pub async fn offer_template(
+    (rooms, witnesses): (&Rooms, &WitnessClient),
+    room: &RoomHandle,
+    Asker { sender, joiner, query }: Asker,
+    user: &str,
+) -> Result<TemplateResponse, MatrixError> {
+    require_user_of(&sender.name, user)?;
+    let _turn = room.template_turn()?;
+    let (origin, draft) = (sender.name.clone(), Change::Join.draft(user));
+    let (handle, witnesses) = (room.clone(), witnesses.clone());
+    let make = move |room: &mut LiveRoom| {
+        let made = match on_signed_parents(room, &query, &draft) {
+            Some(made) => made,
+            None => (room.present().template(joiner, draft)?, Vec::new()),
+        };
+        if room.slot::<KeptStatements>().0.note_named(&query.witnesses, now()) {
+            handle.spawn(keep_statements(handle.clone(), witnesses));
+        }
+        Ok((made, room.present().events_in_use()))
+    };
+    let ((template, statements), events) = match room.run_as(sender, Priority::Join, make).await {
+        Ok(made) => made,
+        Err(refused) => {
+            let draft =
+                restricted::authorise(rooms, room, Change::Join.draft(user), refused.into());
+            let (draft, origin) = (draft.await?, origin.clone());
+            let make = move |room: &mut LiveRoom| {
+                room.present().check_acl(&origin)?;
+                Ok(((room.present().draft(draft)?, Vec::new()), room.present().events_in_use()))
+            };
+            room.run(Priority::Join, make).await?
+        }
+    };
+    let (is_roomstate, keyring) = (joiner != Joiner::Trusting, rooms.context().keys.keyring());
+    let documents =
+        statements.iter().filter_map(|it| keyring.notarised(&it.signature.server).pop());
+    Ok(TemplateResponse {
+        room_version: room.version(),
+        event: unhashed(&template)?,
+        events: is_roomstate.then_some(events),
+        residents: Vec::new(),
+        create: is_roomstate.then(|| room.create().to_json()),
+        statements: statements.iter().map(|signed| base64::encode(signed.to_bytes())).collect(),
+        key_documents: documents.map(|document| document.json().into()).collect(),
+    })
+}
+
+/// An event as a template has it.
+pub fn unhashed(template: &Pdu) -> Result<Value, MatrixError> {
+    let mut event: serde_json::Map<_, _> =
+        serde_json::from_str(&template.to_json()).map_err(MatrixError::internal)?;
+    event.retain(|field, _| field != "hashes" && field != "signatures");
+    Ok(event.into())
+}
+
+/// A template on kept statements, if the newcomer needs one and they lack no restriction.
+fn on_signed_parents(
+    room: &mut LiveRoom,
+    query: &TemplateQuery,
+    draft: &Draft,
+) -> Option<(Pdu, Vec<Signed>)> {
+    let (context, now, timers) = (room.context.clone(), now(), &Timers::DEFAULT);
+    let kept = room.slot::<KeptStatements>().0;
+    let SignedParents { parents, statements } =
+        kept.for_template(query, &context.settings.name, now, timers)?;
+    let positions: Vec<_> = parents.iter().map(|id| room.position(id)).collect::<Option<_>>()?;
+    if freshness_of(room, &positions).ok()?.restrictions_until_ms < present(now, timers) {
+        return None;
+    }
+    room.present().check_acl(roomstate_event::server_of(&draft.sender)?).ok()?;
+    Some((room.present().draft_on(parents, draft.clone()).ok()?, statements))
+}
+
+/// Asks the witnesses that newcomers name about our parents, for as long as any are named.
+async fn keep_statements(room: RoomHandle, client: WitnessClient) {
+    loop {
+        let next_round = Instant::now() + Timers::DEFAULT.kept_statements_round;
+        match ask_named_witnesses(&room, &client).await {
+            Ok(false) => return,
+            Ok(true) => {}
+            Err(error) => tracing::debug!(room = room.room_id(), %error, "no statements are kept"),
+        }
+        sleep_until(next_round).await;
+    }
+}
+
+/// One round. Returns whether any witness is still named.
+async fn ask_named_witnesses(room: &RoomHandle, client: &WitnessClient) -> Result<bool, JobError> {
+    let begin = |room: &mut LiveRoom| {
+        room.require_caught_up()?;
+        // Meanwhile our parents may be on the far side of a partition, which witnesses lack.
+        if room.present().is_amid_backlog() {
+            return Err(JobError::unavailable("a backlog is coming in"));
+        }
+        let ours = At::heads(room.present().parents()?);
+        let ours = room.statement(&ours)?;
+        let asked = room.with_slot(|kept: &mut KeptStatements, room| {
+            let is_resident = |name: &str| {
+                name != room.context.settings.name && room.present().admit(name).is_ok()
+            };
+            kept.begin_round(is_resident, now(), &Timers::DEFAULT)
+        });
+        Ok((asked, ours))
+    };
+    let (asked, ours) = room.run_admitted(Priority::Live, 1, begin).await?;
+    if asked.is_empty() {
+        return Ok(false);
+    }
+    let (at, timeout) = (ours.claim.at(), Timers::DEFAULT.kept_statements_timeout);
+    let inquiry = Inquiry { room_id: room.room_id(), at: &at, via: client.own_name(), timeout };
+    let replies: Vec<_> = client.ask_all(asked.clone(), inquiry).collect().await;
+    let statements = replies.into_iter().filter_map(|(_, reply)| Some(reply.ok()?.signed));
+    let statements = statements.filter(|signed| signed.statement == ours).collect();
+    let round = SignedParents { parents: at.events().into(), statements };
+    let end = move |room: &mut LiveRoom| {
+        room.slot::<KeptStatements>().0.end_round(asked, round, &Timers::DEFAULT);
+        Ok(true)
+    };
+    room.run_admitted(Priority::Live, 1, end).await
+}

@@ -1,0 +1,210 @@
+//! What survives a restart: the joins that have passed stage 1, and the events of those that have not.
+
+use std::collections::HashSet;
+use std::io;
+
+use ::base64::prelude::{BASE64_STANDARD, Engine};
+use roomstate_certificate::{At, Basis, Finding, Link, RoomRef, Signed};
+use roomstate_event::{Pdu, RoomVersion, ServerName};
+use roomstate_federation::MatrixError;
+use roomstate_store::Database;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use super::newcomer::Passed;
+use super::verified::{SealedJoin, VerifiedJoin};
+use super::{JoinStatus, Stage};
+use crate::Records;
+
+/// A [`Saved`] for each room ID.
+const JOINS_TABLE: &str = "joins";
+/// For each room ID, the join events that a resident may have saved although none is verified.
+const SIGNED_TABLE: &str = "signed joins";
+
+/// A join that has passed stage 1.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Saved {
+    /// What the local API reports of the join.
+    pub status: JoinStatus,
+    pub(crate) until: Stage,
+    room_version: u8,
+    /// The signed join and the signed create event, as JSON.
+    join: String,
+    create: String,
+    /// The join's seal in hexadecimal, unless the join rests on `history`.
+    #[serde(default)]
+    seal: Option<String>,
+    /// Servers that hold the room: those that were only named first, and our contacts last.
+    pub residents: Vec<ServerName>,
+}
+
+impl Saved {
+    /// A join that a server without certificates has taken.
+    pub fn unverified(join: &Pdu, create: &Pdu, sender: &str, residents: Vec<ServerName>) -> Self {
+        Self {
+            status: JoinStatus::unverified(join, sender),
+            until: Stage::Resident,
+            room_version: join.version().number(),
+            join: join.to_json(),
+            create: create.to_json(),
+            seal: None,
+            residents,
+        }
+    }
+
+    pub(super) fn verified(Passed { verified, joined, certificate_bytes }: Passed) -> Self {
+        let mut saved = Self::of(verified);
+        let passed_over = joined.passed_over.iter().map(|(name, why)| format!("{name}: {why}"));
+        saved.status.passed_over = passed_over.collect();
+        (saved.status.behind, saved.status.stale) = (joined.behind, joined.is_stale);
+        saved.status.certificate_bytes = certificate_bytes;
+        saved
+    }
+
+    /// A join whose state hash is proven.
+    pub fn of(verified: VerifiedJoin) -> Self {
+        let VerifiedJoin { create, join, finding, basis, sealed, entries, sender, residents } =
+            verified;
+        let unverified = Self::unverified(&join, &create, &sender, residents);
+        let statements = sealed.iter().flat_map(|sealed| &sealed.statements);
+        let status = JoinStatus {
+            stage: Stage::Verified,
+            status: "accepted".into(),
+            state_hash: finding.state_hash.to_string(),
+            entries: finding.entries,
+            basis: basis.name().into(),
+            assumes: basis.assumes(),
+            witnesses: match basis {
+                Basis::Witnesses { witnesses, .. } => witnesses,
+                _ => Vec::new(),
+            },
+            certificate: sealed.as_ref().map(|it| BASE64_STANDARD.encode(&it.certificate)),
+            statements: statements.map(|it| BASE64_STANDARD.encode(it.to_bytes())).collect(),
+            events: entries
+                .iter()
+                .filter_map(|it| RawValue::from_string(it.to_json()).ok())
+                .collect(),
+            ..unverified.status.clone()
+        };
+        Self { status, seal: sealed.map(|sealed| sealed.seal.seal.to_string()), ..unverified }
+    }
+
+    /// The join event and the create event.
+    pub fn events(&self) -> Result<(Pdu, Pdu), MatrixError> {
+        self.parse_event(&self.join).zip(self.parse_event(&self.create)).ok_or_else(unusable)
+    }
+
+    /// What stage 1 has established.
+    pub fn verified_join(&self) -> Result<VerifiedJoin, MatrixError> {
+        let ((join, create), status) = (self.events()?, &self.status);
+        let finding = Finding {
+            room: RoomRef::of(&create),
+            at: At::Event(join.id()),
+            accepted: true,
+            state_hash: status.state_hash.parse().map_err(|_| unusable())?,
+            entries: status.entries,
+        };
+        let basis = match status.witnesses.len() {
+            0 => Basis::History,
+            threshold => Basis::Witnesses { witnesses: status.witnesses.clone(), threshold },
+        };
+        Ok(VerifiedJoin {
+            sealed: self.sealed(),
+            entries: status.events.iter().filter_map(|it| self.parse_event(it.get())).collect(),
+            sender: status.sender.as_str().into(),
+            residents: self.residents.clone(),
+            create,
+            join,
+            finding,
+            basis,
+        })
+    }
+
+    fn sealed(&self) -> Option<SealedJoin> {
+        let decode = |text: &String| Signed::from_bytes(&BASE64_STANDARD.decode(text).ok()?).ok();
+        Some(SealedJoin {
+            seal: Link { id: self.status.event_id, seal: self.seal.as_ref()?.parse().ok()? },
+            statements: self.status.statements.iter().map(decode).collect::<Option<_>>()?,
+            certificate: BASE64_STANDARD.decode(self.status.certificate.as_ref()?).ok()?,
+        })
+    }
+
+    fn parse_event(&self, json: &str) -> Option<Pdu> {
+        Pdu::parse(json.as_bytes(), RoomVersion::from_number(self.room_version)?).ok()
+    }
+
+    /// Stores the join, in place of the room's earlier one and of any unverified join events.
+    pub(super) fn store(&self, records: &mut Database) -> io::Result<()> {
+        let key = self.status.room_id.as_bytes();
+        records.delete(SIGNED_TABLE, key)?;
+        records.put(JOINS_TABLE, key, &serde_json::to_vec(self)?)
+    }
+}
+
+fn unusable() -> MatrixError {
+    MatrixError::internal("the saved join is unusable")
+}
+
+/// Every join that has passed stage 1.
+pub(super) fn all(records: &Records) -> Result<Vec<Saved>, MatrixError> {
+    let mut all = Vec::new();
+    records
+        .transact(|it| it.each(JOINS_TABLE, |_, json| all.extend(serde_json::from_slice(json))))?;
+    Ok(all)
+}
+
+/// The rooms whose history a join is still fetching. They have yet to catch up, whether or not this
+/// server has replicas, and since that may never end, they do not keep it from being ready.
+pub fn unfinished_rooms(records: &Records) -> Result<HashSet<String>, MatrixError> {
+    let mut joins = all(records)?;
+    joins.retain(|it| it.until == Stage::Resident && it.status.stage < Stage::Resident);
+    Ok(joins.into_iter().map(|it| it.status.room_id).collect())
+}
+
+/// Deletes all that is stored of a room's joins. Says whether there was anything.
+pub(super) fn delete(records: &mut Database, room_id: &str) -> io::Result<bool> {
+    let mut was_there = false;
+    for table in [JOINS_TABLE, SIGNED_TABLE] {
+        was_there |= records.get(table, room_id.as_bytes())?.is_some();
+        records.delete(table, room_id.as_bytes())?;
+    }
+    Ok(was_there)
+}
+
+/// The user's join events that earlier requests have signed, and that a resident may have saved.
+pub(super) async fn signed_joins(
+    records: &Records,
+    room_id: &str,
+    user: &str,
+) -> Result<Vec<Pdu>, MatrixError> {
+    let room_id = room_id.to_owned();
+    let mut joins = records.run(move |records| read_signed_joins(records, &room_id)).await?;
+    joins.retain(|join| join.sender() == user);
+    Ok(joins)
+}
+
+/// Replaces those, durably.
+pub(super) async fn set_signed_joins(
+    records: &Records,
+    room_id: &str,
+    user: &str,
+    joins: Vec<Pdu>,
+) -> Result<(), MatrixError> {
+    let (room_id, user) = (room_id.to_owned(), user.to_owned());
+    let replace = move |records: &mut Database| {
+        let others = read_signed_joins(records, &room_id)?.into_iter();
+        let all = others.filter(|join| join.sender() != user).chain(joins);
+        let all = Vec::from_iter(all.map(|join| (join.version(), join.to_json())));
+        match all.is_empty() {
+            true => records.delete(SIGNED_TABLE, room_id.as_bytes()),
+            false => records.put(SIGNED_TABLE, room_id.as_bytes(), &serde_json::to_vec(&all)?),
+        }
+    };
+    Ok(records.run(replace).await?)
+}
+
+fn read_signed_joins(records: &mut Database, room_id: &str) -> io::Result<Vec<Pdu>> {
+    let stored = records.get(SIGNED_TABLE, room_id.as_bytes())?.unwrap_or_default();
+    let stored: Vec<(RoomVersion, String)> = serde_json::from_slice(&stored).unwrap_or_default();
+    Ok(stored.iter().filter_map(|(version, it)| Pdu::parse(it.as_bytes(), *version).ok()).collect())
+}

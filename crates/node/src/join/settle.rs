@@ -1,0 +1,105 @@
+//! Stage 3: becoming a resident.
+//!
+//! A newcomer's room is one that is very far behind, so the ordinary pull does the work. What is
+//! left to do here is to start it, and to hold its result against what stage 1 was told.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roomstate_event::Pdu;
+use roomstate_federation::MatrixError;
+use tokio::time::sleep;
+
+use super::{Join, Parts, VerifiedJoin, Withdrawal, client};
+use crate::directory::Directory;
+use crate::sync::Syncing;
+use crate::{Intake, LiveRoom, Priority, Replicas, Source, Standing};
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(500);
+const PAUSE: Duration = Duration::from_secs(2);
+/// The history behind a state of this many entries takes seconds at least.
+pub(super) const LARGE_STATE: u64 = 20_000;
+
+/// The parts of the server that hold a room with its history.
+pub struct Residency {
+    /// Begins to hold the room.
+    pub directory: Directory,
+    /// Pulls the room's history.
+    pub sync: Syncing,
+    /// Takes in the join event itself.
+    pub intake: Arc<Intake>,
+    /// Save copies of the join event.
+    pub replicas: Replicas,
+}
+
+/// Says whether the result is what stage 1 was told.
+pub(super) async fn run(
+    residency: &Residency,
+    parts: &Parts,
+    join: &Join,
+    verified: &VerifiedJoin,
+) -> Result<bool, MatrixError> {
+    let room = residency
+        .directory
+        .hold(signed_create(parts, join, verified).await, Standing::Joining)
+        .await?;
+    let is_behind = room.summary().standing == Standing::Joining;
+    room.set_unhurried(is_behind && verified.finding.entries >= LARGE_STATE);
+    let residents =
+        verified.residents.iter().filter(|name| !parts.disputes.convictions().names(name));
+    residents.for_each(|name| residency.sync.room(&room).add_contact(name));
+
+    let at = verified.finding.at.clone();
+    let recomputed = loop {
+        let summary = room.summary();
+        join.update(|saved| {
+            saved.status.events_fetched = summary.resolved as u64;
+            saved.status.missing_keys = parts.keys.missing(Some(room.room_id()));
+        });
+        if summary.standing.is_serving() {
+            room.set_unhurried(false);
+            // Whoever we pulled from may lack the join, or have it only redacted.
+            let _ = residency
+                .intake
+                .submit(Source::Operator, Priority::Live, vec![verified.join.clone()])
+                .await;
+            let at = at.clone();
+            if let Ok(finding) =
+                room.run(Priority::Live, move |room: &mut LiveRoom| Ok(room.finding(&at)?)).await
+            {
+                break finding;
+            }
+        }
+        sleep(REPORT_INTERVAL).await;
+    };
+    if recomputed != verified.finding {
+        let verdict = if recomputed.accepted { "accepted" } else { "rejected" };
+        let hash = recomputed.state_hash;
+        let reason = format!("recomputed, the join is {verdict} and the state before it is {hash}");
+        join.withdraw(Withdrawal::Refuted, reason).await;
+        return Ok(false);
+    }
+    join.update(|saved| saved.status.missing_keys.clear());
+    Ok(true)
+}
+
+/// A copy of the create event with a good signature. Stage 1 has checked only its ID.
+async fn signed_create(parts: &Parts, join: &Join, verified: &VerifiedJoin) -> Pdu {
+    let (mut copy, mut residents) = (verified.create.clone(), verified.residents.iter().cycle());
+    loop {
+        let resident = residents.next().map(|name| name.as_str());
+        let is_signed = parts.keys.room(&copy).verify_seeking(&copy, resident).await.is_ok();
+        if is_signed && (copy.is_whole() || !copy.needs_whole()) {
+            return copy;
+        }
+        tracing::warn!(room = copy.room_id(), "the create event's signature cannot be checked yet");
+        join.update(|saved| saved.status.missing_keys = parts.keys.missing(Some(copy.room_id())));
+        sleep(PAUSE).await;
+        if let Ok(welcome) =
+            client::send_join(&parts.client, resident.unwrap_or_default(), &verified.join).await
+        {
+            let other = Pdu::parse(welcome.create.as_bytes(), copy.version());
+            copy = other.ok().filter(|other| other.id() == copy.id()).unwrap_or(copy);
+        }
+    }
+}

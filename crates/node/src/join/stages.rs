@@ -1,0 +1,325 @@
+//! Taking one join through its stages.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use futures::future::BoxFuture;
+use roomstate_event::ServerName;
+use roomstate_federation::MatrixError;
+use roomstate_protocol::join::{Failure, NotJoined, Refusal};
+use roomstate_protocol::{Backoff, Timers};
+use roomstate_store::remove_if_there;
+use tokio::time::{sleep, timeout};
+
+use super::membership;
+use super::newcomer::holders_of;
+use super::{Join, JoinRequest, JoinStatus, Joins, Saved, Stage, VerifiedJoin, Withdrawal};
+use super::{newcomer, settle, upkeep, whole_state};
+use crate::errors;
+use crate::member::{Beginning, remove_whole_state};
+
+/// Stage 3 begins beside stage 2 once that has taken this long, or got nothing for a `STALL`.
+const HEAD_START: Duration = Duration::from_secs(120);
+const STALL: Duration = Duration::from_secs(10);
+
+const HISTORY_ADVICE: &str = "No witnesses vouched, so this server must recompute the room before \
+    its user can talk. To talk at once, name witnesses that hold the room under [witnesses], and \
+    join through a server that is not one of them.";
+
+/// What joining needs of the support for servers that speak only Matrix.
+pub trait PlainJoins: Send + Sync {
+    /// Has the first of the contacts that speaks only Matrix, and will, take the user's join.
+    fn begin<'a>(
+        &'a self,
+        room_id: &'a str,
+        user: &'a str,
+        contacts: &'a [String],
+    ) -> BoxFuture<'a, Result<Saved, MatrixError>>;
+
+    /// Fetches the history behind such a join and computes the state, however long that takes.
+    fn finish<'a>(
+        &'a self,
+        join: &'a Join,
+        saved: &'a Saved,
+    ) -> BoxFuture<'a, Result<(), MatrixError>>;
+
+    /// Closes the user's invites to a room that the user has joined in either way.
+    fn note_joined<'a>(
+        &'a self,
+        room_id: &'a str,
+        user: &'a str,
+    ) -> BoxFuture<'a, Result<(), MatrixError>>;
+}
+
+/// A join whose stage 1 is to come.
+pub(super) struct Begun {
+    pub join: Arc<Join>,
+    pub user: String,
+    pub request: JoinRequest,
+    /// The room's earlier join. It goes on until this one has passed stage 1.
+    pub earlier: Option<Arc<Join>>,
+}
+
+impl Begun {
+    pub async fn run(self, joins: Arc<Joins>, plain: Arc<dyn PlainJoins>) {
+        let outcome = self.join.ended.run_until_cancelled(self.stage_1(&joins, &*plain)).await;
+        let outcome =
+            outcome.unwrap_or_else(|| Err(MatrixError::not_found("the join is forgotten")));
+        let Self { join, earlier, .. } = self;
+        let room = join.room_id.as_str();
+        match &outcome {
+            Ok(Saved { status, .. }) => tracing::info!(
+                room,
+                sender = status.sender,
+                basis = status.basis,
+                stage = ?status.stage,
+                status.stale,
+                status.elapsed_ms,
+                "joined"
+            ),
+            Err(error) => {
+                tracing::warn!(room, %error, "cannot join");
+                joins.give_up(&join, earlier);
+            }
+        }
+        join.conclude_stage_1(outcome);
+        carry_on(joins, plain, join).await;
+    }
+
+    async fn stage_1(&self, joins: &Joins, plain: &dyn PlainJoins) -> Result<Saved, MatrixError> {
+        let Self { join, user, request, earlier } = self;
+        let parts = &joins.parts;
+        let contacts = Vec::from_iter(request.via.iter().map(|name| name.as_str().into()));
+        let subject = (&join.room_id, user.as_str());
+        let beginning;
+        let mut saved = match newcomer::run(parts, subject, contacts, join.holders.clone()).await? {
+            Ok(passed) => {
+                beginning = membership::beginning(&passed.verified, Some(parts.witnesses.clocks()));
+                self.save_verified(joins, Saved::verified(passed)).await?
+            }
+            Err(failed)
+                if joins.rooms.context().settings.federation.plain_joins
+                    && has_plain_contact(&failed) =>
+            {
+                let mut saved = plain.begin(&join.room_id, user, &request.via).await?;
+                let verified = saved.verified_join().ok();
+                let clocks = Some(parts.witnesses.clocks());
+                beginning = verified.and_then(|it| membership::beginning(&it, clocks));
+                saved.until = last_stage(&saved.status, request.until);
+                saved
+            }
+            Err(failed) => return Err(explain(&failed, user)),
+        };
+        saved.status.elapsed_ms = join.elapsed_ms();
+        plain.note_joined(&join.room_id, user).await?;
+        if let Some(earlier) = earlier {
+            earlier.update(|it| it.status.error = Some("the join has been made anew".into()));
+            earlier.ended.cancel();
+        }
+        match beginning {
+            Some(beginning) => {
+                let residents = saved.residents.clone();
+                joins.members.begin(Beginning { residents, ..beginning }).await?;
+            }
+            None => drop(joins.members.forget(&join.room_id).await?),
+        }
+        join.store(saved.clone()).await.map(|()| saved)
+    }
+
+    async fn save_verified(&self, joins: &Joins, mut saved: Saved) -> Result<Saved, MatrixError> {
+        let holders = holders_of(&self.join.holders, saved.status.event_id);
+        let named =
+            joins.rooms.context().settings.witnesses.servers.iter().chain(&self.request.via);
+        saved.residents.extend(named.map(|name| ServerName::from(name.as_str())));
+        saved.residents.extend(holders.iter().cloned());
+        let mut seen = std::collections::BTreeSet::from([ServerName::from(joins.name())]);
+        saved.residents.reverse();
+        saved.residents.retain(|name| seen.insert(name.clone()));
+        saved.residents.reverse();
+        saved.status.held_by = holders.iter().map(ToString::to_string).collect();
+        saved.status.copies = joins
+            .residency
+            .replicas
+            .save_copies(&[saved.events()?.0.to_json().into()])
+            .await
+            .unwrap_or(0);
+        saved.status.advice = saved.status.witnesses.is_empty().then(|| HISTORY_ADVICE.into());
+        saved.until = last_stage(&saved.status, self.request.until);
+        Ok(saved)
+    }
+}
+
+/// How far a join goes, given its user's wish.
+pub(super) fn last_stage(status: &JoinStatus, wish: Option<Stage>) -> Stage {
+    match wish {
+        // A member goes on from seals, and only witnesses give those.
+        _ if status.witnesses.is_empty() => Stage::Resident,
+        Some(stage) => stage,
+        // A small room needs residents, and its history costs little.
+        None if status.entries < settle::LARGE_STATE => Stage::Resident,
+        None => Stage::Verified,
+    }
+}
+
+/// Does all that follows stage 1, until the join is forgotten or made anew.
+pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join: Arc<Join>) {
+    let Some(saved) = join.saved() else { return };
+    let parts = &joins.parts;
+    let stages = async {
+        later_stages(&joins, &*plain, &join).await;
+        let is_sound = |it: Saved| {
+            it.status.stage == Stage::Resident && it.status.withdrawn != Some(Withdrawal::Refuted)
+        };
+        if let (Some(room), Ok((event, _))) = (joins.rooms.get(&join.room_id), saved.events())
+            && join.saved().is_some_and(is_sound)
+        {
+            upkeep::watch_membership(&room, &join, &event).await;
+        }
+    };
+    let upkeep = async {
+        if let Ok(verified) = saved.verified_join() {
+            let fraud = upkeep::watch_for_fraud(parts.disputes.convictions(), &join, &verified);
+            tokio::join!(upkeep::spread(parts, &join, &verified), fraud);
+        }
+    };
+    let membership = async {
+        let members = &joins.members;
+        let beginning = saved.verified_join().ok().and_then(|it| membership::beginning(&it, None));
+        if let Some(beginning) = beginning.filter(|_| saved.status.stage < Stage::Resident)
+            && let Ok(Some(member)) = members.begin(beginning).await
+        {
+            membership::look_after(&member, &join, &joins.rooms).await;
+        }
+    };
+    join.ended.run_until_cancelled(async { tokio::join!(stages, upkeep, membership) }).await;
+}
+
+async fn later_stages(joins: &Joins, plain: &dyn PlainJoins, join: &Join) {
+    let mut pauses = Backoff::new(&Timers::DEFAULT.retry);
+    let goes_on = |it: &Saved| it.status.error.is_none() && it.status.stage < Stage::Resident;
+    while let Some(saved) = join.saved().filter(goes_on) {
+        let outcome = match saved.status.stage {
+            Stage::Unverified => plain.finish(join, &saved).await,
+            _ => async { stages_2_and_3(joins, join, &saved.verified_join()?).await }.await,
+        };
+        let Err(error) = outcome else { return };
+        // Such as a disk that is full for a while. What has been fetched is not lost.
+        if error.retry_after().is_some() {
+            tracing::warn!(room = %join.room_id, %error, "the join is held up");
+            *join.state.lock() = None;
+            let pause = pauses.fail(&mut rand::rng());
+            sleep(pause).await;
+            continue;
+        }
+        // Stopping cancels work, and `roomstate join` stops as soon as it has seen the last stage.
+        if !joins.parts.stop.is_requested() {
+            tracing::error!(room = %join.room_id, %error, "the join cannot go on until a restart");
+        }
+        join.update(|saved| saved.status.error = Some(error.message));
+    }
+}
+
+async fn stages_2_and_3(
+    joins: &Joins,
+    join: &Join,
+    verified: &VerifiedJoin,
+) -> Result<(), MatrixError> {
+    join.until(|saved| saved.until >= Stage::WholeState).await;
+    let path = joins.rooms.context().folder.state_file(&join.room_id);
+    let copy = joins.rooms.context().folder.current_state_file(&join.room_id);
+    let stage_2 = async {
+        let state = whole_state::fetch(&joins.parts, path.clone(), join, verified).await?;
+        *join.state.lock() = Some(state.clone());
+        reach(join, Stage::WholeState).await?;
+        if let Some(member) = joins.members.get(&join.room_id) {
+            let heads = verified.join.prev_events().into();
+            let seed = move |take: &mut dyn FnMut(_) -> _| state.each(take);
+            tokio::select! {
+                biased;
+                _ = join.until(|saved| saved.until > Stage::WholeState) => {}
+                () = member.keep_whole_state(copy.clone(), heads, Arc::new(seed)) => {}
+            }
+        }
+        std::future::pending().await
+    };
+    let stage_3 = async {
+        let _ = timeout(HEAD_START, until_stage_2_ends_or_stalls(join)).await;
+        join.until(|saved| saved.until >= Stage::Resident).await;
+        settle::run(&joins.residency, &joins.parts, join, verified).await
+    };
+    let is_right = tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
+    // Nothing comes back for the file once the last stage is saved. Readers still have it open.
+    let remove = move || remove_if_there(&path).and_then(|()| remove_whole_state(&copy));
+    errors::blocking(move || remove().map_err(errors::unavailable)).await?;
+    if is_right {
+        if let Some(member) = joins.members.get(&join.room_id) {
+            member.handed_over().await;
+        }
+        reach(join, Stage::Resident).await?;
+    }
+    *join.state.lock() = None;
+    Ok(())
+}
+
+/// Only liars have the chunks of a false state. If stage 3 waited for all of stage 2, they could
+/// keep it from ever showing them up.
+async fn until_stage_2_ends_or_stalls(join: &Join) {
+    while let Some(status) = join.status().filter(|status| status.stage < Stage::WholeState) {
+        let has_moved = |Saved { status: now, .. }: &Saved| {
+            now.entries_fetched > status.entries_fetched || now.stage > status.stage
+        };
+        if timeout(STALL, join.until(has_moved)).await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn reach(join: &Join, stage: Stage) -> Result<(), MatrixError> {
+    tracing::info!(room = %join.room_id, ?stage, "the join has reached its next stage");
+    join.save(|saved| saved.status.stage = saved.status.stage.max(stage)).await
+}
+
+fn has_plain_contact(failed: &NotJoined) -> bool {
+    failed.contacts.iter().any(|(_, failure)| speaks_only_matrix(failure))
+}
+
+fn speaks_only_matrix(failure: &Failure) -> bool {
+    match failure {
+        Failure::Refused(Refusal { status, errcode, .. }) => {
+            errcode == "M_UNRECOGNIZED" || matches!(status, 404 | 405) && errcode == "M_UNKNOWN"
+        }
+        other => *other == Failure::OnlyMatrix,
+    }
+}
+
+/// Matrix's own error if a contact gave one, with what became of each contact.
+fn explain(failed: &NotJoined, user: &str) -> MatrixError {
+    let each = failed.contacts.iter().map(|(name, failure)| format!("{name}: {failure}"));
+    let mut message = format!(
+        "no contact gave a join that could be verified ({})",
+        Vec::from_iter(each).join("; ")
+    );
+    let events = Vec::from_iter(failed.maybe_saved.iter().map(|join| join.id().to_string()));
+    if !events.is_empty() {
+        message += &format!(
+            ". {user} may be in the room all the same, because a resident may have saved the join. \
+             Asking again carries on with the same join event"
+        );
+    }
+    let refusals = failed.contacts.iter().filter_map(|(_, failure)| match failure {
+        // 401 would tell our own client that its token is wrong.
+        Failure::Refused(refusal) if refusal.status != 401 => Some(refusal),
+        _ => None,
+    });
+    let refusal = refusals.filter(|it| it.status < 500).min_by_key(|it| it.status != 403);
+    let mut error =
+        MatrixError::new(StatusCode::BAD_GATEWAY, "M_UNABLE_TO_AUTHORISE_JOIN", message);
+    if has_plain_contact(failed) {
+        (error.status, error.errcode) = (StatusCode::NOT_FOUND, "M_UNRECOGNIZED".into());
+    } else if let Some(refusal) = refusal {
+        error.status = StatusCode::from_u16(refusal.status).unwrap_or(error.status);
+        error.errcode = refusal.errcode.clone().into();
+    }
+    if events.is_empty() { error } else { error.with("maybe_saved", events) }
+}

@@ -1,0 +1,225 @@
+//! What is asked of a join, and what it reports.
+
+use roomstate_certificate::Finding;
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::KeyName;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use utoipa::ToSchema;
+
+/// A join to make. The witnesses and notaries come from the server's own settings.
+#[derive(Clone, Debug, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct JoinRequest {
+    /// The user to let in. By default, `@roomstate:` and the server's name.
+    #[serde(default)]
+    pub user: Option<String>,
+    /// Servers that hold the room. None of them is trusted.
+    pub via: Vec<String>,
+    /// How far to go. By default this server becomes a resident of a room with fewer than 20,000
+    /// state entries, and stays a member of a larger one. Without witnesses it is always a resident.
+    #[serde(default)]
+    pub until: Option<Stage>,
+}
+
+/// How much of a room a newcomer holds.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// Nothing yet: a server that speaks only Matrix has taken the join, and history is being
+    /// fetched. The next stage is then `resident`.
+    Unverified,
+    /// The state hash at its join, and what it takes to let its user in.
+    Verified,
+    /// Every entry of that state, with its event.
+    WholeState,
+    /// All history, recomputed. Now it serves joins and acts as a witness.
+    #[default]
+    Resident,
+}
+
+/// Why a join no longer holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Withdrawal {
+    /// A fraud proof or stage 3 has shown that stage 1 was wrong.
+    Refuted,
+    /// A concurrent event, such as a ban, has won over the join in state resolution.
+    ResolvedAway,
+    /// The user has been kicked or banned since.
+    Removed,
+    /// The user has left. This alone is no `error`.
+    Left,
+}
+
+/// Where a join stands.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct JoinStatus {
+    /// The last stage that has passed.
+    pub stage: Stage,
+    /// The room.
+    pub room_id: String,
+    /// The user.
+    pub user: String,
+    /// The join event.
+    #[schema(value_type = String)]
+    pub event_id: EventId,
+    /// Its verdict, which is "accepted". While the join is unverified, "not_yet_resolvable".
+    pub status: String,
+    /// Some of the events that an unverified join waits for, once no server has delivered them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub missing: Vec<EventId>,
+    /// The hash of the state before it. An unverified join has none.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub state_hash: String,
+    /// How many entries that state has.
+    pub entries: u64,
+    /// The join's parents.
+    #[schema(value_type = Vec<String>)]
+    pub prev_events: Vec<EventId>,
+    /// "witnesses" or "history". Through a server that speaks only Matrix: "none", and in the
+    /// end "recomputed".
+    pub basis: String,
+    /// What that basis assumes.
+    pub assumes: String,
+    /// The witnesses that vouched.
+    pub witnesses: Vec<String>,
+    /// The contact that saved the join and sent the certificate.
+    pub sender: String,
+    /// How many of the witnesses' newest 1,024 events the join does not descend from.
+    pub behind: Option<usize>,
+    /// Whether the witnesses say that the join's parents have lacked a ban, a kick, an ACL, a join
+    /// rule or power levels for 30 seconds or more. No fresher template could be had.
+    #[serde(default)]
+    pub stale: bool,
+    /// How many replicas had saved the join event when stage 1 passed.
+    #[serde(default)]
+    pub copies: usize,
+    /// The residents that have saved the join. It is offered to others until there are two.
+    #[serde(default)]
+    pub held_by: Vec<String>,
+    /// The residents that were offered the join since and have refused it, each with its words.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub refused_by: Vec<String>,
+    /// If the join rests on the whole history: how to avoid that wait.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub advice: Option<String>,
+    /// Why other contacts were passed over.
+    pub passed_over: Vec<String>,
+    /// How many bytes the certificate has.
+    pub certificate_bytes: u64,
+    /// The sender's certificate in base64, unless it was the whole history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub certificate: Option<String>,
+    /// The witnesses' signed statements that it rests on, each in base64.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub statements: Vec<String>,
+    /// The proven create, power-levels, join-rules and own membership events, where there are any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Object>)]
+    pub events: Vec<Box<RawValue>>,
+    /// The progress of stage 2, towards `entries`.
+    pub entries_fetched: u64,
+    /// The progress of stage 3.
+    pub events_fetched: u64,
+    /// Signing keys that stage 3 cannot pass without, as pairs of server and key ID. Their servers
+    /// do not give them, and nobody whom this server trusts does. It goes on asking.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Vec<String>>)]
+    pub missing_keys: Vec<KeyName>,
+    /// Since the join began, or since the restart that took it up again.
+    pub elapsed_ms: u64,
+    /// Present if the join no longer holds. Asking for the room again then makes a new join.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub withdrawn: Option<Withdrawal>,
+    /// Why the join cannot go on, or why it is withdrawn.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
+impl JoinStatus {
+    /// Of a join that `sender` has taken, and of which nothing is known yet.
+    pub(super) fn unverified(join: &Pdu, sender: &str) -> Self {
+        Self {
+            stage: Stage::Unverified,
+            room_id: join.room_id().into(),
+            user: join.sender().into(),
+            event_id: join.id(),
+            status: "not_yet_resolvable".into(),
+            missing: Vec::new(),
+            state_hash: String::new(),
+            entries: 0,
+            prev_events: join.prev_events().into(),
+            basis: "none".into(),
+            assumes: format!("{sender} tells the truth, which nothing has shown yet"),
+            witnesses: Vec::new(),
+            sender: sender.into(),
+            behind: None,
+            stale: false,
+            copies: 0,
+            held_by: Vec::new(),
+            refused_by: Vec::new(),
+            advice: None,
+            passed_over: Vec::new(),
+            certificate_bytes: 0,
+            certificate: None,
+            statements: Vec::new(),
+            events: Vec::new(),
+            entries_fetched: 0,
+            events_fetched: 0,
+            missing_keys: Vec::new(),
+            elapsed_ms: 0,
+            withdrawn: None,
+            error: None,
+        }
+    }
+
+    /// Of a join that this server has made in a room that it was in, and whose state it has computed.
+    pub fn of_further_user(join: &Pdu, finding: &Finding) -> Self {
+        Self {
+            status: if finding.accepted { "accepted" } else { "rejected" }.into(),
+            state_hash: finding.state_hash.to_string(),
+            entries: finding.entries,
+            basis: "recomputed".into(),
+            assumes: "cryptography holds, and the servers' keys are theirs".into(),
+            ..Self::unverified(join, join.origin())
+        }
+    }
+
+    /// A further user's status, with how far the server's first join has come.
+    pub fn with_progress_of(self, first: Self) -> Self {
+        let Self {
+            stage, entries_fetched, events_fetched, missing_keys, elapsed_ms, error, ..
+        } = first;
+        Self { stage, entries_fetched, events_fetched, missing_keys, elapsed_ms, error, ..self }
+    }
+
+    /// Whether history is still being fetched for a join through a server without certificates.
+    pub(super) fn is_unverified(&self) -> bool {
+        self.stage == Stage::Unverified && self.error.is_none()
+    }
+
+    /// Whether a request makes a new join in this one's place. Any contact can pose as a Matrix
+    /// server, take the join and never deliver its history, so leaving that contact out does too.
+    pub(super) fn gives_way_to(&self, request: &JoinRequest) -> bool {
+        let is_left_out = self.stage == Stage::Unverified && !request.via.contains(&self.sender);
+        !request.via.is_empty()
+            && (is_left_out || self.withdrawn.is_some() || self.status == "rejected")
+    }
+
+    /// The same without the certificate, the statements and the events.
+    pub fn without_evidence(self) -> Self {
+        Self { certificate: None, statements: Vec::new(), events: Vec::new(), ..self }
+    }
+}
+
+impl std::str::FromStr for Stage {
+    type Err = serde_json::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        serde_json::from_value(name.replace('-', "_").into())
+    }
+}

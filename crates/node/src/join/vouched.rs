@@ -1,0 +1,85 @@
+//! Stage 1 of a join that a server without certificates takes. The witnesses prove it instead.
+
+use roomstate_certificate::{At, Basis, Claim, Finding, JoinProof, Policy, RoomRef, is_state};
+use roomstate_event::Pdu;
+use roomstate_protocol::Timers;
+use roomstate_protocol::join::first_entries;
+
+use super::{SealedJoin, VerifiedJoin};
+use crate::witness::{Inquiry, WitnessClient};
+
+/// A join, and what enough witnesses have signed about its parents.
+pub struct Vouched<'a> {
+    witnesses: &'a WitnessClient,
+    policy: &'a Policy,
+    contact: &'a str,
+    proofs: Vec<JoinProof>,
+}
+
+impl<'a> Vouched<'a> {
+    /// `None` if too few witnesses hold the room, answer or agree.
+    pub async fn ask(
+        (witnesses, policy): (&'a WitnessClient, &'a Policy),
+        contact: &'a str,
+        join: &Pdu,
+    ) -> Option<Self> {
+        let parents = At::heads(join.prev_events().iter().copied());
+        let proofs = witnesses.join_proofs(policy, inquiry(join, &parents, contact)).await?;
+        Some(Self { witnesses, policy, contact, proofs })
+    }
+
+    /// Whether these events are, but for members, exactly the state before the join.
+    pub fn is_state(&self, state: &[Pdu]) -> bool {
+        let JoinProof { members, signed } = &self.proofs[0];
+        let Claim::Resolution { roots, .. } = &signed.statement.claim else { return false };
+        let entries =
+            state.iter().filter_map(|it| Some((it.event_type(), it.state_key()?, it.id())));
+        is_state(entries, roots.state, Some(*members))
+    }
+
+    /// Asks for the join's own seal and verdict, once the contact has passed it on to the witnesses.
+    /// `state` is one that [`is_state`](Self::is_state) has accepted.
+    pub async fn verify(self, join: &Pdu, create: &Pdu, state: &[Pdu]) -> Option<VerifiedJoin> {
+        let (at, policy) = (At::heads([join.id()]), self.policy);
+        let asking =
+            self.witnesses.until_upheld(policy, inquiry(join, &at, self.contact), |_| true);
+        let statements = Vec::from_iter(self.proofs.into_iter().map(|proof| proof.signed));
+        let (Claim::Resolution { roots: before, .. }, Claim::Resolution { parents, roots: after }) =
+            (statements[0].statement.claim.clone(), asking.await.0?.pop()?.signed.statement.claim)
+        else {
+            return None;
+        };
+        // A join changes the state exactly if the rules accept it.
+        if before.state == after.state || statements[0].statement.create != create.id() {
+            return None;
+        }
+        let is_proven_entry = |event: &&Pdu| {
+            let key = (event.event_type(), event.state_key().unwrap_or("-"));
+            key.1.is_empty()
+                && first_entries(join.sender()).contains(&key)
+                && (event.is_whole() || !event.needs_whole())
+        };
+        let witnesses = Vec::from_iter(statements.iter().map(|it| it.signature.server.clone()));
+        Some(VerifiedJoin {
+            create: create.clone(),
+            join: join.clone(),
+            finding: Finding {
+                room: RoomRef::of(create),
+                at: At::Event(join.id()),
+                accepted: true,
+                state_hash: before.state,
+                entries: before.entries,
+            },
+            residents: witnesses.iter().map(|name| name.as_str().into()).collect(),
+            basis: Basis::Witnesses { witnesses, threshold: policy.threshold() },
+            sealed: Some(SealedJoin { seal: parents[0], statements, certificate: Vec::new() }),
+            entries: state.iter().filter(is_proven_entry).cloned().collect(),
+            sender: self.contact.into(),
+        })
+    }
+}
+
+fn inquiry<'a>(join: &'a Pdu, at: &'a At, via: &'a str) -> Inquiry<'a> {
+    let timeout = Timers::DEFAULT.witness_patience + Timers::DEFAULT.vouching;
+    Inquiry { room_id: join.room_id(), at, via, timeout }
+}

@@ -1,0 +1,252 @@
+//! Which keys count for which room's events. `docs/keys.md` has the rules.
+//!
+//! The [`Keyring`] holds the keys from this server's own sources. A room that names notaries has
+//! keys of its own instead, and [`RoomKeys`] hides that difference from whoever checks an event.
+
+mod operator;
+mod room;
+mod seek;
+mod status;
+mod stored;
+mod succession;
+mod verified;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use roomstate_event::{EventId, Keys, Pdu, RoomId, ServerName, json};
+use roomstate_federation::{Client, KeyDocument, Keyring};
+pub use roomstate_protocol::keys::MissingKey;
+use roomstate_protocol::keys::{MissingKeys, NotarisedKeys};
+use roomstate_store::Folder;
+use tokio::sync::{mpsc, watch};
+
+pub use self::operator::OperatorError;
+pub use self::room::RoomKeys;
+pub(crate) use self::seek::{DocumentPage, DocumentQuery};
+pub use self::status::{KeyStatus, WantedKey};
+pub(crate) use self::stored::pin;
+pub use self::verified::{Unverified, Verified};
+use crate::{Records, Settings};
+
+/// Documents that wait to be compared with our own sources. More are not compared.
+const MAX_UNCOMPARED: usize = 16_384;
+const COMPARISONS_AT_ONCE: usize = 8;
+
+/// The keys of all rooms. Clones share everything.
+#[derive(Clone)]
+pub struct KeyStore(Arc<Store>);
+
+struct Store {
+    keyring: Keyring,
+    client: Client,
+    records: Records,
+    believes_room_notaries: bool,
+    rooms_on_own_sources: Vec<String>,
+    /// Those that a room which we create names, beside ourselves.
+    default_notaries: Vec<ServerName>,
+    /// By create event, the rooms whose keys somebody holds.
+    rooms: Mutex<HashMap<EventId, Weak<room::Shared>>>,
+    /// The keys that events lacked while their room was unknown.
+    missing: Mutex<MissingKeys>,
+    /// Changes whenever some room's notaries are found to have signed another key.
+    notarised: watch::Sender<()>,
+    /// The searches that requests have begun, the oldest first.
+    searches: Mutex<Vec<tokio::task::AbortHandle>>,
+    snapshot: Mutex<(watch::Receiver<()>, Option<Arc<Keys>>)>,
+    to_compare: mpsc::Sender<KeyDocument>,
+    uncompared: Mutex<Option<mpsc::Receiver<KeyDocument>>>,
+}
+
+/// Tells when a key may have become known, in any room.
+pub(crate) struct KeyChanges {
+    own: watch::Receiver<()>,
+    notarised: watch::Receiver<()>,
+}
+
+impl KeyStore {
+    /// Reads the pinned, approved and fetched keys from the settings and the data folder.
+    pub fn open(
+        settings: &Settings,
+        folder: &Folder,
+        records: &Records,
+        client: Client,
+        key_file: &std::path::Path,
+    ) -> anyhow::Result<Self> {
+        if let Err(error) = succession::link(records, client.signing_key(), key_file) {
+            tracing::warn!(
+                "before changing the signing key, run `roomstate keys appoint`: {error:#}"
+            );
+        }
+        let own_key_is_new = crate::identity::is_new(key_file);
+        let keyring =
+            stored::open_keyring(settings, folder, records, client.clone(), own_key_is_new)?;
+        let (to_compare, uncompared) = mpsc::channel(MAX_UNCOMPARED);
+        let default_notaries = settings.replicas.iter().chain(&settings.federation.notaries);
+        Ok(Self(Arc::new(Store {
+            snapshot: Mutex::new((keyring.learnt(), None)),
+            keyring,
+            client,
+            records: records.clone(),
+            believes_room_notaries: settings.federation.believe_room_notaries,
+            rooms_on_own_sources: settings.federation.ignore_notaries_in.clone(),
+            default_notaries: default_notaries.map(|name| name.as_str().into()).collect(),
+            rooms: Mutex::default(),
+            missing: Mutex::default(),
+            searches: Mutex::default(),
+            notarised: watch::Sender::default(),
+            to_compare,
+            uncompared: Mutex::new(Some(uncompared)),
+        })))
+    }
+
+    /// The keys of the room that a create event begins. The room need not be held. Everybody who
+    /// asks for the same room shares what is learnt, for as long as one of them keeps the result.
+    pub fn room(&self, create: &Pdu) -> RoomKeys {
+        let mut rooms = self.0.rooms.lock();
+        if let Some(shared) = rooms.get(&create.id()).and_then(Weak::upgrade) {
+            return RoomKeys { store: self.clone(), shared: Some(shared) };
+        }
+        let is_believed = self.0.believes_room_notaries
+            && !self.0.rooms_on_own_sources.iter().any(|room_id| room_id == create.room_id());
+        let shared = Arc::new(room::Shared::new(create, NotarisedKeys::of(create), is_believed));
+        rooms.retain(|_, room| room.strong_count() > 0);
+        rooms.insert(create.id(), Arc::downgrade(&shared));
+        RoomKeys { store: self.clone(), shared: Some(shared) }
+    }
+
+    /// The keys for an event of a room that is not held: our own sources, unless it is the create event.
+    pub fn for_unheld_room(&self, event: &Pdu) -> RoomKeys {
+        if event.is_create() { self.room(event) } else { self.own_sources() }
+    }
+
+    /// The keys for an event of a room whose create event is unknown.
+    pub fn own_sources(&self) -> RoomKeys {
+        RoomKeys { store: self.clone(), shared: None }
+    }
+
+    /// The keys from this server's own sources. They authenticate requests and witnesses.
+    pub fn keyring(&self) -> &Keyring {
+        &self.0.keyring
+    }
+
+    /// A copy of the keyring's keys, for work that takes long. Holding the keyring's own guard that
+    /// long would stall every request as soon as one more key is learnt.
+    pub fn snapshot(&self) -> Arc<Keys> {
+        let (learnt, keys) = &mut *self.0.snapshot.lock();
+        if learnt.borrow_and_update().has_changed() {
+            *keys = None;
+        }
+        keys.get_or_insert_with(|| Arc::new(self.keyring().keys().clone())).clone()
+    }
+
+    /// The keys for want of which events of one room, or of any room, cannot be taken in.
+    pub fn missing(&self, room_id: Option<&str>) -> Vec<(String, String)> {
+        let mut rooms = self.all_rooms();
+        rooms.retain(|room| room_id.is_none_or(|wanted| room.room_id() == Some(wanted)));
+        if room_id.is_none() || rooms.is_empty() {
+            rooms.push(self.own_sources());
+        }
+        let missing = rooms.iter().flat_map(RoomKeys::missing);
+        let mut names =
+            Vec::from_iter(missing.map(|(key, _)| (key.server.to_string(), key.key_id)));
+        names.sort_unstable();
+        names.dedup();
+        names
+    }
+
+    /// By room, the appointments and key documents to send along with events that are given as JSON.
+    /// Rooms without notaries have none.
+    pub(crate) fn documents_for_json(
+        &self,
+        events: &[impl AsRef<[u8]>],
+    ) -> Vec<(RoomId, Vec<String>)> {
+        let mut rooms = self.all_rooms();
+        rooms.retain(RoomKeys::has_notaries);
+        let mut signers = HashMap::<String, Vec<String>>::new();
+        for event in events.iter().take_while(|_| !rooms.is_empty()) {
+            let event = json::canonical_with_any_numbers(event.as_ref()).unwrap_or_default();
+            let room_id = json::get(&event, "room_id").and_then(json::string).unwrap_or_default();
+            let names = json::get(&event, "signatures").into_iter().flat_map(json::members);
+            signers.entry(room_id.into()).or_default().extend(names.map(|(name, _)| name.into()));
+        }
+        let documents_of = |room: &RoomKeys| {
+            let room_id = room.room_id()?;
+            let documents = room.documents_for(signers.get(room_id)?);
+            (!documents.is_empty()).then(|| (room_id.into(), documents))
+        };
+        rooms.iter().filter_map(documents_of).collect()
+    }
+
+    /// Drops all that our own sources have said about a server. It can be learnt again.
+    pub(crate) async fn forget(&self, servers: &[String]) {
+        let names = Vec::from_iter(servers.iter().flat_map(|it| self.keyring().document_names(it)));
+        tracing::info!(documents = names.len(), "dropping key documents that no event needs");
+        let delete = move |records: &mut roomstate_store::Database| {
+            names
+                .iter()
+                .try_for_each(|name| records.delete(stored::DOCUMENTS_TABLE, name.as_bytes()))
+        };
+        // A failure stops the server.
+        let _ = self.0.records.run(delete).await;
+        servers.iter().for_each(|server| self.keyring().forget(server));
+    }
+
+    pub(crate) fn changes(&self) -> KeyChanges {
+        KeyChanges { own: self.keyring().learnt(), notarised: self.0.notarised.subscribe() }
+    }
+
+    /// Does the work that nobody waits for, for as long as it is polled.
+    pub async fn run(self) {
+        tokio::join!(
+            self.keyring().clone().keep_stapled(),
+            self.keep_saving(),
+            self.keep_comparing()
+        );
+    }
+
+    async fn keep_saving(&self) {
+        let mut learnt = self.keyring().learnt();
+        while learnt.changed().await.is_ok() {
+            self.0.records.flush().await;
+            tokio::time::sleep(roomstate_protocol::Timers::DEFAULT.key_flush).await;
+        }
+    }
+
+    /// Asks our own sources about each key that a room's notaries alone have vouched for. Otherwise
+    /// nobody would notice a notary that forges events.
+    async fn keep_comparing(&self) {
+        let Some(mut uncompared) = self.0.uncompared.lock().take() else { return };
+        let documents = stream::poll_fn(|context| uncompared.poll_recv(context));
+        let compare = async |document: KeyDocument| {
+            let (keyring, server) = (self.keyring(), document.server());
+            let is_known = || {
+                let keys = keyring.keys();
+                document.keys().iter().all(|it| keys.contains(server, &it.id, &it.key))
+            };
+            if !is_known() && !keyring.offer(&document).await {
+                keyring.refetch(server).await;
+            }
+        };
+        documents.for_each_concurrent(COMPARISONS_AT_ONCE, compare).await;
+    }
+
+    fn all_rooms(&self) -> Vec<RoomKeys> {
+        let shared = Vec::from_iter(self.0.rooms.lock().values().filter_map(Weak::upgrade));
+        shared.into_iter().map(|it| RoomKeys { store: self.clone(), shared: Some(it) }).collect()
+    }
+}
+
+impl KeyChanges {
+    /// Waits for a change since the last call, or since this was made.
+    pub async fn next(&mut self) {
+        // Neither sender is dropped before the server is.
+        tokio::select! {
+            Ok(()) = self.own.changed() => {}
+            Ok(()) = self.notarised.changed() => {}
+            else => std::future::pending().await,
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! Checking the signatures of one room's events, under the keys that are known now.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use parking_lot::{Mutex, RwLock};
+use roomstate_event::{EventId, Keys, Pdu, RoomId, ServerName, SignatureError};
+use roomstate_federation::{KeyDocument, now};
+use roomstate_protocol::keys::{Appointment, MissingKeys, NotarisedKeys};
+use roomstate_store::Database;
+use sha2::{Digest, Sha256};
+
+use super::{KeyStore, MissingKey, Unverified, Verified};
+
+/// A room's key documents and appointments, in its own file, each under its hash.
+const TABLE: &str = "key documents";
+
+/// The keys that count for one room's events. Clones share everything.
+#[derive(Clone)]
+pub struct RoomKeys {
+    pub(super) store: KeyStore,
+    /// `None` if the room is unknown.
+    pub(super) shared: Option<Arc<Shared>>,
+}
+
+pub(super) struct Shared {
+    room_id: RoomId,
+    create_id: EventId,
+    pub names_notaries: bool,
+    /// `None` if the room names no notaries, or if the operator does not believe them.
+    notarised: Option<RwLock<NotarisedKeys>>,
+    missing: Mutex<MissingKeys>,
+    /// Whether no notary answered when they were last asked.
+    pub is_out_of_reach: AtomicBool,
+}
+
+impl Shared {
+    pub fn new(create: &Pdu, notarised: Option<NotarisedKeys>, is_believed: bool) -> Self {
+        Self {
+            room_id: create.room_id().into(),
+            create_id: create.id(),
+            names_notaries: notarised.is_some(),
+            notarised: notarised.filter(|_| is_believed).map(RwLock::new),
+            missing: Mutex::default(),
+            is_out_of_reach: AtomicBool::new(false),
+        }
+    }
+}
+
+impl RoomKeys {
+    /// Whether the room's events need keys that its notaries have signed.
+    pub fn has_notaries(&self) -> bool {
+        self.notarised().is_some()
+    }
+
+    /// Checks an event under the keys that are known now.
+    pub fn verify(&self, event: &Pdu) -> Result<Verified, Unverified> {
+        let keys = self.with_keys(|keys| keys.only_of(event.required_signers()));
+        self.judge(event, false, &keys)
+    }
+
+    /// Checks many events, in under half the time of checking each. It blocks.
+    pub fn verify_all(&self, events: &[Pdu]) -> Vec<Result<Verified, Unverified>> {
+        let keys =
+            self.with_keys(|keys| keys.only_of(events.iter().flat_map(Pdu::required_signers)));
+        let passed = roomstate_event::verify_all(events, &keys, rand::random());
+        events.iter().zip(passed).map(|(event, passed)| self.judge(event, passed, &keys)).collect()
+    }
+
+    /// The keys for which one of the events has no candidate. No signature is checked.
+    pub fn unknown_keys(&self, events: Vec<&Pdu>) -> Vec<MissingKey> {
+        /// A server that is asked for any one key gives all that it has.
+        const MOST_PER_SIGNER: usize = 4;
+        let mut unknown = Vec::new();
+        for event in events {
+            self.with_keys(|keys| {
+                for signer in event.required_signers() {
+                    let signatures = || event.signatures().filter(|it| it.server == signer);
+                    let has_candidate = signatures()
+                        .any(|it| keys.with_id(it.server, it.key_id).any(|key| it.hint.fits(key)));
+                    let sought = signatures().take(if has_candidate { 0 } else { MOST_PER_SIGNER });
+                    unknown.extend(sought.map(|it| MissingKey::beside(keys, it.server, it.key_id)));
+                }
+            });
+        }
+        unknown.sort_unstable();
+        unknown.dedup();
+        unknown
+    }
+
+    /// The key that might make an event count after all. A bad signature may be by another key
+    /// with the same ID, which its server has shown to somebody else.
+    pub(crate) fn key_wanted_by(&self, error: &Unverified) -> Option<MissingKey> {
+        match error {
+            Unverified::Lacking(key)
+            | Unverified::NoNotary(key)
+            | Unverified::NotNotarised(key) => Some(key.clone()),
+            Unverified::Bad(SignatureError::Bad { server, key_id }) => {
+                Some(self.with_keys(|keys| MissingKey::beside(keys, server, key_id)))
+            }
+            Unverified::Bad(_) => None,
+        }
+    }
+
+    /// Whether a key has become known that may be the one that was missing.
+    pub fn has(&self, key: &MissingKey) -> bool {
+        self.with_keys(|keys| key.may_be_in(keys))
+    }
+
+    /// A copy of all keys under which the room's events count, for work that takes long. They must
+    /// never authenticate a request or a witness.
+    pub fn event_keys(&self) -> Arc<Keys> {
+        match self.notarised() {
+            Some(notarised) => notarised.read().event_keys().clone(),
+            None => self.store.snapshot(),
+        }
+    }
+
+    /// The appointments and key documents to send along with events that these servers have signed.
+    pub fn documents_for(&self, servers: impl IntoIterator<Item = impl AsRef<str>>) -> Vec<String> {
+        let mut servers =
+            Vec::from_iter(servers.into_iter().map(|it| ServerName::from(it.as_ref())));
+        servers.sort_unstable();
+        servers.dedup();
+        if self.has_notaries() {
+            return self.documents(Some(&servers), 0, usize::MAX);
+        }
+        let documents = servers.iter().filter_map(|server| self.latest_document_of(server));
+        documents.map(|document| document.json().to_owned()).collect()
+    }
+
+    /// The document that most probably gives the key of a server's newest event.
+    pub fn latest_document_of(&self, server: &str) -> Option<KeyDocument> {
+        match self.notarised() {
+            Some(notarised) => notarised.read().documents_of(server).last().cloned(),
+            None => self.store.keyring().notarised(server).pop(),
+        }
+    }
+
+    /// The appointments and then the key documents of some servers' events, or of all the room's.
+    /// It leaves out the first `skip`, and stops once it has `enough_bytes`.
+    pub fn documents(
+        &self,
+        servers: Option<&[ServerName]>,
+        skip: usize,
+        enough_bytes: usize,
+    ) -> Vec<String> {
+        let Some(notarised) = self.notarised().map(RwLock::read) else { return Vec::new() };
+        let appointments =
+            Vec::from_iter(notarised.appointments().iter().map(Appointment::to_json));
+        let of_some = servers.into_iter().flatten().flat_map(|it| notarised.documents_of(it));
+        let of_all = servers.is_none().then(|| notarised.documents()).into_iter().flatten();
+        let all = appointments
+            .iter()
+            .map(String::as_str)
+            .chain(of_some.chain(of_all).map(KeyDocument::json));
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        for json in all.skip(skip) {
+            page.push(json.to_owned());
+            bytes += json.len();
+            if bytes >= enough_bytes {
+                break;
+            }
+        }
+        page
+    }
+
+    /// Takes appointments and key documents from anybody, and counts those that gave a new key. In
+    /// a room without notaries, a document counts if one of our own notaries has signed it.
+    pub async fn offer(&self, documents: &[impl AsRef<str>]) -> usize {
+        let mut new = 0;
+        for json in documents.iter().map(AsRef::as_ref) {
+            new += usize::from(match self.notarised() {
+                Some(notarised) => notarised.write().offer(json),
+                None => match KeyDocument::parse(json) {
+                    Some(document) => self.store.keyring().offer(&document).await,
+                    None => false,
+                },
+            });
+            tokio::task::coop::consume_budget().await;
+        }
+        if new > 0 {
+            self.store.0.notarised.send_replace(());
+        }
+        new
+    }
+
+    /// The keys that the room's events lack, each with the server that delivered such an event.
+    pub fn missing(&self) -> Vec<(MissingKey, Option<ServerName>)> {
+        let mut missing = self.missing_list().lock();
+        self.with_keys(|keys| missing.list(now(), keys))
+    }
+
+    /// Writes the documents that have been kept since the last call into the room's transaction.
+    pub(crate) fn save(&self, database: &mut Database) -> io::Result<()> {
+        let Some(notarised) = self.notarised().filter(|it| it.read().has_unsaved()) else {
+            return Ok(());
+        };
+        let unsaved = notarised.write().take_unsaved();
+        unsaved
+            .iter()
+            .try_for_each(|json| database.put(TABLE, &Sha256::digest(json), json.as_bytes()))
+    }
+
+    /// Reads what [`save`](Self::save) has written.
+    pub(crate) fn load(&self, database: &mut Database) -> io::Result<()> {
+        let Some(notarised) = self.notarised() else { return Ok(()) };
+        let mut saved = Vec::new();
+        database.each(TABLE, |_, json| saved.push(String::from_utf8_lossy(json).into_owned()))?;
+        notarised.write().restore(saved);
+        self.store.0.notarised.send_replace(());
+        Ok(())
+    }
+
+    /// Keeps all of a server's documents for good, whether a stored event needs them or not.
+    pub fn keep_documents_of(&self, server: &str) {
+        let Some(notarised) = self.notarised() else { return };
+        let spare = Vec::from_iter(notarised.read().spare_documents_of(server).cloned());
+        self.keep(&spare);
+    }
+
+    pub(super) fn keep(&self, documents: &[KeyDocument]) {
+        let Some(notarised) = self.notarised() else { return };
+        for document in documents.iter().filter(|document| notarised.write().keep(document)) {
+            let _ = self.store.0.to_compare.try_send(document.clone());
+        }
+    }
+
+    pub(super) fn note_missing(&self, key: &MissingKey, deliverer: Option<&str>) {
+        if self.missing_list().lock().note(now(), key.clone(), deliverer.map(Into::into)) {
+            let (room, server, key_id) = (self.room_id(), &*key.server, &key.key_id);
+            tracing::warn!(room, server, key_id, deliverer, "cannot find a signing key");
+        }
+    }
+
+    pub(super) fn room_id(&self) -> Option<&str> {
+        self.shared.as_ref().map(|shared| &*shared.room_id)
+    }
+
+    pub(super) fn notarised(&self) -> Option<&RwLock<NotarisedKeys>> {
+        self.shared.as_ref()?.notarised.as_ref()
+    }
+
+    pub(super) fn with_keys<T>(&self, read: impl FnOnce(&Keys) -> T) -> T {
+        match self.notarised() {
+            Some(notarised) => read(notarised.read().event_keys()),
+            None => read(&self.store.keyring().keys()),
+        }
+    }
+
+    /// Nothing ties the ID of a version 10 or 11 room to its create event. So anybody could make up
+    /// a create event that names notaries of their own, if their word counted for that event.
+    pub(super) fn needs_own_sources(&self, event: &Pdu) -> bool {
+        self.is_create(event) && !event.version().room_id_is_create_id()
+    }
+
+    fn is_create(&self, event: &Pdu) -> bool {
+        self.shared.as_ref().is_some_and(|shared| shared.create_id == event.id())
+    }
+
+    fn missing_list(&self) -> &Mutex<MissingKeys> {
+        self.shared.as_ref().map_or(&self.store.0.missing, |shared| &shared.missing)
+    }
+
+    fn judge(&self, event: &Pdu, has_passed: bool, keys: &Keys) -> Result<Verified, Unverified> {
+        // Our own sources always do for a create event, since nothing can come before it.
+        if self.is_create(event) && self.has_notaries() {
+            let verified = self.store.own_sources().verify(event);
+            if verified.is_ok() || self.needs_own_sources(event) {
+                return verified;
+            }
+        }
+        match if has_passed { Ok(()) } else { event.verify(keys) } {
+            Ok(()) => {
+                let event = event.clone().verified_copy(keys);
+                let spare = self.notarised().map(|it| it.read().spare_documents_for(&event));
+                let documents = spare.filter(|it| !it.is_empty()).map(|it| (self.clone(), it));
+                Ok(Verified { event, documents })
+            }
+            Err(SignatureError::UnknownKey { server, key_id }) => {
+                Err(Unverified::Lacking(MissingKey::beside(keys, &server, &key_id)))
+            }
+            Err(error) => Err(Unverified::Bad(error)),
+        }
+    }
+}

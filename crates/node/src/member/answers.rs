@@ -1,0 +1,265 @@
+//! The states that a member answers for, each with a certificate.
+//!
+//! A member signs these certificates as their sender, which vouches for nothing. What stands behind
+//! them is its witnesses' signatures.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::time::Duration;
+
+use futures::StreamExt;
+use roomstate_certificate::frame::SealedEvent;
+use roomstate_certificate::steps::{self, Anchor, Draft, Plan, Transcript};
+use roomstate_certificate::{At, Checkpoint, Claim, Finding, Hash, Kind, Record, Statement};
+use roomstate_event::{EventId, Pdu, ServerName, base64};
+use roomstate_federation::{ClientError, now};
+use roomstate_store::Database;
+use tokio::time::timeout;
+
+use super::paging::Wanted;
+use super::progress::{ANCHORS, Progress};
+use super::{Inner, Member, MemberError, TIMERS, View, timeline};
+use crate::witness::Inquiry;
+
+/// A state with its certificate.
+pub struct Proven {
+    /// The state, and where it is.
+    pub finding: Finding,
+    /// The event's seal, for the state at an event.
+    pub seal: Option<Hash>,
+    /// The certificate, encoded.
+    pub certificate: Vec<u8>,
+    /// The seals that the certificate starts from, if no witness has signed any.
+    pub checkpoint: Option<Checkpoint>,
+    /// How long ago the witnesses last found that the anchor lacked nothing, if that is known.
+    pub age: Option<Duration>,
+}
+
+/// An anchor, and the records on the way from it down to an event, that event's own last.
+type Way = (Anchor, Vec<Record>);
+
+impl Member {
+    /// The current state, which is the state after the heads of the feed.
+    pub async fn current(&self) -> Result<Proven, MemberError> {
+        let certificate =
+            self.current_progress().await?.certificate.as_deref().and_then(base64::decode);
+        let age = self.view.borrow().recency.age(now().time).complete;
+        Ok(Proven { age: known(age), ..self.read_certificate(certificate.unwrap_or_default())? })
+    }
+
+    /// The state before an event, or after some heads.
+    pub async fn state_at(&self, at: &At) -> Result<Proven, MemberError> {
+        if self.ending() == Some(super::Ending::Refuted) {
+            return Err(MemberError::Refuted);
+        }
+        let At::Event(id) = at else {
+            let is_current =
+                |view: &View| view.progress.at() == *at && view.progress.certificate.is_some();
+            if is_current(&self.view.borrow())
+                && let Some(current) = self.current().await.ok().filter(|it| it.finding.at == *at)
+            {
+                return Ok(current);
+            }
+            return self.certify(Kind::Witnesses, at, (self.ask_witnesses(at).await?, Vec::new()));
+        };
+        let id = *id;
+        let (record, way) =
+            self.read(move |member, database, _| way_to(member, database, &id)).await?;
+        if let Some(way) = way {
+            return self.certify(Kind::Witnesses, at, way);
+        }
+        match (self.ask_witnesses(at).await, record) {
+            (Ok(anchor), Some(record)) => self.certify(Kind::Witnesses, at, (anchor, vec![record])),
+            (Ok(anchor), None) => {
+                let record = self.fetch_event(&anchor).await?.record;
+                self.certify(Kind::Witnesses, at, (anchor, vec![record]))
+            }
+            // It came as a step or in a page, so its seal is proven, but only to this server.
+            (Err(_), Some(record)) => {
+                let anchor = Anchor { claim: Claim::Seal(record.link()), signatures: Vec::new() };
+                self.certify(Kind::Checkpoint, at, (anchor, vec![record]))
+            }
+            (Err(error), None) => Err(error),
+        }
+    }
+
+    /// An event of the room, from the timeline or else from a resident.
+    pub async fn event(&self, id: EventId) -> Result<SealedEvent, MemberError> {
+        match self
+            .read(move |member, database, _| timeline::entry_of(member, database, &id))
+            .await?
+        {
+            Some((_, entry)) => Ok(entry.event),
+            None => self.fetch_event(&self.ask_witnesses(&At::Event(id)).await?).await,
+        }
+    }
+
+    /// The events of some entries of the current state, as far as it has them.
+    pub async fn entries(&self, keys: &[(&str, &str)]) -> Result<Vec<Pdu>, MemberError> {
+        let progress = self.view.borrow().progress.clone();
+        let keys = Vec::from_iter(keys.iter().map(|&(kind, key)| (kind.into(), key.into())));
+        self.fetch_entries(&progress.at(), progress.parsed_state_hash()?, &keys).await
+    }
+
+    /// The event of one entry, as this server's next event would find it.
+    pub async fn entry(&self, event_type: &str, key: &str) -> Result<Option<Pdu>, MemberError> {
+        let is_entry = |it: &&Pdu| it.event_type() == event_type && it.state_key() == Some(key);
+        let own = self.view.borrow().outbox.iter().map(|it| &it.pdu).rfind(is_entry).cloned();
+        match own {
+            Some(event) => Ok(Some(event)),
+            None => Ok(self.entries(&[(event_type, key)]).await?.pop()),
+        }
+    }
+
+    /// The progress once the feed has brought the join, or an error if that takes too long.
+    pub(super) async fn current_progress(&self) -> Result<Progress, MemberError> {
+        let followed = self.until(|View { progress, outbox, .. }| {
+            let has_join = outbox.iter().all(|event| event.pdu.id() != progress.join);
+            match &progress.ending {
+                Some(ending) => Some(Err(ending.into())),
+                None => (has_join && progress.certificate.is_some()).then(|| Ok(progress.clone())),
+            }
+        });
+        let late = || MemberError::unanswered("no resident has begun to feed this server yet");
+        timeout(TIMERS.member_stale, followed).await.map_err(|_| late())?
+    }
+
+    /// What enough of the witnesses sign about a place in the room.
+    pub(super) async fn ask_witnesses(&self, at: &At) -> Result<Anchor, MemberError> {
+        let via = self.contacts.lock().in_order(&[]).into_iter().next();
+        let (via, timeout) = (via.as_deref().unwrap_or_default(), TIMERS.member_stale);
+        let inquiry = Inquiry { room_id: self.room_id(), at, via, timeout };
+        let witnesses =
+            self.policy.witnesses().iter().filter(|it| !self.services.convictions.names(it));
+        let witnesses = Vec::from_iter(witnesses.map(|name| ServerName::from(name.as_str())));
+        let mut replies = self.services.witnesses.ask_all(witnesses, inquiry);
+        let (mut signed, mut refusals) = (Vec::new(), 0);
+        while let Some((_, reply)) = replies.next().await {
+            // A witness that asks for another try may only be catching up.
+            let is_final =
+                matches!(&reply, Err(ClientError::Refused(it)) if it.retry_after().is_none());
+            refusals += usize::from(is_final);
+            let Ok(reply) = reply else { continue };
+            let Statement { create, claim } = reply.signed.statement;
+            signed.extend(
+                (create == self.create.id()).then_some((claim.clone(), reply.signed.signature)),
+            );
+            let agreeing = signed.iter().filter(|(other, _)| *other == claim);
+            let signatures = Vec::from_iter(agreeing.map(|(_, signature)| signature.clone()));
+            if signatures.len() >= self.policy.threshold() {
+                return Ok(Anchor { claim, signatures });
+            }
+        }
+        Err(match signed.is_empty() && refusals == self.policy.witnesses().len() {
+            true => MemberError::UnknownEvent,
+            false => MemberError::unanswered("too few of this server's witnesses have signed that"),
+        })
+    }
+
+    async fn fetch_event(&self, anchor: &Anchor) -> Result<SealedEvent, MemberError> {
+        let progress = self.view.borrow().progress.clone();
+        let (at, state_hash) = (&progress.at(), progress.parsed_state_hash()?);
+        let wanted = Wanted { from: anchor.claim.links(), held: &[], limit: 1, at, state_hash };
+        self.page(wanted, &[]).await?.0.events.pop().ok_or(MemberError::UnknownEvent)
+    }
+
+    fn certify(&self, kind: Kind, at: &At, (anchor, records): Way) -> Result<Proven, MemberError> {
+        let seal = records.last().map(Record::seal);
+        let trail = records.iter().rev().skip(1).rev().map(|record| record.id).collect();
+        let mut source = Transcript::default();
+        source.events.insert(self.create.id(), self.create.clone());
+        source.records.extend(records.into_iter().map(|record| (record.id, record)));
+        let plan = Plan { anchors: vec![anchor], trail, steps: Vec::new() };
+        let (keys, key) = (Default::default(), self.services.client.signing_key());
+        let certificate = steps::prove(kind, &self.room, at, plan, &mut source, &keys, key);
+        Ok(Proven { seal, ..self.read_certificate(certificate.map_err(MemberError::unanswered)?)? })
+    }
+
+    /// What a certificate says that this member has checked or made.
+    fn read_certificate(&self, certificate: Vec<u8>) -> Result<Proven, MemberError> {
+        let (Draft { kind, finding, plan, .. }, _) =
+            Draft::from_bytes(&certificate).map_err(MemberError::unanswered)?;
+        let seals = plan.anchors.iter().flat_map(|anchor| anchor.claim.links()).copied().collect();
+        let checkpoint =
+            (kind == Kind::Checkpoint).then_some(Checkpoint { create: self.create.id(), seals });
+        let signatures = plan.anchors.iter().flat_map(|anchor| &anchor.signatures);
+        let age = self.services.witnesses.clocks().age(signatures, self.policy.threshold(), now());
+        Ok(Proven { finding, seal: None, certificate, checkpoint, age: known(age.complete) })
+    }
+}
+
+impl Inner {
+    /// The event of an entry that was proven lately. It may have been replaced since.
+    pub(super) fn known_entry(&self, event_type: &str, state_key: &str) -> Option<Pdu> {
+        self.known_entries.lock().get(&(event_type.into(), state_key.into())).cloned()
+    }
+
+    /// Keeps an entry's event, if it is one that messages cite.
+    pub(super) fn remember_entry(&self, event: Pdu) {
+        let (event_type, state_key) = (event.event_type(), event.state_key().unwrap_or_default());
+        let own_name = self.services.client.signing_key().server();
+        if event_type == "m.room.power_levels"
+            || roomstate_event::server_of(state_key) == Some(own_name)
+        {
+            self.known_entries.lock().insert((event_type.into(), state_key.into()), event.clone());
+        }
+    }
+
+    /// The events of some entries of a state, as far as it has them.
+    pub(super) async fn fetch_entries(
+        &self,
+        at: &At,
+        state_hash: Hash,
+        keys: &[(String, String)],
+    ) -> Result<Vec<Pdu>, MemberError> {
+        let range = |(event_type, state_key): &(String, String)| {
+            roomstate_certificate::chunk::Range::entry(event_type, state_key)
+        };
+        let chunks = self.chunks(at, state_hash, &Vec::from_iter(keys.iter().map(range))).await?;
+        let events = Vec::from_iter(chunks.into_iter().flatten().flat_map(|chunk| chunk.events));
+        self.known_entries.lock().retain(|key, _| !keys.contains(key));
+        events.iter().for_each(|event| self.remember_entry(event.clone()));
+        Ok(events)
+    }
+}
+
+fn known(age: Duration) -> Option<Duration> {
+    (age < Duration::MAX).then_some(age)
+}
+
+/// An event's record, and the way to it from the heads that its witnesses signed when it came.
+fn way_to(
+    member: &Inner,
+    database: &mut Database,
+    id: &EventId,
+) -> io::Result<(Option<Record>, Option<Way>)> {
+    let Some((position, entry)) = timeline::entry_of(member, database, id)? else {
+        return Ok((None, None));
+    };
+    let stored = database.get(ANCHORS, &member.tables.key(entry.anchor.to_be_bytes()))?;
+    let draft = stored.and_then(|certificate| Some(Draft::from_bytes(&certificate).ok()?.0));
+    let Some(anchor) = draft.and_then(|mut draft| draft.plan.anchors.pop()) else {
+        return Ok((Some(entry.event.record), None));
+    };
+    // Its descendants in that frame came after it, so the search stays within the frame.
+    let mut unvisited =
+        VecDeque::from_iter(anchor.claim.links().iter().map(|link| (link.id, None)));
+    let mut visited = HashMap::<EventId, (Record, Option<EventId>)>::new();
+    while !visited.contains_key(id)
+        && let Some((next, child)) = unvisited.pop_front()
+    {
+        if !visited.contains_key(&next)
+            && let Some((at, found)) = timeline::entry_of(member, database, &next)?
+            && at >= position
+        {
+            unvisited.extend(found.event.record.prev.iter().map(|link| (link.id, Some(next))));
+            visited.insert(next, (found.event.record, child));
+        }
+    }
+    let (mut records, mut next) = (Vec::new(), Some(*id));
+    while let Some((record, child)) = next.and_then(|id| visited.remove(&id)) {
+        records.insert(0, record);
+        next = child;
+    }
+    Ok((Some(entry.event.record), (!records.is_empty()).then_some((anchor, records))))
+}

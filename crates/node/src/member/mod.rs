@@ -1,0 +1,430 @@
+//! Being a member of a room: taking part by checking proofs, without holding the history.
+//!
+//! A server is a member from the moment that its join is verified. It then follows one resident's
+//! feed (`following`), keeps the newest events (`timeline`), fills the gaps in them (`paging`),
+//! makes its users' events (`sending`), and answers for states (`answers`). `docs/members.md` has
+//! the whole picture, and `feed` is the resident's side.
+
+mod answers;
+mod error;
+mod following;
+mod invites;
+mod paging;
+mod progress;
+mod relay;
+mod residents;
+mod sending;
+mod timeline;
+mod whole_state;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Weak};
+
+use parking_lot::{Mutex, RwLock};
+use roomstate_certificate::{Link, Policy, RoomRef};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
+use roomstate_federation::{Client, now};
+use roomstate_protocol::Timers;
+use roomstate_protocol::feed::Recency;
+use roomstate_protocol::witness::Age;
+use roomstate_store::Database;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use utoipa::ToSchema;
+
+pub use self::answers::Proven;
+pub use self::error::MemberError;
+pub(crate) use self::paging::going_back;
+pub use self::progress::Ending;
+use self::progress::{Progress, Tables};
+pub use self::residents::Chunk;
+use self::sending::Outgoing;
+pub(crate) use self::timeline::Cursor;
+use self::whole_state::WholeState;
+pub(crate) use self::whole_state::remove_whole_state;
+use crate::keys::RoomKeys;
+use crate::rooms::Context;
+use crate::witness::{Convictions, WitnessClient};
+
+const TIMERS: Timers = Timers::DEFAULT;
+/// A member warns its operator when it knows fewer residents than this.
+const ENOUGH_RESIDENTS: usize = 3;
+
+/// The rooms of which this server is, or was, a member. Clones share everything.
+#[derive(Clone)]
+pub struct Members {
+    services: Arc<Services>,
+    by_room: Arc<RwLock<BTreeMap<RoomId, Member>>>,
+}
+
+/// What a member needs from the rest of the server.
+struct Services {
+    context: Arc<Context>,
+    client: Client,
+    witnesses: WitnessClient,
+    convictions: Convictions,
+}
+
+/// What a verified join has established.
+pub struct Beginning {
+    /// The room's create event.
+    pub create: Pdu,
+    /// The signed join.
+    pub join: Pdu,
+    /// The join's parents, and the state that they resolve to.
+    pub parents: Vec<Link>,
+    /// The hash of the state before the join.
+    pub state_hash: roomstate_certificate::Hash,
+    /// The number of entries in that state.
+    pub entries: u64,
+    /// How fresh the witnesses found those parents, unless the join is from before a restart.
+    pub age: Option<Age>,
+    /// The power levels in that state.
+    pub power_levels: Option<Pdu>,
+    /// The resident that has saved the join.
+    pub sender: ServerName,
+    /// The residents that the member may ask.
+    pub residents: Vec<ServerName>,
+}
+
+/// This server's membership of one room. It is cheap to clone.
+#[derive(Clone)]
+pub struct Member(Arc<Inner>);
+
+/// What the clones of a [`Member`] share.
+pub struct Inner {
+    services: Arc<Services>,
+    policy: Policy,
+    create: Pdu,
+    room: RoomRef,
+    keys: RoomKeys,
+    tables: Tables,
+    view: watch::Sender<View>,
+    /// Held from reading the view, through the transaction, until the new view is published.
+    writing: Mutex<()>,
+    /// Held while an event is made, so that each cites the one before.
+    authoring: tokio::sync::Mutex<()>,
+    /// The events of entries that were proven lately: the power levels and our users' joins.
+    known_entries: Mutex<BTreeMap<(String, String), Pdu>>,
+    contacts: Mutex<residents::Contacts>,
+    /// The copy of the whole state, while one is kept.
+    whole_state: Mutex<Weak<Mutex<WholeState>>>,
+    /// Rung when content has been erased from the timeline.
+    erased: tokio::sync::Notify,
+    closed: CancellationToken,
+}
+
+/// All that a member knows at one moment.
+#[derive(Clone)]
+struct View {
+    progress: Progress,
+    recency: Recency,
+    /// Our events that the feed has not brought yet, ancestors first.
+    outbox: Vec<Outgoing>,
+}
+
+/// How this server stands in a room of which it is a member.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct MemberStatus {
+    /// The resident whose feed it follows, if one is audible.
+    #[schema(value_type = Option<String>)]
+    pub feeder: Option<ServerName>,
+    /// How long ago its witnesses last found that its heads lacked nothing, if that is known.
+    pub age_ms: Option<u64>,
+    /// Whether it may lack recent events.
+    pub stale: bool,
+    /// Whether it can send nothing, because no resident is feeding it.
+    pub read_only: bool,
+    /// Whether its witnesses have said that it is no longer in the room.
+    pub removed: bool,
+    /// Whether its timeline has a gap that it is still trying to fill.
+    pub has_gap: bool,
+    /// How many of its events the feed has not brought yet.
+    pub unconfirmed: usize,
+    /// How many residents it knows.
+    pub residents: usize,
+    /// What the operator should know, in words.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
+}
+
+impl Members {
+    /// Reads the memberships from disk. They rest until they are [started](Self::start).
+    pub fn load(
+        context: Arc<Context>,
+        client: Client,
+        witnesses: WitnessClient,
+        convictions: Convictions,
+    ) -> anyhow::Result<Self> {
+        let stored = context.records.transact(progress::load_all)?;
+        let services = Arc::new(Services { context, client, witnesses, convictions });
+        let members = Self { services, by_room: Arc::default() };
+        for (create, progress, outbox) in stored {
+            let Some(policy) = members.policy() else { break };
+            let age = progress.age(&members.services.witnesses.clocks(), policy.threshold());
+            let view = View { progress, recency: Recency::restored(now().time, age), outbox };
+            members.insert(Member::new(members.services.clone(), policy, create, view));
+        }
+        Ok(members)
+    }
+
+    /// Sets the memberships that were read from disk to work.
+    pub fn start(&self) {
+        self.all().iter().for_each(Member::start);
+    }
+
+    /// Makes this server a member, unless it is one already by this join or has no witnesses.
+    pub async fn begin(&self, beginning: Beginning) -> Result<Option<Member>, MemberError> {
+        let earlier = self.get(beginning.create.room_id());
+        if let Some(member) = earlier.clone().filter(|it| it.join() == beginning.join.id()) {
+            return Ok(Some(member));
+        }
+        let Some(policy) = self.policy() else { return Ok(None) };
+        let mut progress = Progress::new(&beginning);
+        if let Some(earlier) = earlier {
+            progress.timeline = earlier.erase().await?;
+        }
+        let Beginning { create, join, age, power_levels, sender, .. } = beginning;
+        let recency = age.map(|age| Recency::proven(now().time, Some(age))).unwrap_or_default();
+        let outbox = vec![Outgoing::saved(join.clone(), sender.clone())];
+        let member =
+            Member::new(self.services.clone(), policy, create, View { progress, recency, outbox });
+        power_levels.into_iter().chain([join]).for_each(|event| member.remember_entry(event));
+        member.contacts.lock().helper = Some(sender);
+        member.store_beginning();
+        self.insert(member.clone());
+        member.start();
+        Ok(Some(member))
+    }
+
+    /// Ends a membership, and erases all that was kept of it.
+    pub async fn forget(&self, room_id: &str) -> Result<bool, MemberError> {
+        let Some(member) = self.by_room.write().remove(room_id) else { return Ok(false) };
+        member.erase().await.map(|_| true)
+    }
+
+    /// The membership of a room, also one that has ended.
+    pub fn get(&self, room_id: &str) -> Option<Member> {
+        self.by_room.read().get(room_id).cloned()
+    }
+
+    /// The membership that answers for a room, which it does until this server is a resident.
+    pub fn in_charge(&self, room_id: &str) -> Option<Member> {
+        self.get(room_id).filter(|member| !matches!(member.ending(), Some(Ending::Resident(_))))
+    }
+
+    /// The membership by which this server is in a room right now.
+    pub fn taking_part(&self, room_id: &str) -> Option<Member> {
+        self.get(room_id).filter(|member| member.ending().is_none())
+    }
+
+    /// Every membership, in the order of the rooms' IDs.
+    pub fn all(&self) -> Vec<Member> {
+        self.by_room.read().values().cloned().collect()
+    }
+
+    fn policy(&self) -> Option<Policy> {
+        self.services.context.settings.witnesses.policy().ok().flatten()
+    }
+
+    fn insert(&self, member: Member) {
+        self.by_room.write().insert(member.room_id().into(), member);
+    }
+}
+
+impl std::ops::Deref for Member {
+    type Target = Inner;
+
+    fn deref(&self) -> &Inner {
+        &self.0
+    }
+}
+
+impl Member {
+    fn new(services: Arc<Services>, policy: Policy, create: Pdu, view: View) -> Self {
+        Self(Arc::new(Inner {
+            keys: services.context.keys.room(&create),
+            closed: services.context.stop.child_token(),
+            contacts: Mutex::new(residents::Contacts::new(view.progress.residents.clone())),
+            room: RoomRef::of(&create),
+            tables: Tables::of(&create),
+            view: watch::Sender::new(view),
+            writing: Mutex::default(),
+            authoring: tokio::sync::Mutex::default(),
+            known_entries: Mutex::default(),
+            whole_state: Mutex::default(),
+            erased: tokio::sync::Notify::new(),
+            services,
+            policy,
+            create,
+        }))
+    }
+
+    /// The room's ID.
+    pub fn room_id(&self) -> &str {
+        self.create.room_id()
+    }
+
+    /// The room's create event.
+    pub fn create(&self) -> &Pdu {
+        &self.create
+    }
+
+    /// The join by which this server became a member.
+    pub fn join(&self) -> EventId {
+        self.view.borrow().progress.join
+    }
+
+    /// How the membership has ended, if it has.
+    pub fn ending(&self) -> Option<Ending> {
+        self.view.borrow().progress.ending.clone()
+    }
+
+    /// Waits until the membership has ended. It never returns for one that is forgotten first.
+    pub async fn ended(&self) -> Ending {
+        self.until(|view| view.progress.ending.clone()).await
+    }
+
+    /// Waits until the room has taken over from the member.
+    pub async fn handed_over(&self) {
+        self.until(|view| matches!(view.progress.ending, Some(Ending::Resident(_))).then_some(()))
+            .await;
+    }
+
+    /// Ends a membership whose join was wrong, and discards its timeline.
+    pub async fn refute(&self) {
+        let end = |member: &Inner, database: &mut Database, view: &mut View| {
+            view.progress.ending.get_or_insert(Ending::Refuted);
+            timeline::prune(member, database, &mut view.progress.timeline, 0)
+        };
+        let _ = self.write(end).await;
+    }
+
+    /// How this server stands in the room.
+    pub fn status(&self) -> MemberStatus {
+        let (view, contacts, now) = (self.view.borrow(), self.contacts.lock(), now().time);
+        let removed = matches!(view.progress.ending, Some(Ending::Removed(_) | Ending::Refuted));
+        let (stale, read_only) =
+            (view.recency.is_stale(now, &TIMERS), view.recency.is_read_only(now, &TIMERS));
+        let residents = contacts.residents.len();
+        let warnings = [
+            (removed, "This server is no longer in the room."),
+            (!removed && read_only, "No resident is feeding this server, so it is read-only."),
+            (!removed && stale, "The witnesses have not confirmed this server's view lately."),
+            (residents < ENOUGH_RESIDENTS, "This server knows fewer than three residents."),
+        ];
+        MemberStatus {
+            feeder: contacts.feeder.clone(),
+            age_ms: view.recency.age(now).complete.as_millis().try_into().ok(),
+            stale,
+            read_only: read_only || removed,
+            removed,
+            has_gap: view.progress.gap.is_some(),
+            unconfirmed: view.outbox.len(),
+            residents,
+            warnings: warnings.into_iter().filter(|it| it.0).map(|it| it.1.into()).collect(),
+        }
+    }
+
+    fn start(&self) {
+        let member = self.clone();
+        let taking_part = async move {
+            tokio::select! {
+                _ = member.ended() => {}
+                () = following::keep_following(&member) => {}
+                () = paging::keep_filling_gaps(&member) => {}
+            }
+        };
+        self.spawn(taking_part);
+        self.spawn(sending::keep_offering(self.clone()));
+        self.spawn(timeline::keep_scrubbing(self.clone()));
+    }
+
+    /// Runs a task until it ends, the membership is forgotten or the server stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.closed.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Waits until the view has something that `find` is looking for.
+    async fn until<T>(&self, mut find: impl FnMut(&View) -> Option<T>) -> T {
+        let mut views = self.view.subscribe();
+        loop {
+            if let Some(found) = find(&views.borrow_and_update()) {
+                return found;
+            }
+            // The sender lives as long as `self`, so this does not fail.
+            let _ = views.changed().await;
+        }
+    }
+
+    /// Reads from the member's tables, which agree with the view that `read` is given.
+    async fn read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Inner, &mut Database, &View) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, MemberError> {
+        self.with_tables(|member, view| {
+            let records = &member.services.context.records;
+            Ok(records.transact(|database| read(member, database, &view))?)
+        })
+        .await
+    }
+
+    /// Changes the tables and the view together. The view is published once the rest is durable.
+    async fn write<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&Inner, &mut Database, &mut View) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, MemberError> {
+        self.with_tables(|member, mut view| {
+            if member.closed.is_cancelled() {
+                return Err(MemberError::Stopping);
+            }
+            let before = view.progress.clone();
+            let result = member.services.context.records.transact(|database| {
+                let result = change(member, database, &mut view)?;
+                if view.progress.differs_on_disk_from(&before) {
+                    member.tables.store_progress(database, &view.progress)?;
+                }
+                Ok(result)
+            })?;
+            member.view.send_replace(view);
+            Ok(result)
+        })
+        .await
+    }
+
+    async fn with_tables<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Inner, View) -> Result<T, MemberError> + Send + 'static,
+    ) -> Result<T, MemberError> {
+        let member = self.clone();
+        let working = crate::blocking::spawn(move || {
+            let _writing = member.writing.lock();
+            let view = member.view.borrow().clone();
+            work(&member, view)
+        });
+        working.await.map_err(|_| MemberError::Stopping)?
+    }
+
+    /// The first rows become durable with the join's own record, and share its fsync.
+    fn store_beginning(&self) {
+        let view = self.view.borrow();
+        for (table, key, value) in
+            self.tables.first_rows(&self.create, &view.progress, &view.outbox)
+        {
+            self.services.context.records.put_soon(table, &key, &value);
+        }
+    }
+
+    /// Ends the member's tasks and deletes its rows. Returns its timeline, which is now empty.
+    async fn erase(&self) -> Result<timeline::Extent, MemberError> {
+        self.closed.cancel();
+        self.read(|member, database, view| {
+            let mut extent = view.progress.timeline;
+            timeline::prune(member, database, &mut extent, 0)?;
+            member.tables.erase(database).map(|()| extent)
+        })
+        .await
+    }
+}

@@ -1,0 +1,219 @@
+//! What a member keeps across restarts, and where. It all lies in the server's own records.
+//!
+//! | Table | Key after the room's tag | Value |
+//! |---|---|---|
+//! | `member rooms` | | the create event |
+//! | `member progress` | | a [`Progress`] |
+//! | `member outbox` | an event ID | an event of ours that the feed has not brought yet |
+//! | `member transactions` | a hash of a transaction ID | when it was used, and its event |
+//! | `member timeline` | a position | an event with its record |
+//! | `member positions` | an event ID | its position |
+//! | `member anchors` | a position | the certificate of the frame that ended there |
+
+use std::collections::HashMap;
+use std::io;
+
+use roomstate_certificate::steps::Draft;
+use roomstate_certificate::{At, Checkpoint, Link};
+use roomstate_event::{EventId, Pdu, RoomVersion, ServerName, base64};
+use roomstate_federation::now;
+use roomstate_protocol::witness::{Age, Clocks};
+use roomstate_store::Database;
+use serde::{Deserialize, Serialize};
+
+use super::Beginning;
+use super::sending::Outgoing;
+use super::timeline::Extent;
+
+const ROOMS: &str = "member rooms";
+const PROGRESS: &str = "member progress";
+pub(super) const OUTBOX: &str = "member outbox";
+pub(super) const TRANSACTIONS: &str = "member transactions";
+pub(super) const TIMELINE: &str = "member timeline";
+pub(super) const POSITIONS: &str = "member positions";
+pub(super) const ANCHORS: &str = "member anchors";
+
+const TAG_BYTES: usize = 16;
+
+/// How far a member has followed its room.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Progress {
+    /// The join by which this server became a member.
+    pub join: EventId,
+    /// The heads with their seals. At first they are the join's parents.
+    pub heads: Checkpoint,
+    /// The hash of the state after the heads, and how many entries it has.
+    pub state_hash: String,
+    pub entries: u64,
+    /// The certificate of that state in base64, once a feed has brought one.
+    pub certificate: Option<String>,
+    /// The power levels in that state.
+    pub power_levels: Option<EventId>,
+    /// The greatest `depth` among the heads, as far as their events have come.
+    pub depth: u64,
+    pub timeline: Extent,
+    pub gap: Option<Gap>,
+    pub residents: Vec<ServerName>,
+    pub ending: Option<Ending>,
+}
+
+/// Events that the heads lead to, and that the timeline may lack.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Gap {
+    /// The newest of them, with their seals.
+    pub from: Checkpoint,
+    /// The heads from before the gap. Their ancestors are not wanted.
+    pub held: Vec<EventId>,
+    /// How many events have been fetched for it.
+    pub fetched: usize,
+}
+
+/// How a membership has ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    /// The witnesses have said that this server is no longer in the room. This user's event has
+    /// removed it, unless state resolution has.
+    Removed(Option<String>),
+    /// The join has been shown to be wrong, so nothing that followed from it can be trusted.
+    Refuted,
+    /// This server has become a resident.
+    Resident(Handover),
+}
+
+/// What lets a client that follows the timeline carry on from a member's to a resident's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Handover {
+    /// The member's last events, and then those of the room that it had not got yet.
+    pub events: Vec<EventId>,
+    /// The position of the first of them in the member's timeline.
+    pub first: u64,
+    /// The room's newest event at that moment.
+    pub newest: EventId,
+}
+
+/// The keys of one room's rows.
+#[derive(Clone, Copy)]
+pub(super) struct Tables([u8; TAG_BYTES]);
+
+impl Progress {
+    pub fn new(beginning: &Beginning) -> Self {
+        let Beginning { create, join, parents, power_levels, sender, residents, .. } = beginning;
+        Self {
+            join: join.id(),
+            heads: Checkpoint { create: create.id(), seals: parents.clone() },
+            state_hash: beginning.state_hash.to_string(),
+            entries: beginning.entries,
+            certificate: None,
+            power_levels: power_levels.as_ref().map(Pdu::id),
+            depth: join.depth(),
+            timeline: Extent::new(),
+            gap: None,
+            residents: [sender].into_iter().chain(residents).cloned().collect(),
+            ending: None,
+        }
+    }
+
+    pub fn head_ids(&self) -> Vec<EventId> {
+        ids_of(&self.heads.seals)
+    }
+
+    pub fn at(&self) -> At {
+        At::heads(self.head_ids())
+    }
+
+    /// The age of the heads, by the signatures in their certificate.
+    pub fn age(&self, clocks: &Clocks, threshold: usize) -> Age {
+        let bytes = self.certificate.as_deref().and_then(base64::decode).unwrap_or_default();
+        let anchors = Draft::from_bytes(&bytes).map(|(draft, _)| draft.plan.anchors);
+        clocks.age(anchors.iter().flatten().flat_map(|it| &it.signatures), threshold, now())
+    }
+
+    /// A quiet room brings a fresher certificate for the same heads, which is not worth an fsync.
+    pub fn differs_on_disk_from(&self, other: &Self) -> bool {
+        (&self.heads, self.timeline, &self.gap, &self.ending, self.certificate.is_some())
+            != (
+                &other.heads,
+                other.timeline,
+                &other.gap,
+                &other.ending,
+                other.certificate.is_some(),
+            )
+    }
+}
+
+impl Tables {
+    pub fn of(create: &Pdu) -> Self {
+        Self(std::array::from_fn(|index| create.id().as_bytes()[index]))
+    }
+
+    pub fn key(self, rest: impl AsRef<[u8]>) -> Vec<u8> {
+        [&self.0[..], rest.as_ref()].concat()
+    }
+
+    pub fn first_rows(
+        self,
+        create: &Pdu,
+        progress: &Progress,
+        outbox: &[Outgoing],
+    ) -> Vec<(&'static str, Vec<u8>, Vec<u8>)> {
+        let mut rows = vec![
+            (ROOMS, self.key([]), create.to_json().into()),
+            (PROGRESS, self.key([]), serde_json::to_vec(progress).unwrap_or_default()),
+        ];
+        let row =
+            |it: &Outgoing| (OUTBOX, self.key(it.pdu.id().as_bytes()), it.pdu.to_json().into());
+        rows.extend(outbox.iter().map(row));
+        rows
+    }
+
+    pub fn store_progress(self, database: &mut Database, progress: &Progress) -> io::Result<()> {
+        database.put(PROGRESS, &self.key([]), &serde_json::to_vec(progress)?)
+    }
+
+    /// Deletes this room's rows in a table, except those whose value `keep` wants.
+    pub fn retain(
+        self,
+        database: &mut Database,
+        table: &str,
+        mut keep: impl FnMut(&[u8]) -> bool,
+    ) -> io::Result<()> {
+        let mut unwanted = Vec::new();
+        database.each(table, |key, value| {
+            unwanted.extend((key.starts_with(&self.0) && !keep(value)).then(|| key.to_vec()));
+        })?;
+        unwanted.iter().try_for_each(|key| database.delete(table, key))
+    }
+
+    /// Deletes all but the timeline's rows.
+    pub fn erase(self, database: &mut Database) -> io::Result<()> {
+        let tables = [ROOMS, PROGRESS, OUTBOX, TRANSACTIONS];
+        tables.into_iter().try_for_each(|table| self.retain(database, table, |_| false))
+    }
+}
+
+pub(super) fn ids_of(links: &[Link]) -> Vec<EventId> {
+    links.iter().map(|link| link.id).collect()
+}
+
+/// Every membership whose rows are whole. One that has lost some begins again from its join.
+pub(super) fn load_all(database: &mut Database) -> io::Result<Vec<(Pdu, Progress, Vec<Outgoing>)>> {
+    let mut rooms = HashMap::new();
+    database.each(ROOMS, |tag, json| {
+        let create = RoomVersion::of_create_event(json).and_then(|it| Pdu::parse(json, it));
+        rooms.extend(create.ok().map(|create| (tag.to_vec(), (create, Vec::new()))));
+    })?;
+    database.each(OUTBOX, |key, json| {
+        if let Some((create, outbox)) = key.get(..TAG_BYTES).and_then(|tag| rooms.get_mut(tag)) {
+            outbox.extend(Pdu::parse(json, create.version()).ok().map(Outgoing::new));
+        }
+    })?;
+    let mut all = Vec::new();
+    database.each(PROGRESS, |tag, json| {
+        if let (Some((create, outbox)), Ok(progress)) =
+            (rooms.remove(tag), serde_json::from_slice(json))
+        {
+            all.push((create, progress, Outgoing::in_order(outbox)));
+        }
+    })?;
+    Ok(all)
+}

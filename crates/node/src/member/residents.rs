@@ -1,0 +1,135 @@
+//! Asking residents, none of which is trusted or sure to answer.
+
+use std::fmt::Display;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use roomstate_certificate::chunk::{self, Range};
+use roomstate_certificate::{At, Hash};
+use roomstate_event::codec::Reader;
+use roomstate_event::{Pdu, ServerName};
+use roomstate_federation::{Lane, Request, escape};
+use roomstate_protocol::feed::wire::ChunksRequest;
+use serde::Serialize;
+use tokio::time::{sleep, timeout};
+
+use super::{Inner, MemberError, TIMERS};
+
+/// The most residents that one request is put to.
+const MOST_ASKED: usize = 8;
+
+/// The residents that a member can turn to.
+pub(super) struct Contacts {
+    /// The most promising first.
+    pub residents: Vec<ServerName>,
+    pub feeder: Option<ServerName>,
+    /// The resident that answered last. Its connection is open.
+    pub helper: Option<ServerName>,
+}
+
+/// Why a resident's answer is of no use.
+pub(super) struct Miss(pub String);
+
+/// A proven range of a state.
+pub struct Chunk {
+    /// The state events in the range.
+    pub events: Vec<Pdu>,
+    /// The proof that they are all of the range.
+    pub proof: Vec<u8>,
+}
+
+impl<E: Display> From<E> for Miss {
+    fn from(error: E) -> Self {
+        Self(error.to_string())
+    }
+}
+
+impl Contacts {
+    pub fn new(residents: Vec<ServerName>) -> Self {
+        Self { residents, feeder: None, helper: None }
+    }
+
+    /// Whom to ask, in order. Those that are `doubted` come last.
+    pub fn in_order(&self, doubted: &[ServerName]) -> Vec<ServerName> {
+        let mut names = Vec::new();
+        for name in self.helper.iter().chain(&self.feeder).chain(&self.residents) {
+            names.extend((!names.contains(name)).then(|| name.clone()));
+        }
+        names.sort_by_key(|name| doubted.contains(name));
+        names.truncate(MOST_ASKED);
+        names
+    }
+}
+
+impl Inner {
+    /// A request to one of the endpoints for members.
+    pub(super) fn post(&self, server: &str, endpoint: &str, body: &impl Serialize) -> Request {
+        let path = format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(self.create.room_id()));
+        // The join has left connections open in its lane, and QUIC opens others a round trip sooner.
+        self.services.client.post(server, path).json(body).lane(Lane::Join)
+    }
+
+    /// The first good answer, and who gave it. The next resident is asked when one has failed or
+    /// is slow.
+    pub(super) async fn ask_residents<T, F: Future<Output = Result<T, Miss>>>(
+        &self,
+        doubted: &[ServerName],
+        ask: impl Fn(ServerName) -> F,
+    ) -> Result<(ServerName, T), MemberError> {
+        let mut untried = self.contacts.lock().in_order(doubted);
+        untried.retain(|name| !self.services.convictions.names(name));
+        let (mut untried, mut asked) = (untried.into_iter(), FuturesUnordered::new());
+        let mut failure = "no resident has answered".to_owned();
+        let asking = async {
+            loop {
+                if let Some(name) = untried.next() {
+                    let answering = ask(name.clone());
+                    asked.push(async move { (name, answering.await) });
+                }
+                tokio::select! {
+                    answered = asked.next() => match answered? {
+                        (name, Ok(answer)) => return Some((name, answer)),
+                        (name, Err(Miss(reason))) => failure = format!("{name} has failed: {reason}"),
+                    },
+                    () = sleep(TIMERS.member_hedge), if untried.len() > 0 => {}
+                }
+            }
+        };
+        let answered = timeout(TIMERS.member_patience, asking).await.ok().flatten();
+        let (name, answer) = answered.ok_or(MemberError::Unanswered(failure))?;
+        self.contacts.lock().helper = Some(name.clone());
+        Ok((name, answer))
+    }
+
+    /// What [`chunks`](Self::chunks) gives, always from a resident.
+    pub(super) async fn fetch_chunks(
+        &self,
+        at: &At,
+        state_hash: Hash,
+        ranges: &[Range],
+    ) -> Result<Vec<Option<Chunk>>, MemberError> {
+        let ranges_as_text = ranges.iter().map(Range::to_string).collect();
+        let request = &ChunksRequest { at: at.clone().into(), ranges: ranges_as_text };
+        let ask = async |resident: ServerName| {
+            let request = self.post(&resident, "chunks", request);
+            let bytes =
+                request.max_response_bytes(chunk::MAX_BYTES + 64).send().await?.bytes().await?;
+            let (mut input, mut chunks) = (Reader::new(&bytes), Vec::new());
+            for range in ranges {
+                let proof = input.bytes()?.to_vec();
+                chunks.push(match proof.is_empty() && range.depth() < MOST_HALVED {
+                    true => None,
+                    false => {
+                        let events = chunk::check(&proof, &self.room, state_hash, *range)?;
+                        Some(Chunk { events, proof })
+                    }
+                });
+            }
+            Ok(chunks)
+        };
+        Ok(self.ask_residents(&[], ask).await?.1)
+    }
+}
+
+/// A resident that calls a range this narrow too large is lying.
+const MOST_HALVED: usize = 32;

@@ -1,0 +1,337 @@
+//! The newest events that a member has received, in the order in which they came.
+
+use std::collections::{BTreeSet, HashSet};
+use std::io;
+
+use roomstate_certificate::Link;
+use roomstate_certificate::frame::SealedEvent;
+use roomstate_event::{EventId, Pdu, server_of};
+use roomstate_room::{Reach, is_kept_whole};
+use roomstate_store::Database;
+use serde::{Deserialize, Serialize};
+
+use super::progress::{ANCHORS, Ending, Handover, POSITIONS, TIMELINE};
+use super::{Inner, Member, MemberError, View};
+use crate::keys::Verified;
+use crate::rooms::reach_under;
+use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
+
+/// How many of its last events a member hands over when it becomes a resident, and how many the
+/// room may be ahead by.
+const HANDED_OVER: usize = 1024;
+
+/// Which positions a timeline holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Extent {
+    /// Tells this timeline from one that was lost with a disk, whose positions meant other events.
+    pub epoch: u32,
+    pub first: u64,
+    pub next: u64,
+}
+
+/// A place in a member's timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cursor {
+    pub(crate) epoch: u32,
+    /// The position in the timeline.
+    pub position: u64,
+}
+
+/// Some events of the timeline.
+pub struct Stretch {
+    pub events: Vec<SealedEvent>,
+    pub next: Cursor,
+    /// Whether events between the cursor that was given and these are missing.
+    pub is_limited: bool,
+}
+
+/// An event in the timeline.
+pub(super) struct Entry {
+    pub event: SealedEvent,
+    /// The position of the last event that came with it, where their certificate is kept.
+    pub anchor: u64,
+    /// Whether a redaction in the timeline has erased its content.
+    pub is_redacted: bool,
+}
+
+impl Extent {
+    pub fn new() -> Self {
+        Self { epoch: rand::random(), first: 0, next: 0 }
+    }
+}
+
+impl Member {
+    /// Up to `limit` events from a cursor on. Without a cursor, the newest.
+    pub async fn timeline(&self, from: Option<Cursor>, limit: u64) -> Result<Stretch, MemberError> {
+        self.read(move |member, database, view| {
+            let Extent { epoch, first, next } = view.progress.timeline;
+            let wanted = match from {
+                Some(from) => Some(from.position).filter(|it| from.epoch == epoch && *it <= next),
+                None => Some(next.saturating_sub(limit).max(first)),
+            };
+            let start = wanted.unwrap_or(first).max(first);
+            let (end, mut events) = (next.min(start.saturating_add(limit)), Vec::new());
+            for position in start..end {
+                events.extend(entry_at(member, database, position)?.map(|entry| entry.event));
+            }
+            let is_limited = wanted != Some(start) || events.len() as u64 != end - start;
+            Ok(Stretch { events, next: Cursor { epoch, position: end }, is_limited })
+        })
+        .await
+    }
+
+    /// Waits until the timeline has gone beyond a cursor, or the membership has ended.
+    pub async fn until_beyond(&self, cursor: Cursor) {
+        self.until(|View { progress, .. }| {
+            (progress.timeline.next != cursor.position || progress.ending.is_some()).then_some(())
+        })
+        .await;
+    }
+
+    /// Whether a cursor belongs to this timeline.
+    pub fn owns(&self, cursor: Cursor) -> bool {
+        self.view.borrow().progress.timeline.epoch == cursor.epoch
+    }
+
+    /// Lets the room take over, once it has caught up and holds all that this member has reported.
+    pub async fn hand_over_to(&self, room: &RoomHandle) {
+        let (mut summaries, mut views) = (room.watch(), self.view.subscribe());
+        while !matches!(self.ending(), Some(Ending::Resident(_))) {
+            summaries.mark_unchanged();
+            views.mark_unchanged();
+            if room.summary().standing.is_serving() {
+                self.try_to_hand_over(room).await;
+            }
+            tokio::select! {
+                _ = summaries.changed() => {}
+                _ = views.changed() => {}
+            }
+        }
+    }
+
+    async fn try_to_hand_over(&self, room: &RoomHandle) {
+        let _no_more_events = self.authoring.lock().await;
+        let View { progress, outbox, .. } = self.view.borrow().clone();
+        let heads = progress.head_ids();
+        let held = if progress.ending.is_none() { heads.clone() } else { Vec::new() };
+        let outbox = Vec::from_iter(outbox.into_iter().map(|event| event.pdu));
+        let job = move |room: &mut LiveRoom| take_over(room, &held, outbox);
+        let Ok(Some((lacking, newest))) = room.run(Priority::Live, job).await else { return };
+        let hand_over = move |member: &Inner, database: &mut Database, view: &mut View| match view
+            .progress
+            .head_ids()
+            == heads
+        {
+            true => end_timeline(member, database, view, lacking, newest),
+            false => Ok(()),
+        };
+        let _ = self.write(hand_over).await;
+    }
+}
+
+/// If the room holds the member's heads, gives it the member's last events, so that the room's
+/// first own event follows them. Returns the events that the heads do not lead to, and the newest.
+fn take_over(
+    room: &mut LiveRoom,
+    heads: &[EventId],
+    outbox: Vec<Pdu>,
+) -> Result<Option<(Vec<EventId>, EventId)>, JobError> {
+    if heads.iter().any(|id| room.position(id).is_none()) {
+        return Ok(None);
+    }
+    for event in outbox {
+        if room.position(&event.id()).is_none() && room.present().check(&event).is_ok() {
+            let _ = Delivery::new(Source::Operator).admit(room, Verified::own(event))?;
+        }
+    }
+    let limit = if heads.is_empty() { 0 } else { HANDED_OVER };
+    let positions = room.events_between(&room.heads(), heads, limit, usize::MAX);
+    let lacking = positions.into_iter().rev().map(|position| room.id_at(position)).collect();
+    Ok(Some((lacking, room.id_at(room.len() - 1))))
+}
+
+fn end_timeline(
+    member: &Inner,
+    database: &mut Database,
+    view: &mut View,
+    lacking: Vec<EventId>,
+    newest: EventId,
+) -> io::Result<()> {
+    let extent = &mut view.progress.timeline;
+    prune(member, database, extent, HANDED_OVER as u64)?;
+    let (first, mut events) = (extent.first, Vec::new());
+    for position in first..extent.next {
+        let entry = entry_at(member, database, position)?;
+        events.push(entry.map_or(member.create.id(), |entry| entry.event.pdu.id()));
+    }
+    for id in lacking {
+        events.extend(position_of(member, database, &id)?.is_none().then_some(id));
+    }
+    prune(member, database, extent, 0)?;
+    view.progress.ending = Some(Ending::Resident(Handover { events, first, newest }));
+    view.progress.gap = None;
+    Ok(())
+}
+
+/// Gets erased content out of the write-ahead log of the server's records.
+pub(super) async fn keep_scrubbing(member: Member) {
+    loop {
+        member.erased.notified().await;
+        tokio::time::sleep(super::TIMERS.scrub_delay).await;
+        if !member.services.context.records.run(Database::scrub).await.unwrap_or(true) {
+            member.erased.notify_one();
+        }
+    }
+}
+
+/// Appends those of the proven `events` that are new, and carries out the redactions among them.
+/// Returns the `prev_events` of the new ones that the timeline does not have.
+pub(super) fn append(
+    member: &Inner,
+    database: &mut Database,
+    view: &mut View,
+    events: Vec<SealedEvent>,
+    certificate: Option<&[u8]>,
+) -> io::Result<BTreeSet<Link>> {
+    let mut new = Vec::new();
+    for event in events {
+        match entry_of(member, database, &event.pdu.id())? {
+            None => new.push(event),
+            // A resident had blanked it. Clients that have passed it get it again.
+            Some((position, old)) if old.is_blank() && event.pdu.is_whole() => {
+                new.push(SealedEvent { pdu: event.pdu, ..old.event.clone() });
+                let event = SealedEvent { is_shown: false, ..old.event };
+                store(member, database, position, &Entry { event, ..old })?;
+            }
+            Some(_) => {}
+        }
+    }
+    let extent = &mut view.progress.timeline;
+    let anchor = (extent.next + new.len() as u64).saturating_sub(1);
+    if let Some(certificate) = certificate.filter(|_| !new.is_empty()) {
+        database.put(ANCHORS, &member.tables.key(anchor.to_be_bytes()), certificate)?;
+    }
+    let ids = HashSet::<EventId>::from_iter(new.iter().map(|event| event.pdu.id()));
+    let mut cited = BTreeSet::new();
+    for event in new {
+        cited.extend(event.record.prev.iter().filter(|link| !ids.contains(&link.id)));
+        note_own_membership(member, &event);
+        if event.is_shown {
+            redact_target_of(member, database, &event.pdu)?;
+        }
+        let key = member.tables.key(event.pdu.id().as_bytes());
+        database.put(POSITIONS, &key, &extent.next.to_be_bytes())?;
+        store(member, database, extent.next, &Entry { event, anchor, is_redacted: false })?;
+        extent.next += 1;
+    }
+    prune(member, database, extent, member.services.context.settings.limits.timeline_events)?;
+    view.confirm(member, database, |id| {
+        ids.contains(id) || cited.iter().any(|link: &Link| link.id == *id)
+    })?;
+    unknown_among(member, database, cited)
+}
+
+/// Those of `links` whose events the timeline does not have.
+pub(super) fn unknown_among(
+    member: &Inner,
+    database: &mut Database,
+    links: impl IntoIterator<Item = Link>,
+) -> io::Result<BTreeSet<Link>> {
+    let mut unknown = BTreeSet::new();
+    for link in links {
+        unknown.extend(position_of(member, database, &link.id)?.is_none().then_some(link));
+    }
+    Ok(unknown)
+}
+
+/// Deletes the oldest events, until `keep` are left.
+pub(super) fn prune(
+    member: &Inner,
+    database: &mut Database,
+    extent: &mut Extent,
+    keep: u64,
+) -> io::Result<()> {
+    while extent.next - extent.first > keep {
+        if let Some(entry) = entry_at(member, database, extent.first)?
+            && position_of(member, database, &entry.event.pdu.id())? == Some(extent.first)
+        {
+            database.delete(POSITIONS, &member.tables.key(entry.event.pdu.id().as_bytes()))?;
+        }
+        let key = member.tables.key(extent.first.to_be_bytes());
+        database.delete(TIMELINE, &key)?;
+        database.delete(ANCHORS, &key)?;
+        extent.first += 1;
+    }
+    if keep == 0 {
+        member.erased.notify_one();
+    }
+    Ok(())
+}
+
+/// The entry of an event, with its position.
+pub(super) fn entry_of(
+    member: &Inner,
+    database: &mut Database,
+    id: &EventId,
+) -> io::Result<Option<(u64, Entry)>> {
+    let Some(position) = position_of(member, database, id)? else { return Ok(None) };
+    let entry = entry_at(member, database, position)?;
+    Ok(entry.filter(|entry| entry.event.pdu.id() == *id).map(|entry| (position, entry)))
+}
+
+fn position_of(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<Option<u64>> {
+    let stored = database.get(POSITIONS, &member.tables.key(id.as_bytes()))?;
+    Ok(stored.and_then(|bytes| bytes.try_into().ok()).map(u64::from_be_bytes))
+}
+
+fn entry_at(member: &Inner, database: &mut Database, position: u64) -> io::Result<Option<Entry>> {
+    let stored = database.get(TIMELINE, &member.tables.key(position.to_be_bytes()))?;
+    Ok(stored.and_then(|bytes| {
+        let (anchor, rest) = bytes.split_first_chunk()?;
+        let (is_redacted, event) = rest.split_first()?;
+        let event = SealedEvent::from_bytes(event, &member.room).ok()?;
+        Some(Entry { event, anchor: u64::from_be_bytes(*anchor), is_redacted: *is_redacted != 0 })
+    }))
+}
+
+fn store(member: &Inner, database: &mut Database, position: u64, entry: &Entry) -> io::Result<()> {
+    let header = [&entry.anchor.to_be_bytes()[..], &[entry.is_redacted.into()]].concat();
+    let key = member.tables.key(position.to_be_bytes());
+    database.put(TIMELINE, &key, &[header, entry.event.to_bytes()].concat())
+}
+
+fn redact_target_of(member: &Inner, database: &mut Database, redaction: &Pdu) -> io::Result<()> {
+    let Some(target) = redaction.redacts() else { return Ok(()) };
+    let Some((position, mut entry)) = entry_of(member, database, &target)? else { return Ok(()) };
+    let power_levels = member.known_entry("m.room.power_levels", "");
+    let target = &entry.event.pdu;
+    let needed =
+        if target.origin() == redaction.origin() { Reach::OwnServer } else { Reach::Anybody };
+    if !is_kept_whole(target)
+        && reach_under(power_levels.as_ref(), &member.create, redaction.sender()) >= needed
+    {
+        (entry.event.pdu, entry.is_redacted) = (target.redacted(), true);
+        store(member, database, position, &entry)?;
+        member.erased.notify_one();
+    }
+    Ok(())
+}
+
+/// Once a user's membership has changed, its entry must be asked for again.
+fn note_own_membership(member: &Inner, SealedEvent { pdu, record, .. }: &SealedEvent) {
+    let own_name = member.services.client.signing_key().server();
+    if let Some(user) = pdu.state_key().filter(|user| server_of(user) == Some(own_name))
+        && pdu.event_type() == "m.room.member"
+        && record.accepted
+        && member.known_entry("m.room.member", user).is_some_and(|known| known.id() != pdu.id())
+    {
+        member.known_entries.lock().remove(&("m.room.member".into(), user.into()));
+    }
+}
+
+impl Entry {
+    /// Whether it came without its content, although no redaction that we know explains that.
+    pub fn is_blank(&self) -> bool {
+        self.event.is_shown && !self.event.pdu.is_whole() && !self.is_redacted
+    }
+}

@@ -1,0 +1,51 @@
+//! Certificates for this server's answers, and the costly merges behind some of those answers.
+
+mod inline;
+mod merges;
+mod notes;
+mod streams;
+
+use std::sync::Arc;
+
+use axum::Router;
+use parking_lot::Mutex;
+use roomstate_federation::{Client, Keyring};
+use roomstate_protocol::Timers;
+use roomstate_protocol::history_streams::HistoryStreams;
+use roomstate_room::HistoryProver;
+use tokio::sync::Semaphore;
+
+pub use self::inline::InlineError;
+pub use self::inline::Start;
+pub use self::merges::is_costly;
+use self::notes::Notes;
+pub use self::notes::keep_note;
+pub use self::streams::Reader;
+use crate::rooms::Rooms;
+
+/// Makes certificates. Cheap to clone.
+#[derive(Clone)]
+pub struct Proving {
+    notes: Notes,
+    client: Client,
+    streams: Arc<Mutex<HistoryStreams<HistoryProver>>>,
+    /// A merge beside a room needs a copy of that room's history, so there is one at a time.
+    detached_merge: Arc<Semaphore>,
+}
+
+impl Proving {
+    /// Proves the states of `rooms`.
+    pub fn new(rooms: Rooms, client: Client, keyring: Keyring) -> Self {
+        Self {
+            notes: Notes::new(rooms, client.clone(), keyring),
+            client,
+            streams: Arc::new(Mutex::new(HistoryStreams::new(&Timers::DEFAULT))),
+            detached_merge: Arc::new(Semaphore::new(1)),
+        }
+    }
+
+    /// The routes for other servers.
+    pub fn routes<S>(&self) -> Router<S> {
+        self.notes.routes()
+    }
+}

@@ -1,0 +1,40 @@
+//! The server's own records, for tasks that must not block.
+
+use std::io;
+
+use roomstate_store::Database;
+
+use crate::{JobError, blocking};
+
+/// The tables of `server.db`. Any failed transaction stops the server.
+#[derive(Clone)]
+pub struct Records(pub(crate) roomstate_store::Records);
+
+impl Records {
+    /// Reads and writes in one transaction, which is durable once this returns. It blocks.
+    pub fn transact<T>(
+        &self,
+        work: impl FnOnce(&mut Database) -> io::Result<T>,
+    ) -> Result<T, JobError> {
+        self.0.transact(work).map_err(|_| JobError::unavailable("the server is stopping"))
+    }
+
+    /// Writes a row that becomes durable with the next transaction, which also reports any error.
+    pub(crate) fn put_soon(&self, table: &'static str, key: &[u8], value: &[u8]) {
+        self.0.put_soon(table, key, value);
+    }
+
+    /// Makes all that was [put](Self::put_soon) durable, or else stops the server.
+    pub async fn flush(&self) {
+        let _ = self.run(|_| Ok(())).await;
+    }
+
+    /// [`transact`](Self::transact), off the network's threads.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Database) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, JobError> {
+        let records = self.clone();
+        blocking::spawn(move || records.transact(work)).await.map_err(JobError::unavailable)?
+    }
+}

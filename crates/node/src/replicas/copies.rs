@@ -1,0 +1,272 @@
+//! An event is acknowledged only once enough replicas have saved it too.
+
+use std::time::Duration;
+
+use axum::extract::{Query, State};
+use axum::routing::post;
+use axum::{Json, Router};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use roomstate_event::{EventId, Pdu, ServerName, json};
+use roomstate_federation::{ClientError, Lane, MatrixError, Signed, escape, now, sleep_until};
+use roomstate_protocol::replicas::{Placement, PlacementAction, PlacementInput};
+use roomstate_protocol::{Time, Timers};
+use roomstate_room::Inserted;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tokio::time::timeout;
+
+use super::Replicas;
+use crate::{JobError, Priority, RoomHandle, Source, errors, sync};
+
+const PATH: &str = "/_roomstate/v1/copies";
+/// The most events that one request for copies may hold.
+pub const MAX_EVENTS: usize = 2048;
+const MAX_BODY_BYTES: usize = 4 << 20;
+const MAX_PAGE_BYTES: usize = 64 << 20;
+
+impl Replicas {
+    /// Has events that are durable here saved by as many replicas as the settings require, or
+    /// refuses with a retry hint. Returns the number of copies. Each event is one line of JSON,
+    /// and together they are under 4 MiB.
+    pub async fn save_copies(&self, events: &[Bytes]) -> Result<usize, JobError> {
+        self.place(events, PATH.into()).await
+    }
+
+    /// The same for an event whose parents this server chose. Some of its ancestors may be on this
+    /// disk alone, and without those a copy would wait for ever. So the replica must have them too.
+    pub async fn save_copies_with_past(&self, event: &Pdu) -> Result<usize, JobError> {
+        if self.required_copies() == 0 {
+            return Ok(0);
+        }
+        self.place(&[event.to_json().into()], format!("{PATH}?with_past=true")).await
+    }
+
+    async fn place(&self, events: &[Bytes], path: String) -> Result<usize, JobError> {
+        let (context, began) = (&self.0.context, now());
+        self.note_disk_change();
+        if events.is_empty() || self.required_copies() == 0 {
+            return Ok(0);
+        }
+        let limit = Duration::from_millis(context.settings.limits.copy_timeout_ms);
+        let placed = timeout(limit, self.ask_until_placed(self.body_for(events), &path)).await;
+        let reason = match placed {
+            Ok(Ok(copies)) => {
+                context.metrics.copy_seconds.observe(now().since(began.time).as_secs_f64());
+                return Ok(copies);
+            }
+            Ok(Err(last_refusal)) => last_refusal,
+            Err(_) => "they did not answer in time".into(),
+        };
+        context.metrics.copy_failures.inc();
+        Err(JobError::overloaded(format!("too few replicas have saved a copy: {reason}")))
+    }
+
+    /// The events, one a line. A first line that is an array has their key documents, by room. Where
+    /// those do not fit, the replica asks us for them.
+    fn body_for(&self, events: &[Bytes]) -> Bytes {
+        let (documents, lines) =
+            (self.0.context.keys.documents_for_json(events), events.join(&b'\n'));
+        let first = serde_json::to_vec(&documents).unwrap_or_default();
+        match !documents.is_empty() && first.len() + lines.len() < MAX_BODY_BYTES {
+            true => [first, lines].join(&b'\n').into(),
+            false => lines.into(),
+        }
+    }
+
+    /// Returns the number of copies, or else the last refusal.
+    async fn ask_until_placed(&self, body: Bytes, path: &str) -> Result<usize, String> {
+        let timers = Timers::DEFAULT;
+        let mut placement = Placement::new(now(), self.all(), self.required_copies(), &timers);
+        let mut requests = FuturesUnordered::new();
+        let mut refusal = "list more `replicas`, or lower `copies`".to_owned();
+        loop {
+            match placement.poll_action() {
+                Some(PlacementAction::Ask(name)) => {
+                    requests.push(self.ask_to_save(name, path, body.clone()))
+                }
+                Some(PlacementAction::Acknowledge(copies)) => return Ok(copies),
+                Some(PlacementAction::Refuse) => return Err(refusal),
+                None => {
+                    let input = tokio::select! {
+                        Some((name, result)) = requests.next() => match result {
+                            Ok(()) => PlacementInput::Saved(name),
+                            Err(error) => {
+                                refusal = format!("{name}: {error}");
+                                PlacementInput::Failed(name)
+                            }
+                        },
+                        () = sleep_until(placement.poll_timeout()) => PlacementInput::Timeout,
+                    };
+                    placement.handle(now(), input);
+                }
+            }
+        }
+    }
+
+    async fn ask_to_save(
+        &self,
+        name: ServerName,
+        path: &str,
+        body: Bytes,
+    ) -> (ServerName, Result<(), ClientError>) {
+        let mut attempt =
+            Attempt { replicas: self, name: name.clone(), began: now().time, is_saved: None };
+        let result = self.0.client.post(&name, path.to_owned()).bytes(body).send().await.map(drop);
+        attempt.is_saved = Some(result.is_ok());
+        (name, result)
+    }
+}
+
+/// Records how a request to a replica went, also when it is overtaken and dropped.
+struct Attempt<'a> {
+    replicas: &'a Replicas,
+    name: ServerName,
+    began: Time,
+    is_saved: Option<bool>,
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        let took = now().since(self.began);
+        self.replicas.update(&self.name, |replica| match self.is_saved {
+            Some(true) => replica.answered(took),
+            None if took < replica.patience(&Timers::DEFAULT) => {}
+            _ => replica.failed(now()),
+        });
+    }
+}
+
+/// Takes back the copies that a replica could only park, because it lacked their room or their
+/// keys. Syncing the rooms does not find those.
+pub(super) async fn reclaim(replicas: &Replicas, replica: &str) -> Result<(), ClientError> {
+    let mut after = Some(String::new());
+    while let Some(cursor) = after {
+        let request = replicas.0.client.get(replica, format!("{PATH}?after={}", escape(&cursor)));
+        let request = request.lane(Lane::Bulk).max_response_bytes(MAX_PAGE_BYTES);
+        let page: Page = request.send().await?.json().await?;
+        let events = Vec::from_iter(page.events.iter().map(|it| Bytes::from(it.get().to_owned())));
+        let outcomes = replicas
+            .host()
+            .submit_json(Source::Pushed(replica.into()), Priority::Bulk, events)
+            .await?;
+        after = page.next.filter(|next| outcomes.iter().any(Result::is_ok) && *next != cursor);
+    }
+    Ok(())
+}
+
+pub(super) fn routes() -> Router<Replicas> {
+    Router::new().route(PATH, post(save).get(hand_back))
+}
+
+#[derive(Deserialize)]
+struct Terms {
+    /// There is one event, and we must have its ancestors too.
+    #[serde(default)]
+    with_past: bool,
+}
+
+/// Succeeds only if every event is durable here, and the sender could get it back.
+async fn save(
+    State(replicas): State<Replicas>,
+    Query(Terms { with_past }): Query<Terms>,
+    request: Signed,
+) -> Result<&'static str, MatrixError> {
+    let mut lines = request.body.split(|byte| *byte == b'\n').peekable();
+    let documents = lines.next_if(|line| line.starts_with(b"["));
+    let events = Vec::from_iter(lines.take(MAX_EVENTS + 1).map(|it| request.body.slice_ref(it)));
+    if !(1..=MAX_EVENTS).contains(&events.len()) {
+        return Err(MatrixError::invalid_param("too many events, or none"));
+    }
+    let is_replica = replicas.0.context.settings.is_replica(&request.origin);
+    let room = room_id_of(&events[0]).and_then(|room_id| replicas.0.rooms.get(&room_id));
+    if !is_replica {
+        // The sender lists us and we do not list it, so it gets back only what any member would.
+        let is_one_room = events.iter().all(|it| room_id_of(it) == room_id_of(&events[0]));
+        let room = room.as_ref().filter(|_| is_one_room).ok_or_else(not_listed)?;
+        room.run_for(&request.origin, Priority::Live, |_| Ok(()))
+            .await
+            .map_err(|_| not_listed())?;
+    }
+    let documents = documents.and_then(|line| serde_json::from_slice(line).ok());
+    for (room_id, documents) in documents.unwrap_or_else(Vec::<(String, Vec<String>)>::new) {
+        let is_allowed = is_replica || room.as_ref().is_some_and(|it| it.room_id() == room_id);
+        if let Some(room) = replicas.0.rooms.get(&room_id).filter(|_| is_allowed) {
+            room.keys().offer(&documents).await;
+        }
+    }
+    let (source, first) = (Source::Pushed(request.sender()), events[0].clone());
+    let mut unresolved = Vec::new();
+    for outcome in replicas.host().submit_json(source, Priority::Live, events).await? {
+        let saved = outcome?;
+        unresolved.extend((saved.inserted != Some(Inserted::Resolved)).then_some(saved.id));
+    }
+    replicas.note_disk_change();
+    if unresolved.is_empty() || (is_replica && !with_past) {
+        return Ok("{}");
+    }
+    let Some(room) = room else {
+        replicas.room_mentioned_by(&request.origin);
+        return Err(errors::unavailable("this server does not hold the room yet"));
+    };
+    if is_replica {
+        // The event's own merge may be large, and an acknowledgement need not wait for it twice.
+        let event = Pdu::parse(&first, room.version()).map_err(MatrixError::bad_json)?;
+        unresolved = [event.prev_events(), event.auth_events()].concat();
+    }
+    pull_until_resolved(&replicas, &room, &request.origin, unresolved).await?;
+    Ok("{}")
+}
+
+fn not_listed() -> MatrixError {
+    MatrixError::forbidden("this server does not list yours among its `replicas`")
+}
+
+/// The room that an event names, without parsing all of it.
+pub(crate) fn room_id_of(event: &[u8]) -> Option<String> {
+    let event = json::canonical_with_any_numbers(event).ok()?;
+    json::get(&event, "room_id").and_then(json::string).map(Into::into)
+}
+
+/// Waits for events that gossip is probably bringing, and then for a pull from their sender.
+async fn pull_until_resolved(
+    replicas: &Replicas,
+    room: &RoomHandle,
+    sender: &str,
+    mut events: Vec<EventId>,
+) -> Result<(), MatrixError> {
+    let timers = Timers::DEFAULT;
+    if let Ok(outcome) = timeout(timers.copy_overtaken, sync::resolved(room, &mut events)).await {
+        return outcome;
+    }
+    replicas.0.syncing.room(room).heard_from(sender, true);
+    let pulled = timeout(timers.copy_pull, sync::resolved(room, &mut events)).await;
+    pulled.map_err(|_| errors::unavailable("the ancestors of these events are not all here yet"))?
+}
+
+#[derive(Deserialize)]
+struct Cursor {
+    after: String,
+}
+
+/// Some parked events.
+#[derive(Serialize, Deserialize)]
+pub struct Page {
+    /// The events, as JSON.
+    pub events: Vec<Box<RawValue>>,
+    /// The `after` of the next page.
+    pub next: Option<String>,
+}
+
+/// Lists the parked events that a replica has left here, or may have held copies of.
+async fn hand_back(
+    State(replicas): State<Replicas>,
+    Query(Cursor { after }): Query<Cursor>,
+    request: Signed,
+) -> Result<Json<Page>, MatrixError> {
+    if !replicas.0.context.settings.is_replica(&request.origin) {
+        return Ok(Json(Page { events: Vec::new(), next: None }));
+    }
+    errors::blocking(move || Ok(Json(replicas.host().parked_for(&request.origin, &after)?))).await
+}

@@ -1,0 +1,216 @@
+//! This server's replicas: the servers that its operator trusts with everything.
+//!
+//! They hold the [`copies`] that an acknowledgement requires, keep the list of rooms
+//! ([`inventory`]), and remember how far this server's disk had got ([`generations`]).
+
+pub mod copies;
+mod generations;
+mod inventory;
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::{Arc, OnceLock};
+
+use axum::Router;
+use axum::extract::FromRef;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use roomstate_event::{Pdu, ServerName};
+use roomstate_federation::{Client, HostPort, Keyring, now};
+use roomstate_protocol::readiness::Need;
+use roomstate_protocol::replicas::{Inventory, InventoryInput, Replica};
+use roomstate_protocol::{Random, Timers};
+use tokio::sync::{Notify, watch};
+
+use self::generations::Generations;
+use crate::rooms::{Context, Rooms};
+use crate::sync::Syncing;
+use crate::{JobError, Outcomes, Priority, Source, Standing};
+
+/// The replicas in this server's settings. Cheap to clone.
+#[derive(Clone)]
+pub struct Replicas(Arc<Shared>);
+
+struct Shared {
+    context: Arc<Context>,
+    rooms: Rooms,
+    syncing: Syncing,
+    client: Client,
+    keyring: Keyring,
+    host: OnceLock<Box<dyn Host>>,
+    list: Mutex<Vec<Replica>>,
+    inventory: Mutex<Inventory>,
+    /// Wakes the task that drives the inventory.
+    wake: Notify,
+    /// Whether enough replicas have handed over their lists of rooms, since the start and since the
+    /// last known loss. Without replicas it is always true.
+    are_heard: watch::Sender<bool>,
+    generations: Generations,
+    /// The replicas whose lists of rooms are to be read again, although they have not changed.
+    to_reread: Mutex<HashSet<ServerName>>,
+}
+
+/// What the replicas need from the server's intake.
+pub trait Host: Send + Sync + 'static {
+    /// Takes in events, each as JSON, whose signatures are yet to be checked.
+    fn submit_json(
+        &self,
+        source: Source,
+        priority: Priority,
+        events: Vec<Bytes>,
+    ) -> BoxFuture<'static, Result<Outcomes, JobError>>;
+
+    /// Starts to hold a replica's rooms. Returns whether every create event could be checked.
+    fn hold_rooms(
+        &self,
+        replica: &str,
+        creates: Vec<Pdu>,
+        standing: Standing,
+    ) -> BoxFuture<'static, bool>;
+
+    /// A page of the parked events that came from our operator or from this replica. It blocks.
+    fn parked_for(&self, replica: &str, after: &str) -> Result<copies::Page, JobError>;
+}
+
+impl FromRef<Replicas> for Keyring {
+    fn from_ref(replicas: &Replicas) -> Self {
+        replicas.0.keyring.clone()
+    }
+}
+
+impl Replicas {
+    /// Nobody is asked before [`start`](Self::start).
+    pub fn new(rooms: Rooms, client: Client, keyring: Keyring) -> Self {
+        let context = rooms.context().clone();
+        let (settings, names) = (&context.settings, context.settings.replica_names());
+        let replica = |name: &ServerName| {
+            Replica::new(name.clone(), machine(name) != machine(&settings.name), &Timers::DEFAULT)
+        };
+        let random = Random::from_rng(&mut rand::rng());
+        let inventory = Inventory::new(now(), Need::Restart, &names, settings.timers(), random);
+        let (are_heard, heard) = watch::channel(names.is_empty());
+        Self(Arc::new(Shared {
+            syncing: Syncing::new(rooms.clone(), client.clone(), keyring.clone(), heard),
+            rooms,
+            client,
+            keyring,
+            host: OnceLock::new(),
+            list: Mutex::new(names.iter().map(replica).collect()),
+            inventory: Mutex::new(inventory),
+            wake: Notify::new(),
+            to_reread: Mutex::default(),
+            are_heard,
+            generations: Generations::new(context.clone()),
+            context,
+        }))
+    }
+
+    /// The syncs of the rooms, which catch up with the replicas among others.
+    pub fn syncing(&self) -> &Syncing {
+        &self.0.syncing
+    }
+
+    /// The endpoints by which replicas save copies and list their rooms.
+    pub fn routes<S>(&self) -> Router<S> {
+        copies::routes().merge(inventory::routes()).with_state(self.clone())
+    }
+
+    /// Begins to ask the replicas for their rooms, and to tell them of our disk's generations.
+    pub fn start(&self, host: impl Host) {
+        self.0.host.get_or_init(|| Box::new(host));
+        self.0.context.stop.spawn(inventory::Driver::new(self.clone()).run());
+        let replicas = self.clone();
+        self.0.rooms.for_each_room(move |room| {
+            let (replicas, mut summary) = (replicas.clone(), room.watch());
+            async move {
+                while !replicas.all().is_empty() && summary.changed().await.is_ok() {
+                    replicas.note_disk_change();
+                }
+            }
+        });
+    }
+
+    /// The replicas that may still hold what this server's disk has lost. While there are any, no
+    /// other disk should be given up.
+    pub fn awaited(&self) -> Vec<String> {
+        let Shared { context, rooms, syncing, inventory, .. } = &*self.0;
+        let mut names = BTreeSet::from_iter(inventory.lock().awaited().cloned());
+        if !context.losses.outstanding().is_empty() {
+            names.extend(rooms.all().iter().flat_map(|room| syncing.room(room).awaited()));
+        }
+        names.iter().map(ServerName::to_string).collect()
+    }
+
+    /// Every replica, and how well it has been answering.
+    pub fn all(&self) -> Vec<Replica> {
+        self.0.list.lock().clone()
+    }
+
+    /// The number of copies that every acknowledged event has: `copies`, or 0 without replicas.
+    pub fn required_copies(&self) -> usize {
+        if self.0.list.lock().is_empty() { 0 } else { self.0.context.settings.copies }
+    }
+
+    /// Whether the server's list of rooms is known to be complete.
+    pub fn has_room_list(&self) -> bool {
+        let losses = self.0.context.losses.outstanding();
+        *self.0.are_heard.borrow() && losses.iter().all(|it| it.room_id.is_some())
+    }
+
+    /// Reads every replica's list of rooms again, because a room on it may no longer be refused.
+    pub fn reread_room_lists(&self) {
+        for Replica { name, .. } in self.all() {
+            self.0.to_reread.lock().insert(name.clone());
+            self.tell(InventoryInput::UnknownRoom(name));
+        }
+    }
+
+    /// Says that a server has asked about a room that we do not hold. A replica's is then fetched.
+    pub fn room_mentioned_by(&self, name: &str) {
+        if self.0.context.settings.is_replica(name) {
+            self.tell(InventoryInput::UnknownRoom(name.into()));
+        }
+    }
+
+    /// Records that the disk has taken events, so that the replicas hear of a new generation.
+    fn note_disk_change(&self) {
+        if self.0.generations.note_change() {
+            self.tell(InventoryInput::DiskChanged);
+        }
+    }
+
+    fn host(&self) -> &dyn Host {
+        &**self.0.host.get().expect("no task or route runs before the start")
+    }
+
+    fn tell(&self, input: InventoryInput) {
+        self.0.inventory.lock().handle(now(), input);
+        self.0.wake.notify_one();
+    }
+
+    fn update(&self, name: &ServerName, change: impl FnOnce(&mut Replica)) {
+        self.0.list.lock().iter_mut().find(|replica| replica.name == *name).map(change);
+    }
+}
+
+/// A server name without its port. Every loopback address is the same machine.
+fn machine(name: &str) -> &str {
+    match HostPort::parse(name) {
+        Some(name) if name.ip().is_some_and(|address| address.is_loopback()) => "localhost",
+        Some(name) => name.host,
+        None => name,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::machine;
+
+    #[test]
+    fn ports_and_loopback_addresses_do_not_make_another_machine() {
+        let names = ["a.example", "a.example:1", "127.0.0.9:1", "[::1]:1", "[fd00::1]"];
+        let machines = ["a.example", "a.example", "localhost", "localhost", "[fd00::1]"];
+        assert_eq!(names.map(machine), machines);
+    }
+}

@@ -1,0 +1,105 @@
+//! What all of a server's rooms and parts share: its settings, its data folder and its budgets.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use roomstate_federation::{Carrier, Client, ClientSettings, now};
+use roomstate_protocol::Timers;
+use roomstate_protocol::admission::Sender;
+use roomstate_protocol::budget::{Budget, Cost};
+use roomstate_store::{Folder, Losses, RoomFiles, Store};
+
+use super::{Allowance, Gaps};
+use crate::keys::KeyStore;
+use crate::metrics::Metrics;
+use crate::{JobError, Records, Settings, Stop, identity};
+
+/// What every room needs from the server.
+pub struct Context {
+    /// The settings.
+    pub settings: Settings,
+    /// The data folder.
+    pub folder: Folder,
+    /// Durable tables that belong to no one room.
+    pub records: Records,
+    /// The keys that count in each room.
+    pub keys: KeyStore,
+    /// What the data folder is known to have lost.
+    pub losses: Losses,
+    /// The rooms' files.
+    pub room_files: RoomFiles,
+    pub(crate) allowance: Allowance,
+    pub(crate) budget: Mutex<Budget>,
+    pub(crate) gaps: Box<dyn Gaps>,
+    /// What `/metrics` reports.
+    pub metrics: Metrics,
+    /// To stop the server, or to wait for that.
+    pub stop: Stop,
+}
+
+impl Context {
+    /// Opens the data folder and the signing key, and makes the client that signs with that key.
+    /// A `carrier` takes the place of connections to other servers.
+    pub fn open(
+        settings: Settings,
+        carrier: Option<Carrier>,
+        gaps: Box<dyn Gaps>,
+    ) -> anyhow::Result<(Arc<Self>, Client)> {
+        let (metrics, stop) = (Metrics::new(), Stop::default());
+        let stopper = stop.clone();
+        let on_failure = move |error: &_| stopper.fail(format!("server.db: {error}"));
+        let Store { folder, records, losses, room_files } =
+            Store::open(&settings.data, Some(&settings.name), on_failure)?;
+        let records = Records(records);
+        let allowance = Allowance::new(&settings.limits);
+        let key_file = settings.signing_key.clone().unwrap_or_else(|| folder.signing_key());
+        let key = identity::open_server_key(&settings.name, &key_file, &folder, &records, &losses)?;
+        let client = Client::new(key, &ClientSettings { carrier, ..client_settings(&settings) })?;
+        let keys = KeyStore::open(&settings, &folder, &records, client.clone(), &key_file)?;
+        let context = Self {
+            budget: Budget::new(settings.limits.sender_rates(), &Timers::DEFAULT).into(),
+            gaps,
+            settings,
+            folder,
+            records,
+            losses,
+            room_files,
+            keys,
+            allowance,
+            metrics,
+            stop,
+        };
+        Ok((Arc::new(context), client))
+    }
+
+    /// Refuses with a retry hint while a remote server has used up its budget.
+    pub fn check_budget(&self, sender: &Sender) -> Result<(), JobError> {
+        let Some(retry_after) = self.budget.lock().wait(now().time, sender) else { return Ok(()) };
+        self.metrics.over_budget.inc();
+        let reason = "your server or its address has used up its budget for now".into();
+        Err(JobError::Overloaded { reason, retry_after })
+    }
+
+    /// Charges a cost to a remote server. Replicas have no budget.
+    pub fn charge(&self, sender: &Sender, cost: Cost) {
+        if !self.is_replica(&sender.name) {
+            self.budget.lock().charge(now().time, sender, cost);
+        }
+    }
+
+    /// Whether the operator has listed a server as a replica, which is trusted with everything.
+    pub fn is_replica(&self, server: &str) -> bool {
+        self.settings.is_replica(server)
+    }
+}
+
+fn client_settings(Settings { federation, .. }: &Settings) -> ClientSettings {
+    ClientSettings {
+        accept_self_signed: federation.accept_self_signed,
+        ca_file: federation.ca_file.clone(),
+        allow_private_addresses: federation.allow_private_addresses,
+        proxy: federation.proxy.clone(),
+        quic: federation.quic,
+        carrier: None,
+    }
+}

@@ -1,0 +1,183 @@
+//! Which remote server answers for each waiting event.
+//!
+//! The ledger is in the room's file, and is committed together with the events. A restart therefore
+//! neither gives a server its allowance back, nor turns its events into the operator's.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use roomstate_event::{EventId, Pdu};
+use roomstate_federation::now;
+use roomstate_protocol::Time;
+use roomstate_protocol::admission::Sender;
+use roomstate_room::{Inserted, Room};
+use roomstate_store::Database;
+use serde::{Deserialize, Serialize};
+
+use super::{Claim, TIMERS};
+use crate::rooms::Context;
+use crate::{JobError, LiveRoom};
+
+const TABLE: &str = "waiting_from";
+
+/// What the layers above know about gaps in a room's history that may never close.
+pub trait Gaps: Send + Sync {
+    /// Whether the operator has made assumptions that bridge such a gap.
+    fn are_assumed(&self, room: &mut LiveRoom) -> Result<bool, JobError>;
+    /// Those of the waiting events that have an answer under the assumptions.
+    fn answerable(&self, room: &mut LiveRoom, ids: Vec<EventId>) -> Result<Vec<EventId>, JobError>;
+    /// Says that fewer events are waiting than at the last commit.
+    fn have_narrowed(&self, room: &mut LiveRoom);
+}
+
+/// One waiting event's debt.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub sender: Sender,
+    pub bytes: usize,
+    /// An event that nobody was told is saved expires.
+    pub is_acknowledged: bool,
+    /// A stranger's membership event is dropped if it turns out to be rejected.
+    pub must_be_accepted: bool,
+    /// A postponed event is not looked at again before its turn can have come.
+    #[serde(skip)]
+    pub not_before: Time,
+}
+
+pub(super) struct Ledger {
+    context: Arc<Context>,
+    /// Each entry, with the time at which it expires unless it is acknowledged.
+    entries: BTreeMap<EventId, (Entry, Time)>,
+}
+
+impl Ledger {
+    pub fn load(room: &mut Room<Database>, context: Arc<Context>) -> io::Result<Self> {
+        let mut stored = Vec::new();
+        room.log_mut().each(TABLE, |id, json| {
+            stored.extend(id.try_into().ok().zip(serde_json::from_slice::<Entry>(json).ok()));
+        })?;
+        let (mut entries, expiry) = (BTreeMap::new(), now().time + TIMERS.unacknowledged_waiting);
+        for (id, entry) in stored.into_iter().map(|(id, it)| (EventId::from_bytes(id), it)) {
+            if room.is_waiting(&id) {
+                context.allowance.charge(&entry.sender.name, entry.bytes, Claim::Saved);
+                entries.insert(id, (entry, expiry));
+            }
+        }
+        room.postpone_woken(!entries.is_empty());
+        Ok(Self { context, entries })
+    }
+
+    pub fn get(&self, id: &EventId) -> Option<&Entry> {
+        self.entries.get(id).map(|(entry, _)| entry)
+    }
+
+    pub fn put_off(&mut self, id: &EventId, until: Time) {
+        if let Some((entry, _)) = self.entries.get_mut(id) {
+            entry.not_before = until;
+        }
+    }
+
+    /// The time at which the next entry expires.
+    pub fn expiry(&self) -> Option<Time> {
+        self.expiring().map(|(_, expiry)| expiry).min()
+    }
+
+    /// Forgets the events that have expired by `until`, for one slice of time. One that another waits
+    /// for gets a new term, and goes after that other.
+    pub fn expire(&mut self, room: &mut Room<Database>, until: Time) -> Result<(), JobError> {
+        let began = now().time;
+        let expired = self.expiring().filter(|(_, expiry)| *expiry <= until).map(|(id, _)| id);
+        let mut expired: Vec<_> = expired.collect();
+        while let Some(id) = expired.pop().filter(|_| now().since(began) < TIMERS.delivery_slice) {
+            let is_expired = self.entries.get(&id).is_some_and(|(it, _)| !it.is_acknowledged);
+            let Some(event) = is_expired.then(|| room.event(&id)).transpose()?.flatten() else {
+                continue;
+            };
+            if room.discard(&id)? {
+                self.remove(room, &id)?;
+                // What it alone had kept here goes with it.
+                expired.extend(super::cited(&event));
+            } else if let Some((_, expiry)) = self.entries.get_mut(&id) {
+                *expiry = until + TIMERS.unacknowledged_waiting;
+            }
+        }
+        Ok(())
+    }
+
+    /// Closes an event's entry, if it has one, and gives its sender the allowance back.
+    pub fn remove(&mut self, room: &mut Room<Database>, id: &EventId) -> io::Result<()> {
+        let Some((entry, _)) = self.entries.remove(id) else { return Ok(()) };
+        self.context.allowance.refund(&entry.sender.name, entry.bytes);
+        room.postpone_woken(!self.entries.is_empty());
+        room.log_mut().delete(TABLE, id.as_bytes())
+    }
+
+    fn put(&mut self, room: &mut Room<Database>, id: EventId, entry: Entry) -> io::Result<Time> {
+        let (json, expiry) =
+            (serde_json::to_vec(&entry)?, now().time + TIMERS.unacknowledged_waiting);
+        self.entries.insert(id, (entry, expiry));
+        room.postpone_woken(true);
+        room.log_mut().put(TABLE, id.as_bytes(), &json).map(|()| expiry)
+    }
+
+    fn expiring(&self) -> impl Iterator<Item = (EventId, Time)> {
+        let unacknowledged = self.entries.iter().filter(|(_, (entry, _))| !entry.is_acknowledged);
+        unacknowledged.map(|(id, (_, expiry))| (*id, *expiry))
+    }
+}
+
+/// The ledger is loaded again with its room, and charges again then.
+impl Drop for Ledger {
+    fn drop(&mut self) {
+        for (entry, _) in self.entries.values() {
+            self.context.allowance.refund(&entry.sender.name, entry.bytes);
+        }
+    }
+}
+
+/// Inserts a remote server's event that cannot be resolved now, if its allowance goes that far.
+pub(super) fn insert_waiting(
+    room: &mut LiveRoom,
+    event: &Pdu,
+    entry: Entry,
+    claim: Claim,
+) -> Result<Inserted, JobError> {
+    let (id, context) = (event.id(), room.context.clone());
+    if room.is_waiting(&id) {
+        let unacknowledged =
+            room.door.ledger.get(&id).filter(|held| !held.is_acknowledged).cloned();
+        if let Some(held) = unacknowledged.filter(|_| entry.is_acknowledged) {
+            let held = Entry { is_acknowledged: true, must_be_accepted: false, ..held };
+            room.door.ledger.put(&mut room.room, id, held)?;
+        }
+        return Ok(room.room.insert(event)?);
+    }
+    let charge = || context.allowance.charge(&entry.sender.name, entry.bytes, claim);
+    let is_charged = charge() || settle_assumed(room)? && charge();
+    if !is_charged {
+        return Err(JobError::overloaded("too many events are waiting for their ancestors"));
+    }
+    let inserted = room.room.insert(event);
+    if matches!(inserted, Ok(Inserted::Waiting)) {
+        let is_expiring = !entry.is_acknowledged;
+        let expiry = room.door.ledger.put(&mut room.room, id, entry)?;
+        room.door.wake_at(is_expiring.then_some(expiry));
+    } else {
+        context.allowance.refund(&entry.sender.name, entry.bytes);
+    }
+    Ok(inserted?)
+}
+
+/// Closes the entries of events that have an assumed answer, and returns whether there were any.
+/// Otherwise a room with a gap that never closes could not be followed for long.
+fn settle_assumed(room: &mut LiveRoom) -> Result<bool, JobError> {
+    let context = room.context.clone();
+    if !context.gaps.are_assumed(room)? {
+        return Ok(false);
+    }
+    let waiting = room.door.ledger.entries.keys().copied().collect();
+    let answered = context.gaps.answerable(room, waiting)?;
+    answered.iter().try_for_each(|id| room.door.ledger.remove(&mut room.room, id))?;
+    Ok(!answered.is_empty())
+}

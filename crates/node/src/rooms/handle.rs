@@ -1,0 +1,358 @@
+//! The way to a room from any task.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use parking_lot::{Condvar, Mutex};
+use roomstate_event::{Pdu, RoomVersion};
+use roomstate_federation::now;
+use roomstate_protocol::Time;
+use roomstate_protocol::admission::Sender;
+use roomstate_protocol::budget::Cost;
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
+
+use tokio_util::sync::CancellationToken;
+
+use super::commits::{CommitLog, Commits};
+use super::queue::{Queue, Ticket};
+use super::{Context, LiveRoom, Priority, worker};
+use crate::JobError;
+use crate::keys::RoomKeys;
+use crate::unhurried::Pace;
+
+/// How many templates may be on their way through a room's queue and back. It is reached when the
+/// core is behind, or the room has stood still for a second of a storm.
+const MAX_TEMPLATES: usize = 128;
+const LARGE_ROOM_EVENTS: usize = 100_000;
+
+/// A room that the server holds. Cheap to clone.
+#[derive(Clone)]
+pub struct RoomHandle(Arc<Shared>);
+
+/// Whether a room may be missing events that this server once had, or has never had them all.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, utoipa::ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// New to this server, which is still fetching its history.
+    Joining,
+    /// It may lack acknowledged events, and has yet to catch up with the replicas or a resident.
+    Behind,
+    /// Restarted without replicas, and waiting for a word from the room's other servers. Meanwhile
+    /// the server offers joins and the current state and makes events, but does not witness.
+    Consulting,
+    /// Caught up.
+    Current,
+}
+
+impl Standing {
+    /// Whether the server offers joins and the current state, and makes events.
+    pub fn is_serving(self) -> bool {
+        matches!(self, Self::Consulting | Self::Current)
+    }
+
+    /// The standing of a room that has just been read from a disk, which cannot tell its own age.
+    pub(super) fn after_restart(self, context: &Context, room_id: &str) -> Self {
+        let is_alone = context.settings.replica_names().is_empty();
+        match self {
+            Self::Joining => Self::Joining,
+            _ if is_alone && context.losses.outstanding_in(room_id).is_empty() => Self::Consulting,
+            _ => Self::Behind,
+        }
+    }
+}
+
+/// A room as of its last commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// Whether it has been read from disk. Until then the counts are 0.
+    pub loaded: bool,
+    /// Whether it is caught up.
+    pub standing: Standing,
+    /// Events that have a state. They are at the positions `0..resolved`.
+    pub resolved: usize,
+    /// Events that wait for ancestors.
+    pub waiting: usize,
+    /// Those of them that only wait for their turn, as a costly merge or in their sender's budget.
+    pub postponed: usize,
+    /// Whether its files may still hold remains of content that a redaction has erased.
+    pub needs_scrub: bool,
+}
+
+impl Summary {
+    /// Whether work on the whole room takes noticeable time and memory.
+    pub(crate) fn is_large(&self) -> bool {
+        self.resolved >= LARGE_ROOM_EVENTS
+    }
+}
+
+pub(super) struct Shared {
+    pub context: Arc<Context>,
+    pub create: Pdu,
+    pub keys: RoomKeys,
+    pub inbox: Mutex<Inbox>,
+    /// Wakes a worker that lingers.
+    pub has_job: Condvar,
+    /// Locked by the worker for as long as it runs. Empty until loaded, and after a failure.
+    pub room: Mutex<Option<LiveRoom>>,
+    pub summary: watch::Sender<Summary>,
+    /// When the door next has work of its own.
+    pub door_due: watch::Sender<Option<Time>>,
+    pub commits: watch::Sender<CommitLog>,
+    /// Cancelled when the room is removed, or the server stops.
+    closed: CancellationToken,
+    pub is_removed: AtomicBool,
+    templates: Semaphore,
+    is_unhurried: AtomicBool,
+}
+
+impl Shared {
+    pub fn pace(&self) -> Pace {
+        if self.is_unhurried.load(Ordering::Relaxed) { Pace::Idle } else { Pace::Full }
+    }
+}
+
+pub(super) struct Inbox {
+    pub queue: Queue<Job>,
+    pub has_worker: bool,
+}
+
+pub(super) struct Job {
+    pub queued_at: Instant,
+    /// Where in the code it comes from, for the log.
+    pub name: &'static str,
+    pub work: Box<dyn FnOnce(&mut LiveRoom) -> Reply + Send>,
+}
+
+/// Hands a job's result to its caller. Dropping it instead tells the caller to try again.
+pub(super) type Reply = Box<dyn FnOnce() + Send>;
+
+impl RoomHandle {
+    pub(super) fn new(context: Arc<Context>, create: Pdu, standing: Standing) -> Self {
+        let inbox = Mutex::new(Inbox { queue: Queue::new(), has_worker: false });
+        let summary = Summary {
+            loaded: false,
+            standing,
+            resolved: 0,
+            waiting: 0,
+            postponed: 0,
+            needs_scrub: false,
+        };
+        let summary = watch::Sender::new(summary);
+        Self(Arc::new(Shared {
+            closed: context.stop.child_token(),
+            is_removed: AtomicBool::new(false),
+            commits: watch::Sender::default(),
+            door_due: watch::Sender::default(),
+            keys: context.keys.room(&create),
+            context,
+            create,
+            inbox,
+            has_job: Condvar::new(),
+            room: Mutex::new(None),
+            summary,
+            templates: Semaphore::new(MAX_TEMPLATES),
+            is_unhurried: AtomicBool::new(false),
+        }))
+    }
+
+    /// The create event, which is what a room is.
+    pub fn create(&self) -> &Pdu {
+        &self.0.create
+    }
+
+    /// The keys that count for the room's events.
+    pub fn keys(&self) -> &RoomKeys {
+        &self.0.keys
+    }
+
+    /// The room ID.
+    pub fn room_id(&self) -> &str {
+        self.0.create.room_id()
+    }
+
+    /// The room version.
+    pub fn version(&self) -> RoomVersion {
+        self.0.create.version()
+    }
+
+    /// The room as of its last commit. It never waits for the room.
+    pub fn summary(&self) -> Summary {
+        *self.0.summary.borrow()
+    }
+
+    /// Whether the room is new here, so that nobody waits for anything that it does.
+    pub(crate) fn is_joining(&self) -> bool {
+        self.summary().standing == Standing::Joining
+    }
+
+    /// Whether the room has minutes of history to fetch, and nobody waits for it. Its work then
+    /// takes only idle time, and it keeps out of other servers' meshes and contacts.
+    pub(crate) fn is_unhurried(&self) -> bool {
+        self.pace() == Pace::Idle
+    }
+
+    pub(crate) fn set_unhurried(&self, is_unhurried: bool) {
+        self.0.is_unhurried.store(is_unhurried, Ordering::Relaxed);
+    }
+
+    /// How work for this room competes for a core.
+    pub(crate) fn pace(&self) -> Pace {
+        self.0.pace()
+    }
+
+    /// Wakes whenever the [`summary`](Self::summary) changes.
+    pub fn watch(&self) -> watch::Receiver<Summary> {
+        self.0.summary.subscribe()
+    }
+
+    /// A listener to every event that the room commits, whichever way it came in.
+    pub fn commits(&self) -> Commits {
+        Commits::new(self.0.commits.subscribe())
+    }
+
+    pub(super) fn watch_door(&self) -> watch::Receiver<Option<Time>> {
+        self.0.door_due.subscribe()
+    }
+
+    /// Resolves once the room has been removed, or the server is stopping.
+    pub fn closed(&self) -> impl Future<Output = ()> + Send + use<> {
+        self.0.closed.clone().cancelled_owned()
+    }
+
+    /// Whether it is [closed](Self::closed) already.
+    pub fn is_closed(&self) -> bool {
+        self.0.closed.is_cancelled()
+    }
+
+    /// Whether both are one room. A room that was deleted and is held again is another.
+    pub fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    /// Runs a task until it ends or the room is [closed](Self::closed).
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.0.closed.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Ends the room's tasks, refuses all further jobs, and blocks until its file is closed.
+    pub(super) fn close(&self) {
+        self.0.is_removed.store(true, Ordering::Release);
+        self.0.closed.cancel();
+        self.0.has_job.notify_one();
+        *self.0.room.lock() = None;
+    }
+
+    /// Runs a job with the room to itself, or refuses with 429 if too many wait at that priority.
+    ///
+    /// The result comes back only once everything that the job wrote or could have seen is
+    /// durable. A job whose caller has gone by the time that its turn comes is skipped.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
+    ) -> Result<T, JobError> {
+        self.check_queue(priority, None)?;
+        self.run_admitted(priority, 1, job).await
+    }
+
+    /// Like [`run`](Self::run), at a remote server's expense. The job waits behind those of senders
+    /// that have used less, and is refused with 429 while the sender is over its budget.
+    pub async fn run_as<T: Send + 'static>(
+        &self,
+        sender: Sender,
+        priority: Priority,
+        job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
+    ) -> Result<T, JobError> {
+        self.0.context.check_budget(&sender)?;
+        self.check_queue(priority, Some(&sender))?;
+        self.run_admitted_as(Some(sender), priority, 1, job).await
+    }
+
+    /// Like [`run`](Self::run), on behalf of a remote server, which must be allowed to read the
+    /// whole room.
+    pub async fn run_for<T: Send + 'static>(
+        &self,
+        server: &str,
+        priority: Priority,
+        job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
+    ) -> Result<T, roomstate_federation::MatrixError> {
+        let server = server.to_owned();
+        let job = move |room: &mut LiveRoom| room.present().admit(&server).and_then(|()| job(room));
+        Ok(self.run(priority, job).await?)
+    }
+
+    /// The right to begin a join, or 429. Refusing at its first request wastes the least, and
+    /// leaves the core to the joins that have begun.
+    pub(crate) fn template_turn(&self) -> Result<SemaphorePermit<'_>, JobError> {
+        self.0.templates.try_acquire().map_err(|_| JobError::overloaded("too many are joining"))
+    }
+
+    /// Refuses with 429 if the queue is full.
+    pub(crate) fn check_queue(
+        &self,
+        priority: Priority,
+        sender: Option<&Sender>,
+    ) -> Result<(), JobError> {
+        let Shared { context, inbox, .. } = &*self.0;
+        let sender = sender.filter(|it| !context.is_replica(&it.name));
+        if inbox.lock().queue.is_full(priority, sender, context.settings.limits.room_queue) {
+            return Err(JobError::overloaded("too much is waiting for this room"));
+        }
+        Ok(())
+    }
+
+    /// Like [`run`](Self::run), for work that some other limit has let in. It is never refused,
+    /// but its weight counts against later jobs.
+    pub async fn run_admitted<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        weight: usize,
+        job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
+    ) -> Result<T, JobError> {
+        self.run_admitted_as(None, priority, weight, job).await
+    }
+
+    /// Like [`run_admitted`](Self::run_admitted), and at the expense of `sender`, if there is one.
+    pub(crate) async fn run_admitted_as<T: Send + 'static>(
+        &self,
+        sender: Option<Sender>,
+        priority: Priority,
+        weight: usize,
+        job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
+    ) -> Result<T, JobError> {
+        let sender = sender.filter(|it| !self.0.context.is_replica(&it.name));
+        let ticket = Ticket { priority, weight, sender: sender.clone(), arrived: now().time };
+        let (caller, receiver) = oneshot::channel();
+        let name = std::any::type_name_of_val(&job);
+        let work = Box::new(move |room: &mut LiveRoom| -> Reply {
+            if caller.is_closed() {
+                return Box::new(|| ());
+            }
+            let (began, at_the_door) = (now().time, room.door.time_spent);
+            let result = job(room);
+            if let Some(sender) = sender {
+                // The door has its own rules for who pays for the time that events take.
+                let time = now().since(began).saturating_sub(room.door.time_spent - at_the_door);
+                room.context.charge(&sender, Cost { time, bytes: 0 });
+            }
+            Box::new(move || drop(caller.send(result)))
+        });
+        let had_worker = {
+            let mut inbox = self.0.inbox.lock();
+            inbox.queue.push(ticket, Job { queued_at: Instant::now(), name, work });
+            std::mem::replace(&mut inbox.has_worker, true)
+        };
+        if had_worker {
+            self.0.has_job.notify_one();
+        } else {
+            let shared = self.0.clone();
+            crate::blocking::spawn(move || worker::work(&shared));
+        }
+        receiver
+            .await
+            .map_err(|_| JobError::unavailable("the room is being recovered or closed"))?
+    }
+}

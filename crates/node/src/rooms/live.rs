@@ -1,0 +1,188 @@
+//! A room as a job sees it.
+
+use std::io;
+use std::ops::{Deref, DerefMut, Range};
+use std::sync::Arc;
+
+use roomstate_event::{EventId, Pdu};
+use roomstate_room::{Room, StateId};
+use roomstate_store::Database;
+
+use super::door::Door;
+use super::present::{self, Present, PresentMemory};
+use super::slots::Slots;
+use super::{Context, Source, Standing, Summary};
+use crate::JobError;
+
+/// The [`Room`], to which it dereferences, and what the server keeps beside it.
+///
+/// `log_mut()` is the room's database. Rows put there are committed together with the events.
+pub struct LiveRoom {
+    pub(super) room: Room<Database>,
+    standing: Standing,
+    pub(super) door: Door,
+    present: PresentMemory,
+    incarnation: u64,
+    /// Who delivered the events that have resolved since the last commit.
+    pub(super) deliveries: Vec<(Range<usize>, Source)>,
+    slots: Slots,
+    /// What all rooms share.
+    pub context: Arc<Context>,
+}
+
+impl LiveRoom {
+    pub(super) fn new(
+        mut room: Room<Database>,
+        standing: Standing,
+        context: Arc<Context>,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            door: Door::load(&mut room, &context)?,
+            present: PresentMemory::load(&mut room, &context.settings.name),
+            room,
+            standing,
+            incarnation: rand::random(),
+            deliveries: Vec::new(),
+            slots: Slots::default(),
+            context,
+        })
+    }
+
+    /// The state of type `T` that a higher layer keeps for this room, beside the room itself.
+    /// It starts as `T::default()`, and does so again whenever the room is read from disk again.
+    pub fn slot<T: Default + Send + 'static>(&mut self) -> (&mut T, &mut Room<Database>) {
+        (self.slots.get(), &mut self.room)
+    }
+
+    /// Like [`slot`](Self::slot), for work that needs the whole `LiveRoom`. The slot holds a
+    /// default value while `work` runs.
+    pub fn with_slot<T: Default + Send + 'static, R>(
+        &mut self,
+        work: impl FnOnce(&mut T, &mut Self) -> R,
+    ) -> R {
+        let mut value = std::mem::take(self.slots.get::<T>());
+        let result = work(&mut value, self);
+        *self.slots.get() = value;
+        result
+    }
+
+    /// Records who delivered the events that have resolved from position `first` on.
+    pub(super) fn note_delivery(&mut self, first: usize, source: &Source) {
+        let end = self.len();
+        match self.deliveries.last_mut() {
+            _ if first == end => {}
+            Some((last, same)) if last.end == first && same == source => last.end = end,
+            _ => self.deliveries.push((first..end, source.clone())),
+        }
+    }
+
+    /// Declares that the room has caught up.
+    pub fn mark_caught_up(&mut self) {
+        if self.standing != Standing::Current {
+            tracing::info!(room = self.room_id(), events = self.len(), "caught up");
+            self.standing = Standing::Current;
+        }
+    }
+
+    /// Takes the standing that fits the known losses as they are now. A room that has caught up
+    /// keeps its standing, unless it `has_lost` something since.
+    pub(crate) fn fall_behind(&mut self, has_lost: bool) {
+        if has_lost || self.standing != Standing::Current {
+            self.standing = self.standing.after_restart(&self.context, self.room.room_id());
+        }
+    }
+
+    /// Refuses with a retry hint while the room [consults](Standing::Consulting) others, or is behind.
+    pub fn require_may_witness(&self) -> Result<(), JobError> {
+        match self.standing {
+            Standing::Current => Ok(()),
+            _ => Err(JobError::unavailable("this server is catching up with the room")),
+        }
+    }
+
+    /// Refuses with a retry hint unless the room [is serving](Standing::is_serving). It guards joins, the current state
+    /// and new events. The state at a given event needs no guard, since that never changes.
+    pub fn require_caught_up(&self) -> Result<(), JobError> {
+        match self.standing {
+            Standing::Consulting | Standing::Current => Ok(()),
+            _ => Err(JobError::unavailable("this server is catching up with the room")),
+        }
+    }
+
+    /// 404, or a retry hint if the event may be one that this server had and has yet to get back.
+    pub fn unknown_event(&self) -> JobError {
+        self.require_caught_up().err().unwrap_or_else(|| JobError::not_found("no such event here"))
+    }
+
+    /// Positions hold from one job to the next only while this stays the same. It changes when the
+    /// room is read from disk again, as after a repair.
+    pub fn incarnation(&self) -> u64 {
+        self.incarnation
+    }
+
+    /// Refuses if the [`incarnation`](Self::incarnation) has changed.
+    pub fn require_incarnation(&self, incarnation: u64) -> Result<(), JobError> {
+        match incarnation == self.incarnation {
+            true => Ok(()),
+            false => Err(JobError::unavailable("the room was repaired meanwhile")),
+        }
+    }
+
+    /// The room as it stands now: its parents, its restrictions, and who may read it.
+    pub fn present(&mut self) -> Present<'_> {
+        let (standing, is_caught_up) = (self.standing, self.require_caught_up().is_ok());
+        let Self { room, present: memory, context, .. } = self;
+        Present { room, memory, context, standing, is_caught_up }
+    }
+
+    /// An event that a resolved event or a state refers to, and that the room must therefore hold.
+    pub fn held(&mut self, id: &EventId) -> Result<Pdu, JobError> {
+        present::held(&mut self.room, id)
+    }
+
+    /// The event of this type with an empty state key, in a state.
+    pub(crate) fn setting(
+        &mut self,
+        state: StateId,
+        event_type: &str,
+    ) -> Result<Option<Pdu>, JobError> {
+        self.get(state, event_type, "").map(|id| self.held(&id)).transpose()
+    }
+
+    /// The positions of those of the events that have resolved.
+    pub(super) fn positions(&self, ids: &[EventId]) -> Vec<usize> {
+        ids.iter().filter_map(|id| self.position(id)).collect()
+    }
+
+    pub(super) fn summary(&self) -> Summary {
+        let (resolved, waiting) = (self.len(), self.waiting_len());
+        Summary {
+            loaded: true,
+            standing: self.standing,
+            resolved,
+            waiting,
+            postponed: self.postponed().len(),
+            needs_scrub: self.room.log().needs_scrub(),
+        }
+    }
+
+    /// The waiting events that did not come from a remote server. Replicas share only those, since
+    /// the others would take up room on each replica without anybody's allowance being charged.
+    pub(crate) fn entrusted_waiting(&self) -> impl Iterator<Item = EventId> {
+        self.waiting().filter(|id| !self.door.is_charged(id))
+    }
+}
+
+impl Deref for LiveRoom {
+    type Target = Room<Database>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.room
+    }
+}
+
+impl DerefMut for LiveRoom {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.room
+    }
+}

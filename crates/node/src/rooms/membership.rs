@@ -1,0 +1,27 @@
+//! Reading memberships.
+
+use std::borrow::Cow;
+
+use roomstate_event::{Pdu, json};
+use roomstate_room::StateId;
+
+use super::LiveRoom;
+use crate::JobError;
+
+const MEMBER: &str = "m.room.member";
+
+/// The `membership` of a member event.
+pub fn membership_of(event: &Pdu) -> Option<Cow<'_, str>> {
+    let membership = json::get(event.content(), "membership");
+    membership.filter(|_| event.event_type() == MEMBER).and_then(json::string)
+}
+
+/// A user's membership in a state, if there is any.
+pub fn membership_in(
+    room: &mut LiveRoom,
+    state: StateId,
+    user: &str,
+) -> Result<Option<String>, JobError> {
+    let event = room.get(state, MEMBER, user).map(|id| room.held(&id)).transpose()?;
+    Ok(event.as_ref().and_then(membership_of).map(Into::into))
+}

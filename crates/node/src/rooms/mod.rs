@@ -1,0 +1,185 @@
+//! The rooms that a server holds.
+//!
+//! A [`Room`] is single-threaded and may be busy for seconds. So each one
+//! sits behind a [`RoomHandle`], which queues jobs for it and borrows a thread only while there
+//! are some. An idle room costs no thread, and a busy one holds up nobody else.
+
+mod commits;
+mod context;
+mod door;
+mod freshness;
+mod handle;
+mod live;
+mod membership;
+mod preload;
+mod present;
+mod queue;
+mod redactions;
+pub mod restricted;
+mod slots;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use roomstate_event::{Pdu, RoomId};
+pub use roomstate_protocol::admission::Source;
+use roomstate_room::{Answer, MemoryLog, Room};
+use tokio::sync::mpsc;
+
+pub use self::commits::{Commit, Commits};
+pub use self::context::Context;
+pub(crate) use self::door::Allowance;
+pub(crate) use self::door::Claim;
+pub use self::door::Delivery;
+pub use self::door::Gaps;
+pub use self::door::keep_resuming;
+pub(crate) use self::freshness::{freshness_of, has_lost_its_place};
+pub use self::handle::{RoomHandle, Standing, Summary};
+pub use self::live::LiveRoom;
+pub use self::membership::membership_in;
+pub use self::membership::membership_of;
+pub use self::preload::preload;
+pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
+pub(crate) use self::present::{UNDECIDED, UP_TO};
+pub use self::queue::Priority;
+pub use self::redactions::keep_scrubbing;
+pub(crate) use self::redactions::{creators, reach_under};
+use crate::JobError;
+
+/// The rooms that a server holds. Cheap to clone.
+#[derive(Clone)]
+pub struct Rooms {
+    context: Arc<Context>,
+    registry: Arc<RwLock<Registry>>,
+    /// Held while a room is added, so that the slow part does not hold up look-ups.
+    adding: Arc<Mutex<()>>,
+}
+
+#[derive(Default)]
+struct Registry {
+    handles: BTreeMap<RoomId, RoomHandle>,
+    /// Each is sent every room that is added. The limit on rooms bounds these channels.
+    listeners: Vec<mpsc::UnboundedSender<RoomHandle>>,
+}
+
+impl Rooms {
+    /// Finds the rooms in the data folder. Each is read from disk by its first job.
+    pub fn find(context: Arc<Context>, is_joining: impl Fn(&str) -> bool) -> anyhow::Result<Self> {
+        let rooms = Self { context, registry: Arc::default(), adding: Arc::default() };
+        for create in rooms.context.room_files.find()? {
+            let is_joining = is_joining(create.room_id());
+            let standing = if is_joining { Standing::Joining } else { Standing::Consulting };
+            let standing = standing.after_restart(&rooms.context, create.room_id());
+            rooms.insert(create, standing);
+        }
+        Ok(rooms)
+    }
+
+    /// The room, if it is held.
+    pub fn get(&self, room_id: &str) -> Option<RoomHandle> {
+        self.registry.read().handles.get(room_id).cloned()
+    }
+
+    /// The settings, records, metrics and the like, which all of a server's parts share.
+    pub fn context(&self) -> &Arc<Context> {
+        &self.context
+    }
+
+    /// Every room that is held now, and then each room that is added.
+    /// [`RoomHandle::closed`] tells of a room's removal.
+    pub fn subscribe(&self) -> mpsc::UnboundedReceiver<RoomHandle> {
+        let (listener, rooms) = mpsc::unbounded_channel();
+        let mut registry = self.registry.write();
+        registry.handles.values().for_each(|room| drop(listener.send(room.clone())));
+        registry.listeners.push(listener);
+        rooms
+    }
+
+    /// Runs a task for every room, present and future, until that room is [closed](RoomHandle::closed).
+    pub fn for_each_room<F>(&self, mut task: impl FnMut(RoomHandle) -> F + Send + 'static)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let mut rooms = self.subscribe();
+        self.context().stop.spawn(async move {
+            while let Some(room) = rooms.recv().await {
+                room.clone().spawn(task(room));
+            }
+        });
+    }
+
+    /// Closes a room, which ends its tasks and refuses its jobs, and deletes its files. It cannot be
+    /// [added](Self::add) again until it is [undeleted](RoomFiles::undelete). It blocks.
+    pub fn delete(&self, room_id: &str) -> Result<(), JobError> {
+        let _adding = self.adding.lock();
+        let room = self.registry.write().handles.remove(room_id);
+        room.iter().for_each(RoomHandle::close);
+        self.context.room_files.delete(room_id).map_err(|error| self.fail(room_id, &error))?;
+        tracing::info!(room = room_id, "deleted a room");
+        Ok(())
+    }
+
+    /// Refuses a room that the operator has deleted.
+    pub fn require_not_deleted(&self, room_id: &str) -> Result<(), JobError> {
+        match self.context.room_files.is_deleted(room_id) {
+            true => Err(JobError::forbidden("this server's operator has deleted that room")),
+            false => Ok(()),
+        }
+    }
+
+    /// How many rooms are held.
+    pub fn count(&self) -> usize {
+        self.registry.read().handles.len()
+    }
+
+    /// Every room, in the order of their IDs.
+    pub fn all(&self) -> Vec<RoomHandle> {
+        self.registry.read().handles.values().cloned().collect()
+    }
+
+    /// The room with this create event's room ID, added durably if it is new. It blocks.
+    pub fn add(&self, create: Pdu, standing: Standing) -> Result<RoomHandle, JobError> {
+        let _adding = self.adding.lock();
+        if let Some(handle) = self.get(create.room_id()) {
+            return Ok(handle);
+        }
+        self.require_not_deleted(create.room_id())?;
+        if !can_start_room(&create) {
+            return Err(JobError::invalid("that is not a valid create event"));
+        }
+        if self.registry.read().handles.len() >= self.context.settings.limits.rooms {
+            return Err(JobError::overloaded(
+                "this server holds as many rooms as it is allowed to",
+            ));
+        }
+        self.context
+            .room_files
+            .add(&create)
+            .map_err(|error| self.fail(create.room_id(), &error))?;
+        tracing::info!(room = create.room_id(), "holding a new room");
+        Ok(self.insert(create, standing))
+    }
+
+    /// Stops the server after a failed write.
+    fn fail(&self, room_id: &str, error: &std::io::Error) -> JobError {
+        self.context.stop.fail(format!("room {room_id}: {error}"));
+        JobError::unavailable("the server is stopping")
+    }
+
+    fn insert(&self, create: Pdu, standing: Standing) -> RoomHandle {
+        let handle = RoomHandle::new(self.context.clone(), create, standing);
+        let mut registry = self.registry.write();
+        registry.handles.insert(handle.room_id().into(), handle.clone());
+        registry.listeners.retain(|listener| listener.send(handle.clone()).is_ok());
+        handle
+    }
+}
+
+/// Whether the event is a create event that the rules accept.
+pub fn can_start_room(event: &Pdu) -> bool {
+    let answer =
+        Room::create(event.clone(), MemoryLog::default()).and_then(|mut it| it.answer(&event.id()));
+    matches!(answer, Ok(Answer::Resolved(resolved)) if resolved.verdict.is_ok())
+}

@@ -1,0 +1,122 @@
+//! Which redactions a room obeys, and getting the erased content off the disk.
+//!
+//! The [`Room`] does the erasing, so no reader of a room has to think of redactions. They are
+//! judged after the job that resolved them, and before any other job runs.
+
+use roomstate_event::{EventId, Pdu, json};
+use roomstate_protocol::Timers;
+use roomstate_room::{Reach, Room};
+use roomstate_store::Database;
+
+use super::{LiveRoom, Priority, RoomHandle};
+use crate::{JobError, Records};
+
+const MEMBER: &str = "m.room.member";
+const POWER_LEVELS: &str = "m.room.power_levels";
+const DEFAULT_REDACT_LEVEL: i64 = 50;
+
+/// How many of the room's erasures a scrub has been requested for.
+#[derive(Default)]
+struct Noted(u64);
+
+/// Judges the redactions that have resolved, which erases the targets of those that are obeyed.
+pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
+    if room.unjudged_redaction().is_some() {
+        let (state, restrictions) = (room.present().state()?, room.present().restrictions()?);
+        while let Some(position) = room.unjudged_redaction() {
+            let redaction = room.event_at(position)?;
+            let keys = [(MEMBER, redaction.sender()), (POWER_LEVELS, "")];
+            let entries = keys.map(|(kind, state_key)| room.get(state, kind, state_key));
+            let in_force = Vec::from_iter(entries.iter().flatten().chain(&restrictions).copied());
+            let reach = reach_of(room, &redaction, position, &in_force)?;
+            room.judge(position, reach)?;
+        }
+    }
+    let (Noted(noted), room) = room.slot();
+    if std::mem::replace(noted, room.erasures()) != room.erasures() {
+        room.log_mut().request_scrub();
+    }
+    Ok(())
+}
+
+/// A redaction reaches as far as its own `auth_events` allow, unless it soft-fails: its sender had
+/// left, been banned or been demoted when it arrived, on a branch that it does not build on.
+///
+/// A server that catches up judges many events at once. So each event `in_force` now is traced back
+/// to the one that was in force at the redaction's `position`.
+fn reach_of(
+    room: &mut Room<Database>,
+    redaction: &Pdu,
+    position: usize,
+    in_force: &[EventId],
+) -> Result<Reach, JobError> {
+    let (sender, create) = (redaction.sender(), room.event_at(0)?);
+    let cited_levels = cited(room, position, (POWER_LEVELS, ""));
+    let levels = cited_levels.map(|position| room.event_at(position)).transpose()?;
+    let mut reach = reach_under(levels.as_ref(), &create, sender);
+
+    let in_force = Vec::from_iter(in_force.iter().filter_map(|id| room.position(id)));
+    for newest in in_force {
+        let is_relevant = |key: &(&str, &str)| [(MEMBER, sender), (POWER_LEVELS, "")].contains(key);
+        let Some(key) = room.key_at(newest).filter(is_relevant) else { continue };
+        let replaced = |&event: &usize| cited(room, event, key);
+        let then = std::iter::successors(Some(newest), replaced).find(|&it| it < position);
+        let Some(then) = then else { continue };
+        let built_on = std::iter::successors(replaced(&position), replaced);
+        if built_on.take_while(|&it| it >= then).any(|it| it == then) {
+            continue;
+        }
+        let then = room.event_at(then)?;
+        reach = reach.min(match then.event_type() {
+            POWER_LEVELS => reach_under(Some(&then), &create, sender),
+            _ if json::get(then.content(), "membership") == Some(r#""join""#) => Reach::Anybody,
+            _ => Reach::Nobody,
+        });
+    }
+    Ok(reach)
+}
+
+/// The position of the auth event with this type and state key that an event cites.
+fn cited(room: &Room<Database>, position: usize, key: (&str, &str)) -> Option<usize> {
+    room.auth_events_at(position).find(|&cited| room.key_at(cited) == Some(key))
+}
+
+/// How far the redactions of a joined user reach under these power levels.
+pub(crate) fn reach_under(levels: Option<&Pdu>, create: &Pdu, user: &str) -> Reach {
+    let outranks_levels = levels.is_none() || create.version().privileged_creators();
+    if outranks_levels && creators(create).iter().any(|creator| creator == user) {
+        return Reach::Anybody;
+    }
+    let content = levels.map_or("{}", Pdu::content);
+    let level = |name| json::get(content, name).and_then(json::integer);
+    let listed = |list, name| json::get(json::get(content, list)?, name).and_then(json::integer);
+    let own = listed("users", user).or(level("users_default")).unwrap_or(0);
+    if own < listed("events", "m.room.redaction").or(level("events_default")).unwrap_or(0) {
+        Reach::Nobody
+    } else if own < level("redact").unwrap_or(DEFAULT_REDACT_LEVEL) {
+        Reach::OwnServer
+    } else {
+        Reach::Anybody
+    }
+}
+
+/// Who made the room, and in version 12 whoever shares that rank.
+pub(crate) fn creators(create: &Pdu) -> Vec<String> {
+    let more = json::get(create.content(), "additional_creators");
+    let more = more.filter(|_| create.version().privileged_creators());
+    let more = more.into_iter().flat_map(json::elements).filter_map(json::string);
+    [create.sender().into()].into_iter().chain(more.map(Into::into)).collect()
+}
+
+/// Gets erased content out of a room's write-ahead log and file. `server.db` is covered too,
+/// because the content may have been parked there.
+pub async fn keep_scrubbing(room: RoomHandle, records: Records) {
+    let mut summary = room.watch();
+    while summary.wait_for(|summary| summary.needs_scrub).await.is_ok() {
+        tokio::time::sleep(Timers::DEFAULT.scrub_delay).await;
+        // The room's file comes last, because scrubbing it withdraws the request.
+        if records.run(Database::scrub).await.unwrap_or(false) {
+            let _ = room.run_admitted(Priority::Live, 1, |room| Ok(room.log_mut().scrub()?)).await;
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Asking by ID for ancestors that events wait for, and for whole copies of redacted events.
+//!
+//! Pulling brings all that a roomstate server has accepted. This is for the rest: ancestors that
+//! only a Matrix server has, that are themselves waiting elsewhere, or that we once dropped.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use roomstate_event::EventId;
+use roomstate_protocol::Backoff;
+use roomstate_protocol::sync::Input;
+use roomstate_room::Inserted;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::client::Remote;
+use super::room::RoomSync;
+use super::{Syncing, TIMERS};
+use crate::{LiveRoom, Outcomes, Priority, Source};
+
+/// Each request is for a random few of many, so that IDs which nobody has cannot starve the rest.
+pub const CONSIDERED: usize = 4096;
+const ASKED: usize = 128;
+const MAX_HOLDERS: usize = 8;
+
+/// The servers that speak only Matrix and are likely to have what a room's events wait for.
+#[derive(Default)]
+pub(super) struct MatrixHolders {
+    /// The newest first.
+    names: Mutex<VecDeque<String>>,
+    added: Notify,
+    /// Each backfill that is under way holds a clone.
+    pub backfills: Arc<()>,
+}
+
+impl MatrixHolders {
+    pub fn add(&self, server: &str) {
+        let mut names = self.names.lock();
+        names.retain(|name| name != server);
+        names.push_front(server.to_owned());
+        names.truncate(MAX_HOLDERS);
+        self.added.notify_one();
+    }
+}
+
+#[derive(Clone)]
+enum Holder {
+    Roomstate(String),
+    Matrix(String),
+}
+
+pub(super) async fn keep_fetching_ancestors(syncing: Syncing, sync: Arc<RoomSync>) {
+    let (holders, mut summary) = (&sync.matrix_holders, sync.room.watch());
+    let mut backoff = Backoff::new(&TIMERS.missing_ancestors);
+    while summary.wait_for(|it| it.waiting > 0).await.is_ok() {
+        let pause = backoff.fail(&mut rand::rng());
+        let holder = match timeout(pause, holders.added.notified()).await {
+            Ok(()) => holders.names.lock().front().cloned().map(Holder::Matrix),
+            Err(_) => any_holder(&sync),
+        };
+        let is_free = || !sync.is_transferring() && Arc::strong_count(&holders.backfills) == 1;
+        while let Some(holder) = holder.as_ref().filter(|_| is_free())
+            && fetch_ancestors(&syncing, &sync, holder).await
+        {
+            backoff.reset();
+        }
+        if sync.room.summary().waiting == 0 {
+            backoff.reset();
+        }
+        // A server that keeps sending such events does not get to set our pace.
+        sleep(*TIMERS.missing_ancestors.start() / 5).await;
+    }
+}
+
+/// Returns whether anything new came.
+async fn fetch_ancestors(syncing: &Syncing, sync: &RoomSync, holder: &Holder) -> bool {
+    let choose = |room: &mut LiveRoom| Ok(some_of(room.missing(CONSIDERED).into_iter()));
+    let ids = sync.room.run(Priority::Live, choose).await.unwrap_or_default();
+    let outcomes = fetch(syncing, sync, holder, ids).await;
+    let any = |wanted| outcomes.iter().flatten().any(|saved| saved.inserted == Some(wanted));
+    if any(Inserted::Resolved) {
+        sync.tell(Input::HaveNews);
+    }
+    any(Inserted::Resolved) || any(Inserted::Waiting)
+}
+
+/// Looks at the room only after it has changed, and less often while no whole copy turns up.
+pub(super) async fn keep_fetching_whole_copies(syncing: Syncing, sync: Arc<RoomSync>) {
+    let (mut summary, mut backoff) = (sync.room.watch(), Backoff::new(&TIMERS.whole_copies));
+    let mut last_count = 0;
+    while last_count > 0 || summary.changed().await.is_ok() {
+        let pause = backoff.fail(&mut rand::rng());
+        sleep(pause).await;
+        summary.mark_unchanged();
+        let choose = |room: &mut LiveRoom| Ok((room.redacted().len(), some_of(room.redacted())));
+        let Ok((count, ids)) = sync.room.run_admitted(Priority::Bulk, 1, choose).await else {
+            continue;
+        };
+        if std::mem::replace(&mut last_count, count) != count || count == 0 {
+            backoff.reset();
+        }
+        if let Some(holder) = any_holder(&sync) {
+            fetch(&syncing, &sync, &holder, ids).await;
+        }
+    }
+}
+
+fn any_holder(sync: &RoomSync) -> Option<Holder> {
+    let mut holders =
+        Vec::from_iter(sync.residents(MAX_HOLDERS).into_iter().map(Holder::Roomstate));
+    holders.extend(sync.matrix_holders.names.lock().iter().cloned().map(Holder::Matrix));
+    holders.choose(&mut rand::rng()).cloned()
+}
+
+/// As many of the IDs as are asked for at once, chosen at random.
+pub fn some_of(ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
+    ids.choose_multiple(&mut rand::rng(), ASKED)
+}
+
+async fn fetch(syncing: &Syncing, sync: &RoomSync, holder: &Holder, ids: Vec<EventId>) -> Outcomes {
+    match holder {
+        _ if ids.is_empty() => Outcomes::new(),
+        Holder::Matrix(name) => syncing.host().fetch_from_matrix(&sync.room, name, ids).await,
+        Holder::Roomstate(name) => {
+            let remote = Remote { syncing, room: &sync.room, name };
+            let events = remote.packed(&ids, TIMERS.sync_request).await.unwrap_or_default();
+            let source = Source::Fetched(name.as_str().into());
+            syncing.host().submit(source, Priority::Live, events).await.unwrap_or_default()
+        }
+    }
+}

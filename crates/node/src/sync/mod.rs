@@ -1,0 +1,202 @@
+//! Keeping rooms up to date with other roomstate servers. `docs/federation.md` has the whole picture.
+//!
+//! The decisions are those of [`roomstate_protocol::sync`]. This module carries them out.
+
+mod agreement;
+mod client;
+mod log;
+mod missing;
+mod offer;
+mod pull;
+mod room;
+mod routes;
+mod sources;
+mod spread;
+
+use std::collections::HashMap;
+use std::ops::Deref;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use roomstate_event::{EventId, Pdu, RoomId};
+use roomstate_federation::{Client, Keyring};
+use roomstate_protocol::Timers;
+pub use roomstate_protocol::sync::chunk;
+pub use roomstate_protocol::sync::wire::{Heads, Tally};
+use roomstate_protocol::sync::{Meshes, Readers};
+use tokio::sync::{Notify, Semaphore, watch};
+
+pub use self::agreement::{Agreement, PeerAgreement};
+pub use self::client::room_path;
+pub use self::missing::CONSIDERED;
+pub use self::missing::some_of;
+pub use self::room::RoomSync;
+pub use self::spread::read_message;
+pub use self::spread::resolved;
+use crate::rooms::{Context, Rooms};
+use crate::{JobError, LiveRoom, Outcomes, Priority, RoomHandle, Source};
+
+const TIMERS: Timers = Timers::DEFAULT;
+/// The number of syncs with remote servers at once, in all rooms together.
+const MAX_SYNCS: usize = 128;
+/// The number of large chunks that are packed at once. Past this, a reader is told to come back.
+const MAX_UPLOADS: usize = 64;
+
+/// The syncs of all rooms. Cheap to clone.
+#[derive(Clone)]
+pub struct Syncing(Arc<Shared>);
+
+/// What the syncs of all rooms share.
+pub struct Shared {
+    rooms: Rooms,
+    client: Client,
+    keyring: Keyring,
+    host: OnceLock<Box<dyn Host>>,
+    /// Whether enough replicas have handed over their lists of rooms.
+    replicas_heard: watch::Receiver<bool>,
+    /// Whether the operator has accepted a loss that silent replicas were being waited for.
+    has_accepted_loss: AtomicBool,
+    syncs: Mutex<HashMap<RoomId, Arc<RoomSync>>>,
+    meshes: Mutex<Meshes>,
+    remote_syncs: Semaphore,
+    /// Replicas have places of their own, so that no remote server can keep a room from them.
+    replica_syncs: Semaphore,
+    uploads: Semaphore,
+    /// The same for backlogs, which whole histories must not crowd out.
+    backlogs: Semaphore,
+    readers: Mutex<Readers>,
+    /// Threads that may unpack pulled events and check their signatures.
+    checking: Arc<Semaphore>,
+    recovery: Notify,
+}
+
+/// What syncing needs from the rest of the server.
+pub trait Host: Send + Sync + 'static {
+    /// Takes in events whose signatures are yet to be checked.
+    fn submit(
+        &self,
+        source: Source,
+        priority: Priority,
+        events: Vec<Pdu>,
+    ) -> BoxFuture<'static, Result<Outcomes, JobError>>;
+
+    /// Whether a room holds all that its join has proven to exist, whatever other servers say.
+    fn may_take_over(&self, room: &mut LiveRoom) -> Result<bool, JobError>;
+
+    /// Says that a server has asked about a room that we do not hold.
+    fn unknown_room_mentioned_by(&self, name: &str);
+
+    /// Whether so many newcomers ask this witness that it can spare little for readers of history.
+    fn is_witness_in_demand(&self) -> bool;
+
+    /// A digest of the room's servers that speak only Matrix.
+    fn followers_digest(&self, room: &mut LiveRoom) -> Result<u32, JobError>;
+
+    /// Swaps lists of those with a resident, if its digest differs from ours.
+    fn compare_followers(
+        &self,
+        room: &RoomHandle,
+        name: &str,
+        theirs: u32,
+    ) -> BoxFuture<'static, ()>;
+
+    /// Fetches and saves events from a server that speaks only Matrix.
+    fn fetch_from_matrix(
+        &self,
+        room: &RoomHandle,
+        name: &str,
+        ids: Vec<EventId>,
+    ) -> BoxFuture<'static, Outcomes>;
+}
+
+impl Syncing {
+    pub(crate) fn new(
+        rooms: Rooms,
+        client: Client,
+        keyring: Keyring,
+        replicas_heard: watch::Receiver<bool>,
+    ) -> Self {
+        let settings = &rooms.context().settings;
+        Self(Arc::new(Shared {
+            client,
+            keyring,
+            host: OnceLock::new(),
+            replicas_heard,
+            has_accepted_loss: AtomicBool::new(false),
+            syncs: Mutex::default(),
+            meshes: Mutex::new(Meshes::new(settings.limits.gossip_rooms)),
+            remote_syncs: Semaphore::new(MAX_SYNCS),
+            replica_syncs: Semaphore::new(MAX_SYNCS),
+            uploads: Semaphore::new(MAX_UPLOADS),
+            backlogs: Semaphore::new(MAX_UPLOADS),
+            readers: Mutex::default(),
+            checking: Arc::new(Semaphore::new(settings.thread_count())),
+            recovery: Notify::new(),
+            rooms,
+        }))
+    }
+
+    /// Syncs every room, present and future, until that room is deleted.
+    pub fn start(&self, host: impl Host) {
+        self.host.get_or_init(|| Box::new(host));
+        let syncing = self.clone();
+        self.rooms.for_each_room(move |room| {
+            let (syncing, sync) = (syncing.clone(), syncing.room(&room));
+            room.spawn(spread::keep_publishing(syncing.clone(), sync.clone()));
+            room.spawn(missing::keep_fetching_ancestors(syncing.clone(), sync.clone()));
+            room.spawn(missing::keep_fetching_whole_copies(syncing.clone(), sync.clone()));
+            room::Driver::new(syncing, sync).run()
+        });
+    }
+
+    /// A room's sync. Every held room compares and pulls by itself, so a newcomer only has to hold
+    /// the room and [add contacts](RoomSync::add_contact).
+    pub fn room(&self, room: &RoomHandle) -> Arc<RoomSync> {
+        let mut syncs = self.syncs.lock();
+        if let Some(sync) = syncs.get(room.room_id()).filter(|it| it.room.is_same(room)) {
+            return sync.clone();
+        }
+        let sync = Arc::new(RoomSync::new(self.context(), room));
+        if !room.is_closed() {
+            syncs.insert(room.room_id().into(), sync.clone());
+        }
+        sync
+    }
+
+    /// Resolves when some room has caught up. It is for one listener only.
+    pub(crate) async fn a_room_recovered(&self) {
+        self.recovery.notified().await;
+    }
+
+    /// Has every room stop waiting for silent replicas, because the operator has given them up.
+    pub(crate) fn note_accepted_loss(&self) {
+        self.has_accepted_loss.store(true, Ordering::Release);
+    }
+
+    fn forget(&self, sync: &RoomSync) {
+        let mut syncs = self.syncs.lock();
+        if syncs.get(sync.room.room_id()).is_some_and(|it| it.room.is_same(&sync.room)) {
+            syncs.remove(sync.room.room_id());
+            self.meshes.lock().remove(sync.room.room_id());
+        }
+        *sync.gossip.lock() = None;
+    }
+
+    fn context(&self) -> &Arc<Context> {
+        self.rooms.context()
+    }
+
+    fn host(&self) -> &dyn Host {
+        &**self.host.get().expect("no task or route runs before the start")
+    }
+}
+
+impl Deref for Syncing {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}

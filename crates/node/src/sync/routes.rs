@@ -1,0 +1,264 @@
+//! The endpoints at which other roomstate servers compare with us and pull from us.
+
+use std::cmp::Reverse;
+use std::num::NonZeroUsize;
+
+use axum::extract::{FromRef, Path, Query, State};
+use axum::response::Response;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use roomstate_event::EventId;
+use roomstate_federation::{Keyring, MatrixError, Signed, now};
+use roomstate_protocol::sync::chunk::{MAX_EVENTS, Packer};
+use roomstate_protocol::sync::wire::{
+    self, Heads, MAX_HEADS, MAX_LISTED_IDS, SHARED_CONTACTS, pack_ids, unpack_ids,
+};
+use serde::Deserialize;
+
+use super::client::priority;
+use super::log::{self, Reader};
+use super::{Syncing, TIMERS, offer};
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
+
+/// A chunk ends with the event that takes it past this size.
+const FULL_CHUNK_BYTES: usize = 2 << 20;
+/// So many of the newest events may be somebody's backlog.
+const RECENT: usize = 100_000;
+
+impl FromRef<Syncing> for Keyring {
+    fn from_ref(syncing: &Syncing) -> Self {
+        syncing.keyring.clone()
+    }
+}
+
+impl Syncing {
+    /// The endpoints by which other servers compare and pull events.
+    pub fn routes<S>(&self) -> Router<S> {
+        Router::new()
+            .route("/_roomstate/v1/rooms/{room_id}/heads", get(serve_heads))
+            .route("/_roomstate/v1/rooms/{room_id}/extremities", get(serve_extremities))
+            .route("/_roomstate/v1/rooms/{room_id}/log", get(serve_log))
+            .route("/_roomstate/v1/rooms/{room_id}/waiting", get(serve_waiting))
+            .route("/_roomstate/v1/rooms/{room_id}/packed", post(serve_packed))
+            .route("/_roomstate/v1/rooms/{room_id}/offer", post(offer::take))
+            .route("/_roomstate/v1/rooms/{room_id}/gossip", get(serve_gossip))
+            .with_state(self.clone())
+    }
+
+    /// A room, or else 404. To a server that is recovering its list of rooms, 404 is only a guess.
+    pub(super) fn held(&self, room_id: &str, asker: &str) -> Result<RoomHandle, JobError> {
+        self.rooms.get(room_id).ok_or_else(|| {
+            self.host().unknown_room_mentioned_by(asker);
+            match *self.replicas_heard.borrow() {
+                true => JobError::not_found("this server does not hold that room"),
+                false => JobError::unavailable("this server is catching up with its replicas"),
+            }
+        })
+    }
+
+    fn admit_to_history(&self, name: &str) -> Result<(), JobError> {
+        let is_in_demand = self.host().is_witness_in_demand();
+        if self.context().settings.is_replica(name)
+            || self.readers.lock().admit(now(), name, is_in_demand, &TIMERS)
+        {
+            return Ok(());
+        }
+        Err(JobError::overloaded("enough servers are reading history from here"))
+    }
+}
+
+/// Runs a job on the part of a room that a server may read.
+async fn read<T: Send + 'static>(
+    room: &RoomHandle,
+    request: &Signed,
+    priority: Priority,
+    job: impl FnOnce(Reader) -> Result<T, JobError> + Send + 'static,
+) -> Result<T, JobError> {
+    let name = request.origin.clone();
+    let job = move |room: &mut LiveRoom| job(Reader::admit(room, &name)?);
+    // Large transfers have limits of their own.
+    match priority {
+        Priority::Live => room.run_as(request.sender(), priority, job).await,
+        _ => room.run(priority, job).await,
+    }
+}
+
+/// Whoever reads from far back is becoming a resident, and must not hold up a heal.
+fn upload_priority(room: &RoomHandle, items: usize, first_position: usize) -> Priority {
+    match priority(items) {
+        Priority::Backlog if first_position.saturating_add(RECENT) < room.summary().resolved => {
+            Priority::Bulk
+        }
+        priority => priority,
+    }
+}
+
+#[derive(Deserialize)]
+struct HeadsQuery {
+    /// The end of the asker's log. If that is news, we will want to compare as well.
+    /// Without it, the asker has nothing to offer yet, and does not become a contact.
+    newest: Option<EventId>,
+    /// Events, separated by commas, without which the heads are too old for the asker.
+    #[serde(default)]
+    after: String,
+    /// The asker knows that it has been removed, and wants what it may still read.
+    #[serde(default)]
+    as_removed: bool,
+}
+
+async fn serve_heads(
+    State(syncing): State<Syncing>,
+    Path(room_id): Path<String>,
+    Query(HeadsQuery { newest, after, as_removed }): Query<HeadsQuery>,
+    request: Signed,
+) -> Result<Json<Heads>, MatrixError> {
+    let room = syncing.held(&room_id, &request.origin)?;
+    let sync = syncing.room(&room);
+    if newest.is_some() && !syncing.context().losses.outstanding_in(&room_id).is_empty() {
+        // The asker's join may be among what was lost. It is believed only if that join comes back.
+        sync.heard_from(&request.origin, false);
+    }
+    let contacts = sync.residents(SHARED_CONTACTS);
+    let describe = move |mut reader: Reader| {
+        if !as_removed {
+            reader.room.present().admit(reader.name)?;
+        }
+        let (mut heads, log) = (reader.forward_extremities(), reader.tally());
+        let Reader { room, is_replica, removed_by, .. } = reader;
+        let has = |id: &EventId| room.position(id).is_some();
+        if !after.split_terminator(',').all(|id| id.parse().is_ok_and(|id| has(&id))) {
+            return Err(JobError::unavailable("this server's heads are older than that"));
+        }
+        let (has_news, has_more_heads) = (newest.map(|id| !has(&id)), heads.len() > MAX_HEADS);
+        heads.sort_by_cached_key(|head| Reverse(room.position(head)));
+        heads.truncate(MAX_HEADS);
+        let caught_up = room.require_caught_up().is_ok();
+        let heads = Heads {
+            heads,
+            has_more_heads,
+            caught_up,
+            log,
+            shares_rejected: is_replica,
+            ..Heads::default()
+        };
+        if removed_by.is_some() {
+            return Ok((heads, None));
+        }
+        let waiting = if is_replica { log::waiting_digest(room) } else { 0 };
+        let (amid_backlog, followers) =
+            (room.present().is_amid_backlog(), syncing.host().followers_digest(room)?);
+        Ok((Heads { amid_backlog, waiting, followers, contacts, ..heads }, has_news))
+    };
+    let (heads, has_news) = read(&room, &request, Priority::Live, describe).await?;
+    has_news.into_iter().for_each(|has_news| sync.heard_from(&request.origin, has_news));
+    Ok(Json(heads))
+}
+
+#[derive(Deserialize)]
+struct PageQuery {
+    after: Option<EventId>,
+}
+
+async fn serve_extremities(
+    State(syncing): State<Syncing>,
+    Path(room_id): Path<String>,
+    Query(PageQuery { after }): Query<PageQuery>,
+    request: Signed,
+) -> Result<Vec<u8>, MatrixError> {
+    let list = move |reader: Reader| Ok(wire::page_after(reader.forward_extremities(), after));
+    Ok(pack_ids(
+        read(&syncing.held(&room_id, &request.origin)?, &request, Priority::Live, list).await?,
+    ))
+}
+
+async fn serve_waiting(
+    State(syncing): State<Syncing>,
+    Path(room_id): Path<String>,
+    Query(PageQuery { after }): Query<PageQuery>,
+    request: Signed,
+) -> Result<Vec<u8>, MatrixError> {
+    let list = move |reader: Reader| {
+        Ok(wire::page_after(reader.room.entrusted_waiting().filter(|_| reader.is_replica), after))
+    };
+    Ok(pack_ids(
+        read(&syncing.held(&room_id, &request.origin)?, &request, Priority::Live, list).await?,
+    ))
+}
+
+#[derive(Deserialize)]
+struct LogQuery {
+    from: usize,
+    to: usize,
+    step: NonZeroUsize,
+}
+
+async fn serve_log(
+    State(syncing): State<Syncing>,
+    Path(room_id): Path<String>,
+    Query(LogQuery { from, to, step }): Query<LogQuery>,
+    request: Signed,
+) -> Result<Vec<u8>, MatrixError> {
+    let (room, step) = (syncing.held(&room_id, &request.origin)?, step.get());
+    let items = to.saturating_sub(from).div_ceil(step);
+    // Samples span the whole log, whoever asks for them.
+    let priority = if step == 1 { upload_priority(&room, items, from) } else { priority(items) };
+    if priority == Priority::Bulk {
+        read(&room, &request, Priority::Live, |_| Ok(())).await?;
+        syncing.admit_to_history(&request.origin)?;
+    }
+    let list = move |mut reader: Reader| {
+        let positions = (from..to.min(reader.tally().length)).step_by(step).take(MAX_LISTED_IDS);
+        if step == 1 { reader.list(positions) } else { reader.sample(positions) }
+    };
+    Ok(pack_ids(read(&room, &request, priority, list).await?))
+}
+
+async fn serve_packed(
+    State(syncing): State<Syncing>,
+    Path(room_id): Path<String>,
+    request: Signed,
+) -> Result<Vec<u8>, MatrixError> {
+    if request.body.len() > MAX_EVENTS * size_of::<EventId>() {
+        return Err(MatrixError::invalid_param(format!("ask for at most {MAX_EVENTS} events")));
+    }
+    let (room, ids) = (syncing.held(&room_id, &request.origin)?, unpack_ids(&request.body));
+    let mut priority = priority(ids.len());
+    if let (Priority::Backlog, Some(&first)) = (priority, ids.first()) {
+        let position =
+            read(&room, &request, Priority::Live, move |it| Ok(it.room.position(&first))).await?;
+        priority = upload_priority(&room, ids.len(), position.unwrap_or(0));
+    }
+    let places = match priority {
+        Priority::Backlog => Some(&syncing.backlogs),
+        Priority::Bulk => {
+            syncing.admit_to_history(&request.origin).map(|()| Some(&syncing.uploads))?
+        }
+        _ => None,
+    };
+    let place = places.map(|places| places.try_acquire()).transpose();
+    let _place = place.map_err(|_| JobError::overloaded("too many transfers"))?;
+    let pack = move |reader: Reader| {
+        let mut packer = Packer::default();
+        for id in &ids {
+            if packer.size() < FULL_CHUNK_BYTES
+                && let Some(event) = reader.room.present().event_for(reader.name, id)?
+            {
+                packer.push(&event);
+            }
+        }
+        Ok(packer.finish())
+    };
+    Ok(read(&room, &request, priority, pack).await?)
+}
+
+async fn serve_gossip(
+    State(syncing): State<Syncing>,
+    Path(room_id): Path<String>,
+    request: Signed,
+) -> Result<Response, MatrixError> {
+    let room = syncing.held(&room_id, &request.origin)?;
+    let mesh = syncing.room(&room).mesh().map(|mesh| (mesh.permit(&request.origin), mesh));
+    read(&room, &request, Priority::Live, |it| it.room.present().admit(it.name)).await?;
+    let (permit, mesh) = mesh.ok_or(MatrixError::not_found("no mesh for this room"))?;
+    Ok(mesh.accept(permit, request.upgrade))
+}

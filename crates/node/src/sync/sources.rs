@@ -1,0 +1,170 @@
+//! Getting one chunk of checked events, from whichever server has good copies of them.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use roomstate_event::{EventId, Pdu, ServerName};
+use roomstate_federation::ClientError;
+use tokio::time::{Instant, sleep};
+
+use super::chunk::MAX_EVENTS;
+use super::client::Remote;
+use super::{Syncing, TIMERS};
+use crate::keys::{RoomKeys, Verified};
+use crate::unhurried::Pace;
+use crate::{RoomHandle, errors};
+
+/// The leader, whose log is being read, and the helpers that probably have the same events.
+pub(super) struct Sources {
+    syncing: Syncing,
+    room: RoomHandle,
+    leader: ServerName,
+    /// Each is used until it first falls short.
+    helpers: Mutex<Vec<ServerName>>,
+}
+
+/// The outcome for a list of IDs.
+pub struct Chunk {
+    /// The best validly signed copy of each, in the list's order.
+    pub events: VecDeque<Verified>,
+    /// Those that nobody had such a copy of.
+    pub lacking: Vec<EventId>,
+}
+
+impl Sources {
+    pub fn new(
+        syncing: &Syncing,
+        room: &RoomHandle,
+        leader: &ServerName,
+        helpers: Vec<ServerName>,
+    ) -> Arc<Self> {
+        let (leader, helpers) = (leader.clone(), Mutex::new(helpers));
+        Arc::new(Self { syncing: syncing.clone(), room: room.clone(), leader, helpers })
+    }
+
+    /// Fetches the `number`th chunk of a list. The sources take turns. What one leaves out,
+    /// or has only redacted, is asked of a second.
+    pub async fn fetch(
+        self: Arc<Self>,
+        number: usize,
+        ids: Vec<EventId>,
+    ) -> Result<Chunk, ClientError> {
+        let helpers = self.helpers.lock().clone();
+        // One source is enough to keep a room in the background busy, and each has only a few places.
+        let turn = if self.room.is_unhurried() { 0 } else { number % (helpers.len() + 1) };
+        let mut copies = HashMap::new();
+        if let Some(helper) = turn.checked_sub(1).map(|turn| &helpers[turn]) {
+            self.gather_from_helper(helper, &ids, &mut copies).await;
+        }
+        self.gather(&self.leader, TIMERS.leader_patience, &ids, &mut copies).await?;
+        if let Some(helper) = helpers.first().filter(|_| turn == 0) {
+            self.gather_from_helper(helper, &ids, &mut copies).await;
+        }
+        let lacking = ids.iter().copied().filter(|id| !copies.contains_key(id)).collect();
+        Ok(Chunk { events: ids.iter().filter_map(|id| copies.remove(id)).collect(), lacking })
+    }
+
+    async fn gather_from_helper(
+        &self,
+        helper: &str,
+        ids: &[EventId],
+        copies: &mut HashMap<EventId, Verified>,
+    ) {
+        let gathered = self.gather(helper, TIMERS.helper_patience, ids, copies).await;
+        if gathered.is_err() || copies.len() < ids.len() {
+            self.helpers.lock().retain(|name| name != helper);
+        }
+    }
+
+    /// Asks one server for the events of which `copies` has no whole one.
+    async fn gather(
+        &self,
+        name: &str,
+        patience: Duration,
+        ids: &[EventId],
+        copies: &mut HashMap<EventId, Verified>,
+    ) -> Result<(), ClientError> {
+        let wanted = ids.iter().filter(|id| !copies.get(id).is_some_and(|it| it.is_whole()));
+        let (wanted, deadline) = (Vec::from_iter(wanted.copied()), Instant::now() + patience);
+        let parts = wanted.chunks(MAX_EVENTS).map(|part| self.receive(name, deadline, part));
+        let received = try_join_all(parts).await?.into_iter().flatten().collect();
+        let checked =
+            self.syncing.keep_verified(self.room.keys(), received, name, self.room.pace()).await;
+        copies.extend(checked.into_iter().map(|event| (event.id(), event)));
+        Ok(())
+    }
+
+    /// One server's copies of a chunk's worth of events, unchecked.
+    async fn receive(
+        &self,
+        name: &str,
+        deadline: Instant,
+        mut wanted: &[EventId],
+    ) -> Result<Vec<Pdu>, ClientError> {
+        let remote = Remote { syncing: &self.syncing, room: &self.room, name };
+        let mut received = Vec::new();
+        while !wanted.is_empty() {
+            let events = match remote.packed(wanted, deadline - Instant::now()).await {
+                Err(ClientError::Refused(error))
+                    if error.retry_after().is_some()
+                        && self.leader == *name
+                        && Instant::now() < deadline =>
+                {
+                    sleep(TIMERS.sync_pause).await;
+                    continue;
+                }
+                other => other?,
+            };
+            // A chunk that got too large ends early, and the rest takes another request.
+            let last = events.last().and_then(|last| wanted.iter().position(|id| *id == last.id()));
+            wanted = last.map_or(&[], |last| &wanted[last + 1..]);
+            received.extend(events);
+        }
+        Ok(received)
+    }
+}
+
+impl Syncing {
+    /// Keeps the events that count: validly signed, and whole where they have to be. Unknown keys
+    /// are sought first, beginning with the notary-signed ones that the events' `carrier` holds.
+    pub async fn keep_signed(&self, events: Vec<Pdu>, carrier: &str) -> Vec<Pdu> {
+        let mut signed = Vec::new();
+        for events in events.chunk_by(|a, b| a.room_id() == b.room_id()) {
+            let keys = match self.rooms.get(events[0].room_id()) {
+                Some(room) => room.keys().clone(),
+                None => self.context().keys.for_unheld_room(&events[0]),
+            };
+            let verified = self.keep_verified(&keys, events.to_vec(), carrier, Pace::Full).await;
+            signed.extend(verified.into_iter().map(Verified::into_pdu));
+        }
+        signed
+    }
+
+    /// Those of one room's events whose signatures hold. Missing keys are sought from `carrier` too.
+    pub async fn keep_verified(
+        &self,
+        keys: &RoomKeys,
+        mut events: Vec<Pdu>,
+        carrier: &str,
+        pace: Pace,
+    ) -> Vec<Verified> {
+        events.retain(|it| it.is_whole() || !it.needs_whole());
+        if events.is_empty() {
+            return Vec::new();
+        }
+        keys.verify_all_seeking(events, carrier, |events| async move {
+            // The turn goes with the work, which runs on even if our caller does not wait for it.
+            let (turn, keys) = (self.checking.clone().acquire_owned().await, keys.clone());
+            let check = move || {
+                let outcomes = keys.verify_all(&events);
+                drop(turn);
+                Ok(outcomes)
+            };
+            errors::blocking(move || pace.run(check)).await.unwrap_or_default()
+        })
+        .await
+    }
+}

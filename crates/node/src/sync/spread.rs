@@ -1,0 +1,238 @@
+//! New events go out by gossip, and are relayed only once they have been accepted here.
+//!
+//! ```text
+//! message = count key_document* chunk
+//! ```
+//!
+//! A server's first event takes its notary-signed key along, or every resident would fetch it.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use roomstate_event::codec::{Reader, Write};
+use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, RoomVersion};
+use roomstate_federation::{
+    Gossip, KeyDocument, MAX_MESSAGE_BYTES, MatrixError, Rumour, Validation, now,
+};
+use roomstate_protocol::sync::chunk::{self, Packer};
+use tokio::time::{sleep, timeout};
+
+use super::room::RoomSync;
+use super::{Syncing, TIMERS, room_path};
+use crate::keys::RoomKeys;
+use crate::{JobError, LiveRoom, Priority, RoomHandle, Source, errors};
+
+const MAX_DOCUMENTS: usize = 32;
+/// Leaves room for one more event and one more key document, both of the largest size.
+const FULL_MESSAGE_BYTES: usize = (MAX_MESSAGE_BYTES - MAX_EVENT_BYTES) / 2;
+/// More events than this at once are an import, which other servers had better pull.
+const MAX_BURST: usize = 200;
+/// Up to this many get a message each. All of a newcomer's contacts publish its join, and the
+/// mesh carries only one of those messages if they are the same.
+const MAX_SINGLY: usize = 8;
+
+/// Publishes the events that enter the federation at this server.
+pub(super) async fn keep_publishing(syncing: Syncing, sync: Arc<RoomSync>) {
+    let (settings, mut commits) = (&syncing.context().settings, sync.room.commits());
+    let is_new = |source: &Source| match source {
+        Source::Operator => true,
+        // A replica publishes the events of which it leaves copies here.
+        Source::Pushed(sender) => !settings.is_replica(&sender.name),
+        Source::Gossiped(_) | Source::Fetched(_) => false,
+    };
+    while let Some(first) = commits.next().await {
+        take_mesh_if_busy(&syncing, &sync);
+        let batch = std::iter::once(first).chain(std::iter::from_fn(|| commits.try_next()));
+        let batch = batch.filter(|commit| commit.source.as_ref().is_some_and(is_new));
+        let positions = Vec::from_iter(batch.map(|commit| commit.positions));
+        if positions.is_empty() {
+            continue;
+        }
+        let is_import = positions.iter().any(|positions| positions.len() > MAX_BURST);
+        let Some(mesh) = sync.mesh().filter(|it| !is_import && !it.neighbours().is_empty()) else {
+            sync.tell_partners();
+            continue;
+        };
+        let (keys, links) = (sync.room.keys().clone(), mesh.clone());
+        let pack = move |room: &mut LiveRoom| {
+            expel_unwelcome(room, &links);
+            let is_accepted = |at: &usize| *at < room.len() && room.verdict_at(*at).is_ok();
+            let accepted = positions.into_iter().flatten().filter(is_accepted).collect();
+            write_messages(room, &keys, accepted)
+        };
+        let messages = sync.room.run_admitted(Priority::Live, 1, pack).await;
+        messages.into_iter().flatten().for_each(|message| mesh.publish(message));
+        sleep(TIMERS.gossip_batch).await;
+    }
+}
+
+/// The listeners that were found to be welcome, and the room's access version at that time.
+#[derive(Default)]
+struct Welcome(HashSet<String>, u64);
+
+/// Cuts the links of the servers that may no longer read the room. Whatever is published or relayed
+/// must first pass a job that calls this, after its events have entered the room.
+pub(super) fn expel_unwelcome(room: &mut LiveRoom, mesh: &Gossip) {
+    room.with_slot(|Welcome(known, known_at): &mut Welcome, room| {
+        let version = room.present().access_version();
+        if std::mem::replace(known_at, version) != version {
+            known.clear();
+        }
+        let (welcome, unwelcome): (HashSet<_>, _) = (mesh.listeners().into_iter())
+            .partition(|name| known.contains(name) || room.present().admit(name).is_ok());
+        unwelcome.iter().for_each(|name| mesh.expel(name));
+        *known = welcome;
+    });
+}
+
+/// Messages with the events at these positions.
+fn write_messages(
+    room: &mut LiveRoom,
+    keys: &RoomKeys,
+    positions: Vec<usize>,
+) -> Result<Vec<Vec<u8>>, JobError> {
+    let per_message = if positions.len() <= MAX_SINGLY { 1 } else { usize::MAX };
+    let (mut positions, mut messages) = (positions.into_iter().peekable(), Vec::new());
+    while positions.peek().is_some() {
+        let (mut documents, mut packer, mut bytes) = (Vec::new(), Packer::default(), 0);
+        let mut positions = positions.by_ref().take(per_message);
+        while bytes + packer.size() < FULL_MESSAGE_BYTES
+            && documents.len() < MAX_DOCUMENTS
+            && let Some(position) = positions.next()
+        {
+            let event = room.event_at(position)?;
+            packer.push(&event);
+            if let Some(document) = keys.latest_document_of(event.origin()) {
+                let before = room.state_before(&event.id())?;
+                if !room.has_joined_member(before, event.origin()) {
+                    bytes += document.json().len();
+                    documents.push(document);
+                }
+            }
+        }
+        let mut message = Vec::new();
+        message.put_varint(documents.len() as u64);
+        documents.iter().for_each(|document| message.put_str(document.json()));
+        messages.push([message, packer.finish()].concat());
+    }
+    Ok(messages)
+}
+
+/// Reads a gossip message from anybody: key documents, then a chunk. No signature is checked.
+pub fn read_message(
+    message: &[u8],
+    version: RoomVersion,
+    room_id: &str,
+) -> Option<(Vec<KeyDocument>, Vec<Pdu>)> {
+    let mut input = Reader::new(message);
+    let count = input.count(MAX_DOCUMENTS).ok()?;
+    let documents =
+        (0..count).map(|_| KeyDocument::parse(input.str().ok()?)).collect::<Option<_>>()?;
+    let events = chunk::unpack(input.rest(), version, room_id).ok()?;
+    (!events.is_empty()).then_some((documents, events))
+}
+
+/// Counts a commit, and gives the room a mesh if it is now among the busiest.
+fn take_mesh_if_busy(syncing: &Syncing, sync: &Arc<RoomSync>) {
+    let (syncs, mut meshes) = (syncing.syncs.lock(), syncing.meshes.lock());
+    let displaced = meshes.record(now(), &sync.room.room_id().into(), &TIMERS);
+    if let Some(quieter) = displaced.and_then(|it| syncs.get(&it)) {
+        *quieter.gossip.lock() = None;
+    }
+    if meshes.has(sync.room.room_id()) {
+        sync.gossip.lock().get_or_insert_with(|| start_mesh(syncing.clone(), sync.clone()));
+    }
+}
+
+fn start_mesh(syncing: Syncing, sync: Arc<RoomSync>) -> Gossip {
+    let path = room_path(sync.room.room_id(), "gossip");
+    Gossip::start(syncing.client.clone(), path, move |rumour| {
+        let validating = validate(syncing.clone(), sync.clone(), rumour);
+        validating.map(|validation| validation.unwrap_or(Validation::Ignore)).boxed()
+    })
+}
+
+async fn validate(
+    syncing: Syncing,
+    sync: Arc<RoomSync>,
+    Rumour { from, data }: Rumour,
+) -> Result<Validation, MatrixError> {
+    let room = sync.room.clone();
+    let (version, room_id) = (room.version(), room.room_id().to_owned());
+    let read = errors::blocking(move || Ok(read_message(&data, version, &room_id))).await?;
+    let Some((documents, events)) = read else { return Ok(Validation::Reject) };
+    if sync.is_transferring() && (room.is_joining() || !have_parents(&room, &events).await?) {
+        // These events would only wait. The pull that follows this one brings them.
+        sync.heard_from(&from, true);
+        return Ok(Validation::Ignore);
+    }
+    room.keys().offer(&Vec::from_iter(documents.iter().map(KeyDocument::json))).await;
+    let (source, mut ids) = (Source::Gossiped(from.as_str().into()), Vec::new());
+    for outcome in syncing.host().submit(source, Priority::Live, events).await? {
+        match outcome {
+            Ok(saved) => ids.push(saved.id),
+            // A neighbour's room may let in what ours does not yet. A pull will bring it if it counts.
+            Err(error) if error.retry_after().is_some() || error.status == 403 => {
+                sync.heard_from(&from, true);
+                return Err(error);
+            }
+            Err(_) => return Ok(Validation::Reject),
+        }
+    }
+    // Relaying what only waits would let one server fill everybody's room for waiting events.
+    for _ in 0..2 {
+        if let Ok(validation) = timeout(TIMERS.gossip_overtaken, when_resolved(&sync, &ids)).await {
+            return validation;
+        }
+        sync.heard_from(&from, true);
+    }
+    Ok(Validation::Ignore)
+}
+
+/// Waits until the events have resolved, and has them relayed if all are accepted. A message is
+/// relayed as it came, so none of them may have been redacted.
+async fn when_resolved(sync: &RoomSync, ids: &[EventId]) -> Result<Validation, MatrixError> {
+    let mut changes = sync.room.watch();
+    loop {
+        let (ids, mesh) = (ids.to_vec(), sync.mesh());
+        let decide = move |room: &mut LiveRoom| {
+            mesh.iter().for_each(|mesh| expel_unwelcome(room, mesh));
+            let may_relay = |at| room.verdict_at(at).is_ok() && !room.is_redacted_at(at);
+            Ok(ids.iter().try_fold(true, |all, id| Some(all & may_relay(room.position(id)?))))
+        };
+        match sync.room.run(Priority::Live, decide).await? {
+            Some(true) => return Ok(Validation::Relay),
+            Some(false) => return Ok(Validation::Ignore),
+            None => changes.changed().await.map_err(MatrixError::internal)?,
+        }
+    }
+}
+
+/// Whether the events could resolve at once. Amid a backlog, those of our own side can, and
+/// newcomers are waiting for us to vouch for them.
+async fn have_parents(room: &RoomHandle, events: &[Pdu]) -> Result<bool, MatrixError> {
+    let own: HashSet<_> = events.iter().map(Pdu::id).collect();
+    let parents = events.iter().flat_map(Pdu::prev_events).filter(|id| !own.contains(id));
+    let parents: Vec<_> = parents.copied().collect();
+    Ok(room
+        .run(Priority::Live, move |room| Ok(parents.iter().all(|id| room.position(id).is_some())))
+        .await?)
+}
+
+/// Waits until the events have resolved.
+pub async fn resolved(room: &RoomHandle, events: &mut Vec<EventId>) -> Result<(), MatrixError> {
+    let mut changes = room.watch();
+    while !events.is_empty() {
+        let mut ids = events.clone();
+        let keep_unresolved = move |room: &mut LiveRoom| {
+            ids.retain(|id| room.position(id).is_none());
+            Ok(ids)
+        };
+        *events = room.run(Priority::Live, keep_unresolved).await?;
+        if !events.is_empty() {
+            changes.changed().await.map_err(MatrixError::internal)?;
+        }
+    }
+    Ok(())
+}

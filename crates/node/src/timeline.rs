@@ -1,0 +1,249 @@
+//! The timeline that a homeserver or a bot follows, on members and residents alike.
+//!
+//! A client holds a token, and need not know which of the two its server is. A member's token
+//! stays good when the member becomes a resident.
+
+use std::fmt;
+use std::str::FromStr;
+
+use roomstate_certificate::frame::{Age, SealedEvent};
+use roomstate_certificate::{Hash, Link};
+use roomstate_event::{EventId, base64};
+use roomstate_federation::MatrixError;
+
+use crate::member::{Cursor, Ending, Member};
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
+
+/// A resident judges an event as new if no more than this many have come since.
+const RECENT: usize = 512;
+/// A token for scrolling back names at most this many events, so that it fits in a URL.
+const MAX_LINKS: usize = 400;
+
+/// Where a client is in a room.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Token {
+    /// A position in a member's timeline.
+    Member(Cursor),
+    /// Just after this event in a resident's log. Unlike a position, it survives a repair.
+    After(EventId),
+    /// These events and their ancestors, going backwards.
+    Below(Vec<Link>),
+}
+
+/// Some events, and where to go on from.
+pub struct Batch {
+    /// The events.
+    pub events: Vec<SealedEvent>,
+    /// Where the next batch begins, if there is one.
+    pub next: Option<Token>,
+    /// Whether events between the token that was given and these are missing.
+    pub is_limited: bool,
+}
+
+/// Where a room's events come from.
+pub enum Timeline {
+    /// A room in which this server is a member.
+    Member(Member),
+    /// A room that is held, with the membership that came before if there was one.
+    Resident(RoomHandle, Option<Member>),
+}
+
+impl Timeline {
+    /// Up to `limit` events after a token, oldest first. Without a token, the newest.
+    pub async fn forward(&self, from: Option<Token>, limit: usize) -> Result<Batch, MatrixError> {
+        match (self, from) {
+            (_, Some(Token::Below(_))) => Err(wrong_direction()),
+            (Self::Member(member), from) => {
+                let unknown = Cursor { epoch: 0, position: u64::MAX };
+                let from =
+                    from.map(|it| if let Token::Member(cursor) = it { cursor } else { unknown });
+                let stretch = member.timeline(from, limit as u64).await?;
+                let next = Some(Token::Member(stretch.next));
+                Ok(Batch { events: stretch.events, next, is_limited: stretch.is_limited })
+            }
+            (Self::Resident(room, member), Some(Token::Member(cursor))) => {
+                let member = member.as_ref().filter(|member| member.owns(cursor));
+                let ending = member.and_then(Member::ending);
+                Ok(room
+                    .run(Priority::Live, move |room| handed_over(room, ending, cursor, limit))
+                    .await?)
+            }
+            (Self::Resident(room, _), from) => {
+                let after = if let Some(Token::After(id)) = from { Some(id) } else { None };
+                Ok(room.run(Priority::Live, move |room| after_event(room, after, limit)).await?)
+            }
+        }
+    }
+
+    /// Up to `limit` events before a token, newest first. Without a token, from the present.
+    pub async fn backward(&self, from: Option<Token>, limit: usize) -> Result<Batch, MatrixError> {
+        let from = match from {
+            Some(Token::Below(links)) => Some(links),
+            Some(_) => return Err(wrong_direction()),
+            None => None,
+        };
+        let (events, mut below) = match self {
+            Self::Member(member) => member.scroll_back(from, limit).await?,
+            Self::Resident(room, _) => {
+                room.run(Priority::Live, move |room| scroll_back(room, from, limit)).await?
+            }
+        };
+        let is_limited = below.len() > MAX_LINKS;
+        below.truncate(MAX_LINKS);
+        Ok(Batch { events, next: (!below.is_empty()).then_some(Token::Below(below)), is_limited })
+    }
+
+    /// Returns a future that ends once there may be events after the token of a batch that is yet
+    /// to be read.
+    pub fn watch(&self) -> Watch {
+        match self {
+            Self::Member(member) => Watch::Member(member.clone()),
+            Self::Resident(room, _) => Watch::Resident(room.watch()),
+        }
+    }
+}
+
+/// A way to wait for news. It is made before a batch is read, so that nothing slips in between.
+pub enum Watch {
+    /// A member's feed.
+    Member(Member),
+    /// A held room's summary.
+    Resident(tokio::sync::watch::Receiver<crate::Summary>),
+}
+
+impl Watch {
+    /// Waits until there may be events after `token`.
+    pub async fn until_beyond(self, token: &Token) {
+        match (self, token) {
+            (Self::Member(member), Token::Member(cursor)) => member.until_beyond(*cursor).await,
+            (Self::Resident(mut summaries), Token::After(_)) => drop(summaries.changed().await),
+            _ => {}
+        }
+    }
+}
+
+fn after_event(
+    room: &mut LiveRoom,
+    after: Option<EventId>,
+    limit: usize,
+) -> Result<Batch, JobError> {
+    room.require_caught_up()?;
+    let wanted = after.and_then(|id| room.position(&id)).map(|position| position + 1);
+    let start = wanted.unwrap_or(room.len().saturating_sub(limit));
+    let end = room.len().min(start + limit);
+    // A goodbye is shown because of the leave after it, so the events up to the present are judged.
+    let (age, judged_to) =
+        if room.len() - start <= RECENT { (Age::New, room.len()) } else { (Age::Old, end) };
+    let mut events = judge(room, start..judged_to, age)?;
+    events.truncate(end - start);
+    let next = Some(Token::After(room.id_at(end - 1)));
+    Ok(Batch { events, next, is_limited: after.is_some() && wanted.is_none() })
+}
+
+/// The events that a client of the former member has yet to get.
+fn handed_over(
+    room: &mut LiveRoom,
+    ending: Option<Ending>,
+    from: Cursor,
+    limit: usize,
+) -> Result<Batch, JobError> {
+    let Some(Ending::Resident(handover)) = ending else {
+        return Ok(Batch { is_limited: true, ..after_event(room, None, limit)? });
+    };
+    let start = from.position.saturating_sub(handover.first) as usize;
+    let ids = handover.events.iter().skip(start).take(limit);
+    let positions = Vec::from_iter(ids.filter_map(|id| room.position(id)));
+    let next = match start + limit < handover.events.len() {
+        true => Token::Member(Cursor { position: handover.first + (start + limit) as u64, ..from }),
+        false => Token::After(handover.newest),
+    };
+    let events = judge(room, positions, Age::Old)?;
+    Ok(Batch { events, next: Some(next), is_limited: from.position < handover.first })
+}
+
+fn scroll_back(
+    room: &mut LiveRoom,
+    from: Option<Vec<Link>>,
+    limit: usize,
+) -> Result<(Vec<SealedEvent>, Vec<Link>), JobError> {
+    room.require_caught_up()?;
+    let from = match from {
+        Some(links) => links,
+        None => {
+            let heads = roomstate_certificate::At::heads(room.present().parents()?);
+            room.statement(&heads)?.claim.links().into()
+        }
+    };
+    let ids = Vec::from_iter(from.iter().map(|link| link.id));
+    let positions = room.events_between(&ids, &[], limit, usize::MAX);
+    let events = judge(room, positions.into_iter().rev(), Age::Old)?;
+    Ok(crate::member::going_back(from, events))
+}
+
+fn judge(
+    room: &mut LiveRoom,
+    positions: impl IntoIterator<Item = usize>,
+    age: Age,
+) -> Result<Vec<SealedEvent>, JobError> {
+    let events: Result<Vec<_>, _> = positions.into_iter().map(|it| room.event_at(it)).collect();
+    let parents = room.present().parents()?;
+    let mut events = room.judge_frame(&parents, &events?, age)?;
+    // A ban that is not merged yet hides events too, unless they came before it.
+    for event in events.iter_mut().filter(|event| event.is_shown && age == Age::New) {
+        let is_message = event.pdu.state_key().is_none();
+        if is_message
+            && !room.present().restrictions()?.is_empty()
+            && !room.present().has_merged(&event.pdu.id())?
+        {
+            event.is_shown = room.present().check(&event.pdu).is_ok();
+        }
+    }
+    Ok(events)
+}
+
+fn wrong_direction() -> MatrixError {
+    MatrixError::invalid_param("`timeline` and `messages` each take only their own tokens")
+}
+
+impl fmt::Display for Token {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Member(Cursor { epoch, position }) => write!(f, "m{epoch}.{position}"),
+            Self::After(id) => write!(f, "r{}", &id.to_string()[1..]),
+            Self::Below(links) => {
+                let bytes = links.iter().flat_map(|link| [*link.id.as_bytes(), link.seal.0]);
+                let text = base64::encode(Vec::from_iter(bytes.flatten()));
+                write!(f, "b{}", text.replace('+', "-").replace('/', "_"))
+            }
+        }
+    }
+}
+
+impl FromStr for Token {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || match text.split_at_checked(1)? {
+            ("m", rest) => {
+                let (epoch, position) = rest.split_once('.')?;
+                Some(Self::Member(Cursor {
+                    epoch: epoch.parse().ok()?,
+                    position: position.parse().ok()?,
+                }))
+            }
+            ("r", rest) => format!("${rest}").parse().ok().map(Self::After),
+            ("b", rest) => {
+                let bytes = base64::decode(&rest.replace('-', "+").replace('_', "/"))?;
+                let (hashes, []) = bytes.as_chunks::<32>() else { return None };
+                let (pairs, []) = hashes.as_chunks::<2>() else { return None };
+                let link = |[id, seal]: &[[u8; 32]; 2]| Link {
+                    id: EventId::from_bytes(*id),
+                    seal: Hash(*seal),
+                };
+                Some(Self::Below(pairs.iter().map(link).collect()))
+            }
+            _ => None,
+        };
+        parse().ok_or("that is no token of this server's")
+    }
+}

@@ -1,0 +1,178 @@
+//! Asking witnesses for their statements.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
+use parking_lot::RwLock;
+use roomstate_certificate::{At, JoinProof, Policy, Statement};
+use roomstate_event::{ServerName, base64};
+use roomstate_federation::{Client, ClientError, Keyring, Lane, escape, now};
+use roomstate_protocol::witness::{
+    Clocks, JoinProofResponse, MAX_REPLY_BYTES, Question, WitnessReply,
+};
+
+use super::Convictions;
+
+/// Asks other servers what they sign about a room. It is cheap to clone.
+#[derive(Clone)]
+pub struct WitnessClient {
+    client: Client,
+    keyring: Keyring,
+    convictions: Convictions,
+    clocks: Arc<RwLock<Clocks>>,
+}
+
+/// A question to put to witnesses.
+#[derive(Clone, Copy)]
+pub struct Inquiry<'a> {
+    /// The room.
+    pub room_id: &'a str,
+    /// The event or the heads that the statement is to be about.
+    pub at: &'a At,
+    /// A resident that holds those events. A witness that lacks them pulls them from there.
+    pub via: &'a str,
+    /// How long each witness may take.
+    pub timeout: Duration,
+}
+
+impl WitnessClient {
+    /// A client that checks replies with `keyring`, and asks no convicted witness.
+    pub fn new(client: Client, keyring: Keyring, convictions: Convictions) -> Self {
+        Self { client, keyring, convictions, clocks: Arc::default() }
+    }
+
+    /// Asks one witness, once. The reply is about the right events and bears that witness's good
+    /// signature, but it may be a lie.
+    pub async fn ask(
+        &self,
+        witness: &str,
+        inquiry: Inquiry<'_>,
+    ) -> Result<WitnessReply, ClientError> {
+        let (bytes, received) = (self.send(witness, "statement", inquiry).await?, now());
+
+        let reply = WitnessReply::from_bytes(&bytes).map_err(bad_response)?;
+        let signature = &reply.signed.signature;
+        if reply.signed.statement.claim.at() != *inquiry.at || signature.server != witness {
+            return Err(bad_response("its statement is not the one that was asked for"));
+        }
+        self.keyring.obtain_one(witness, &signature.key_id).await;
+        reply.signed.check(&self.keyring.keys()).map_err(bad_response)?;
+        self.clocks.write().learn(witness, reply.unix_ms, received);
+        Ok(reply)
+    }
+
+    /// Asks several witnesses at once, and yields their replies as they come. Dropping the stream
+    /// withdraws the questions that are still open.
+    pub fn ask_all<'a>(
+        &'a self,
+        witnesses: impl IntoIterator<Item = ServerName>,
+        inquiry: Inquiry<'a>,
+    ) -> impl Stream<Item = (ServerName, Result<WitnessReply, ClientError>)> + Unpin {
+        let ask = move |witness: ServerName| async move {
+            let reply = self.ask(&witness, inquiry).await;
+            (witness, reply)
+        };
+        witnesses.into_iter().map(ask).collect::<FuturesUnordered<_>>()
+    }
+
+    /// Asks the witnesses of a policy, but for `inquiry.via` and any that are convicted, until
+    /// enough have signed one statement that `is_wanted`. Returns their replies, if there are
+    /// enough, and all other replies that have come by then.
+    pub async fn until_upheld(
+        &self,
+        policy: &Policy,
+        inquiry: Inquiry<'_>,
+        is_wanted: impl Fn(&Statement) -> bool,
+    ) -> (Option<Vec<WitnessReply>>, Vec<WitnessReply>) {
+        let witnesses = self.counted(policy, inquiry.via).map(ServerName::from);
+        let (mut asking, mut replies) =
+            (self.ask_all(Vec::from_iter(witnesses), inquiry), Vec::new());
+        while let Some((_, reply)) = asking.next().await {
+            let Ok(reply) = reply else { continue };
+            let statement = reply.signed.statement.clone();
+            replies.push(reply);
+            let agrees = |reply: &WitnessReply| reply.signed.statement == statement;
+            if is_wanted(&statement)
+                && replies.iter().filter(|it| agrees(it)).count() >= policy.threshold()
+            {
+                let (agreeing, others) = replies.into_iter().partition(agrees);
+                return (Some(agreeing), others);
+            }
+        }
+        replies.retain(|reply| !is_wanted(&reply.signed.statement));
+        (None, replies)
+    }
+
+    /// Asks the witnesses of a policy about the parents of a join, which `inquiry.at` names, until
+    /// enough have given the same proof. The same witnesses count as in [`Self::until_upheld`].
+    pub async fn join_proofs(
+        &self,
+        policy: &Policy,
+        inquiry: Inquiry<'_>,
+    ) -> Option<Vec<JoinProof>> {
+        let witnesses = self.counted(policy, inquiry.via);
+        let mut asking =
+            FuturesUnordered::from_iter(witnesses.map(|it| self.join_proof(it, inquiry)));
+        let mut proofs = Vec::<JoinProof>::new();
+        while let Some(proof) = asking.next().await {
+            let Ok(proof) = proof else { continue };
+            let said = (proof.members, proof.signed.statement.clone());
+            let agrees = |it: &JoinProof| (it.members, &it.signed.statement) == (said.0, &said.1);
+            proofs.push(proof);
+            if proofs.iter().filter(|it| agrees(it)).count() >= policy.threshold() {
+                return Some(proofs.into_iter().filter(agrees).collect());
+            }
+        }
+        None
+    }
+
+    async fn join_proof(
+        &self,
+        witness: &str,
+        inquiry: Inquiry<'_>,
+    ) -> Result<JoinProof, ClientError> {
+        let response = self.send(witness, "join_proof", inquiry).await?;
+        let response: JoinProofResponse =
+            serde_json::from_slice(&response).map_err(bad_response)?;
+        let proof = base64::decode(&response.proof).unwrap_or_default();
+        let proof = JoinProof::from_bytes(&proof).map_err(bad_response)?;
+        self.keyring.obtain_one(witness, &proof.signed.signature.key_id).await;
+        proof.check(inquiry.at, witness, &self.keyring.keys()).map_err(bad_response)?;
+        Ok(proof)
+    }
+
+    async fn send(
+        &self,
+        witness: &str,
+        endpoint: &str,
+        Inquiry { room_id, at, via, timeout }: Inquiry<'_>,
+    ) -> Result<Bytes, ClientError> {
+        let (room_id, via) = (escape(room_id), escape(via));
+        let path = format!("/_roomstate/v1/rooms/{room_id}/{endpoint}?via={via}");
+        let request = self.client.post(witness, path).json(&Question::from(at.clone()));
+        let request = request.lane(Lane::Join).timeout(timeout).max_response_bytes(MAX_REPLY_BYTES);
+        request.send().await?.bytes().await
+    }
+
+    fn counted<'a>(&'a self, policy: &'a Policy, via: &'a str) -> impl Iterator<Item = &'a str> {
+        let witnesses = policy.witnesses().iter().map(String::as_str);
+        witnesses
+            .filter(move |&it| it != via && it != self.own_name() && !self.convictions.names(it))
+    }
+
+    pub(crate) fn own_name(&self) -> &str {
+        self.client.signing_key().server()
+    }
+
+    /// The clocks of the witnesses that this server has asked, for reading the times they sign.
+    pub fn clocks(&self) -> Clocks {
+        self.clocks.read().clone()
+    }
+}
+
+fn bad_response(why: impl ToString) -> ClientError {
+    ClientError::BadResponse(why.to_string())
+}

@@ -1,0 +1,264 @@
+//! Disputes between servers, which end in fraud proofs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{FromRef, Path, State};
+use axum::routing::post;
+use roomstate_certificate::steps::{MAX_BYTES, room_of_fraud};
+use roomstate_certificate::{At, Hash, Signed, Testimony, check_fraud};
+use roomstate_event::{EventId, Keys};
+use roomstate_federation::{
+    self as federation, Client, ClientError, Keyring, Lane, MatrixError, escape,
+};
+use roomstate_protocol::Timers;
+use roomstate_protocol::witness::{accusations, read_testimonies, write_testimonies};
+use roomstate_room::{Dispute, Move};
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{Instant, timeout};
+
+use super::{Convictions, Witness};
+use crate::rooms::Rooms;
+use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
+
+const MAX_AT_ONCE: usize = 4;
+const LOCKS: usize = 32;
+/// How long a dispute waits for another one with the same server to end.
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
+const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
+const DISPUTE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Disputes other servers' statements, and has residents dispute them. Clones share everything.
+#[derive(Clone)]
+pub struct Disputes {
+    client: Client,
+    keyring: Keyring,
+    rooms: Rooms,
+    witness: Witness,
+    places: Arc<Semaphore>,
+    /// Held while a server is disputed with, by the hash of its name.
+    locks: Arc<[Mutex<LastSilent>; LOCKS]>,
+}
+
+/// The last server under a lock that did not answer in a dispute, and when that was.
+type LastSilent = Option<(String, Instant)>;
+
+/// Why a dispute has given no fraud proof.
+#[derive(Debug, thiserror::Error)]
+enum NoProof {
+    #[error("that statement is right")]
+    Right,
+    #[error("the accused does not answer, and silence convicts nobody")]
+    Silence,
+    #[error(transparent)]
+    Failed(#[from] JobError),
+}
+
+impl Disputes {
+    /// Disputes about `rooms`, in which `witness` signs for this server.
+    pub fn new(client: Client, rooms: Rooms, witness: Witness) -> Self {
+        let (keyring, places) =
+            (rooms.context().keys.keyring().clone(), Arc::new(Semaphore::new(MAX_AT_ONCE)));
+        Self { client, keyring, rooms, witness, places, locks: Arc::default() }
+    }
+
+    /// The endpoints by which other servers dispute with this one.
+    pub fn routes<S>(&self) -> Router<S> {
+        Router::new()
+            .route("/_roomstate/v1/rooms/{room_id}/testimony", post(serve_testimony))
+            .route("/_roomstate/v1/rooms/{room_id}/dispute", post(serve_dispute))
+            .with_state(self.clone())
+    }
+
+    /// The servers that disputes have convicted.
+    pub fn convictions(&self) -> &Convictions {
+        self.witness.convictions()
+    }
+
+    /// Disputes a statement in the background, in a room that this server holds.
+    pub fn pursue(&self, room: &RoomHandle, statement: Signed) {
+        let (disputes, held) = (self.clone(), room.clone());
+        room.spawn(async move { drop(disputes.dispute(&held, statement).await) });
+    }
+
+    /// For a server that does not hold the room. Wherever the servers that were asked about the
+    /// same events have signed different things, each side gets the chance to convict the other.
+    /// None of them need be trusted, because a fraud proof speaks for itself.
+    pub async fn settle_disagreements(&self, room_id: &str, statements: &[(At, Signed)]) {
+        let by_witnesses = statements.iter().map(|(_, signed)| signed);
+        let by_witnesses =
+            by_witnesses.filter(|it| self.convictions().is_witness(&it.signature.server));
+        // Anybody can invent a room, and in it a costly proof against a server of their own.
+        let real_rooms = Vec::from_iter(by_witnesses.map(|signed| signed.statement.create));
+        for (suspect, opponents) in accusations(statements) {
+            let is_convicted = |name: &str| self.convictions().names(name);
+            for opponent in opponents {
+                if !is_convicted(&suspect.signature.server) && !is_convicted(opponent) {
+                    self.have_disputed(room_id, suspect, opponent, &real_rooms).await;
+                }
+            }
+        }
+    }
+
+    async fn have_disputed(&self, room_id: &str, signed: &Signed, by: &str, rooms: &[EventId]) {
+        let request = self.client.post(by, path(room_id, "dispute")).bytes(signed.to_bytes());
+        let request =
+            request.lane(Lane::Bulk).timeout(DISPUTE_TIMEOUT).max_response_bytes(MAX_BYTES);
+        if let Ok(proof) = async { request.send().await?.bytes().await }.await
+            && room_of_fraud(&proof).is_ok_and(|room| rooms.contains(&room.create))
+        {
+            let _ = self.convict(&signed.signature.server, proof.into()).await;
+        }
+    }
+
+    /// The fraud proof that comes of disputing a statement.
+    async fn dispute(&self, room: &RoomHandle, signed: Signed) -> Result<Vec<u8>, NoProof> {
+        let accused = signed.signature.server.clone();
+        // Many newcomers meet the same liar at once, and one proof serves them all.
+        let lock = usize::from(Hash::of(&[accused.as_bytes()]).0[0]) % LOCKS;
+        let mut silent = timeout(LONGEST_WAIT, self.locks[lock].lock()).await;
+        if let Some(proof) =
+            self.convictions().proof_against(&accused).await.map_err(JobError::from)?
+        {
+            return Ok(proof);
+        }
+        let last_silent = silent.as_deref().ok().and_then(Option::as_ref);
+        let rest = Timers::DEFAULT.rest_after_silence;
+        if last_silent.is_some_and(|(name, at)| *name == accused && at.elapsed() < rest) {
+            return Err(NoProof::Silence);
+        }
+        let place = self.places.try_acquire();
+        let _place = place.map_err(|_| JobError::overloaded("too many disputes are under way"))?;
+        let outcome = self.take_rounds(room, signed).await;
+        if let (Err(NoProof::Silence), Ok(silent)) = (&outcome, silent.as_deref_mut())
+            && room.summary().is_large()
+        {
+            *silent = Some((accused.clone(), Instant::now()));
+        }
+        Ok(self.convict(&accused, outcome?).await?)
+    }
+
+    async fn take_rounds(&self, room: &RoomHandle, signed: Signed) -> Result<Vec<u8>, NoProof> {
+        let accused = signed.signature.server.clone();
+        self.keyring.obtain_one(&accused, &signed.signature.key_id).await;
+        let keys = Arc::new(self.keys_of(&accused));
+        signed.check(&keys).map_err(JobError::forbidden)?;
+        // This rations questions that reach far back, and waits for events that are on their way.
+        if signed.statement.create == room.create().id()
+            && self.witness.observe(room, signed.statement.claim.at()).await?.statement
+                == signed.statement
+        {
+            return Err(NoProof::Right);
+        }
+        let open = {
+            let keys = keys.clone();
+            move |room: &mut LiveRoom| Dispute::open(room, signed, &keys).map_err(JobError::invalid)
+        };
+        let (mut dispute, mut testimonies) = (room.run(Priority::Bulk, open).await?, Vec::new());
+        loop {
+            let keys = keys.clone();
+            let round = move |room: &mut LiveRoom| {
+                testimonies.into_iter().for_each(|testimony| dispute.hear(room, testimony, &keys));
+                Ok((dispute.next(room)?, dispute))
+            };
+            let next;
+            (next, dispute) = room.run(Priority::Bulk, round).await?;
+            testimonies = match next {
+                Move::Ask(events) => self
+                    .ask_for_testimony(&accused, room.room_id(), &events)
+                    .await
+                    .unwrap_or_default(),
+                Move::Convict(proof) => return Ok(proof),
+                Move::Agree | Move::GiveUp => Vec::new(),
+            };
+            if testimonies.is_empty() {
+                return Err(NoProof::Silence);
+            }
+        }
+    }
+
+    async fn ask_for_testimony(
+        &self,
+        accused: &str,
+        room_id: &str,
+        events: &[EventId],
+    ) -> Result<Vec<Testimony>, ClientError> {
+        let request = self.client.post(accused, path(room_id, "testimony")).json(&events);
+        Ok(read_testimonies(&request.timeout(ROUND_TIMEOUT).send().await?.bytes().await?))
+    }
+
+    /// Checks a fraud proof and keeps it. A proof against anybody but the accused fails for want of
+    /// a key, before any of its steps is taken.
+    async fn convict(&self, accused: &str, proof: Vec<u8>) -> Result<Vec<u8>, JobError> {
+        let (keys, convictions) = (self.keys_of(accused), self.convictions().clone());
+        let check = move || {
+            let conviction = check_fraud(&proof, &keys).map_err(MatrixError::invalid_param)?;
+            convictions.add(conviction, &proof).map(|()| proof)
+        };
+        Ok(errors::blocking(check).await?)
+    }
+
+    fn keys_of(&self, server: &str) -> Keys {
+        self.keyring.keys().only_of([server])
+    }
+
+    fn room(&self, room_id: &str) -> Result<RoomHandle, JobError> {
+        let room = self.rooms.get(room_id);
+        room.ok_or_else(|| JobError::not_found("this server does not hold that room"))
+    }
+}
+
+impl FromRef<Disputes> for Keyring {
+    fn from_ref(disputes: &Disputes) -> Self {
+        disputes.keyring.clone()
+    }
+}
+
+impl From<NoProof> for MatrixError {
+    fn from(error: NoProof) -> Self {
+        match error {
+            NoProof::Failed(error) => error.into(),
+            other => Self::not_found(other),
+        }
+    }
+}
+
+fn path(room_id: &str, endpoint: &str) -> String {
+    format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(room_id))
+}
+
+async fn serve_dispute(
+    State(disputes): State<Disputes>,
+    Path(room_id): Path<String>,
+    request: federation::Signed,
+) -> Result<Vec<u8>, MatrixError> {
+    let signed = Signed::from_bytes(&request.body).map_err(MatrixError::invalid_param)?;
+    let room = disputes.room(&room_id)?;
+    // A fraud proof shows events.
+    room.run_for(&request.origin, Priority::Live, |_| Ok(())).await?;
+    errors::detached(async move { Ok(disputes.dispute(&room, signed).await?) }).await
+}
+
+async fn serve_testimony(
+    State(disputes): State<Disputes>,
+    Path(room_id): Path<String>,
+    request: federation::Signed,
+) -> Result<Vec<u8>, MatrixError> {
+    let events: Vec<EventId> = request.json()?;
+    if events.len() > Dispute::MAX_QUESTIONS {
+        return Err(MatrixError::invalid_param("too many events"));
+    }
+    let room = disputes.room(&room_id)?;
+    let read = move |room: &mut LiveRoom| {
+        room.require_may_witness()?;
+        let resolved: Vec<_> = events.iter().filter(|id| room.position(id).is_some()).collect();
+        Ok(resolved.into_iter().map(|id| room.record(id)).collect::<Result<Vec<_>, _>>()?)
+    };
+    let records = room.run_for(&request.origin, Priority::Bulk, read).await?;
+    let sign = move || {
+        let (create, key) = (room.create().id(), disputes.client.signing_key());
+        Ok(write_testimonies(records.into_iter().map(|record| Testimony::new(create, record, key))))
+    };
+    errors::blocking(sign).await
+}

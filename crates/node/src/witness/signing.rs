@@ -1,0 +1,215 @@
+//! This server as a witness: it signs what it has computed, for anybody who asks.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use roomstate_certificate::{At, Freshness, Signed, Statement};
+use roomstate_event::{MAX_PREV_EVENTS, SigningKey};
+use roomstate_federation::{ClientAddress, now_ms};
+use roomstate_protocol::admission::Sender;
+use roomstate_protocol::witness::{MAX_QUESTION_HEADS, WitnessReply};
+use roomstate_protocol::{Backoff, Timers};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Convictions;
+use crate::rooms::freshness_of;
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
+
+const MAX_WAITING_QUESTIONS: usize = 2048;
+/// Heads further back than this many events can make the conflict most of the room. Anybody may
+/// ask, so only one such question is taken at a time, last in the queue, and with a rest after it.
+const ANCIENT_EVENTS: usize = 200_000;
+/// Of how many of the newest events a witness counts those that the asked events lack.
+const BEHIND_WINDOW: usize = 1024;
+/// A witness that has had this many questions in this time is a popular one, in a storm.
+const DEMAND: (usize, Duration) = (48, Duration::from_secs(120));
+const SIGNATURES_KEPT: usize = 16;
+
+/// This server as a witness. Clones share everything.
+#[derive(Clone)]
+pub struct Witness(Arc<Shared>);
+
+struct Shared {
+    key: SigningKey,
+    convictions: Convictions,
+    questions: Semaphore,
+    /// When the next question about ancient heads may be taken.
+    next_ancient: Mutex<Instant>,
+    /// When the last few questions about a large room's newest events came, the newest first.
+    asked: Mutex<VecDeque<Instant>>,
+    /// The statements that were signed last.
+    signed: Mutex<VecDeque<Signed>>,
+}
+
+/// What this server has computed about some events, and how fresh it finds them.
+pub struct Observation {
+    /// What the events resolve to.
+    pub statement: Statement,
+    /// The times to sign with it.
+    pub freshness: Freshness,
+    /// How many of the newest events they do not descend from.
+    pub behind: usize,
+}
+
+enum Outcome {
+    Observed(Observation),
+    Unresolved,
+    Ancient,
+}
+
+impl Witness {
+    /// A witness that signs with `key`.
+    pub fn new(key: SigningKey, convictions: Convictions) -> Self {
+        Self(Arc::new(Shared {
+            key,
+            convictions,
+            questions: Semaphore::new(MAX_WAITING_QUESTIONS),
+            next_ancient: Mutex::new(Instant::now()),
+            asked: Mutex::default(),
+            signed: Mutex::default(),
+        }))
+    }
+
+    /// The servers that are proven to have lied.
+    pub fn convictions(&self) -> &Convictions {
+        &self.0.convictions
+    }
+
+    /// Whether many newcomers rely on this server, so that it had better keep its core for them.
+    pub fn is_in_demand(&self) -> bool {
+        self.0.asked.lock().get(DEMAND.0 - 1).is_some_and(|at| at.elapsed() < DEMAND.1)
+    }
+
+    /// The reply to another server's question.
+    ///
+    /// Anybody may ask, so the work is charged to the asker's address, unless that is a proxy's.
+    pub async fn answer(
+        &self,
+        room: &RoomHandle,
+        at: At,
+        asker: ClientAddress,
+    ) -> Result<WitnessReply, JobError> {
+        let place = self.0.questions.try_acquire();
+        let _place = place.map_err(|_| JobError::overloaded("too many questions are waiting"))?;
+        let payer = asker.0.map(|address| asker.sender(&address.to_string()));
+        let Observation { statement, freshness, behind } =
+            self.observe_for(payer, room, at).await?;
+        // Anybody can ask, and so keep readers of history away. Only what a newcomer asks counts.
+        if behind < BEHIND_WINDOW && room.summary().is_large() {
+            let mut asked = self.0.asked.lock();
+            asked.push_front(Instant::now());
+            asked.truncate(DEMAND.0);
+        }
+        Ok(WitnessReply {
+            signed: self.sign(statement, freshness),
+            behind,
+            unix_ms: now_ms() as u64,
+        })
+    }
+
+    /// Signs what this server has computed. Newcomers that come together share one signature.
+    pub fn sign(&self, statement: Statement, freshness: Freshness) -> Signed {
+        let mut recent = self.0.signed.lock();
+        let is_same =
+            |it: &&Signed| it.signature.freshness == freshness && it.statement == statement;
+        if let Some(signed) = recent.iter().find(is_same) {
+            return signed.clone();
+        }
+        let signed = statement.sign_with(freshness, &self.0.key);
+        if signed.statement.claim.links().len() <= MAX_PREV_EVENTS {
+            recent.push_front(signed.clone());
+            recent.truncate(SIGNATURES_KEPT);
+        }
+        signed
+    }
+
+    /// What this server computes about `at`. It waits a little for events that are on their way.
+    pub async fn observe(&self, room: &RoomHandle, at: At) -> Result<Observation, JobError> {
+        self.observe_for(None, room, at).await
+    }
+
+    async fn observe_for(
+        &self,
+        payer: Option<Sender>,
+        room: &RoomHandle,
+        at: At,
+    ) -> Result<Observation, JobError> {
+        if at.events().len() > MAX_QUESTION_HEADS {
+            let limit = format!("a witness resolves {MAX_QUESTION_HEADS} heads at most");
+            return Err(JobError::invalid(limit));
+        }
+        let (mut changes, at, timers) = (room.watch(), Arc::new(at), Timers::DEFAULT);
+        let waiting = async {
+            let (mut priority, mut pauses) = (Priority::Join, Backoff::new(&timers.witness_looks));
+            loop {
+                let at = at.clone();
+                let job = move |room: &mut LiveRoom| try_to_observe(room, &at, priority);
+                let outcome = match payer.clone() {
+                    Some(payer) => room.run_as(payer, priority, job).await,
+                    None => room.run(priority, job).await,
+                };
+                match outcome? {
+                    Outcome::Observed(observation) => return Ok(observation),
+                    Outcome::Unresolved => {
+                        let pause = pauses.fail(&mut rand::rng());
+                        let (changed, ()) = tokio::join!(changes.changed(), sleep(pause));
+                        changed.map_err(JobError::unavailable)?;
+                    }
+                    Outcome::Ancient => priority = self.take_ancient_turn()?,
+                }
+            }
+        };
+        let outcome = timeout(timers.witness_patience, waiting).await;
+        outcome.map_err(|_| JobError::unavailable("those events are not resolved here"))?
+    }
+
+    fn take_ancient_turn(&self) -> Result<Priority, JobError> {
+        let (mut next, now) = (self.0.next_ancient.lock(), Instant::now());
+        if now < *next {
+            let reason = "merges that reach so far back are rationed".into();
+            return Err(JobError::Overloaded { reason, retry_after: *next - now });
+        }
+        *next = now + Timers::DEFAULT.rest_after_ancient_question;
+        Ok(Priority::Bulk)
+    }
+}
+
+fn try_to_observe(room: &mut LiveRoom, at: &At, priority: Priority) -> Result<Outcome, JobError> {
+    room.require_may_witness()?;
+    let positions: Option<Vec<_>> = at.events().iter().map(|id| room.position(id)).collect();
+    let Some(positions) = positions else { return Ok(Outcome::Unresolved) };
+    // A new event on an ancient parent has a new position, and costs just as much.
+    let is_ancient = matches!(at, At::Heads(_))
+        && (positions.iter().any(|position| position + ANCIENT_EVENTS < room.len())
+            || room.is_costly(at.events())?);
+    if is_ancient && priority != Priority::Bulk {
+        return Ok(Outcome::Ancient);
+    }
+    Ok(Outcome::Observed(Observation {
+        statement: room.statement(at)?,
+        freshness: freshness_of(room, &positions)?,
+        behind: count_behind(room, &positions),
+    }))
+}
+
+/// How many of the newest events are neither at `positions` nor ancestors of those. The far side
+/// of a partition that has only just healed does not count.
+fn count_behind(room: &mut LiveRoom, positions: &[usize]) -> usize {
+    let in_use = room.present().events_in_use();
+    let window = in_use.saturating_sub(BEHIND_WINDOW)..in_use;
+    let first = window.start;
+    let mut is_ancestor = vec![false; room.len() - first];
+    let mark = |is_ancestor: &mut [bool], position: usize| {
+        position.checked_sub(first).inspect(|&index| is_ancestor[index] = true);
+    };
+    positions.iter().for_each(|&position| mark(&mut is_ancestor, position));
+    for index in (0..is_ancestor.len()).rev() {
+        if is_ancestor[index] {
+            room.parents_at(first + index).for_each(|parent| mark(&mut is_ancestor, parent));
+        }
+    }
+    is_ancestor[..window.len()].iter().filter(|is_ancestor| !**is_ancestor).count()
+}

@@ -1,0 +1,123 @@
+//! The write batch: events that are posted one a request, and are saved together.
+//!
+//! Checking and resolving an event is a sixth of what its request costs. The rest is threads
+//! waking, an fsync, and a request for its copy. So while one batch of a room is being saved, the
+//! next gathers, and its events share all that. Each room has its own, so none waits for another.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roomstate_event::RoomId;
+use roomstate_federation::MatrixError;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::replicas::Replicas;
+use crate::replicas::copies::room_id_of;
+use crate::{Intake, Outcomes, Priority, Saved, Source, errors};
+
+/// A batch does not wait longer than this for the one before it, whose replica may be far away.
+const LONGEST_GATHERING: Duration = Duration::from_millis(50);
+/// Together these keep a batch within what one request for copies may hold.
+const MAX_EVENTS: usize = 256;
+const MAX_EVENT_BYTES: usize = 8 << 10;
+
+/// Saves the operator's events. Cheap to clone.
+#[derive(Clone)]
+pub struct WriteBatches {
+    intake: Arc<Intake>,
+    replicas: Replicas,
+    /// The batch that is gathering, for each room in which another is being saved.
+    gathering: Arc<Mutex<HashMap<RoomId, Vec<Write>>>>,
+}
+
+type Write = (Bytes, oneshot::Sender<Result<Saved, MatrixError>>);
+
+impl WriteBatches {
+    /// Batches that go to `intake`, and are acknowledged once `replicas` have their copies.
+    pub fn new(intake: Arc<Intake>, replicas: Replicas) -> Self {
+        Self { intake, replicas, gathering: Arc::default() }
+    }
+
+    /// Takes in the operator's events and has them copied. Those that are `Ok` may be acknowledged.
+    /// An error with a retry hint, for any of them, is returned for all.
+    pub async fn save(
+        &self,
+        priority: Priority,
+        events: Vec<Bytes>,
+    ) -> Result<Outcomes, MatrixError> {
+        let Some(outcome) = self.add_to_batch(priority, &events) else {
+            return self.save_together(priority, events).await;
+        };
+        match outcome.await.map_err(|_| errors::unavailable("the server is stopping"))? {
+            Err(error) if error.retry_after().is_some() => Err(error),
+            outcome => Ok(vec![outcome]),
+        }
+    }
+
+    /// Adds a lone, small event to its room's next batch.
+    fn add_to_batch(
+        &self,
+        priority: Priority,
+        events: &[Bytes],
+    ) -> Option<oneshot::Receiver<Result<Saved, MatrixError>>> {
+        let [event] = events else { return None };
+        (priority == Priority::Live && event.len() <= MAX_EVENT_BYTES).then_some(())?;
+        let (room_id, (caller, outcome)) = (RoomId::from(room_id_of(event)?), oneshot::channel());
+        match self.gathering.lock().entry(room_id.clone()) {
+            Entry::Occupied(batch) if batch.get().len() >= MAX_EVENTS => return None,
+            Entry::Occupied(batch) => batch.into_mut().push((event.clone(), caller)),
+            Entry::Vacant(entry) => {
+                entry.insert(vec![(event.clone(), caller)]);
+                tokio::spawn(self.clone().keep_saving(room_id));
+            }
+        }
+        Some(outcome)
+    }
+
+    async fn keep_saving(self, room_id: RoomId) {
+        while let Some(batch) = self.take_batch(&room_id) {
+            let _ = timeout(LONGEST_GATHERING, tokio::spawn(self.clone().save_batch(batch))).await;
+        }
+    }
+
+    /// The events that have gathered. If there are none, the room's entry goes.
+    fn take_batch(&self, room_id: &RoomId) -> Option<Vec<Write>> {
+        let mut gathering = self.gathering.lock();
+        let batch = std::mem::take(gathering.get_mut(room_id)?);
+        if batch.is_empty() {
+            gathering.remove(room_id);
+        }
+        Some(batch).filter(|batch| !batch.is_empty())
+    }
+
+    async fn save_batch(self, batch: Vec<Write>) {
+        let (events, callers): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+        let outcomes = self.save_together(Priority::Live, events).await;
+        let outcomes = outcomes.unwrap_or_else(|error| vec![Err(error); callers.len()]);
+        callers.into_iter().zip(outcomes).for_each(|(caller, outcome)| drop(caller.send(outcome)));
+    }
+
+    async fn save_together(
+        &self,
+        priority: Priority,
+        events: Vec<Bytes>,
+    ) -> Result<Outcomes, MatrixError> {
+        let outcomes = self.intake.submit(Source::Operator, priority, events.clone()).await?;
+        let mut saved = Vec::new();
+        for (event, outcome) in events.into_iter().zip(&outcomes) {
+            match outcome {
+                Ok(_) => saved.push(event),
+                Err(error) if error.retry_after().is_some() => return Err(error.clone()),
+                Err(_) => {}
+            }
+        }
+        // Duplicates too: they may be here from an attempt that failed for want of a copy.
+        self.replicas.save_copies(&saved).await?;
+        Ok(outcomes)
+    }
+}
