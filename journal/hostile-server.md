@@ -27,6 +27,7 @@ All runs are `roomstate-lab simulate --hostile`, in a dev build. "Before" is the
 | Before | 1 to 200 | 130 | 58 did not converge, 57 broke a ban, 56 a join, 54 refused users' events, 46 kept a stranger's junk, 33 were not ready after a restart |
 | With the door and the restrictions, but before room notaries and the new join | 1 to 112 | 40 | splits by keys; joins that waited up to 26 s for a silent attacker's key; three faults of the join, below |
 | At `7a432d2` | 1 to 600 | 3 | one mistake of the checker, and one leak twice |
+| Just before `d3acba6`, with the stronger floods | 1 to 448 | 0 | The leak was still there, and these seeds missed it |
 
 Before the fixes, seed 11 split the room into two groups with keys that it showed and withdrew. In seed 4, a banned server sent
 backdated chains, and read messages from after its ban 39 s later. Seeds 2 and 73 had a banned server's join taken. A stranger's

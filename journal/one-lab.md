@@ -41,7 +41,7 @@ sources, mostly a function's signature. Moving code breaks nothing, a rename bre
 | an acknowledgement without a copy | 20 | 52 |
 | a stale cache after a late auth event | 4 | 31 |
 | a guess at a missing ancestor | 36 | 91 |
-| no witnesses needed | **0** | 9 |
+| no witnesses needed | 0 at first, and then 13 of 100 | 9 |
 | no catching up | 11 | 29 |
 | a copy on every replica, where one would do | 14 | 34 |
 | five needless seconds before it is caught up | 10 need more acts | 38 |
@@ -50,5 +50,7 @@ sources, mostly a function's signature. Moving code breaks nothing, a rename bre
 | transaction IDs that are forgotten | 32 | |
 | redactions that erase nothing | 34 | |
 
-The bug in the count of witnesses was missed. We do not know yet whether the rewritten join has another guard that the planted edits
-leave standing, or whether 40 seeds are too few.
+The bug in the count of witnesses was missed in 140 seeds. We guessed that the simulation's liar never got that far, and had it forge
+whole welcomes in half of the seeds. The bug was missed in 100 more. The rewritten join has two further guards, which the old edits
+left standing: it drops a sender whom the witnesses overrule, and checks no welcome before a witness has signed it. So an edit can
+still find its place and have stopped being a bug, and only a full run shows that.
