@@ -143,7 +143,8 @@ impl Newcomer {
                 self.witness_clocks.learn(&witness, unix_ms, self.clock.now);
                 quorum.votes.insert(witness, Vote { signed, behind: Some(behind) });
             }
-            Err(failure) => question.fail(failure, self.clock.now, &mut self.config.random),
+            // A witness that is not in the room may be about to get it.
+            Err(failure) => question.fail_for_now(failure, self.clock.now, &mut self.config.random),
         }
     }
 

@@ -75,8 +75,7 @@ impl Quorum {
     /// Whether enough witnesses other than `sender` have signed or may still do so.
     pub fn is_possible_without(&self, sender: &str) -> bool {
         let may_sign = |(witness, question): &(&ServerName, &Request)| {
-            **witness != *sender
-                && (!question.has_failed_for_good() || self.votes.contains_key(*witness))
+            **witness != *sender && (!question.is_refused() || self.votes.contains_key(*witness))
         };
         self.questions.iter().filter(may_sign).count() >= self.threshold
     }

@@ -76,6 +76,18 @@ impl Request {
         self.failure = Some(failure);
     }
 
+    /// Like [`fail`](Self::fail), but the request is repeated after any failure.
+    pub fn fail_for_now(&mut self, failure: Failure, now: Now, random: &mut Random) {
+        let hint = failure.retry_after().unwrap_or_default();
+        self.state = State::Due(now.time + hint + self.backoff.fail(random));
+        self.failure = Some(failure);
+    }
+
+    /// Whether the last answer was a refusal without a hint to try again.
+    pub fn is_refused(&self) -> bool {
+        self.failure.as_ref().is_some_and(|failure| failure.retry_after().is_none())
+    }
+
     /// Makes a request that has succeeded or was withdrawn due again.
     pub fn repeat(&mut self) {
         if self.state == State::Ended && self.failure.is_none() {
