@@ -7,6 +7,7 @@
 //! *.db-wal          SQLite's write-ahead log, which holds a database's newest commits
 //! *.count           how many commits the database of the same name must have
 //! joins/HASH        the state at a join, until the room has been recomputed
+//! states/HASH.db    a member's copy of the current state, if it keeps one
 //! damaged/          files that failed a checksum, kept for the operator to look at or delete
 //! rebuilding        from a backup, until the next start: it says that the folder is old
 //! backup-keys.json  from a backup: the keys that were known when it ended
@@ -77,7 +78,11 @@ impl Folder {
 
     /// A member's copy of the current state of a room.
     pub fn current_state_file(&self, room_id: &str) -> PathBuf {
-        self.state_file(room_id).with_added_extension("current")
+        self.states().join(self.room_file(room_id).file_name().unwrap_or_default())
+    }
+
+    pub(crate) fn states(&self) -> PathBuf {
+        self.0.join("states")
     }
 
     pub(crate) fn joins(&self) -> PathBuf {

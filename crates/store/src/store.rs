@@ -56,6 +56,7 @@ impl Store {
         format::stamp(&mut database, server_name)?;
         database.count_commits_in(count)?;
         files::create_private_folder(&folder.joins())?;
+        files::create_private_folder(&folder.states())?;
         check_restored_keys(&folder)?;
         if is_restored {
             fs::remove_file(folder.restored_marker())?;

@@ -255,8 +255,8 @@ fn a_member_keeps_the_whole_state_current_through_lies_restarts_and_damage() {
     until_named(&node, Value::Null);
 
     node.kill();
-    let files = fs::read_dir(node.path("data/joins")).unwrap().map(|file| file.unwrap().path());
-    let copies = Vec::from_iter(files.filter(|it| it.to_string_lossy().contains(".current")));
+    let files = fs::read_dir(node.path("data/states")).unwrap().map(|file| file.unwrap().path());
+    let copies = Vec::from_iter(files);
     assert!(!copies.is_empty());
     copies.iter().for_each(|file| fs::write(file, [7; 9000]).unwrap());
     node.start();
