@@ -263,3 +263,24 @@ fn a_member_keeps_the_whole_state_current_through_lies_restarts_and_damage() {
     rename(&node, "last");
     until_named(&node, json!("last"));
 }
+
+#[test]
+fn a_member_s_retry_after_a_refusal_makes_no_second_event() {
+    let cast = Cast::new(room_of(20), 0, &[None; 2]);
+    let node = cast.newcomer(&[&cast.rogues[1].name], 1);
+    cast.join(&node, &[&cast.rogues[0].name], "verified");
+    let message = json!({"sender": node.user("new"), "type": "m.room.message", "content": {}});
+    let send = || node.post(&cast.path("send"), &message.to_string());
+    cast.rogues.iter().for_each(|rogue| rogue.on("deliver", async |_| not_now()));
+    let refused = send();
+    assert_eq!(refused.status, 503);
+    assert!(refused.json["event_id"].is_string());
+
+    cast.rogues.iter().for_each(|rogue| rogue.script.start_over());
+    eventually(|| {
+        let retried = send();
+        assert_eq!(retried.json["event_id"], refused.json["event_id"]);
+        retried.status == 200
+    });
+    assert_ne!(send().json["event_id"], refused.json["event_id"]);
+}

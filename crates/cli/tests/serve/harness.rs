@@ -1,10 +1,8 @@
 //! Real `roomstate serve` processes, and rooms to feed them.
 
 use std::fs::{self, File};
-use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
-use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use roomstate_event::{EventId, Keys, Pdu};
@@ -33,14 +31,8 @@ pub struct Reply {
     pub json: Value,
 }
 
-/// Below the range that the system hands out, so that no connection takes it between restarts.
 fn free_address() -> String {
-    static NEXT: AtomicU16 = AtomicU16::new(0);
-    let first = (std::process::id() % 100) as u16 * 200;
-    let addresses = std::iter::repeat_with(|| {
-        format!("127.0.0.1:{}", 10_000 + (first + NEXT.fetch_add(1, Ordering::Relaxed)) % 20_000)
-    });
-    addresses.into_iter().find(|address| TcpListener::bind(address).is_ok()).unwrap()
+    format!("127.0.0.1:{}", roomstate_sandbox::loopback::free_port().unwrap())
 }
 
 impl Node {

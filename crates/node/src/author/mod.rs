@@ -1,7 +1,7 @@
 //! Events and rooms that this server makes for its own users.
 
 mod create;
-mod retries;
+pub(crate) mod retries;
 
 use std::sync::Arc;
 
@@ -122,12 +122,7 @@ impl Author {
     ) -> Result<Pdu, AuthorError> {
         self.require_own_user(&draft.sender)?;
         room.keys().certify_own_key().await.map_err(uncertified)?;
-        let Draft { sender, event_type, state_key, content } = &draft;
-        let scope = [room.room_id(), sender, event_type];
-        let transaction = txn_id.map(|id| Transaction::named(&scope, id)).transpose()?;
-        let request = txn_id.is_none().then(|| retries::digest(&(scope, state_key, content)));
-        // A state event needs no such memory, since the state shows whether it was sent.
-        let request = request.filter(|_| state_key.is_none());
+        let (transaction, request) = retries::identify(room.room_id(), &draft, txn_id)?;
 
         let event = match request.and_then(|request| self.refusals.take(request)) {
             Some(id) => {

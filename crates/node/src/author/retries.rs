@@ -18,7 +18,7 @@ use roomstate_protocol::{Time, Timers};
 use serde::Serialize;
 use sha2::{Digest as _, Sha256};
 
-use crate::{JobError, LiveRoom};
+use crate::{Draft, JobError, LiveRoom};
 
 /// The ID of each transaction's event, by the transaction's hash.
 const TABLE: &str = "transactions";
@@ -26,16 +26,16 @@ const TABLE: &str = "transactions";
 const FIELD: &str = "roomstate_txn";
 const MAX_ID_BYTES: usize = 255;
 
-pub(super) type Digest = [u8; 16];
+pub(crate) type Digest = [u8; 16];
 
-pub(super) fn digest(value: &impl Serialize) -> Digest {
+pub(crate) fn digest(value: &impl Serialize) -> Digest {
     let hash = Sha256::digest(serde_json::to_vec(value).unwrap_or_default());
     std::array::from_fn(|index| hash[index])
 }
 
 /// The hash of a transaction ID and its scope.
 #[derive(Clone, Copy)]
-pub(super) struct Transaction(Digest);
+pub(crate) struct Transaction(Digest);
 
 impl Transaction {
     pub fn named(scope: &[&str], txn_id: &str) -> Result<Self, JobError> {
@@ -43,6 +43,10 @@ impl Transaction {
             return Err(JobError::invalid(format!("a txn_id has 1 to {MAX_ID_BYTES} bytes")));
         }
         Ok(Self(digest(&(scope, txn_id))))
+    }
+
+    pub fn digest(self) -> Digest {
+        self.0
     }
 
     pub fn text(self) -> String {
@@ -59,6 +63,20 @@ impl Transaction {
         let text = roomstate_event::json::string(event.extra_field(FIELD)?)?;
         Some(Self(URL_SAFE_NO_PAD.decode(&*text).ok()?.try_into().ok()?))
     }
+}
+
+/// What tells a retry of a request to send: its transaction, or else a hash of the request.
+pub(crate) fn identify(
+    room_id: &str,
+    draft: &Draft,
+    txn_id: Option<&str>,
+) -> Result<(Option<Transaction>, Option<Digest>), JobError> {
+    let Draft { sender, event_type, state_key, content } = draft;
+    let scope = [room_id, sender, event_type];
+    let transaction = txn_id.map(|id| Transaction::named(&scope, id)).transpose()?;
+    // A state event needs no such memory, since the state shows whether it was sent.
+    let is_remembered = txn_id.is_none() && state_key.is_none();
+    Ok((transaction, is_remembered.then(|| digest(&(scope, content)))))
 }
 
 /// The event that a transaction has made, if the room has it.
@@ -107,7 +125,7 @@ fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
 /// What recently refused requests without a transaction ID have left behind: an event, or the
 /// create event of a room.
 #[derive(Default)]
-pub(super) struct Refusals(Mutex<Remembered>);
+pub(crate) struct Refusals(Mutex<Remembered>);
 
 #[derive(Default)]
 struct Remembered {

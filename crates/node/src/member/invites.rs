@@ -8,7 +8,7 @@ use roomstate_event::Pdu;
 use tokio::sync::MutexGuard;
 use tokio::time::timeout;
 
-use super::sending::{Made, transaction_of};
+use super::sending::Made;
 use super::{Member, MemberError, TIMERS};
 use crate::Draft;
 
@@ -20,7 +20,7 @@ impl Member {
         txn_id: Option<&str>,
         countersign: impl FnOnce(Pdu) -> F,
     ) -> Result<Pdu, E> {
-        let transaction = transaction_of(&draft, txn_id);
+        let (transaction, _) = self.identify(&draft, txn_id)?;
         let event = match self.event_of(transaction).await? {
             Some(earlier) => earlier,
             None => match self.make_on_heads(draft).await? {
@@ -41,7 +41,7 @@ impl Member {
 
     async fn make_on_heads(&self, draft: Draft) -> Result<Made, MemberError> {
         let _turn = self.turn_with_empty_outbox().await?;
-        self.make(draft).await
+        self.make(draft, None).await
     }
 
     async fn turn_with_empty_outbox(&self) -> Result<MutexGuard<'_, ()>, MemberError> {

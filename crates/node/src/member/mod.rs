@@ -44,6 +44,7 @@ use self::sending::Outgoing;
 pub(crate) use self::timeline::Cursor;
 use self::whole_state::WholeState;
 pub(crate) use self::whole_state::remove_whole_state;
+use crate::author::retries::Refusals;
 use crate::keys::RoomKeys;
 use crate::rooms::Context;
 use crate::witness::{Convictions, WitnessClient};
@@ -109,6 +110,7 @@ pub struct Inner {
     /// The events of entries that were proven lately: the power levels and our users' joins.
     known_entries: Mutex<BTreeMap<(String, String), Pdu>>,
     contacts: Mutex<residents::Contacts>,
+    refusals: Refusals,
     /// The copy of the whole state, while one is kept.
     whole_state: Mutex<Weak<Mutex<WholeState>>>,
     /// Rung when content has been erased from the timeline.
@@ -254,6 +256,7 @@ impl Member {
             writing: Mutex::default(),
             authoring: tokio::sync::Mutex::default(),
             known_entries: Mutex::default(),
+            refusals: Refusals::default(),
             whole_state: Mutex::default(),
             erased: tokio::sync::Notify::new(),
             services,

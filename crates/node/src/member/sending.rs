@@ -3,7 +3,7 @@
 use std::io;
 
 use rand::SeedableRng;
-use roomstate_certificate::{At, Hash};
+use roomstate_certificate::At;
 use roomstate_event::{EventId, Pdu, ServerName, Template};
 use roomstate_federation::{now, now_ms};
 use roomstate_protocol::feed::wire::{Delivery, MAX_DELIVERED, Receipt};
@@ -17,6 +17,7 @@ use super::progress::{OUTBOX, TRANSACTIONS};
 use super::residents::Miss;
 use super::{Inner, Member, MemberError, TIMERS, View};
 use crate::Draft;
+use crate::author::retries::{self, Digest, Transaction};
 
 const MAX_DEPTH: u64 = (1 << 53) - 1;
 /// The most events that may be on their way. They all fit in one delivery.
@@ -77,39 +78,76 @@ impl Member {
         if let (None, Some(ending)) = (transaction, self.ending()) {
             return Err((&ending).into());
         }
-        let transaction = transaction_of(&draft, transaction);
-        let turn = self.authoring.lock().await;
-        let event = match self.event_of(transaction).await? {
-            Some(earlier) => earlier,
-            None => match self.make(draft).await? {
-                Made::InForce(event) => event,
-                Made::New(event) => self.enqueue(event, transaction).await?,
-            },
+        let (transaction, request) = self.identify(&draft, transaction)?;
+        let left = request.and_then(|request| self.refusals.take(request));
+        let event = match left {
+            Some(id) => {
+                self.own_event(id).await.inspect_err(|_| self.refusals.remember(request, id))?
+            }
+            None => self.make_once(draft, transaction).await?,
         };
-        drop(turn);
-        self.deliver(&event.id()).await.map(|()| event)
+        match self.deliver(&event.id()).await {
+            Err(error @ MemberError::Undelivered(..)) => {
+                self.refusals.remember(request, event.id());
+                Err(error)
+            }
+            outcome => outcome.map(|()| event),
+        }
+    }
+
+    pub(super) fn identify(
+        &self,
+        draft: &Draft,
+        txn_id: Option<&str>,
+    ) -> Result<(Option<Transaction>, Option<Digest>), MemberError> {
+        retries::identify(self.room_id(), draft, txn_id)
+            .map_err(|error| MemberError::Invalid(error.to_string()))
+    }
+
+    async fn make_once(
+        &self,
+        draft: Draft,
+        transaction: Option<Transaction>,
+    ) -> Result<Pdu, MemberError> {
+        let _turn = self.authoring.lock().await;
+        match self.event_of(transaction).await? {
+            Some(earlier) => Ok(earlier),
+            None => match self.make(draft, transaction).await? {
+                Made::InForce(event) => Ok(event),
+                Made::New(event) => self.enqueue(event, transaction).await,
+            },
+        }
     }
 
     pub(super) async fn event_of(
         &self,
-        transaction: Option<Hash>,
+        transaction: Option<Transaction>,
     ) -> Result<Option<Pdu>, MemberError> {
-        let Some(key) = transaction.map(|hash| self.tables.key(hash.0)) else { return Ok(None) };
+        let Some(key) = transaction.map(|it| self.tables.key(it.digest())) else { return Ok(None) };
         let stored = self.read(move |_, database, _| database.get(TRANSACTIONS, &key)).await?;
         let Some(id) =
             stored.as_deref().and_then(<[u8]>::last_chunk).map(|id| EventId::from_bytes(*id))
         else {
             return Ok(None);
         };
+        self.own_event(id).await.map(Some)
+    }
+
+    async fn own_event(&self, id: EventId) -> Result<Pdu, MemberError> {
         let outgoing = self.view.borrow().outgoing(&id).map(|event| event.pdu.clone());
         match outgoing {
-            Some(event) => Ok(Some(event)),
-            None => Ok(Some(self.event(id).await?.pdu)),
+            Some(event) => Ok(event),
+            None => Ok(self.event(id).await?.pdu),
         }
     }
 
-    /// Builds and signs an event on the heads and on our own last event.
-    pub(super) async fn make(&self, draft: Draft) -> Result<Made, MemberError> {
+    /// Builds and signs an event on the heads and on our own last event. By its `mark`, this
+    /// server can still tell a retry once it is a resident.
+    pub(super) async fn make(
+        &self,
+        draft: Draft,
+        mark: Option<Transaction>,
+    ) -> Result<Made, MemberError> {
         let Draft { sender, event_type, state_key, content } = draft;
         let room_id = self.room_id().into();
         let mut template =
@@ -136,9 +174,10 @@ impl Member {
         }
         template.depth = MAX_DEPTH.min(progress.depth.max(own_last.map_or(0, Pdu::depth)) + 1);
         template.origin_server_ts = now_ms();
+        let unsigned = template.build(self.create.version())?;
+        let unsigned = mark.map_or(Ok(unsigned.clone()), |it| it.mark(&unsigned))?;
         // Parsing it as others will catches an event that its signature made too large.
-        let signed =
-            template.build(self.create.version())?.sign(self.services.client.signing_key());
+        let signed = unsigned.sign(self.services.client.signing_key());
         Ok(Made::New(Pdu::parse(signed.to_json().as_bytes(), self.create.version())?))
     }
 
@@ -197,7 +236,7 @@ impl Member {
     pub(super) async fn enqueue(
         &self,
         event: Pdu,
-        transaction: Option<Hash>,
+        transaction: Option<Transaction>,
     ) -> Result<Pdu, MemberError> {
         let outbox = self.view.borrow().outbox.clone();
         let bytes: usize = outbox.iter().map(|event| event.pdu.content().len()).sum();
@@ -209,7 +248,7 @@ impl Member {
             database.put(OUTBOX, &member.tables.key(id.as_bytes()), event.to_json().as_bytes())?;
             if let Some(transaction) = transaction {
                 let value = [&now_ms().to_be_bytes()[..], id.as_bytes()].concat();
-                database.put(TRANSACTIONS, &member.tables.key(transaction.0), &value)?;
+                database.put(TRANSACTIONS, &member.tables.key(transaction.digest()), &value)?;
             }
             if rand::random_ratio(1, SENDS_BETWEEN_CLEARINGS) {
                 let used_at = |value: &[u8]| value.first_chunk().map(|ms| i64::from_be_bytes(*ms));
@@ -284,11 +323,6 @@ impl Member {
             request.max_response_bytes(16 << 10).send().await?.json().await?;
         Ok(lacking.get(saved).map(|event| (event.pdu.id(), refusal.unwrap_or_default())))
     }
-}
-
-/// What a transaction ID is stored under.
-pub(super) fn transaction_of(draft: &Draft, txn_id: Option<&str>) -> Option<Hash> {
-    txn_id.map(|id| Hash::of(&[[&draft.sender, &draft.event_type, id].join("\0").as_bytes()]))
 }
 
 pub(super) enum Made {

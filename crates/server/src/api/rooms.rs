@@ -23,6 +23,7 @@ use crate::Server;
 pub(super) struct RoomList {
     rooms: Vec<RoomSummary>,
     /// The rooms in which this server takes part as a member, without holding them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     memberships: Vec<crate::overview::MembershipOverview>,
 }
 

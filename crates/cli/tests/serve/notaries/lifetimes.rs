@@ -20,8 +20,12 @@ fn without_a_notary_known_servers_carry_on_and_a_new_one_is_told_why_it_cannot_j
     drop(nodes.remove(0));
     for _ in 0..2 {
         assert_agree(&nodes, &room_id, &[]);
-        let refusal = newcomer.try_join(&nodes[0], &room_id, "bo", [0, 0]).unwrap_err();
-        assert!(refusal.contains("503") && refusal.contains("notaries is in reach"), "{refusal}");
+        // A silent notary is given up later than the first request is answered.
+        eventually(|| {
+            let refusal = newcomer.try_join(&nodes[0], &room_id, "bo", [0, 0]).unwrap_err();
+            assert!(refusal.contains("503") && refusal.contains("room's notaries"), "{refusal}");
+            refusal.contains("notaries is in reach")
+        });
         assert_eq!(key_status(&nodes[0], &room_id)["no_notary_in_reach"], true);
         assert_eq!(metric(&nodes[0], "rooms_without_notary_in_reach"), 1);
         assert!(run(&nodes[0], &["status"]).contains("no notary is in reach"));
