@@ -7,6 +7,7 @@
 
 mod authorship;
 pub mod chunk;
+mod conviction;
 mod finding;
 pub mod frame;
 pub mod history;
@@ -20,7 +21,8 @@ mod trust;
 mod verify;
 mod wire;
 
-pub use finding::{At, Basis, Finding, MAX_HEADS, RoomRef, Verified};
+pub use conviction::Conviction;
+pub use finding::{At, Basis, Finding, MAX_HEADS, Verified};
 pub use index::StateIndex;
 pub use invalid::Invalid;
 pub use join_proof::{JoinProof, is_state};
@@ -30,7 +32,7 @@ pub use roomstate_trie::{Hash, Path};
 pub use statement::{
     Claim, Freshness, Signature, Signed, Statement, StatementSignature, Testimony,
 };
-pub use steps::{Conditional, Conviction, check_fraud};
+pub use steps::{Conditional, check_fraud};
 pub use trust::{Checkpoint, Policy, Trust};
 pub use verify::{Verifier, verify};
-pub use wire::Kind;
+pub use wire::{Kind, RoomRef};

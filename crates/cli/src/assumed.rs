@@ -1,20 +1,18 @@
-//! Assumptions about a room in a file, and the answers that rest on them.
+//! Assumptions about a room in a file.
 
 use std::collections::BTreeSet;
-use std::fmt::{self, Display};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, bail};
 use roomstate_event::EventId;
-use roomstate_room::assumed::{self, Assumption, Assumptions, Place, Standing, Subject};
+use roomstate_room::assumed::{Assumption, Assumptions, Standing, Subject};
 use roomstate_store::FileLog;
 use roomstate_store::import::Imported;
-use serde::ser::SerializeMap;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::Deserialize;
 
-use crate::output::{Missing, State, tell};
+use crate::output::tell;
 
 /// The arguments that make assumptions.
 #[derive(clap::Args)]
@@ -30,20 +28,6 @@ pub struct Assume {
     /// Instead of answering, list the events at which states have to be assumed for an answer.
     #[arg(long, requires = "at", conflicts_with = "all")]
     pub gaps: bool,
-}
-
-/// An answer that is right only if the assumptions are.
-#[derive(Serialize)]
-pub struct Assumed {
-    #[serde(flatten, serialize_with = "write_place")]
-    place: Place,
-    #[serde(flatten)]
-    state: State,
-    #[serde(serialize_with = "write_subjects")]
-    assumptions: Vec<Subject>,
-    /// What the real answer waits for.
-    #[serde(flatten)]
-    missing: Missing,
 }
 
 impl Assume {
@@ -114,55 +98,7 @@ pub fn print_gaps(events: BTreeSet<EventId>, json: bool) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-impl Assumed {
-    /// With what keeps the real answer from being known.
-    pub fn new(assumed: assumed::Assumed, missing: Missing) -> Self {
-        let assumed::Assumed { place, state_hash, entries, state, rests_on } = assumed;
-        let state = State { state_hash: state_hash.to_string(), entries, state };
-        Self { place, state, assumptions: rests_on, missing }
-    }
-}
-
-impl Display for Assumed {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.place {
-            Place::Before(_, Ok(())) => write!(f, "assumed to be accepted\n  state before it")?,
-            Place::Before(_, Err(rule)) => {
-                let (number, reason) = (rule.number(), rule.reason());
-                write!(f, "assumed to be rejected by rule {number}: {reason}\n  state before it")?
-            }
-            Place::After(heads) => {
-                write!(f, "assumed")?;
-                heads.iter().try_for_each(|head| write!(f, "\n  head {head}"))?;
-                write!(f, "\n  current state")?
-            }
-        }
-        write!(f, ": {}", self.state)?;
-        self.assumptions.iter().try_for_each(|subject| write!(f, "\n  assumes {subject}"))?;
-        self.missing.fmt(f)
-    }
-}
-
 fn parse_pair(text: &str) -> Result<(EventId, PathBuf)> {
     let (id, file) = text.split_once('=').context("expected EVENT_ID=FILE")?;
     Ok((id.parse().map_err(|error| anyhow!("{error}"))?, file.into()))
-}
-
-fn write_place<S: Serializer>(place: &Place, serializer: S) -> Result<S::Ok, S::Error> {
-    let mut fields = serializer.serialize_map(None)?;
-    match place {
-        Place::After(heads) => fields.serialize_entry("heads", heads)?,
-        Place::Before(_, Ok(())) => fields.serialize_entry("verdict", "accepted")?,
-        Place::Before(_, Err(rule)) => {
-            fields.serialize_entry("verdict", "rejected")?;
-            fields.serialize_entry("rule", rule.number())?;
-            fields.serialize_entry("reason", rule.reason())?;
-        }
-    }
-    fields.end()
-}
-
-fn write_subjects<S: Serializer>(subjects: &[Subject], serializer: S) -> Result<S::Ok, S::Error> {
-    let name = |it: &Subject| serde_json::json!({"kind": it.kind(), "event_id": it.event()});
-    serializer.collect_seq(subjects.iter().map(name))
 }

@@ -12,9 +12,9 @@ use roomstate_store::import::Imported;
 use serde::Serialize;
 
 use crate::NOT_YET_RESOLVABLE;
-use crate::assumed::{Assume, Assumed, print_gaps};
+use crate::assumed::{Assume, print_gaps};
 use crate::input::RoomFiles;
-use crate::output::{EventAnswer, Missing, Printable, Printer, State, Status, Waiting};
+use crate::output::{Assumed, EventAnswer, Missing, Printable, Printer, State, Status, Waiting};
 
 /// The current state names at most this many of the events that others wait for.
 const MOST_NAMED: usize = 64;

@@ -10,7 +10,7 @@ use ed25519_dalek::{Signer, Verifier};
 use serde_json::Value;
 use sha2::{Digest, Sha512};
 
-use crate::{KeyError, Signature, SignatureError, base64};
+use crate::{KeyError, SignatureError, base64};
 
 /// What every key ID starts with.
 pub(crate) const KEY_ID_PREFIX: &str = "ed25519:";
@@ -360,5 +360,34 @@ impl SigningKey {
     /// Signs some bytes.
     pub fn sign(&self, message: &[u8]) -> [u8; 64] {
         self.secret.sign(message).to_bytes()
+    }
+}
+
+/// A signature that a copy carries, right or wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Signature<'a> {
+    /// The server that it is filed under.
+    pub server: &'a str,
+    /// The key ID that it is filed under.
+    pub key_id: &'a str,
+    /// The signature itself.
+    pub bytes: &'a [u8; 64],
+    /// Which of the keys with that ID verified it. Only the packed form carries this.
+    pub hint: KeyHint,
+}
+
+impl<'a> Signature<'a> {
+    /// A signature that may be by any of the keys with its ID.
+    pub fn new(server: &'a str, key_id: &'a str, bytes: &'a [u8; 64]) -> Self {
+        Self { server, key_id, bytes, hint: KeyHint::NONE }
+    }
+
+    /// The error for a signature that holds under none of the keys with its ID.
+    pub fn bad(self) -> SignatureError {
+        SignatureError::Bad { server: self.server.into(), key_id: self.key_id.into() }
+    }
+
+    pub(crate) fn unknown_key(self) -> SignatureError {
+        SignatureError::UnknownKey { server: self.server.into(), key_id: self.key_id.into() }
     }
 }

@@ -8,7 +8,7 @@ use roomstate_room::{Log, Room};
 use roomstate_rules::{Key, sender_power};
 
 use crate::contest::{Fate, Selection, Shown};
-use crate::inquiry::Subject;
+use crate::question::Subject;
 use crate::replay::Replay;
 use crate::rollback::Setback;
 use crate::summary::summarise;

@@ -3,42 +3,14 @@
 use roomstate_certificate::At;
 use roomstate_resolve::{Event, StateId};
 use roomstate_room::{Log, Room, RoomError};
-use roomstate_rules::Key;
 
 use crate::Explanation;
 use crate::contest::Selection;
 use crate::describe::Scribe;
-use crate::excerpt::{Excerpt, NotCopied};
+use crate::excerpt::Excerpt;
 use crate::loss::Search;
+use crate::question::{ExplainError, MAX_HEADS, Question, Subject};
 use crate::replay::Replay;
-
-/// Each parent's entry is listed for each key that is shown.
-const MAX_HEADS: usize = 256;
-
-/// What to explain.
-#[derive(Clone, Debug)]
-pub struct Question {
-    /// An event, or the state after some heads.
-    pub at: At,
-    /// A type and a state key, to go into that entry alone.
-    pub key: Option<(String, String)>,
-    /// How many keys, candidates and steps to list, up to [`Self::MAX_LIMIT`].
-    pub limit: usize,
-}
-
-/// Why there is no explanation.
-#[derive(Debug, thiserror::Error)]
-pub enum ExplainError {
-    /// An event is not resolved, or the room's log failed.
-    #[error(transparent)]
-    Room(#[from] RoomError),
-    /// The question names no heads, or too many.
-    #[error("a merge of 1 to {MAX_HEADS} heads can be explained; name some of them")]
-    Heads,
-    /// A bug.
-    #[error("the resolver read something that was not copied for it")]
-    Incomplete,
-}
 
 /// Answers a question about a room that nobody else is waiting for.
 pub fn explain(room: &mut Room<impl Log>, question: Question) -> Result<Explanation, ExplainError> {
@@ -61,22 +33,6 @@ pub struct Findings {
     merge: Option<(Replay, Selection)>,
     /// The entry that was asked about, and the search for a change of it that was lost.
     entry: Option<(Option<Event>, Search)>,
-}
-
-/// A question in the room's own numbers.
-pub(crate) struct Subject {
-    pub question: Question,
-    pub event: Option<Event>,
-    pub parents: Vec<Event>,
-    /// None also if the room has never heard of the key.
-    pub key: Option<Key>,
-}
-
-impl Question {
-    /// Enough for a screen or two.
-    pub const USUAL_LIMIT: usize = 10;
-    /// Every event that is listed has to be read from the room's log.
-    pub const MAX_LIMIT: usize = 200;
 }
 
 impl Inquiry {
@@ -147,11 +103,5 @@ impl Findings {
         let entry =
             self.entry.as_ref().map(|(entry, search)| (*entry, search.loss(room.history())));
         Scribe::new(room, &self.subject).explanation(self.merge.as_ref(), entry.unwrap_or_default())
-    }
-}
-
-impl From<NotCopied> for ExplainError {
-    fn from(_: NotCopied) -> Self {
-        Self::Incomplete
     }
 }

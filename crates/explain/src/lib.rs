@@ -12,6 +12,7 @@ mod excerpt;
 mod explanation;
 mod inquiry;
 mod loss;
+mod question;
 mod replay;
 mod rollback;
 mod seals;
@@ -21,5 +22,6 @@ pub use explanation::{
     Against, Candidate, Check, Contest, Entry, EventSummary, Explanation, Failure, Loss, Merge,
     Outcome, Phase, Read, Rollback, RollbackKind, Source, Step, TieBreak,
 };
-pub use inquiry::{ExplainError, Findings, Inquiry, Question, explain};
+pub use inquiry::{Findings, Inquiry, explain};
+pub use question::{ExplainError, Question};
 pub use seals::{SealPage, keys_of, seals_of};

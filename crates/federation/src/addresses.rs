@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::str::FromStr;
 use std::sync::Arc;
 
-use axum::http::HeaderMap;
+use axum::http::{Extensions, HeaderMap};
 use ipnet::IpNet;
 use parking_lot::Mutex;
 use roomstate_protocol::admission::Sender;
@@ -17,6 +17,11 @@ const CROWDED_DIVISOR: usize = 32;
 /// extensions. It is `None` behind a proxy that does not name its client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClientAddress(pub Option<IpAddr>);
+
+/// The address that answers for a request.
+pub(crate) fn sender_address(extensions: &Extensions) -> Option<IpAddr> {
+    extensions.get::<ClientAddress>()?.0
+}
 
 impl ClientAddress {
     /// The server of this name, as a sender at this address.

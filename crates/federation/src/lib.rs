@@ -17,6 +17,7 @@ mod name;
 mod quic;
 mod relay;
 mod signed;
+mod signing;
 mod tls;
 
 pub use addresses::{BadProxy, ClientAddress, Proxies};

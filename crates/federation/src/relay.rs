@@ -9,14 +9,8 @@ use axum::extract::{FromRequest, OriginalUri, Request};
 use axum::http::{HeaderValue, Method, header};
 use serde_json::value::RawValue;
 
+use crate::signing::{Addressee, RELAYED};
 use crate::{Client, Keyring, MatrixError, Signed};
-
-/// The header that carries the first sender's signature.
-pub(crate) const RELAYED: &str = "x-roomstate-relayed";
-
-/// The server that a relayed request was first addressed to, which its signature covers.
-#[derive(Clone)]
-pub(crate) struct Addressee(pub String);
 
 /// A `GET` or `PUT` whose signature was checked, and that another server is to answer.
 pub struct Relay {

@@ -1,26 +1,20 @@
-//! `X-Matrix` request signatures: making them and checking them.
+//! `X-Matrix` request signatures: checking those of other servers.
 
-use std::net::IpAddr;
 use std::time::Duration;
 
 use axum::extract::{FromRef, FromRequest, OriginalUri, Request};
 use axum::http::request::Parts;
-use axum::http::{Extensions, HeaderMap, StatusCode, header};
+use axum::http::{Extensions, HeaderMap, header};
 use bytes::Bytes;
 use hyper::upgrade::OnUpgrade;
-use roomstate_event::json::canonical_with_any_numbers;
-use roomstate_event::{SigningKey, VerifyingKey, base64};
+use roomstate_event::{VerifyingKey, base64};
 use roomstate_protocol::admission::Sender;
 use serde::de::DeserializeOwned;
-use serde_json::Value;
-use sha2::{Digest, Sha256};
 
-use crate::relay::Addressee;
+use crate::addresses::sender_address;
+use crate::signing::{Addressee, BINARY, Covered, STAPLED_KEY};
 use crate::{ClientAddress, Keyring, MatrixError, read_body};
 
-pub(crate) const BINARY: &str = "application/octet-stream";
-/// The header that carries the sender's notary-signed key document.
-pub(crate) const STAPLED_KEY: &str = "x-roomstate-key";
 /// A transaction of 50 events of the largest size fits.
 const MAX_BODY_BYTES: usize = 4 << 20;
 
@@ -141,53 +135,6 @@ async fn identify(
 /// The server that a request must have been signed for.
 fn addressee<'a>(extensions: &'a Extensions, keyring: &'a Keyring) -> &'a str {
     extensions.get().map_or(keyring.own_name(), |Addressee(relay)| relay)
-}
-
-/// The address that answers for a request.
-pub(crate) fn sender_address(extensions: &Extensions) -> Option<IpAddr> {
-    extensions.get::<ClientAddress>()?.0
-}
-
-/// What a request's signature covers.
-pub(crate) struct Covered<'a> {
-    pub method: &'a str,
-    pub uri: &'a str,
-    pub origin: &'a str,
-    pub destination: &'a str,
-    pub body: &'a [u8],
-    pub binary: bool,
-}
-
-impl Covered<'_> {
-    /// Matrix signs JSON bodies only. A binary one is covered by its hash, under a name of its own.
-    fn message(&self) -> Result<String, MatrixError> {
-        // Floats are not allowed in events, but one such event must not void its transaction.
-        let canonical = |text: &[u8]| {
-            canonical_with_any_numbers(text)
-                .map_err(|error| MatrixError::new(StatusCode::BAD_REQUEST, "M_NOT_JSON", error))
-        };
-        let content = match self.body {
-            body if self.binary => {
-                format!(r#""content_sha256":"{}","#, base64::encode(Sha256::digest(body)))
-            }
-            [] => String::new(),
-            body => format!(r#""content":{},"#, canonical(body)?),
-        };
-        let [destination, method, origin, uri] =
-            [self.destination, self.method, self.origin, self.uri].map(Value::from);
-        Ok(format!(
-            r#"{{{content}"destination":{destination},"method":{method},"origin":{origin},"uri":{uri}}}"#
-        ))
-    }
-}
-
-/// The value of the `Authorization` header.
-pub(crate) fn authorization(covered: &Covered, key: &SigningKey) -> Result<String, MatrixError> {
-    let signature = base64::encode(key.sign(covered.message()?.as_bytes()));
-    let (origin, destination, key_id) = (covered.origin, covered.destination, key.key_id());
-    Ok(format!(
-        r#"X-Matrix origin="{origin}",destination="{destination}",key="{key_id}",sig="{signature}""#
-    ))
 }
 
 /// An `Authorization` header, not yet checked.

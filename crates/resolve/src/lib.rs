@@ -12,6 +12,7 @@ mod merge;
 mod seal;
 mod step;
 mod trace;
+mod tracer;
 mod world;
 
 pub use closure::apply;
@@ -23,5 +24,6 @@ pub use history::{
 pub use merge::{SETTINGS, power_order, resolve};
 pub use seal::{Link, RULE_SET, Record};
 pub use step::{Edges, Outcome, Verdict, step};
-pub use trace::{Check, MergeTrace, Rank, Read, trace_merge, trace_verdict};
+pub use trace::{Check, MergeTrace, trace_merge, trace_verdict};
+pub use tracer::{Rank, Read};
 pub use world::{Event, Events, Facts, World};

@@ -4,7 +4,7 @@ use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_rules::{AuthEvent, Gist, Key, Rule, check, check_auth_events};
 use smallvec::SmallVec;
 
-use crate::trace::{Read, Tracer};
+use crate::tracer::{Read, Tracer};
 use crate::world::{consult, find};
 use crate::{Event, Events, Facts, World, mainline};
 

@@ -1,12 +1,10 @@
 //! What the resolver did, step by step, for those who ask why.
-//!
-//! The verdict and the merge tell a [`Tracer`] of every read and decision. Ordinarily that is `()`,
-//! and the calls compile to nothing.
 
 use roomstate_rules::{Gist, Key};
 use smallvec::SmallVec;
 
 use crate::merge::Merge;
+use crate::tracer::{Rank, Read, Tracer};
 use crate::{Event, Verdict, World, step};
 
 /// One run of the rules on one event.
@@ -16,31 +14,6 @@ pub struct Check {
     pub reads: SmallVec<[Read; 4]>,
     /// What they decided.
     pub verdict: Verdict,
-}
-
-/// One look-up by the rules.
-#[derive(Clone, Copy, Debug)]
-pub struct Read {
-    /// The key.
-    pub key: Key,
-    /// What was found.
-    pub entry: Option<Event>,
-    /// Whether it was sought among the event's own `auth_events`, and not in a state.
-    pub in_auth_events: bool,
-}
-
-/// What placed an event in the order of replay. Ties go by timestamp, and then by ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Rank {
-    /// In the first phase.
-    Power {
-        /// Its sender's power, according to its `auth_events`. The greater goes first.
-        sender: i64,
-        /// How many events were in order by the time that all its `auth_events` were.
-        ready_after: usize,
-    },
-    /// In the second phase: its position on the mainline. The lesser goes first.
-    Mainline(u32),
 }
 
 /// A state resolution as it happened.
@@ -72,18 +45,6 @@ pub fn trace_verdict<W: World>(
     let mut recorder = Recorder::default();
     step::verdict(world, event, auth, Some(before), &mut recorder).map(|_| recorder.checks)
 }
-
-/// Listens to the resolver.
-pub(crate) trait Tracer {
-    /// `event` is the next in the order of replay.
-    fn ordered(&mut self, _event: Event, _rank: Rank) {}
-    /// The rules have looked something up.
-    fn read(&mut self, _read: Read) {}
-    /// The rules have decided, on what they read since they last did.
-    fn decided(&mut self, _verdict: Verdict) {}
-}
-
-impl Tracer for () {}
 
 #[derive(Default)]
 struct Recorder {

@@ -18,7 +18,18 @@ use roomstate_rules::Rule;
 use roomstate_trie::Hash;
 use smallvec::SmallVec;
 
-use crate::{Reach, RoomError};
+use crate::RoomError;
+
+/// Whose events a redaction may erase, from the least to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reach {
+    /// Nobody's: the redaction is not obeyed.
+    Nobody,
+    /// Those from its sender's server.
+    OwnServer,
+    /// Anybody's, because its sender has the `redact` power level.
+    Anybody,
+}
 
 const HEADER: u8 = 0;
 pub const WAITING: u8 = 1;

@@ -26,9 +26,11 @@ mod names;
 mod power_levels;
 mod rule;
 mod third_party;
+mod view;
 
-pub use check::{AuthEvent, AuthState, check, check_auth_events, sender_power};
+pub use check::{AuthEvent, check, check_auth_events, sender_power};
 pub use gist::{Gist, Membership};
 pub use gists::{Gists, PackedGist};
 pub use names::{Key, Mark, Names};
 pub use rule::Rule;
+pub use view::AuthState;

@@ -1,10 +1,10 @@
 //! Rule 5: changes of membership.
 
 use crate::Membership::{Ban, Invite, Join, Knock, Leave};
-use crate::check::RoomView;
 use crate::gist::{Detail, JoinRule, MemberChange, TargetServer};
 use crate::power_levels::Level;
 use crate::third_party::SignedToken;
+use crate::view::RoomView;
 use crate::{AuthState, Gist, Key, Rule};
 
 pub(crate) fn check(

@@ -19,6 +19,7 @@ mod frozen;
 pub mod import;
 mod losses;
 mod records;
+mod repair;
 mod room_files;
 mod store;
 mod tally;

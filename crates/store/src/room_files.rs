@@ -12,7 +12,7 @@ use roomstate_room::{Log, Room, RoomError};
 
 use crate::commit_count::CommitCount;
 use crate::files::{remove_database, remove_if_there, sync_folder_of};
-use crate::store::repair;
+use crate::repair::repair;
 use crate::{Cause, Database, Folder, Losses, Records, is_damage};
 
 /// Create events, by room ID. They are kept both in the server's records and in each room's file:

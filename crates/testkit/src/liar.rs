@@ -20,7 +20,7 @@ use roomstate_event::{EventId, Keys, Pdu, SigningKey};
 use roomstate_resolve::RULE_SET;
 use roomstate_room::{Dispute, Log, Move, Room, StateId};
 
-use crate::tamper::Forgery;
+use crate::forgery::Forgery;
 
 /// One false story about a room. Liars that begin with the same lie collude.
 #[derive(Clone, Debug)]

@@ -7,6 +7,7 @@
 
 pub mod compare;
 pub mod fixture;
+mod forgery;
 pub mod generate;
 pub mod graph;
 pub mod hostile;

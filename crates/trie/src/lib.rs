@@ -12,10 +12,8 @@ mod forest;
 mod hash;
 mod nodes;
 mod proof;
-mod view;
 
-pub use forest::{Forest, Root};
+pub use forest::{Change, Forest, Leaves, Root, View};
 pub use hash::{Hash, Path};
 pub use nodes::{Node, Nodes, descend, diff, get, leaves, update};
 pub use proof::{Proof, ProofError, subtree, subtree_hash};
-pub use view::{Change, Leaves, View};

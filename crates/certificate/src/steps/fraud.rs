@@ -3,7 +3,7 @@
 //! An honest server's statements are all true, and nothing that follows from true statements by
 //! hashes and steps can contradict them. So no honest server can be convicted.
 
-use roomstate_event::codec::{DecodeError, Write};
+use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, Keys, Pdu};
 
 use super::contents::{Case, within_limits};
@@ -11,8 +11,7 @@ use super::partial::Partial;
 use super::transcript::{Recorder, Source, Transcript};
 use super::{Anchor, Plan, wrong_room};
 use crate::invalid::require;
-use crate::wire::{Decoder, Encoder};
-use crate::{Claim, Invalid, Kind, RoomRef, Signed, Statement, authorship};
+use crate::{Claim, Conviction, Invalid, Kind, RoomRef, Signed, Statement, authorship};
 
 /// The case against one server.
 #[derive(Clone, Debug)]
@@ -23,14 +22,6 @@ pub struct Accusation {
     pub trail: Vec<EventId>,
     /// The event whose step it got wrong, if that is the fault.
     pub step: Option<Pdu>,
-}
-
-/// What a fraud proof shows. Only [`check_fraud`] makes one.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Conviction {
-    server: String,
-    event: EventId,
-    statements: Vec<Statement>,
 }
 
 /// Makes a fraud proof. `source` must give the accused's own record for the seal that is wrong.
@@ -94,41 +85,6 @@ pub fn check_fraud(proof: &[u8], keys: &Keys) -> Result<Conviction, Invalid> {
 pub fn room_of_fraud(proof: &[u8]) -> Result<RoomRef, Invalid> {
     let kind = if Kind::of(proof)? == Kind::WrongRoom { Kind::WrongRoom } else { Kind::Fraud };
     Ok(RoomRef::read(&mut super::contents::decoder(proof, kind)?)?)
-}
-
-impl Conviction {
-    /// A record for the verifier's own disk, which spares it checking the proof again.
-    pub fn to_own_record(&self) -> Vec<u8> {
-        let mut out = Encoder::after(Kind::Fraud.prefix());
-        out.out.put_str(&self.server);
-        out.hash(self.event.as_bytes());
-        out.list(&self.statements, |out, statement| statement.write(out));
-        out.out
-    }
-
-    /// Reads such a record. It proves nothing, so it must never come from anybody else.
-    pub fn from_own_record(record: &[u8]) -> Result<Self, Invalid> {
-        let input = &mut Decoder::of_kind(record, Kind::Fraud)?;
-        let (server, event) = (input.input.str()?.into(), input.id()?);
-        let statement =
-            |input: &mut Decoder| Ok(Statement { create: input.id()?, claim: Claim::read(input)? });
-        Ok(Self { server, event, statements: input.list(2, statement)? })
-    }
-
-    /// The server that lied.
-    pub fn server(&self) -> &str {
-        &self.server
-    }
-
-    /// The event at which the lie shows.
-    pub fn event(&self) -> EventId {
-        self.event
-    }
-
-    /// What it signed. These are not all true, whoever else signs them.
-    pub fn statements(&self) -> &[Statement] {
-        &self.statements
-    }
 }
 
 /// The event at which the plan meets a contradiction, and as much of the plan as that takes.

@@ -16,7 +16,7 @@ mod wrong_room;
 pub use certificate::{Anchor, Conditional, Plan, prove};
 pub use citers::Cited;
 pub use contents::{Case, Draft};
-pub use fraud::{Accusation, Conviction, check_fraud, prove_fraud, room_of_fraud};
+pub use fraud::{Accusation, check_fraud, prove_fraud, room_of_fraud};
 pub(crate) use reading::Tries;
 pub(crate) use transcript::Recorder;
 pub use transcript::{Source, Transcript, TrieLeaf, TrieNode};

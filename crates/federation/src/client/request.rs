@@ -13,8 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Client, ClientError, Lane};
 use crate::MatrixError;
-use crate::relay::RELAYED;
-use crate::signed::{self, BINARY, Covered, STAPLED_KEY};
+use crate::signing::{self, BINARY, Covered, RELAYED, STAPLED_KEY};
 
 const USER_AGENT: &str = concat!("roomstate/", env!("CARGO_PKG_VERSION"));
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -174,7 +173,7 @@ impl Request {
             body: &body,
             binary: content_type == Some(BINARY),
         };
-        let authorization = signed::authorization(&covered, key)
+        let authorization = signing::authorization(&covered, key)
             .map_err(|error| ClientError::BadRequest(error.message))?;
         let mut request = hyper::Request::builder()
             .method(self.method.clone())

@@ -17,7 +17,7 @@ use serde_json::value::RawValue;
 
 use super::archive::Filed;
 use super::{KeyDocument, KeyName, Keyring, Source};
-use crate::signed::sender_address;
+use crate::addresses::sender_address;
 use crate::{MatrixError, now_ms, read_body};
 
 pub(super) const OWN_KEYS_PATH: &str = "/_matrix/key/v2/server";

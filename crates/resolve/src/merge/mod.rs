@@ -19,7 +19,7 @@ use self::conflict::{Conflict, Observed};
 use self::power::PowerPhase;
 pub use self::power::power_order;
 use self::replay::{Base, Written, replay};
-use crate::trace::{Rank, Tracer};
+use crate::tracer::{Rank, Tracer};
 use crate::world::EXPECTED;
 use crate::{Event, World, apply, mainline};
 

@@ -8,7 +8,7 @@ use roomstate_rules::{Key, sender_power};
 use smallvec::SmallVec;
 
 use super::replay::{Base, Written, replay};
-use crate::trace::{Rank, Tracer};
+use crate::tracer::{Rank, Tracer};
 use crate::world::{consult, find};
 use crate::{Event, World};
 

@@ -5,7 +5,7 @@ use roomstate_rules::Key;
 
 use super::conflict::Conflict;
 use crate::step::judge;
-use crate::trace::{Read, Tracer};
+use crate::tracer::{Read, Tracer};
 use crate::world::{EXPECTED, find};
 use crate::{Event, World};
 

@@ -13,7 +13,7 @@ use roomstate_resolve::{Edges, Event, Fork, Past, Snapshot, StateId, World};
 
 use super::hashing::Hasher;
 use super::{Assumed, Assumption, Flaw, Made, Place, Standing, Subject, copy_of, holds};
-use crate::waiting::MOST_NAMED;
+use crate::room::waiting::MOST_NAMED;
 use crate::{Log, Room, RoomError};
 
 #[derive(Debug)]

@@ -1,5 +1,7 @@
 //! What all the formats share: their first bytes, and a table that lets each hash appear once.
 
+mod room;
+
 use std::hash::BuildHasher;
 
 use hashbrown::{DefaultHashBuilder, HashTable};
@@ -8,8 +10,9 @@ use roomstate_event::{EventId, MAX_AUTH_EVENTS, MAX_PREV_EVENTS, Pdu};
 use roomstate_resolve::{Link, RULE_SET, Record, Roots};
 use roomstate_trie::Hash;
 
+pub use self::room::RoomRef;
+use crate::Invalid;
 use crate::invalid::require;
-use crate::{Invalid, RoomRef};
 
 /// `RSC`, and the version of the format.
 const MAGIC: [u8; 4] = *b"RSC\x01";

@@ -1,7 +1,10 @@
 //! Many versions of a large trie, in little memory.
 
+mod view;
+
 use std::hint::black_box;
 
+pub use self::view::{Change, Leaves, View};
 use crate::Hash;
 
 /// A branch with no more leaves than this is a *twig*, and keeps no hash. Two branches in three

@@ -1,5 +1,7 @@
 //! Answers, for people and as JSON.
 
+mod assumed;
+
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::io::{self, BufWriter, StdoutLock, Write};
@@ -10,7 +12,7 @@ use roomstate_room::Resolved;
 use roomstate_store::import::Lack;
 use serde::{Deserialize, Serialize};
 
-use crate::assumed::Assumed;
+pub use self::assumed::Assumed;
 
 /// Writes a line to standard error. Names come from strangers, so control characters are escaped.
 pub fn tell(message: impl Display) {

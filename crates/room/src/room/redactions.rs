@@ -11,20 +11,9 @@ use roomstate_event::{EventId, Pdu, server_of};
 use roomstate_resolve::Event;
 use smallvec::SmallVec;
 
-use crate::entry::{self, Judgement};
-use crate::room::Dag;
+use super::Dag;
+use crate::entry::{self, Judgement, Reach};
 use crate::{Log, Room, RoomError};
-
-/// Whose events a redaction may erase, from the least to the most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Reach {
-    /// Nobody's: the redaction is not obeyed.
-    Nobody,
-    /// Those from its sender's server.
-    OwnServer,
-    /// Anybody's, because its sender has the `redact` power level.
-    Anybody,
-}
 
 #[derive(Debug, Default)]
 pub(crate) struct Redactions {

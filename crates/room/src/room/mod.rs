@@ -1,26 +1,34 @@
 //! Taking events in.
 
+mod ancient;
+pub(crate) mod proving;
+pub(crate) mod queries;
+mod recent;
+pub(crate) mod redactions;
+pub(crate) mod resets;
+mod restore;
+pub(crate) mod restrictions;
+pub(crate) mod waiting;
+
 use std::collections::BTreeSet;
 use std::io;
 
-use roomstate_certificate::Invalid;
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventError, EventId, Pdu};
-use roomstate_resolve::{
-    Edges, Event, History, HistoryError, Link, Outcome, Record, Roots, World, begins_room,
-};
+use roomstate_resolve::{Edges, Event, History, Link, Outcome, Record, Roots, World, begins_room};
 use roomstate_trie::Hash;
 
-use crate::ancient::Ancient;
+use self::ancient::Ancient;
+use self::proving::PackedRanges;
+use self::recent::Recent;
+use self::redactions::Redactions;
+use self::waiting::Waiting;
+use crate::RoomError;
 use crate::commitments::Commitments;
 use crate::entry::{self, Entry};
 use crate::log::Log;
 use crate::places::Places;
-use crate::proving::PackedRanges;
-use crate::recent::Recent;
-use crate::redactions::Redactions;
 use crate::servers::Servers;
-use crate::waiting::Waiting;
 
 /// A room. It trusts its caller to have checked every event's signatures.
 #[derive(Debug)]
@@ -58,29 +66,6 @@ pub enum Inserted {
     Waiting,
     /// It was here already. A whole copy has replaced a redacted one.
     Duplicate,
-}
-
-/// Why a room could not do what was asked.
-#[derive(Debug, thiserror::Error)]
-pub enum RoomError {
-    /// This copy of the event is refused. The room is as it was.
-    #[error(transparent)]
-    Refused(#[from] HistoryError),
-    /// A room begins with its create event.
-    #[error("{0} is not a create event without ancestors")]
-    NotCreate(EventId),
-    /// The event is not here, or waits for its ancestors.
-    #[error("{0} is not resolved here")]
-    Unresolved(EventId),
-    /// No certificate can be made from these anchors, or for this place.
-    #[error("no certificate can be made: {0}")]
-    Unprovable(#[from] Invalid),
-    /// A certificate of steps would be too large.
-    #[error("the event is too far from the anchors; use the `history` basis")]
-    TooFar,
-    /// The log failed, or is damaged. The room must not be used again.
-    #[error("the room's log failed: {0}")]
-    Log(#[from] io::Error),
 }
 
 impl<L: Log> Room<L> {

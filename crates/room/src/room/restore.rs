@@ -7,8 +7,8 @@ use roomstate_event::EventId;
 use roomstate_event::codec::DecodeError;
 use roomstate_resolve::Event;
 
+use super::Dag;
 use crate::entry;
-use crate::room::Dag;
 use crate::{Log, Room, RoomError};
 
 impl<L: Log> Room<L> {
