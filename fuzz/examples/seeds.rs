@@ -9,11 +9,11 @@ use roomstate_event::{Pdu, base64};
 use roomstate_federation::KeyDocument;
 use roomstate_fuzz::servers::{Federation, ROOM, assumptions, room_path, runtime};
 use roomstate_fuzz::{ROOMS, TARGETS};
-use roomstate_lab::hostile;
 use roomstate_room::{Log, MemoryLog, Room};
 use roomstate_protocol::join::Welcome;
 use roomstate_node::sync::chunk::Packer;
 use roomstate_protocol::witness::WitnessReply;
+use roomstate_testkit::hostile;
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 

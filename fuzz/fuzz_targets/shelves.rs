@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 
 use roomstate_fuzz::mangle::mangle;
 use roomstate_fuzz::servers::{Federation, NAMES, ROOM, assumptions, runtime};
-use roomstate_lab::loopback::copy_folder;
+use roomstate_sandbox::loopback::copy_folder;
 use roomstate_node::{LiveRoom, Priority, keep_note};
 use roomstate_store::Database;
 

@@ -5,7 +5,7 @@
 
 use std::sync::LazyLock;
 
-use roomstate_lab::tamper::World;
+use roomstate_testkit::tamper::World;
 
 static WORLDS: LazyLock<Vec<World>> = LazyLock::new(|| {
     (0..6).map(|seed| World::new(seed).expect("a hostile room resolves")).collect()

@@ -6,8 +6,8 @@ pub mod servers;
 use std::sync::LazyLock;
 
 use roomstate_event::Pdu;
-use roomstate_lab::hostile;
-use roomstate_lab::tamper::Target;
+use roomstate_testkit::hostile;
+use roomstate_testkit::tamper::Target;
 
 /// A hostile room of each version. The last one's certificates have lists of citers.
 pub static TARGETS: LazyLock<[Target; 3]> = LazyLock::new(|| {

@@ -13,14 +13,14 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use roomstate_event::{Pdu, RoomVersion};
 use roomstate_federation::{Carry, ClientError};
-use roomstate_lab::generate::{GeneratedRoom, Recipe, Shape, generate};
-use roomstate_lab::hostile;
 use roomstate_node::{Standing};
 use roomstate_server::{Routers, Server, Settings};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 use tower_service::Service;
+use roomstate_testkit::generate::{GeneratedRoom, Recipe, Shape, generate};
+use roomstate_testkit::hostile;
 
 /// Two residents that mirror each other, a newcomer with a witness, and one without.
 pub const NAMES: [&str; 4] = ["a.test", "b.test", "c.test", "d.test"];

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use roomstate_server::overview::KnownLoss;
+use roomstate_api::overview::KnownLoss;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 

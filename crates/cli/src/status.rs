@@ -6,12 +6,12 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use console::style;
+use roomstate_api::overview::{
+    JoinOverview, MemberStatus, MembershipOverview, Overview, ParkedOverview, RoomOverview,
+};
 use roomstate_node::Standing;
 use roomstate_node::join::Stage;
 use roomstate_node::sync::{Agreement, PeerAgreement, room_path};
-use roomstate_server::overview::{
-    JoinOverview, MemberStatus, MembershipOverview, Overview, ParkedOverview, RoomOverview,
-};
 use serde::Serialize;
 
 use crate::api::LocalApi;

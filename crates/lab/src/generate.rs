@@ -9,9 +9,8 @@ use anyhow::Context;
 use clap::ValueEnum;
 use clap::builder::PossibleValue;
 use roomstate_event::{Keys, RoomVersion};
-pub use roomstate_testkit::generate::*;
-
-use crate::hostile;
+use roomstate_testkit::generate::*;
+use roomstate_testkit::hostile;
 
 /// Arguments of `roomstate-lab generate`.
 #[derive(Debug, clap::Args)]

@@ -25,4 +25,3 @@ pub mod tamper;
 pub mod testbed;
 
 pub use roomstate_sandbox::loopback;
-pub use roomstate_testkit::{hostile, liar, reference};

@@ -23,9 +23,8 @@ use roomstate_protocol::feed::wire::{Delivery, Message, Messages, Receipt};
 use roomstate_protocol::join::{Welcome, first_entries};
 use roomstate_protocol::witness::{Question, WitnessReply, write_testimonies};
 use roomstate_server::{AppState, Server, Settings};
+use roomstate_testkit::liar::Liar;
 use serde::{Deserialize, Serialize};
-
-use crate::liar::Liar;
 
 const MAX_BODY_BYTES: usize = 64 << 20;
 /// A room begins with its create event, its creator, its power levels and its join rules.

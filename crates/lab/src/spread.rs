@@ -14,9 +14,9 @@ use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use roomstate_event::SigningKey;
+use roomstate_testkit::generate::Manifest;
 use serde_json::{Value, json};
 
-use crate::generate::Manifest;
 use crate::loopback::{Network, Resident, eventually, free_port, roomstate_binary};
 
 /// The round trip inside a site, and what each step to the next of five sites adds: 25 to 229 ms.

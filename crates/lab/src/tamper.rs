@@ -7,7 +7,6 @@ use roomstate_event::codec::Reader;
 use roomstate_event::{EventId, Keys, Pdu};
 use roomstate_room::{Log, Room};
 use roomstate_rules::Rule;
-pub use roomstate_testkit::tamper::*;
 
 /// Puts a room into a data folder, with the accepted event `wrong` stored as rejected. All that
 /// follows is computed from that, so the folder is consistent. `events` has ancestors first.

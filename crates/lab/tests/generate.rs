@@ -4,8 +4,8 @@ use std::collections::HashSet;
 
 use clap::ValueEnum;
 use roomstate_event::{EventId, Pdu, RoomVersion};
-use roomstate_lab::generate::{GeneratedRoom, Recipe, Servers, Shape, generate};
-use roomstate_lab::reference::{Reference, Variant};
+use roomstate_testkit::generate::{GeneratedRoom, Recipe, Servers, Shape, generate};
+use roomstate_testkit::reference::{Reference, Variant};
 
 const VERSIONS: [RoomVersion; 3] = [RoomVersion::V10, RoomVersion::V11, RoomVersion::V12];
 

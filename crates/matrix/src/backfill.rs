@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, MatrixError};
 use roomstate_node::keys::Verified;
+use roomstate_node::pace::Pace;
 use roomstate_node::sync::{CONSIDERED, some_of};
-use roomstate_node::unhurried::Pace;
 use roomstate_node::{Delivery, LiveRoom, Priority, RoomHandle, Source, intake};
 use roomstate_room::Inserted;
 

@@ -21,6 +21,7 @@ pub mod key_exchange;
 pub mod keys;
 pub mod member;
 pub mod metrics;
+pub mod pace;
 pub mod proving;
 mod records;
 pub mod replicas;
@@ -29,7 +30,6 @@ mod settings;
 mod stop;
 pub mod sync;
 pub mod timeline;
-pub mod unhurried;
 pub mod witness;
 pub mod write_batch;
 

@@ -1,4 +1,4 @@
-//! Prometheus metrics. No label holds a room or a peer: there are too many of both.
+//! Prometheus metrics. No label holds a room or a server: there are too many of both.
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;

@@ -7,12 +7,12 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
+use roomstate_protocol::Timers;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -20,8 +20,6 @@ use crate::replicas::Replicas;
 use crate::replicas::copies::room_id_of;
 use crate::{Intake, Outcomes, Priority, Saved, Source, errors};
 
-/// A batch does not wait longer than this for the one before it, whose replica may be far away.
-const LONGEST_GATHERING: Duration = Duration::from_millis(50);
 /// Together these keep a batch within what one request for copies may hold.
 const MAX_EVENTS: usize = 256;
 const MAX_EVENT_BYTES: usize = 8 << 10;
@@ -81,7 +79,9 @@ impl WriteBatches {
 
     async fn keep_saving(self, room_id: RoomId) {
         while let Some(batch) = self.take_batch(&room_id) {
-            let _ = timeout(LONGEST_GATHERING, tokio::spawn(self.clone().save_batch(batch))).await;
+            let _ =
+                timeout(Timers::DEFAULT.write_batch, tokio::spawn(self.clone().save_batch(batch)))
+                    .await;
         }
     }
 

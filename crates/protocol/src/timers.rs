@@ -227,6 +227,29 @@ timers! {
     kept_statements_timeout: Duration = secs(2),
     /// A resident stops asking a witness that no newcomer has named for this long.
     witness_interest: Duration = secs(60),
+    /// A `history` check is given up after this long. Events that an origin note is to cover are
+    /// held until it comes, so this also bounds the memory that a liar can take.
+    history_check: Duration = secs(20 * 60),
+    /// A contact whose history stream is silent for this long has stalled.
+    history_silence: Duration = secs(30),
+    /// How long a join waits for a notary. It then goes without, and all residents must fetch our key.
+    wait_for_staple: Duration = millis(600),
+    /// A join's status shows its progress this often, which is enough for a progress bar.
+    join_progress: Duration = millis(500),
+    /// A create event whose signature cannot be checked is fetched from the next resident after this long.
+    create_event_retry: Duration = secs(2),
+    /// Stage 3 begins beside stage 2 once that has taken this long, so that liars cannot hold it up.
+    whole_state_head_start: Duration = secs(120),
+    /// Stage 3 also begins once stage 2 has got nothing for this long.
+    whole_state_stall: Duration = secs(10),
+    /// A resident that takes longer for a chunk of the state loses that chunk to another.
+    state_chunk: Duration = secs(6),
+    /// How long a resident that lacks the join is left alone, while gossip brings it.
+    state_chunk_pause: Duration = millis(500),
+    /// If it still lacks the join after this long, the sender kept it to itself, and we hand it over.
+    join_withheld: Duration = secs(3),
+    /// The state's file is synced this often, so that little is left to wait for at the end.
+    state_file_sync: Duration = secs(1),
 
     // Answers and their certificates.
 
@@ -260,6 +283,12 @@ timers! {
     dispute_delay: Duration = secs(3),
     /// In a large room, a server that has not answered in a dispute is left alone for this long.
     rest_after_silence: Duration = secs(120),
+    /// How long a dispute waits for another one with the same server to end.
+    dispute_turn: Duration = secs(20),
+    /// A server that takes longer for one round of a dispute counts as silent, which convicts nobody.
+    dispute_round: Duration = secs(3),
+    /// A dispute ends after this long, so that a slow liar cannot keep its turn.
+    dispute: Duration = secs(60),
 
     // The feed to members.
     /// A resident asks its members' witnesses about new heads no more often than this.
@@ -313,6 +342,8 @@ timers! {
     /// A request for a state event that was made this recently is a retry, whatever may be waiting
     /// on a far branch.
     state_retry: Duration = secs(60),
+    /// A write batch waits no longer than this for the one before it, whose replica may be far away.
+    write_batch: Duration = millis(50),
 
     // The disk.
     /// Redacted content is overwritten on the disk after this long, so that a burst of redactions

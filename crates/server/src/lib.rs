@@ -7,7 +7,7 @@
 mod api;
 mod assumed;
 mod http;
-pub mod overview;
+mod overview;
 mod process;
 mod server;
 mod serving;

@@ -1,22 +1,18 @@
-//! All that an operator wants to know of a server, at a glance.
+//! Gathers the [`Overview`] from all parts of a server.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use roomstate_event::{EventId, RoomVersion};
-use roomstate_federation::KeyName;
+use roomstate_api::overview::{
+    Convicted, JoinOverview, KnownLoss, MembershipOverview, Overview, PeerOverview, RoomDetail,
+    RoomOverview,
+};
 use roomstate_node::join::JoinStatus;
-use roomstate_node::{LiveRoom, Priority, RoomHandle, Standing, Summary};
-use roomstate_store::{Cause, Loss};
-use serde::{Deserialize, Serialize};
+use roomstate_node::{LiveRoom, Priority, RoomHandle, Summary};
 use tokio::time::timeout;
-use utoipa::ToSchema;
 
 use crate::Server;
-pub use roomstate_node::intake::ParkedOverview;
-pub use roomstate_node::member::MemberStatus;
-pub use roomstate_node::rooms::{StateReset, UndoneEntry};
 
 /// Of rooms, joins and convictions each.
 const MOST_LISTED: usize = 100;
@@ -25,168 +21,6 @@ const MOST_NAMED: usize = 20;
 /// A busy room is what an operator most needs to hear of, so the answer does not wait long for one.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-/// What a server knows of itself. No other server is asked.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Overview {
-    /// Its server name.
-    pub name: String,
-    /// Its version of roomstate.
-    pub version: String,
-    /// The version of its rules. Seals of different versions cannot be compared.
-    pub rule_set: u8,
-    /// The key that it signs with.
-    pub key_id: String,
-    /// Whether every room is loaded and caught up.
-    pub ready: bool,
-    /// What its disk is known to have lost, until the operator accepts it.
-    #[serde(default)]
-    pub losses: Vec<KnownLoss>,
-    /// If its disk has lost events: the replicas that it has yet to hear from.
-    pub awaited_peers: Vec<String>,
-    /// Up to 100 rooms: first those that are behind or have waiting events, then the largest.
-    pub rooms: Vec<RoomOverview>,
-    /// How many rooms are left out.
-    pub more_rooms: usize,
-    /// Up to 100 rooms in which it takes part as a member, the stale ones first.
-    #[serde(default)]
-    pub memberships: Vec<MembershipOverview>,
-    /// The events that cannot enter a room yet, by room.
-    pub parked: Vec<ParkedOverview>,
-    /// The servers that it catches up with and leaves copies on.
-    pub peers: Vec<PeerOverview>,
-    /// Its joins, the unfinished ones first.
-    pub joins: Vec<JoinOverview>,
-    /// The servers that are proven to have lied, the latest first.
-    pub fraud: Vec<Convicted>,
-}
-
-/// Something that the data folder has lost, or may have.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct KnownLoss {
-    /// The room whose file it concerns. Null if anything on the server may be affected.
-    pub room_id: Option<String>,
-    /// `damaged`, `commits_missing`, `old_disk`, `restored` or `signing_key`.
-    #[schema(value_type = String)]
-    pub cause: Cause,
-    /// What was found, as a sentence.
-    pub detail: String,
-    /// When it was found, in milliseconds since 1970.
-    pub noticed_ms: u64,
-    /// Whether the server has since caught up with the servers that may hold what was lost.
-    pub recovered: bool,
-}
-
-impl From<Loss> for KnownLoss {
-    fn from(Loss { room_id, cause, detail, noticed_ms, recovered, .. }: Loss) -> Self {
-        Self { room_id: room_id.map(|it| it.to_string()), cause, detail, noticed_ms, recovered }
-    }
-}
-
-/// One room.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct RoomOverview {
-    /// Its ID.
-    pub room_id: String,
-    /// Its version.
-    #[schema(value_type = String)]
-    pub room_version: RoomVersion,
-    /// Whether it is caught up.
-    pub standing: Standing,
-    /// Whether `standing` is `current`. Until then the server does not witness in this room.
-    pub caught_up: bool,
-    /// The servers that have said, when last asked, that this one is not in the room.
-    pub refused_by: Vec<String>,
-    /// Events that have a state.
-    pub resolved: usize,
-    /// Events that wait for ancestors.
-    pub waiting: usize,
-    /// Null if the room is loading, or busy for more than three seconds.
-    pub detail: Option<RoomDetail>,
-}
-
-/// What only the room itself can tell. Each list has at most 20 IDs.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct RoomDetail {
-    /// How many heads it has.
-    pub head_count: usize,
-    /// Its heads.
-    #[schema(value_type = Vec<String>)]
-    pub heads: Vec<EventId>,
-    /// Ancestors that events wait for, and that have not come.
-    #[schema(value_type = Vec<String>)]
-    pub missing: Vec<EventId>,
-    /// Ancestors that count only as a whole copy, and that have lately come redacted.
-    #[schema(value_type = Vec<String>)]
-    pub missing_whole: Vec<EventId>,
-    /// Keys for want of which fetched events could not be taken in, as pairs of server and key ID.
-    #[schema(value_type = Vec<Vec<String>>)]
-    pub missing_keys: Vec<KeyName>,
-    /// Whose word about keys counts, and what is amiss.
-    #[serde(default)]
-    pub keys: roomstate_node::keys::KeyStatus,
-    /// How many of the waiting events lack nothing, and are put off because their parents are so old.
-    pub postponed: usize,
-    /// How many assumptions the operator has made.
-    pub assumptions: usize,
-    /// How many events are resolved from a redacted copy, which will do for them.
-    pub redacted: usize,
-    /// The bans, kicks, ACLs, join rules and power levels that are in force, but not merged yet.
-    #[serde(default)]
-    #[schema(value_type = Vec<String>)]
-    pub restrictions: Vec<EventId>,
-    /// If this server has left or was removed: the events that ended its membership.
-    #[serde(default)]
-    #[schema(value_type = Vec<String>)]
-    pub removed_by: Vec<EventId>,
-    /// The last ten state resets of the present state, newest first.
-    #[serde(default)]
-    pub state_resets: Vec<StateReset>,
-}
-
-/// A room in which the server takes part without holding it.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct MembershipOverview {
-    /// Its ID.
-    pub room_id: String,
-    /// Its version.
-    #[schema(value_type = String)]
-    pub room_version: RoomVersion,
-    /// How the server stands in it.
-    pub member: MemberStatus,
-}
-
-/// One replica.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct PeerOverview {
-    /// Its server name.
-    pub name: String,
-    /// Always true, since only replicas are listed.
-    pub configured: bool,
-    /// Whether its last answer was a failure, and a recent one.
-    pub failing: bool,
-    /// How long it has lately taken to answer.
-    pub round_trip_ms: u64,
-}
-
-/// One join.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct JoinOverview {
-    /// The room.
-    pub room_id: String,
-    /// Null while stage 1 is under way. The evidence is left out.
-    pub status: Option<JoinStatus>,
-}
-
-/// A server against which there is a fraud proof.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Convicted {
-    /// Its name.
-    pub server: String,
-    /// The event at which its lie shows.
-    #[schema(value_type = String)]
-    pub event_id: EventId,
-}
-
 /// How it is doing, in all its rooms or in the one that is named.
 pub(crate) async fn overview(server: &Arc<Server>, only: Option<&str>) -> Overview {
     let wanted = |room_id: &str| only.is_none_or(|only| only == room_id);
@@ -194,7 +28,7 @@ pub(crate) async fn overview(server: &Arc<Server>, only: Option<&str>) -> Overvi
     rooms.retain(|room| wanted(room.room_id()));
     rooms.sort_by_cached_key(|room| {
         let Summary { standing, resolved, waiting, .. } = room.summary();
-        (standing == Standing::Current && waiting == 0, std::cmp::Reverse(resolved))
+        (standing.is_caught_up() && waiting == 0, std::cmp::Reverse(resolved))
     });
     let listed = rooms.iter().take(MOST_LISTED).map(|room| room_overview(server, room));
     let peers = server.replicas().all().into_iter().map(|peer| PeerOverview {
@@ -286,7 +120,7 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
         room_id: room.room_id().into(),
         room_version: room.version(),
         standing,
-        caught_up: standing == Standing::Current,
+        caught_up: standing.is_caught_up(),
         refused_by: server.sync.room(room).refusing(),
         resolved,
         waiting,

@@ -98,7 +98,7 @@ pub fn termination() -> io::Result<impl Future<Output = ()>> {
     Ok(async { drop(tokio::signal::ctrl_c().await) })
 }
 
-/// systemd hears that the server listens. Catching up may need peers that start after it.
+/// systemd hears that the server listens. Catching up may need replicas that start after it.
 fn tell_service_manager() {
     #[cfg(unix)]
     let _ = sd_notify::notify(&[sd_notify::NotifyState::Ready]);

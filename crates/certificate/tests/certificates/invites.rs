@@ -32,6 +32,16 @@ fn invite(script: &mut Script, user: usize, key: &SigningKey) -> EventId {
     script.add(script.state(ALICE, MEMBER, &user, content))
 }
 
+/// How many keys an invite's `auth_events` offer. The rules may have to try each.
+fn keys_offered_to(
+    invite: &roomstate_event::Pdu,
+    room: &mut Room<impl roomstate_room::Log>,
+) -> usize {
+    let history = room.history();
+    let cited = invite.auth_events().iter().filter_map(|id| history.find(id));
+    cited.map(|event| history.gist_at(event).invite_keys_offered()).sum()
+}
+
 #[test]
 fn an_invite_keeps_its_signer_across_a_restart_and_is_judged_by_it() {
     for (reissued, survives) in [(1..KEYS, false), (0..KEYS, true)] {
@@ -41,7 +51,7 @@ fn an_invite_keeps_its_signer_across_a_restart_and_is_judged_by_it() {
         script.head = fork;
         let invite = invite(&mut script, 0, &signer);
         let pdu = script.fixture.pdus.last().unwrap();
-        assert_eq!(script.fixture.room.signature_checks_for(pdu), 1);
+        assert_eq!(keys_offered_to(pdu, &mut script.fixture.room), 1);
 
         let mut room = Room::restore(script.fixture.room.into_log()).unwrap();
         let history = room.history();
@@ -62,7 +72,7 @@ fn the_keys_of_offers_count_in_the_budget_of_the_steps() {
     let invites = (0..MAX_INVITE_KEYS / KEYS).map(|user| invite(&mut script, user, &signer));
     let invites = Vec::from_iter(invites);
     let fixture = &mut script.fixture;
-    assert_eq!(fixture.room.signature_checks_for(fixture.pdus.last().unwrap()), KEYS);
+    assert_eq!(keys_offered_to(fixture.pdus.last().unwrap(), &mut fixture.room), KEYS);
 
     let claim = fixture.room.statement(&At::Event(start)).unwrap().claim;
     let mut prove = |id| {

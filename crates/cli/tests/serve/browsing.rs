@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use roomstate_event::{EventId, Pdu, RoomVersion};
-use roomstate_lab::hostile;
 use roomstate_room::browse::{Filter, Scan, Search, Vicinity};
+use roomstate_testkit::hostile;
 use serde_json::{Value, json};
 
 use crate::harness::{Node, resolve, room_path};

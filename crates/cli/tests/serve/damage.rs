@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use roomstate_event::{Pdu, RoomVersion};
-use roomstate_lab::hostile;
 use roomstate_lab::loopback::copy_folder;
+use roomstate_testkit::hostile;
 use serde_json::{Value, json};
 
 use crate::harness::{BINARY, Node, eventually, lines, room_path};

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use roomstate_event::RoomVersion;
-use roomstate_lab::hostile;
+use roomstate_testkit::hostile;
 use serde_json::{Value, json};
 
 use crate::damage::paths_in;

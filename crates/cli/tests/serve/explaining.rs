@@ -6,10 +6,11 @@ use std::process::Command;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion};
-use roomstate_lab::generate::{GeneratedRoom, Recipe, Shape, generate};
 use roomstate_lab::misbehave::Conduct;
-use roomstate_lab::reference::{Reference, Variant};
-use roomstate_lab::{hostile, tamper};
+use roomstate_lab::tamper;
+use roomstate_testkit::generate::{GeneratedRoom, Recipe, Shape, generate};
+use roomstate_testkit::hostile;
+use roomstate_testkit::reference::{Reference, Variant};
 use serde_json::{Value, json};
 
 use crate::harness::{BINARY, Node, eventually, lines, resolve};

@@ -4,9 +4,9 @@ use std::fs;
 use std::time::Duration;
 
 use roomstate_event::{Keys, Pdu, RoomVersion, SigningKey, Template};
-use roomstate_lab::generate::{Recipe, Shape, generate};
-use roomstate_lab::hostile;
 use roomstate_lab::loopback::Network;
+use roomstate_testkit::generate::{Recipe, Shape, generate};
+use roomstate_testkit::hostile;
 use serde_json::{Value, json};
 
 use crate::harness::{Node, eventually, lines, resolve, room_path};

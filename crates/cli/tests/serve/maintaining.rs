@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use roomstate_event::RoomVersion;
-use roomstate_lab::hostile;
 use roomstate_store::Database;
+use roomstate_testkit::hostile;
 use serde_json::json;
 
 use crate::harness::{BINARY, Node, eventually, room_path};

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Barrier;
 
 use roomstate_event::RoomVersion;
-use roomstate_lab::hostile;
+use roomstate_testkit::hostile;
 use serde_json::json;
 
 use crate::harness::{Node, eventually, room_path};

@@ -3,8 +3,8 @@
 use roomstate_certificate::chunk::{self, Range};
 use roomstate_certificate::{At, Basis, Checkpoint, Finding, Hash, RoomRef, Trust, verify};
 use roomstate_event::{EventId, Keys, RoomVersion, base64};
-use roomstate_lab::generate::{Recipe, Shape, generate};
-use roomstate_lab::hostile;
+use roomstate_testkit::generate::{Recipe, Shape, generate};
+use roomstate_testkit::hostile;
 use serde_json::{Value, json};
 
 use crate::harness::{Node, eventually, lines, resolve, room_path};

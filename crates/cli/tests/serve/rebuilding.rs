@@ -5,8 +5,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use roomstate_event::{Keys, RoomVersion};
-use roomstate_lab::hostile;
 use roomstate_lab::loopback::{Network, copy_folder};
+use roomstate_testkit::hostile;
 use serde_json::{Value, json};
 
 use crate::federating::{assert_converge, federation, metric, start, through};

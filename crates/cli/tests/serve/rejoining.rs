@@ -14,11 +14,11 @@ use roomstate_certificate::steps::{Accusation, prove_fraud};
 use roomstate_certificate::{At, Claim, Freshness, Hash, Link, Statement};
 use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template};
 use roomstate_federation::{MatrixError, escape};
-use roomstate_lab::generate::{Recipe, Shape, generate};
 use roomstate_lab::misbehave::Conduct;
-use roomstate_lab::tamper::Forgery;
 use roomstate_protocol::join::Referral;
 use roomstate_protocol::witness::WitnessReply;
+use roomstate_testkit::generate::{Recipe, Shape, generate};
+use roomstate_testkit::tamper::Forgery;
 use serde_json::{Value, json};
 
 use crate::harness::{BINARY, Node, eventually, resolve, room_path};

@@ -11,12 +11,12 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use roomstate_event::{EventId, RoomVersion};
-use roomstate_lab::generate::{GeneratedRoom, Recipe, Shape, generate};
 use roomstate_lab::loopback::{Embedded, copy_folder};
 use roomstate_lab::misbehave::{self, Conduct};
 use roomstate_protocol::feed::wire::{Message, Messages};
 use roomstate_room::Room;
 use roomstate_server::Server;
+use roomstate_testkit::generate::{GeneratedRoom, Recipe, Shape, generate};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 

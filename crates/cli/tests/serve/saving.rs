@@ -6,7 +6,7 @@ use std::process::Command;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use roomstate_event::{Keys, Pdu, RoomVersion};
-use roomstate_lab::hostile;
+use roomstate_testkit::hostile;
 use serde_json::json;
 
 use crate::harness::{BINARY, Node, eventually, lines, room_path};

@@ -10,8 +10,8 @@ use roomstate_federation::{
     Client, ClientError, ClientSettings, Identity, Keyring, Limits, Listener, Request, Signed,
     escape,
 };
-use roomstate_lab::generate::{Recipe, Shape, generate};
 use roomstate_node::sync::chunk::Packer;
+use roomstate_testkit::generate::{Recipe, Shape, generate};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 

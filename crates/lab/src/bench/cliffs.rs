@@ -5,10 +5,10 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::ValueEnum;
 use roomstate_event::{Pdu, RoomVersion};
+use roomstate_testkit::generate::{Recipe, Shape, generate};
 
 use super::report::{Report, Target, timed};
 use super::rooms::{begin, fill, seals};
-use crate::generate::{Recipe, Shape, generate};
 
 /// Inserts a room of each shape, under both versions of state resolution.
 pub fn run(scale: f64, seed: u64, report: &mut Report) -> Result<()> {

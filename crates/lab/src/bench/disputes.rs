@@ -8,11 +8,11 @@ use rand_chacha::ChaCha8Rng;
 use roomstate_certificate::{At, Claim, Signed, Testimony, check_fraud};
 use roomstate_event::{EventId, Keys, SigningKey};
 use roomstate_room::{Log, Move, Room};
+use roomstate_testkit::liar::{Liar, dispute};
 
 use super::harbor::Harbor;
 use super::report::{Report, Target, timed};
 use super::rooms::{begin, fill};
-use crate::liar::{Liar, dispute};
 
 const RANDOM_PLACES: usize = 12;
 

@@ -10,12 +10,12 @@ use anyhow::{Context, Result, ensure};
 use roomstate_event::{EventId, Pdu};
 use roomstate_explain::Explanation;
 use roomstate_node::sync::room_path;
+use roomstate_testkit::generate::Partition;
 use serde_json::{Value, json};
 
 use super::harbor::Harbor;
 use super::report::{Report, Target, quantile};
 use super::server::{Server, agent};
-use crate::generate::Partition;
 use crate::tamper::miscompute;
 
 /// How many events one of the servers lacks at first.

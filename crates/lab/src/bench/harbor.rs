@@ -8,8 +8,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use roomstate_certificate::OriginNote;
 use roomstate_event::{Keys, Pdu};
-
-use crate::generate::Manifest;
+use roomstate_testkit::generate::Manifest;
 
 const BATCH_LINES: usize = 4096;
 

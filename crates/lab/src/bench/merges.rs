@@ -11,11 +11,11 @@ use anyhow::{Context, Result, ensure};
 use roomstate_event::{EventId, Pdu, Template};
 use roomstate_room::Room;
 use roomstate_store::FileLog;
+use roomstate_testkit::generate::{Recipe, Shape, generate};
 
 use super::harbor::Harbor;
 use super::report::{Report, Target, quantile, timed};
 use super::rooms::{begin, fill, hash_is_right, resolved, state_events};
-use crate::generate::{Recipe, Shape, generate};
 use crate::peers::Merge;
 
 const SMALL_FORKS: usize = 2000;

@@ -26,11 +26,11 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::ValueEnum;
 use roomstate_event::RoomVersion;
+use roomstate_testkit::generate::{Recipe, Shape, parse_scale, write_room};
 
 use self::harbor::Harbor;
 use self::joining::crowd::Visitors;
 use self::report::Report;
-use crate::generate::{Recipe, Shape, parse_scale, write_room};
 
 /// Arguments of `roomstate-lab bench`.
 #[derive(Debug, clap::Args)]

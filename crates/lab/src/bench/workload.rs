@@ -9,11 +9,11 @@ use roomstate_event::{Keys, RoomVersion};
 use roomstate_federation::escape;
 use roomstate_room::Room;
 use roomstate_store::FileLog;
+use roomstate_testkit::generate::{Recipe, Shape, generate};
 use serde_json::Value;
 
 use super::rooms::{begin, fill};
 use super::server::{agent, get};
-use crate::generate::{Recipe, Shape, generate};
 
 /// Refused clients come back much sooner than they are told to, as the worst ones do.
 const IMPATIENCE: Duration = Duration::from_millis(200);

@@ -76,7 +76,7 @@ pub struct Args {
     #[arg(long, default_value_t = 120, value_name = "SECONDS")]
     patience: u64,
     /// The size of the main room, as a share of #open-harbor.
-    #[arg(long, default_value = "0.005", value_parser = crate::generate::parse_scale)]
+    #[arg(long, default_value = "0.005", value_parser = roomstate_testkit::generate::parse_scale)]
     scale: f64,
     /// Take the main room from a folder that `generate` wrote.
     #[arg(long, value_name = "DIR")]

@@ -11,9 +11,8 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rayon::prelude::*;
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey, Template};
-
-use crate::generate::{Manifest, Recipe, Shape, generate};
-use crate::hostile;
+use roomstate_testkit::generate::{Manifest, Recipe, Shape, generate};
+use roomstate_testkit::hostile;
 
 /// The number of the generated room, which is the largest.
 pub const MAIN: usize = 0;

@@ -1,6 +1,6 @@
 //! `roomstate-lab judge`: holds roomstate against a real Synapse, event by event.
 //!
-//! Both are given [hostile](crate::hostile) rooms and rooms that end in an odd PDU. They must agree
+//! Both are given [hostile](roomstate_testkit::hostile) rooms and rooms that end in an odd PDU. They must agree
 //! on every event's ID, verdict and state, but for the [`Stated`] differences. So that this proves
 //! something, every deliberately wrong resolver must fail the same comparison, and every rule must
 //! have rejected something. See `docs/synapse.md`.
@@ -22,9 +22,9 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use roomstate_event::RoomVersion;
 use roomstate_rules::Rule;
+use roomstate_testkit::reference::Variant;
 use serde::Serialize;
 
-use crate::reference::Variant;
 pub use compare::{Tally, compare};
 pub use ours::Resolver;
 pub use stated::Stated;

@@ -3,9 +3,9 @@
 use anyhow::Result;
 use roomstate_event::{EventId, Keys, Pdu};
 use roomstate_room::{Answer, HistoryError, MemoryLog, Room, RoomError, Verdict};
+use roomstate_testkit::reference::{Reference, Variant};
 
 use super::trial::{Case, Outcome, Ruling};
-use crate::reference::{Reference, Variant};
 
 /// Who is on trial.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,11 +11,11 @@ use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use roomstate_rules::Rule;
+use roomstate_testkit::reference::Variant;
 
 use super::compare::compare;
 use super::ours::Resolver;
 use super::trial::Trial;
-use crate::reference::Variant;
 
 /// Reads a recording.
 pub fn read(file: impl Read) -> Result<Vec<Trial>> {

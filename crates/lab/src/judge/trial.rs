@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 
 use roomstate_event::{EventId, RoomVersion};
 use roomstate_rules::Rule;
+use roomstate_testkit::hostile;
 use serde::{Deserialize, Serialize};
-
-use crate::hostile;
 
 /// One room, in the harness's input format.
 #[derive(Clone, Debug, Serialize, Deserialize)]

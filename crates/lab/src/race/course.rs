@@ -7,9 +7,9 @@ use anyhow::{Context, Result, ensure};
 use roomstate_event::SigningKey;
 use roomstate_federation::{KeyDocument, now_ms};
 use roomstate_room::Room;
+use roomstate_testkit::generate::{GeneratedRoom, Manifest, Recipe, Shape, generate};
 
 use super::Args;
-use crate::generate::{GeneratedRoom, Manifest, Recipe, Shape, generate};
 use crate::loopback::{Embedded, Resident, copy_folder, free_port, roomstate_binary};
 
 const HARBOR_MEMBERS: f64 = 600_000.0;

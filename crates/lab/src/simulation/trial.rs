@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng as Random;
+use roomstate_testkit::hostile;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -18,7 +19,6 @@ use crate::faults::profile::SIMULATION;
 use crate::faults::report::Report;
 use crate::faults::rooms::{MAIN, Rooms, jumbled_schedule};
 use crate::faults::scenario::{Plan, Run, judge};
-use crate::hostile;
 use crate::misbehave::Conduct;
 use crate::testbed::Testbed;
 use crate::testbed::simulated::{simulate, trace};

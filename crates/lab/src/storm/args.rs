@@ -8,10 +8,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use roomstate_node::join::Stage;
+use roomstate_testkit::generate::parse_scale;
 
 use super::harborline::{Hardship, MIN_RESIDENTS, Weather};
 use super::records::{Goals, Script, place_of};
-use crate::generate::parse_scale;
 use crate::loopback::roomstate_binary;
 
 /// Arguments of `roomstate-lab storm`.

@@ -4,13 +4,13 @@ use anyhow::{Result, ensure};
 use roomstate_event::{EventId, Pdu};
 use roomstate_room::{Answer, Room};
 use roomstate_store::FileLog;
+use roomstate_testkit::generate::stream;
 
 use super::cast::Cast;
 use super::inbox::fingerprint;
 use super::observe::Descent;
 use super::records::{Current, Join};
 use super::stock::Stock;
-use crate::generate::stream;
 
 /// The room, generated again from its seed, with the events that the storm has added.
 pub struct Oracle {

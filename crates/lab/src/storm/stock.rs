@@ -16,10 +16,10 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion, Template};
+use roomstate_testkit::generate::{Manifest, Partition, Recipe, Shape, write_room};
 use serde::{Deserialize, Serialize};
 
 use super::cast::Cast;
-use crate::generate::{Manifest, Partition, Recipe, Shape, write_room};
 
 pub const VERSION: RoomVersion = RoomVersion::V12;
 

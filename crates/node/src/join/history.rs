@@ -1,11 +1,10 @@
 //! Stage 1 on the `history` basis, for a newcomer that has no witnesses or cannot reach them.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use roomstate_certificate::{At, Invalid, Trust, Verified, Verifier};
 use roomstate_event::{EventId, Keys, Pdu, SignatureError};
 use roomstate_federation::{KeyName, Lane, Request, escape};
+use roomstate_protocol::Timers;
 use roomstate_protocol::join::Failure;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -17,8 +16,6 @@ use super::verified::invalid;
 /// Events that an origin note is to cover are held until it comes, so this also bounds the memory
 /// that a liar can take.
 const MAX_BYTES: usize = 1 << 30;
-const MAX_DURATION: Duration = Duration::from_secs(20 * 60);
-const MAX_SILENCE: Duration = Duration::from_secs(30);
 /// The size of the largest page of the names of keys.
 pub(super) const SIGNERS_PAGE_BYTES: usize = 2 << 20;
 const PIECES_AHEAD: usize = 64;
@@ -37,7 +34,7 @@ pub(super) async fn check(
         let event_keys = obtain_keys(parts, sender, join, &create).await?;
         stream(parts, sender, join, (create.id(), event_keys)).await
     };
-    timeout(MAX_DURATION, checking).await.map_err(|_| Failure::TimedOut)?
+    timeout(Timers::DEFAULT.history_check, checking).await.map_err(|_| Failure::TimedOut)?
 }
 
 /// Returns the keys that the room's notaries have signed, or `None` if our own sources count.
@@ -105,5 +102,5 @@ async fn stream(
 
 fn get(parts: &Parts, sender: &str, join: &Pdu, endpoint: &str) -> Request {
     let path = format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(join.room_id()));
-    parts.client.get(sender, path).lane(Lane::Bulk).timeout(MAX_SILENCE)
+    parts.client.get(sender, path).lane(Lane::Bulk).timeout(Timers::DEFAULT.history_silence)
 }

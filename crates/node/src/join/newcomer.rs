@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
@@ -26,9 +25,6 @@ use super::{history, saved};
 use crate::keys::KeyStore;
 use crate::witness::{Disputes, Inquiry, WitnessClient};
 use crate::{Records, Stop};
-
-/// How long a join waits for a notary. It then goes without, and all residents must fetch our key.
-const STAPLING: Duration = Duration::from_millis(600);
 
 /// The parts of a server that stage 1 needs.
 #[derive(Clone)]
@@ -100,7 +96,9 @@ pub(super) async fn run(
     holders: Holders,
 ) -> Result<Result<Passed, NotJoined>, MatrixError> {
     let keyring = parts.keys.keyring().clone();
-    let stapled = async move { drop(timeout(STAPLING, keyring.until_stapled()).await) };
+    let stapled = async move {
+        drop(timeout(Timers::DEFAULT.wait_for_staple, keyring.until_stapled()).await)
+    };
     let stapled = stapled.boxed().shared();
     // The first look has the notaries asked.
     stapled.clone().now_or_never();

@@ -4,19 +4,17 @@
 //! left to do here is to start it, and to hold its result against what stage 1 was told.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use roomstate_event::Pdu;
 use roomstate_federation::MatrixError;
-use tokio::time::sleep;
+use roomstate_protocol::Timers;
+use tokio::time::{sleep, timeout};
 
 use super::{Join, Parts, VerifiedJoin, Withdrawal, client};
 use crate::directory::Directory;
 use crate::sync::Syncing;
 use crate::{Intake, LiveRoom, Priority, Replicas, Source, Standing};
 
-const REPORT_INTERVAL: Duration = Duration::from_millis(500);
-const PAUSE: Duration = Duration::from_secs(2);
 /// The history behind a state of this many entries takes seconds at least.
 pub(super) const LARGE_STATE: u64 = 20_000;
 
@@ -44,12 +42,12 @@ pub(super) async fn run(
         .hold(signed_create(parts, join, verified).await, Standing::Joining)
         .await?;
     let is_behind = room.summary().standing == Standing::Joining;
-    room.set_unhurried(is_behind && verified.finding.entries >= LARGE_STATE);
+    room.set_in_background(is_behind && verified.finding.entries >= LARGE_STATE);
     let residents =
         verified.residents.iter().filter(|name| !parts.disputes.convictions().names(name));
     residents.for_each(|name| residency.sync.room(&room).add_contact(name));
 
-    let at = verified.finding.at.clone();
+    let (at, mut changes) = (verified.finding.at.clone(), room.watch());
     let recomputed = loop {
         let summary = room.summary();
         join.update(|saved| {
@@ -57,7 +55,7 @@ pub(super) async fn run(
             saved.status.missing_keys = parts.keys.missing(Some(room.room_id()));
         });
         if summary.standing.is_serving() {
-            room.set_unhurried(false);
+            room.set_in_background(false);
             // Whoever we pulled from may lack the join, or have it only redacted.
             let _ = residency
                 .intake
@@ -70,7 +68,9 @@ pub(super) async fn run(
                 break finding;
             }
         }
-        sleep(REPORT_INTERVAL).await;
+        // The timeout only renews the status, and tries a failed job again.
+        let has_changed = changes.wait_for(|now| now.standing != summary.standing);
+        let _ = timeout(Timers::DEFAULT.join_progress, has_changed).await;
     };
     if recomputed != verified.finding {
         let verdict = if recomputed.accepted { "accepted" } else { "rejected" };
@@ -94,7 +94,7 @@ async fn signed_create(parts: &Parts, join: &Join, verified: &VerifiedJoin) -> P
         }
         tracing::warn!(room = copy.room_id(), "the create event's signature cannot be checked yet");
         join.update(|saved| saved.status.missing_keys = parts.keys.missing(Some(copy.room_id())));
-        sleep(PAUSE).await;
+        sleep(Timers::DEFAULT.create_event_retry).await;
         if let Ok(welcome) =
             client::send_join(&parts.client, resident.unwrap_or_default(), &verified.join).await
         {

@@ -1,7 +1,6 @@
 //! Taking one join through its stages.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::http::StatusCode;
 use futures::future::BoxFuture;
@@ -18,10 +17,6 @@ use super::{Join, JoinRequest, JoinStatus, Joins, Saved, Stage, VerifiedJoin, Wi
 use super::{newcomer, settle, upkeep, whole_state};
 use crate::errors;
 use crate::member::{Beginning, remove_whole_state};
-
-/// Stage 3 begins beside stage 2 once that has taken this long, or got nothing for a `STALL`.
-const HEAD_START: Duration = Duration::from_secs(120);
-const STALL: Duration = Duration::from_secs(10);
 
 const HISTORY_ADVICE: &str = "No witnesses vouched, so this server must recompute the room before \
     its user can talk. To talk at once, name witnesses that hold the room under [witnesses], and \
@@ -244,7 +239,8 @@ async fn stages_2_and_3(
         std::future::pending().await
     };
     let stage_3 = async {
-        let _ = timeout(HEAD_START, until_stage_2_ends_or_stalls(join)).await;
+        let _ = timeout(Timers::DEFAULT.whole_state_head_start, until_stage_2_ends_or_stalls(join))
+            .await;
         join.until(|saved| saved.until >= Stage::Resident).await;
         settle::run(&joins.residency, &joins.parts, join, verified).await
     };
@@ -269,7 +265,7 @@ async fn until_stage_2_ends_or_stalls(join: &Join) {
         let has_moved = |Saved { status: now, .. }: &Saved| {
             now.entries_fetched > status.entries_fetched || now.stage > status.stage
         };
-        if timeout(STALL, join.until(has_moved)).await.is_err() {
+        if timeout(Timers::DEFAULT.whole_state_stall, join.until(has_moved)).await.is_err() {
             return;
         }
     }

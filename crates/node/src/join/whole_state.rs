@@ -5,7 +5,6 @@
 use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::http::StatusCode;
 use futures::StreamExt;
@@ -13,25 +12,19 @@ use futures::stream::FuturesUnordered;
 use roomstate_certificate::Hash;
 use roomstate_certificate::chunk::{self, Range};
 use roomstate_federation::{ClientError, Lane, MatrixError, escape};
+use roomstate_protocol::Timers;
 use tokio::time::{Instant, sleep};
 
 use super::{Join, Parts, StateFile, VerifiedJoin, client};
 use crate::errors;
+use crate::pace::{Pace, PacedThread};
 use crate::sync::room_path;
-use crate::unhurried::{Pace, PacedThread};
 
 /// The more sources, the nearer each one's ranges are to those that it has packed already.
 const SOURCES_AT_ONCE: usize = 16;
 /// Enough to keep a long line full.
 const REQUESTS_IN_FLIGHT: usize = 32;
 const MAX_REQUESTS_PER_SOURCE: usize = 4;
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(6);
-/// How long a source that lacks the join is left alone, while gossip brings it.
-const PAUSE: Duration = Duration::from_millis(500);
-/// If it still lacks the join after this long, the sender kept it to itself, and we hand it over.
-const WITHHELD: Duration = Duration::from_secs(3);
-const REPORT_INTERVAL: Duration = Duration::from_millis(500);
-const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Why a source gave no chunk.
 enum Miss {
@@ -87,7 +80,7 @@ async fn complete(
         (VecDeque::new(), FuturesUnordered::new(), Instant::now());
     while !wanted.is_empty() || !running.is_empty() {
         if slots.is_empty() && running.is_empty() {
-            sleep(download.began.elapsed().min(8 * PAUSE)).await;
+            sleep(download.began.elapsed().min(8 * Timers::DEFAULT.state_chunk_pause)).await;
             slots.extend(all_slots().filter(|name| !parts.disputes.convictions().names(name)));
         }
         while running.len() < REQUESTS_IN_FLIGHT
@@ -109,7 +102,7 @@ async fn complete(
             Err(Miss::NotNow) => {
                 wanted.push_front(range);
                 // At first all lack the join. Those behind are our witnesses, who have enough to do.
-                match download.began.elapsed() < WITHHELD {
+                match download.began.elapsed() < Timers::DEFAULT.join_withheld {
                     true => slots.push_front(source),
                     false => slots.push_back(source),
                 }
@@ -119,7 +112,7 @@ async fn complete(
                 slots.retain(|other| *other != source);
             }
         }
-        if reported.elapsed() > REPORT_INTERVAL {
+        if reported.elapsed() > Timers::DEFAULT.join_progress {
             reported = Instant::now();
             join.update(|saved| saved.status.entries_fetched = fetched);
         }
@@ -146,8 +139,10 @@ impl<'a> Download<'a> {
         let join = &self.verified.join;
         let endpoint = format!("state/{}/chunk?range={range}", escape(&join.id().to_string()));
         let request = self.parts.client.get(source, room_path(join.room_id(), &endpoint));
-        let request =
-            request.lane(Lane::Bulk).timeout(CHUNK_TIMEOUT).max_response_bytes(chunk::MAX_BYTES);
+        let request = request
+            .lane(Lane::Bulk)
+            .timeout(Timers::DEFAULT.state_chunk)
+            .max_response_bytes(chunk::MAX_BYTES);
         let outcome = match async { request.send().await?.bytes().await }.await {
             Ok(bytes) => {
                 let file = self.file.clone();
@@ -168,19 +163,19 @@ impl<'a> Download<'a> {
         }
         let lacks_join = matches!(error.status, StatusCode::FORBIDDEN | StatusCode::NOT_FOUND);
         if lacks_join
-            && self.began.elapsed() > WITHHELD
+            && self.began.elapsed() > Timers::DEFAULT.join_withheld
             && client::send_join(&self.parts.client, source, &self.verified.join).await.is_err()
         {
             return Miss::Useless;
         }
-        sleep(PAUSE).await;
+        sleep(Timers::DEFAULT.state_chunk_pause).await;
         Miss::NotNow
     }
 
     /// So that little is left to wait for at the end.
     async fn keep_syncing(&self) -> Result<(), MatrixError> {
         loop {
-            sleep(SYNC_INTERVAL).await;
+            sleep(Timers::DEFAULT.state_file_sync).await;
             self.sync().await?;
         }
     }

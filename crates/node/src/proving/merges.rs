@@ -8,7 +8,7 @@ use std::sync::Arc;
 use roomstate_event::EventId;
 
 use super::Proving;
-use crate::unhurried::Pace;
+use crate::pace::Pace;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, blocking};
 
 /// A merge that compares no more entries than this is made on the room's own thread.

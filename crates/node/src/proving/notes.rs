@@ -1,7 +1,7 @@
 //! Origin notes, each of which spares a verifier of `history` all of one server's signatures.
 //!
 //! A note says only "these events are mine", so this server's own is worked out from the room and
-//! is never stored: a server that has got its events back from its peers has its note back too.
+//! is never stored: a server that has got its events back from its replicas has its note back too.
 //! Other servers' notes are fetched from them when somebody asks for a history, and kept.
 
 use std::collections::HashMap;

@@ -19,7 +19,7 @@ use super::queue::{Queue, Ticket};
 use super::{Context, LiveRoom, Priority, worker};
 use crate::JobError;
 use crate::keys::RoomKeys;
-use crate::unhurried::Pace;
+use crate::pace::Pace;
 
 /// How many templates may be on their way through a room's queue and back. It is reached when the
 /// core is behind, or the room has stood still for a second of a storm.
@@ -48,6 +48,12 @@ pub enum Standing {
 }
 
 impl Standing {
+    /// Whether the server has caught up with the room, and so may witness. [`readiness`](roomstate_protocol::readiness)
+    /// decides when that is.
+    pub fn is_caught_up(self) -> bool {
+        self == Self::Current
+    }
+
     /// Whether the server offers joins and the current state, and makes events.
     pub fn is_serving(self) -> bool {
         matches!(self, Self::Consulting | Self::Current)
@@ -105,12 +111,12 @@ pub(super) struct Shared {
     closed: CancellationToken,
     pub is_removed: AtomicBool,
     templates: Semaphore,
-    is_unhurried: AtomicBool,
+    is_in_background: AtomicBool,
 }
 
 impl Shared {
     pub fn pace(&self) -> Pace {
-        if self.is_unhurried.load(Ordering::Relaxed) { Pace::Idle } else { Pace::Full }
+        if self.is_in_background.load(Ordering::Relaxed) { Pace::Idle } else { Pace::Full }
     }
 }
 
@@ -154,7 +160,7 @@ impl RoomHandle {
             room: Mutex::new(None),
             summary,
             templates: Semaphore::new(MAX_TEMPLATES),
-            is_unhurried: AtomicBool::new(false),
+            is_in_background: AtomicBool::new(false),
         }))
     }
 
@@ -190,12 +196,12 @@ impl RoomHandle {
 
     /// Whether the room has minutes of history to fetch, and nobody waits for it. Its work then
     /// takes only idle time, and it keeps out of other servers' meshes and contacts.
-    pub(crate) fn is_unhurried(&self) -> bool {
+    pub(crate) fn is_in_background(&self) -> bool {
         self.pace() == Pace::Idle
     }
 
-    pub(crate) fn set_unhurried(&self, is_unhurried: bool) {
-        self.0.is_unhurried.store(is_unhurried, Ordering::Relaxed);
+    pub(crate) fn set_in_background(&self, is_in_background: bool) {
+        self.0.is_in_background.store(is_in_background, Ordering::Relaxed);
     }
 
     /// How work for this room competes for a core.

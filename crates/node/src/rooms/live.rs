@@ -78,7 +78,7 @@ impl LiveRoom {
 
     /// Declares that the room has caught up.
     pub fn mark_caught_up(&mut self) {
-        if self.standing != Standing::Current {
+        if !self.standing.is_caught_up() {
             tracing::info!(room = self.room_id(), events = self.len(), "caught up");
             self.standing = Standing::Current;
         }
@@ -87,25 +87,25 @@ impl LiveRoom {
     /// Takes the standing that fits the known losses as they are now. A room that has caught up
     /// keeps its standing, unless it `has_lost` something since.
     pub(crate) fn fall_behind(&mut self, has_lost: bool) {
-        if has_lost || self.standing != Standing::Current {
+        if has_lost || !self.standing.is_caught_up() {
             self.standing = self.standing.after_restart(&self.context, self.room.room_id());
         }
     }
 
     /// Refuses with a retry hint while the room [consults](Standing::Consulting) others, or is behind.
     pub fn require_may_witness(&self) -> Result<(), JobError> {
-        match self.standing {
-            Standing::Current => Ok(()),
-            _ => Err(JobError::unavailable("this server is catching up with the room")),
+        match self.standing.is_caught_up() {
+            true => Ok(()),
+            false => Err(JobError::unavailable("this server is catching up with the room")),
         }
     }
 
     /// Refuses with a retry hint unless the room [is serving](Standing::is_serving). It guards joins, the current state
     /// and new events. The state at a given event needs no guard, since that never changes.
     pub fn require_caught_up(&self) -> Result<(), JobError> {
-        match self.standing {
-            Standing::Consulting | Standing::Current => Ok(()),
-            _ => Err(JobError::unavailable("this server is catching up with the room")),
+        match self.standing.is_serving() {
+            true => Ok(()),
+            false => Err(JobError::unavailable("this server is catching up with the room")),
         }
     }
 

@@ -10,7 +10,7 @@ use roomstate_store::is_damage;
 
 use super::handle::{Job, Reply, Shared};
 use super::{LiveRoom, Standing, Summary};
-use crate::unhurried::Pace;
+use crate::pace::Pace;
 
 /// How long a finished job may be kept waiting so that later ones can share its fsync.
 const GROUPING: Duration = Duration::from_millis(2);

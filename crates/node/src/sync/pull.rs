@@ -40,12 +40,13 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     let leader = Remote { syncing, room, name: &request.name };
     let newest = room.run(Priority::Live, move |room| Ok(log::newest(room, is_replica))).await;
     let began = now();
-    let theirs = match leader.heads(newest.ok().flatten().filter(|_| !room.is_unhurried())).await {
-        Ok(theirs) => theirs,
-        Err(error) => {
-            return Report::new(request, after_refusal(leader, sync, request, error).await);
-        }
-    };
+    let theirs =
+        match leader.heads(newest.ok().flatten().filter(|_| !room.is_in_background())).await {
+            Ok(theirs) => theirs,
+            Err(error) => {
+                return Report::new(request, after_refusal(leader, sync, request, error).await);
+            }
+        };
     let round_trip = Some(now().since(began.time));
     let named =
         theirs.contacts.iter().take(SHARED_CONTACTS).filter(|it| HostPort::parse(it).is_some());
@@ -114,7 +115,7 @@ struct Driver<'a> {
 
 impl<'a> Driver<'a> {
     fn new(leader: Remote<'a>, sync: &'a RoomSync, request: &'a Request, theirs: Heads) -> Self {
-        let turn = match sync.room.is_unhurried() {
+        let turn = match sync.room.is_in_background() {
             true => TIMERS.background_transfer_turn,
             false => TIMERS.transfer_turn,
         };
@@ -234,7 +235,7 @@ impl<'a> Driver<'a> {
         if is_first && !self.keeps_transfer(0) {
             return Ok(Answer::Fetched { inserted: 0, result: Fetched::Interrupted });
         }
-        let (group, in_flight) = match self.sync.room.is_unhurried() {
+        let (group, in_flight) = match self.sync.room.is_in_background() {
             true => (BACKGROUND_GROUP, BACKGROUND_GROUPS_IN_FLIGHT),
             false => (1, CHUNKS_IN_FLIGHT),
         };
@@ -277,7 +278,7 @@ impl<'a> Driver<'a> {
         intake.inserted = 0;
         intake.prepend(chunk);
         let (room, is_backlog) = (&self.sync.room, self.pull.has_transfer());
-        let slice = if room.is_unhurried() {
+        let slice = if room.is_in_background() {
             TIMERS.background_transfer_slice
         } else {
             TIMERS.transfer_slice

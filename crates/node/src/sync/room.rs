@@ -45,7 +45,7 @@ impl RoomSync {
         let (name, replicas) = (settings.name.as_str().into(), settings.replica_names());
         let machine = protocol::RoomSync::new(now(), name, &replicas, settings.timers(), random);
         // A room that has only just been created has lost nothing.
-        let is_new = room.summary().standing == Standing::Current;
+        let is_new = room.summary().standing.is_caught_up();
         let recovered = if is_new { newest_loss(&context.losses, room.room_id()) } else { 0 };
         Self {
             room: room.clone(),
@@ -146,7 +146,7 @@ impl RoomSync {
     /// The mesh, if it may have links. A room that is far from the newest events can relay none,
     /// so to its neighbours it would be a hole in the mesh.
     pub(super) fn mesh(&self) -> Option<Gossip> {
-        self.gossip.lock().clone().filter(|_| !self.room.is_unhurried())
+        self.gossip.lock().clone().filter(|_| !self.room.is_in_background())
     }
 }
 
@@ -175,7 +175,7 @@ impl Driver {
             let standing = summary.borrow_and_update().standing;
             self.follow_standing(standing).await;
             let (is_in_background, rooms_held) =
-                (sync.room.is_unhurried(), self.syncing.rooms.count());
+                (sync.room.is_in_background(), self.syncing.rooms.count());
             sync.machine.lock().handle(now(), Input::Load { is_in_background, rooms_held });
             while let Some(action) = { sync.machine.lock().poll_action() } {
                 self.act(action).await;

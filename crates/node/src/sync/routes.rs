@@ -98,9 +98,6 @@ struct HeadsQuery {
     /// The end of the asker's log. If that is news, we will want to compare as well.
     /// Without it, the asker has nothing to offer yet, and does not become a contact.
     newest: Option<EventId>,
-    /// Events, separated by commas, without which the heads are too old for the asker.
-    #[serde(default)]
-    after: String,
     /// The asker knows that it has been removed, and wants what it may still read.
     #[serde(default)]
     as_removed: bool,
@@ -109,7 +106,7 @@ struct HeadsQuery {
 async fn serve_heads(
     State(syncing): State<Syncing>,
     Path(room_id): Path<String>,
-    Query(HeadsQuery { newest, after, as_removed }): Query<HeadsQuery>,
+    Query(HeadsQuery { newest, as_removed }): Query<HeadsQuery>,
     request: Signed,
 ) -> Result<Json<Heads>, MatrixError> {
     let room = syncing.held(&room_id, &request.origin)?;
@@ -126,9 +123,6 @@ async fn serve_heads(
         let (mut heads, log) = (reader.forward_extremities(), reader.tally());
         let Reader { room, is_replica, removed_by, .. } = reader;
         let has = |id: &EventId| room.position(id).is_some();
-        if !after.split_terminator(',').all(|id| id.parse().is_ok_and(|id| has(&id))) {
-            return Err(JobError::unavailable("this server's heads are older than that"));
-        }
         let (has_news, has_more_heads) = (newest.map(|id| !has(&id)), heads.len() > MAX_HEADS);
         heads.sort_by_cached_key(|head| Reverse(room.position(head)));
         heads.truncate(MAX_HEADS);

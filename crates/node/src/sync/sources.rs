@@ -14,7 +14,7 @@ use super::chunk::MAX_EVENTS;
 use super::client::Remote;
 use super::{Syncing, TIMERS};
 use crate::keys::{RoomKeys, Verified};
-use crate::unhurried::Pace;
+use crate::pace::Pace;
 use crate::{RoomHandle, errors};
 
 /// The leader, whose log is being read, and the helpers that probably have the same events.
@@ -54,7 +54,7 @@ impl Sources {
     ) -> Result<Chunk, ClientError> {
         let helpers = self.helpers.lock().clone();
         // One source is enough to keep a room in the background busy, and each has only a few places.
-        let turn = if self.room.is_unhurried() { 0 } else { number % (helpers.len() + 1) };
+        let turn = if self.room.is_in_background() { 0 } else { number % (helpers.len() + 1) };
         let mut copies = HashMap::new();
         if let Some(helper) = turn.checked_sub(1).map(|turn| &helpers[turn]) {
             self.gather_from_helper(helper, &ids, &mut copies).await;

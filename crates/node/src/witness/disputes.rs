@@ -1,7 +1,6 @@
 //! Disputes between servers, which end in fraud proofs.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{FromRef, Path, State};
@@ -24,10 +23,6 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
 const MAX_AT_ONCE: usize = 4;
 const LOCKS: usize = 32;
-/// How long a dispute waits for another one with the same server to end.
-const LONGEST_WAIT: Duration = Duration::from_secs(20);
-const ROUND_TIMEOUT: Duration = Duration::from_secs(3);
-const DISPUTE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Disputes other servers' statements, and has residents dispute them. Clones share everything.
 #[derive(Clone)]
@@ -104,7 +99,7 @@ impl Disputes {
     async fn have_disputed(&self, room_id: &str, signed: &Signed, by: &str, rooms: &[EventId]) {
         let request = self.client.post(by, path(room_id, "dispute")).bytes(signed.to_bytes());
         let request =
-            request.lane(Lane::Bulk).timeout(DISPUTE_TIMEOUT).max_response_bytes(MAX_BYTES);
+            request.lane(Lane::Bulk).timeout(Timers::DEFAULT.dispute).max_response_bytes(MAX_BYTES);
         if let Ok(proof) = async { request.send().await?.bytes().await }.await
             && room_of_fraud(&proof).is_ok_and(|room| rooms.contains(&room.create))
         {
@@ -117,7 +112,7 @@ impl Disputes {
         let accused = signed.signature.server.clone();
         // Many newcomers meet the same liar at once, and one proof serves them all.
         let lock = usize::from(Hash::of(&[accused.as_bytes()]).0[0]) % LOCKS;
-        let mut silent = timeout(LONGEST_WAIT, self.locks[lock].lock()).await;
+        let mut silent = timeout(Timers::DEFAULT.dispute_turn, self.locks[lock].lock()).await;
         if let Some(proof) =
             self.convictions().proof_against(&accused).await.map_err(JobError::from)?
         {
@@ -185,7 +180,9 @@ impl Disputes {
         events: &[EventId],
     ) -> Result<Vec<Testimony>, ClientError> {
         let request = self.client.post(accused, path(room_id, "testimony")).json(&events);
-        Ok(read_testimonies(&request.timeout(ROUND_TIMEOUT).send().await?.bytes().await?))
+        Ok(read_testimonies(
+            &request.timeout(Timers::DEFAULT.dispute_round).send().await?.bytes().await?,
+        ))
     }
 
     /// Checks a fraud proof and keeps it. A proof against anybody but the accused fails for want of

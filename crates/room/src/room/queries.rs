@@ -216,14 +216,6 @@ impl<L: Log> Room<L> {
         self.dag.history.prev_of(Event::from_index(position)).iter().map(|event| event.index())
     }
 
-    /// At most how many signature checks the rules make when `pdu` is inserted. Only a third-party
-    /// invite needs any: one for each key that its `auth_events` offer, at about 55 µs each.
-    pub fn signature_checks_for(&self, pdu: &Pdu) -> usize {
-        let history = &self.dag.history;
-        let cited = pdu.auth_events().iter().filter_map(|id| history.find(id));
-        cited.map(|event| history.gist_at(event).invite_keys_offered()).sum()
-    }
-
     pub(crate) fn all_resolved(&self, ids: &[EventId]) -> Result<Vec<Event>, RoomError> {
         ids.iter().map(|id| self.resolved(id)).collect()
     }

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use roomstate_explain::{ExplainError, Explanation, Inquiry, Question};
 use roomstate_federation::MatrixError;
-use roomstate_node::unhurried::Pace;
+use roomstate_node::pace::Pace;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, errors};
 use serde::Deserialize;
 use utoipa::IntoParams;

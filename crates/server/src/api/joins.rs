@@ -9,6 +9,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures::StreamExt;
+use roomstate_api::overview::Convicted;
 use roomstate_certificate::chunk::Range;
 use roomstate_event::EventId;
 use roomstate_federation::MatrixError;
@@ -20,7 +21,6 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::{Error, json_body};
 use crate::Server;
-use crate::overview::Convicted;
 
 /// Join a room that this server does not hold
 ///

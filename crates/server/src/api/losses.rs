@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use roomstate_api::overview::KnownLoss;
 use roomstate_federation::{MatrixError, read_body};
 use roomstate_node::errors;
 use roomstate_store::{Loss, Losses};
@@ -10,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::MAX_JSON_BYTES;
-use crate::overview::KnownLoss;
 
 #[derive(Default, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

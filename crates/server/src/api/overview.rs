@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use roomstate_api::overview::Overview;
 use roomstate_federation::MatrixError;
 use roomstate_node::sync::PeerAgreement;
 use serde::Deserialize;
@@ -11,7 +12,6 @@ use utoipa::IntoParams;
 
 use super::Error;
 use crate::Server;
-use crate::overview::Overview;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

@@ -98,7 +98,7 @@ impl Place {
             Ok((at, moment, is_costly, waiting))
         };
         let (at, moment, is_costly, waiting) = handle.run(Priority::Live, job).await?;
-        let caught_up = handle.summary().standing == roomstate_node::Standing::Current;
+        let caught_up = handle.summary().standing.is_caught_up();
         let present = waiting.map(|waiting| Present { waiting, caught_up, ..Present::default() });
         Ok(Located { room: handle, at, present, moment, is_costly })
     }

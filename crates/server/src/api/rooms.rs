@@ -24,7 +24,7 @@ pub(super) struct RoomList {
     rooms: Vec<RoomSummary>,
     /// The rooms in which this server takes part as a member, without holding them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    memberships: Vec<crate::overview::MembershipOverview>,
+    memberships: Vec<roomstate_api::overview::MembershipOverview>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -134,7 +134,7 @@ pub(super) async fn list(State(server): State<Arc<Server>>) -> Json<RoomList> {
             create_event_id,
             loaded,
             standing,
-            caught_up: standing == Standing::Current,
+            caught_up: standing.is_caught_up(),
             resolved,
             waiting,
             parked: parked.get(room.room_id()).copied().unwrap_or(0),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use roomstate_api::overview::KnownLoss;
 use roomstate_federation::MatrixError;
 use roomstate_node::{RoomHandle, errors};
 use roomstate_store::Cause;
@@ -12,7 +13,6 @@ use serde_json::json;
 
 use super::Error;
 use crate::Server;
-use crate::overview::KnownLoss;
 
 /// Whether the process is alive
 #[utoipa::path(get, path = "/health", responses((status = 200, body = String)))]

@@ -21,7 +21,7 @@ const KEPT_APART: &[(&str, &str)] = &[
     ("federation", "room store testkit"),
     ("node", "testkit"),
     ("matrix", "store testkit"),
-    ("api", "store testkit"),
+    ("api", "matrix testkit"),
     ("server", "testkit"),
 ];
 

@@ -5,10 +5,10 @@ use std::ops::Range;
 use anyhow::Result;
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Checkpoint, Claim, Kind, Trust};
+use roomstate_testkit::generate::Manifest;
 
 use super::{Recomputing, Resident, Sample, kib};
 use crate::bench::report::{Report, Target, quantile};
-use crate::generate::Manifest;
 
 /// How many events one certificate covers.
 const SPANS: [usize; 3] = [10, 100, 1000];

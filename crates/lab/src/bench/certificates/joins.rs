@@ -7,10 +7,10 @@ use anyhow::{Context, Result, anyhow};
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Finding, Kind, Policy, Trust, chunk};
 use roomstate_event::{Pdu, SigningKey};
+use roomstate_testkit::generate::Manifest;
 
 use super::{Recomputing, Resident, Sample, kib};
 use crate::bench::report::{Report, Target, quantile, timed};
-use crate::generate::Manifest;
 
 const WITNESSES: usize = 5;
 const THRESHOLD: usize = 3;

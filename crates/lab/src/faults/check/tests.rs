@@ -1,11 +1,11 @@
 //! The checker passes an honest record, and notices each way of spoiling it.
 
 use roomstate_event::{EventId, Pdu};
+use roomstate_testkit::hostile;
 
 use super::{Oracle, Promise, check};
 use crate::faults::nemesis::Fault;
 use crate::faults::record::*;
-use crate::hostile;
 
 /// Three servers that are given one room and asked about it, one call after the other.
 struct Story {

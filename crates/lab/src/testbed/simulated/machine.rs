@@ -11,13 +11,13 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use rand_chacha::ChaCha8Rng as Random;
 use roomstate_server::{Server, Settings};
+use roomstate_testkit::hostile::signing_key;
 use tokio::task::JoinHandle;
 
 use super::host::Host;
 use super::network::{Line, Network};
 use super::platform::Platform;
 use super::trace;
-use crate::hostile::signing_key;
 use crate::loopback::copy_folder;
 use crate::misbehave::{self, Conduct};
 use crate::testbed::{Defects, Ending, Machine, Setup, disk};

@@ -1,0 +1,9 @@
+//! A client for a roomstate server's local API, and the types of the server's status.
+//!
+//! `docs/server.md` describes the API. The types of the other requests and responses are beside
+//! their handlers, in `roomstate-server`.
+
+mod client;
+pub mod overview;
+
+pub use client::{Api, Refusal};
