@@ -35,7 +35,7 @@ impl Directory {
                 "this server is a member of that room, and only a resident can do that",
             ),
             true => JobError::not_found("this server does not hold that room"),
-            false => JobError::unavailable("this server is catching up with its replicas"),
+            false => JobError::unavailable("this server is catching up with its replicas, or has a known loss: see `roomstate status`"),
         })
     }
 

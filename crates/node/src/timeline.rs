@@ -10,12 +10,15 @@ use roomstate_certificate::frame::{Age, SealedEvent};
 use roomstate_certificate::{Hash, Link};
 use roomstate_event::{EventId, base64};
 use roomstate_federation::MatrixError;
+use roomstate_protocol::sync::wire;
 
 use crate::member::{Cursor, Ending, Member};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// A resident judges an event as new if no more than this many have come since.
 const RECENT: usize = 512;
+/// A log's fingerprint covers its length and this many of its last events.
+const FINGERPRINTED: usize = 256;
 /// A token for scrolling back names at most this many events, so that it fits in a URL.
 const MAX_LINKS: usize = 400;
 
@@ -24,8 +27,9 @@ const MAX_LINKS: usize = 400;
 pub enum Token {
     /// A position in a member's timeline.
     Member(Cursor),
-    /// Just after this event in a resident's log. Unlike a position, it survives a repair.
-    After(EventId),
+    /// Just after this event in a resident's log, with the log's fingerprint there. A log that was
+    /// refilled has its events in another order, and so another fingerprint.
+    After(EventId, u32),
     /// These events and their ancestors, going backwards.
     Below(Vec<Link>),
 }
@@ -69,7 +73,8 @@ impl Timeline {
                     .await?)
             }
             (Self::Resident(room, _), from) => {
-                let after = if let Some(Token::After(id)) = from { Some(id) } else { None };
+                let after =
+                    if let Some(Token::After(id, print)) = from { Some((id, print)) } else { None };
                 Ok(room.run(Priority::Live, move |room| after_event(room, after, limit)).await?)
             }
         }
@@ -116,7 +121,7 @@ impl Watch {
     pub async fn until_beyond(self, token: &Token) {
         match (self, token) {
             (Self::Member(member), Token::Member(cursor)) => member.until_beyond(*cursor).await,
-            (Self::Resident(mut summaries), Token::After(_)) => drop(summaries.changed().await),
+            (Self::Resident(mut summaries), Token::After(..)) => drop(summaries.changed().await),
             _ => {}
         }
     }
@@ -124,11 +129,11 @@ impl Watch {
 
 fn after_event(
     room: &mut LiveRoom,
-    after: Option<EventId>,
+    after: Option<(EventId, u32)>,
     limit: usize,
 ) -> Result<Batch, JobError> {
     room.require_caught_up()?;
-    let wanted = after.and_then(|id| room.position(&id)).map(|position| position + 1);
+    let wanted = after.and_then(|(id, _)| room.position(&id)).map(|position| position + 1);
     let start = wanted.unwrap_or(room.len().saturating_sub(limit));
     let end = room.len().min(start + limit);
     // A goodbye is shown because of the leave after it, so the events up to the present are judged.
@@ -136,8 +141,15 @@ fn after_event(
         if room.len() - start <= RECENT { (Age::New, room.len()) } else { (Age::Old, end) };
     let mut events = judge(room, start..judged_to, age)?;
     events.truncate(end - start);
-    let next = Some(Token::After(room.id_at(end - 1)));
-    Ok(Batch { events, next, is_limited: after.is_some() && wanted.is_none() })
+    let next = Some(Token::After(room.id_at(end - 1), fingerprint(room, end)));
+    let is_limited = after.map(|(_, print)| print) != wanted.map(|end| fingerprint(room, end));
+    Ok(Batch { events, next, is_limited })
+}
+
+/// The fingerprint of the first `length` events of the log.
+fn fingerprint(room: &LiveRoom, length: usize) -> u32 {
+    let last = length.saturating_sub(FINGERPRINTED)..length;
+    wire::digest(length as u32, last.map(|position| room.id_at(position)))
 }
 
 /// The events that a client of the former member has yet to get.
@@ -155,7 +167,10 @@ fn handed_over(
     let positions = Vec::from_iter(ids.filter_map(|id| room.position(id)));
     let next = match start + limit < handover.events.len() {
         true => Token::Member(Cursor { position: handover.first + (start + limit) as u64, ..from }),
-        false => Token::After(handover.newest),
+        false => {
+            let length = room.position(&handover.newest).map_or(0, |position| position + 1);
+            Token::After(handover.newest, fingerprint(room, length))
+        }
     };
     let events = judge(room, positions, Age::Old)?;
     Ok(Batch { events, next: Some(next), is_limited: from.position < handover.first })
@@ -209,7 +224,7 @@ impl fmt::Display for Token {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Member(Cursor { epoch, position }) => write!(f, "m{epoch}.{position}"),
-            Self::After(id) => write!(f, "r{}", &id.to_string()[1..]),
+            Self::After(id, print) => write!(f, "r{}.{print:x}", &id.to_string()[1..]),
             Self::Below(links) => {
                 let bytes = links.iter().flat_map(|link| [*link.id.as_bytes(), link.seal.0]);
                 let text = base64::encode(Vec::from_iter(bytes.flatten()));
@@ -231,7 +246,11 @@ impl FromStr for Token {
                     position: position.parse().ok()?,
                 }))
             }
-            ("r", rest) => format!("${rest}").parse().ok().map(Self::After),
+            ("r", rest) => {
+                let (id, print) = rest.split_once('.')?;
+                let print = u32::from_str_radix(print, 16).ok()?;
+                Some(Self::After(format!("${id}").parse().ok()?, print))
+            }
             ("b", rest) => {
                 let bytes = base64::decode(&rest.replace('-', "+").replace('_', "/"))?;
                 let (hashes, []) = bytes.as_chunks::<32>() else { return None };

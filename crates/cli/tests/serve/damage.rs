@@ -259,3 +259,29 @@ fn damage_to_an_unpacked_backup_is_a_known_loss_and_pins_no_wrong_key() {
         }
     }
 }
+
+#[test]
+fn a_timeline_says_so_if_its_log_was_refilled_in_another_order() {
+    let room = hostile::room_of(0);
+    let mut node = Node::new().with_keys(&room.keys).started();
+    let timeline = room_path(room.pdus[0].room_id(), "timeline?limit=500&all=true");
+    let is_limited = |node: &Node, token: &str| {
+        node.get(&format!("{timeline}&from={token}")).json["limited"].as_bool().unwrap()
+    };
+    // The last event that the client sees is not the descendant of all that come before it.
+    let is_a_fork = |pair: &[Pdu]| !pair[1].prev_events().contains(&pair[0].id());
+    let skipped = 10 + room.pdus[10..].windows(2).position(is_a_fork).unwrap();
+    node.save(&room.pdus[..skipped]);
+    node.save(&room.pdus[skipped + 1..][..1]);
+    let token = node.get(&timeline).json["next"].as_str().unwrap().to_owned();
+    node.kill();
+    node.start();
+    node.wait_until_ready();
+    assert!(!is_limited(&node, &token));
+
+    node.kill();
+    fs::remove_dir_all(node.path("data")).unwrap();
+    node.start();
+    room.pdus[..skipped + 2].chunks(1).for_each(|event| node.save(event));
+    assert!(is_limited(&node, &token));
+}

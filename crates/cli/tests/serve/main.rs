@@ -25,6 +25,7 @@ mod plain;
 mod proving;
 mod rebuilding;
 mod redacting;
+mod refusing;
 mod rejoining;
 mod replicating;
 mod retrying;

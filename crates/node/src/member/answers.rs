@@ -62,7 +62,7 @@ impl Member {
             }
             return self.certify(Kind::Witnesses, at, (self.ask_witnesses(at).await?, Vec::new()));
         };
-        let id = *id;
+        let (id, is_outgoing) = (*id, self.view.borrow().outgoing(id).is_some());
         let (record, way) =
             self.read(move |member, database, _| way_to(member, database, &id)).await?;
         if let Some(way) = way {
@@ -78,6 +78,9 @@ impl Member {
             (Err(_), Some(record)) => {
                 let anchor = Anchor { claim: Claim::Seal(record.link()), signatures: Vec::new() };
                 self.certify(Kind::Checkpoint, at, (anchor, vec![record]))
+            }
+            (Err(_), None) if is_outgoing => {
+                Err(MemberError::unanswered("that event has not reached the witnesses yet"))
             }
             (Err(error), None) => Err(error),
         }

@@ -21,6 +21,9 @@ pub enum MemberError {
     /// The event is made, and no resident has said that it has saved it. It becomes a 503.
     #[error("no resident has saved the event yet, and this server goes on offering it: {1}")]
     Undelivered(EventId, String),
+    /// The event cited one that residents refuse or lack, and is dropped. It becomes a 503.
+    #[error("the event was not sent, because residents refuse or lack one that it cites")]
+    BehindRefused,
     /// Too many events are on their way. It becomes a 429.
     #[error("too many of this server's events are on their way into that room")]
     OutboxFull,
@@ -81,6 +84,7 @@ impl From<MemberError> for MatrixError {
         match &error {
             MemberError::Held(_)
             | MemberError::Unanswered(_)
+            | MemberError::BehindRefused
             | MemberError::Stopping
             | MemberError::Resident => Self::unavailable(error, TIMERS.retry_hint),
             MemberError::Undelivered(id, _) => {

@@ -17,7 +17,7 @@ mod sending;
 mod timeline;
 mod whole_state;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Weak};
 
@@ -107,6 +107,8 @@ pub struct Inner {
     writing: Mutex<()>,
     /// Held while an event is made, so that each cites the one before.
     authoring: tokio::sync::Mutex<()>,
+    /// The last events that were dropped from the outbox unsaved, and why.
+    given_up: Mutex<VecDeque<(EventId, MemberError)>>,
     /// The events of entries that were proven lately: the power levels and our users' joins.
     known_entries: Mutex<BTreeMap<(String, String), Pdu>>,
     contacts: Mutex<residents::Contacts>,
@@ -255,6 +257,7 @@ impl Member {
             view: watch::Sender::new(view),
             writing: Mutex::default(),
             authoring: tokio::sync::Mutex::default(),
+            given_up: Mutex::default(),
             known_entries: Mutex::default(),
             refusals: Refusals::default(),
             whole_state: Mutex::default(),

@@ -24,6 +24,8 @@ const MAX_DEPTH: u64 = (1 << 53) - 1;
 const MAX_OUTBOX_BYTES: usize = 2 << 20;
 /// One resident's refusal may be a lie, so an event is given up only after this many.
 const REFUSALS: usize = 3;
+/// So many events that were given up are remembered, for the requests that still wait for them.
+const MAX_GIVEN_UP: usize = 4096;
 /// A transaction ID is remembered for a day. Older ones are cleared out at one send in so many.
 const TRANSACTION_MS: i64 = 24 * 60 * 60 * 1000;
 const SENDS_BETWEEN_CLEARINGS: u32 = 1024;
@@ -66,7 +68,7 @@ impl View {
         Vec::from_iter(confirmed).iter().try_for_each(|event| forget(member, database, event))
     }
 
-    fn outgoing(&self, id: &EventId) -> Option<&Outgoing> {
+    pub(super) fn outgoing(&self, id: &EventId) -> Option<&Outgoing> {
         self.outbox.iter().find(|event| event.pdu.id() == *id)
     }
 }
@@ -80,7 +82,7 @@ impl Member {
         }
         let (transaction, request) = self.identify(&draft, transaction)?;
         let left = request.and_then(|request| self.refusals.take(request));
-        let event = match left {
+        let event = match left.filter(|id| self.failure_of(id).is_none()) {
             Some(id) => {
                 self.own_event(id).await.inspect_err(|_| self.refusals.remember(request, id))?
             }
@@ -264,17 +266,22 @@ impl Member {
 
     /// Returns once a resident has saved an event of the outbox, or the feed has brought it.
     pub(super) async fn deliver(&self, id: &EventId) -> Result<(), MemberError> {
-        if self.view.borrow().outgoing(id).is_none_or(|event| !event.saved_by.is_empty()) {
+        if self.view.borrow().outgoing(id).is_some_and(|event| !event.saved_by.is_empty()) {
             return Ok(());
         }
-        self.offer(id).await
+        self.offer(id).await.map_err(|error| self.failure_of(id).unwrap_or(error))
+    }
+
+    /// Why an event was given up, if it was. Any other that has left the outbox has been saved.
+    fn failure_of(&self, id: &EventId) -> Option<MemberError> {
+        self.given_up.lock().iter().rfind(|(it, _)| it == id).map(|(_, error)| error.clone())
     }
 
     /// Has one more resident save an event of the outbox, with the earlier ones that it may lack.
     async fn offer(&self, id: &EventId) -> Result<(), MemberError> {
         let mut outbox = self.view.borrow().outbox.clone();
         let Some(last) = outbox.iter().position(|event| event.pdu.id() == *id) else {
-            return Ok(());
+            return self.failure_of(id).map_or(Ok(()), Err);
         };
         outbox.truncate(last + 1);
         let (mut doubted, mut refusals) = (outbox[last].saved_by.clone(), Vec::new());
@@ -305,8 +312,22 @@ impl Member {
             }
         }
         let (refused, reason) = refusals.swap_remove(0);
-        self.write(move |member, database, view| give_up(member, database, view, &refused)).await?;
-        Err(MemberError::Forbidden(reason))
+        self.give_up(refused, MemberError::Forbidden(reason)).await?;
+        Err(MemberError::Undelivered(*id, "some residents have refused an event".into()))
+    }
+
+    async fn give_up(&self, id: EventId, why: MemberError) -> Result<(), MemberError> {
+        // An event that is being made may cite this one, and must be given up with it.
+        let _turn = self.authoring.lock().await;
+        self.write(move |member, database, view| give_up(member, database, view, &id, &why)).await
+    }
+
+    /// Whether an event cites some that are out of reach: the witnesses vouch for the feed, but not
+    /// for those. They came as steps from a feeder that has gone since.
+    async fn is_stranded(&self, event: &Pdu) -> bool {
+        let is_fresh = || !self.view.borrow().recency.is_stale(now().time, &TIMERS);
+        let parents = At::heads(event.prev_events().to_vec());
+        is_fresh() && self.ask_witnesses(&parents).await.is_err() && is_fresh()
     }
 
     /// Delivers events to one resident. The answer is the event that it refuses, and why.
@@ -331,19 +352,32 @@ pub(super) enum Made {
     InForce(Pdu),
 }
 
-/// Drops a refused event, and the later ones, which cite it. Their transaction IDs are free again.
+/// Drops an event that no resident will take, and the later ones, which cite it. Those are not at fault, so their
+/// senders are asked to try again. A transaction ID is free again unless a resident has its event.
 fn give_up(
     member: &Inner,
     database: &mut Database,
     view: &mut View,
     refused: &EventId,
+    why: &MemberError,
 ) -> io::Result<()> {
     let first = view.outbox.iter().position(|event| event.pdu.id() == *refused);
     for event in view.outbox.split_off(first.unwrap_or(view.outbox.len())) {
         forget(member, database, &event)?;
-        member
-            .tables
-            .retain(database, TRANSACTIONS, |it| !it.ends_with(event.pdu.id().as_bytes()))?;
+        if !event.saved_by.is_empty() {
+            continue;
+        }
+        let id = event.pdu.id();
+        member.tables.retain(database, TRANSACTIONS, |it| !it.ends_with(id.as_bytes()))?;
+        let failure = match id == *refused {
+            true => why.clone(),
+            false => MemberError::BehindRefused,
+        };
+        let mut given_up = member.given_up.lock();
+        if given_up.len() == MAX_GIVEN_UP {
+            given_up.pop_front();
+        }
+        given_up.push_back((id, failure));
     }
     Ok(())
 }
@@ -372,7 +406,14 @@ async fn offer_again(member: &Member, oldest: EventId) {
         return;
     };
     if member.ask_witnesses(&At::Event(oldest)).await.is_err() {
-        let _ = member.offer(&newest).await;
+        let is_untaken = member.offer(&newest).await.is_err();
+        let event = member.view.borrow().outgoing(&oldest).map(|event| event.pdu.clone());
+        if let Some(event) = event
+            && is_untaken
+            && member.is_stranded(&event).await
+        {
+            let _ = member.give_up(oldest, MemberError::BehindRefused).await;
+        }
         return;
     }
     // The witnesses have it. A feed that is not stale has passed it, in a gap. Under a stale one,
