@@ -25,7 +25,7 @@ class Live:
         self.hs, self.store, self.handler = homeserver.hs, homeserver.store, homeserver.handler
         self.version, self.texts = KNOWN_ROOM_VERSIONS[room["version"]], room["pdus"]
         self.random = random.Random(room["name"])
-        self.events = {}
+        self.events, self.after_error = {}, homeserver.after_error
         # Everything that Synapse has decided.
         self.digest = hashlib.sha256()
         self.taken = 0
@@ -63,7 +63,11 @@ class Live:
 
     async def process(self, event, context):
         self.note(await context.get_prev_state_ids())
-        await self.handler._process_received_pdu(ORIGIN, event, context, self.is_history)
+        try:
+            await self.handler._process_received_pdu(ORIGIN, event, context, self.is_history)
+        except Exception as error:
+            # Otherwise Synapse would forget the event, and could take none that builds on it.
+            self.note((await self.after_error(event, context, error))["outcome"])
         self.note([bool(context.rejected), event.internal_metadata.is_soft_failed()])
         self.taken += 1
 
