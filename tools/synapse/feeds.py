@@ -8,6 +8,7 @@ import json
 import random
 
 from homeserver import ORIGIN, Homeserver
+from synapse.api.constants import RejectedReason
 from synapse.api.room_versions import KNOWN_ROOM_VERSIONS
 from synapse.events.utils import redact_event
 from synapse.federation.federation_base import event_from_pdu_json
@@ -82,7 +83,9 @@ class Live:
             if event.event_id in ancestors:
                 ancestors.update(event.prev_event_ids())
         stored = await self.store.get_events(ancestors)
-        state_events = (it for it in self.events.values() if it.event_id in stored and it.is_state())
+        state_events = (
+            it for it in self.events.values() if it.event_id in stored and it.is_state()
+        )
         return list({(it.type, it.state_key): it.event_id for it in state_events}.values()), []
 
 
@@ -114,15 +117,24 @@ class Partial(Live):
         elif self.partial_events and progress > 0.7:
             for event_id in self.partial_events:
                 if event := await self.store.get_event(event_id, allow_rejected=True):
-                    await self.handler.update_state_for_partial_state_event(ORIGIN, event)
+                    await self.complete(event)
             self.partial_events = []
             await self.hs.get_state_handler().update_current_state(self.room_id)
             await self.store.clear_partial_state_room(self.room_id)
 
+    async def complete(self, event):
+        try:
+            await self.handler.update_state_for_partial_state_event(ORIGIN, event)
+        except Exception:
+            # The rules have raised an error on it before, and it stays rejected.
+            context = await self.context_of(event)
+            context.rejected = RejectedReason.AUTH_ERROR
+            await self.store.update_state_for_partial_state_event(event, context)
+
     async def deliver(self, event, progress: float):
         context = await self.context_of(event)
         is_partial_room = await self.store.is_partial_state_room(self.room_id)
-        if is_partial_room and not context.partial_state and (progress <= 0.7):
+        if is_partial_room and not context.partial_state and progress <= 0.7:
             state = sorted((await context.get_prev_state_ids()).items())
             thinned = {k: it for k, it in state if k[0] != MEMBER or self.random.random() < 0.3}
             context = await self.hs.get_state_handler().compute_event_context(event, thinned, True)

@@ -91,7 +91,9 @@ async def main(_reactor, directory: Path, database: str, members: str, seed: str
         state.append(room.join(f"member{number}", state[-1:]))
     join = room.join("local", state[-1:], LOCAL)
     await homeserver.store.upsert_room_on_join(room.id, VERSION, state)
-    await homeserver.handler.process_remote_join(SERVERS[0], room.id, [], state, join, VERSION, False)
+    await homeserver.handler.process_remote_join(
+        SERVERS[0], room.id, [], state, join, VERSION, False
+    )
 
     # The statistics and the user directory would take minutes over these members, with or without
     # the module. They skip them, and follow all that comes later.

@@ -71,7 +71,9 @@ def counts() -> Counter:
             for sample in metric.samples:
                 if sample.name.endswith("_total") and "seconds" not in sample.name:
                     labels = [it for name, it in sample.labels.items() if name != "server_name"]
-                    found[" ".join([metric.name.removeprefix("roomstate_"), *labels])] = sample.value
+                    found[" ".join([metric.name.removeprefix("roomstate_"), *labels])] = (
+                        sample.value
+                    )
     return found
 
 

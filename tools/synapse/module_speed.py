@@ -13,10 +13,11 @@ import select
 import socket
 import subprocess
 import sys
+import threading
 import time
 import urllib.request
 from collections import defaultdict
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
 
 import postgres
@@ -26,7 +27,7 @@ from signedjson.sign import sign_json
 from synapse.events import make_event_from_dict
 
 PATIENCE_S = 900
-# The plans that were kindest to Synapse's own resolver: see journal/synapse-module.md.
+# Nothing that was tried was kinder to Synapse's own resolver: see journal/synapse-module.md.
 PLANNER = {"jit": "off", "work_mem": "256MB", "random_page_cost": "1.1"}
 # For each round: the events on this side of a partition, and on the far side.
 NEAR, FAR = 40, 4
@@ -85,9 +86,28 @@ class Synapse:
     def take_at_rest(self, events, figure: str):
         """Also notes the processor time until this Synapse is idle again."""
         before = self.rest()
-        for event in events:
-            self.take(event, figure + "_ms")
+        with self.watching_the_reactor() if figure == "first_fork" else nullcontext():
+            for event in events:
+                self.take(event, figure + "_ms")
         self.figures[figure + "_cpu_s"].append(round(self.rest() - before, 2))
+
+    @contextmanager
+    def watching_the_reactor(self):
+        """Notes the longest wait for an answer that takes no work."""
+        waits, is_over = [], threading.Event()
+
+        def ask():
+            while not waits or not is_over.wait(0.02):
+                start = time.monotonic()
+                call(self.port, "/health")
+                waits.append(time.monotonic() - start)
+
+        asking = threading.Thread(target=ask, daemon=True)
+        asking.start()
+        yield
+        is_over.set()
+        asking.join()
+        self.figures["first_fork_stall_ms"].append(round(1000 * max(waits), 1))
 
     def rest(self) -> float:
         """Waits until it is idle, and returns the processor time that it has used."""
@@ -97,7 +117,9 @@ class Synapse:
         return used
 
     def is_busy(self) -> bool:
-        query = f"SELECT 1 FROM pg_stat_activity WHERE datname = '{self.database}' AND state != 'idle'"
+        query = (
+            f"SELECT 1 FROM pg_stat_activity WHERE datname = '{self.database}' AND state != 'idle'"
+        )
         return bool(postgres.run("postgres", query + " AND backend_type = 'client backend'"))
 
     def cpu_seconds(self) -> float:
@@ -189,6 +211,8 @@ def steps(room: LargeRoom, head, rounds: int):
         for at in range(0, len(events), piece):
             yield figure, events[at : at + piece]
     yield "heal", [room.by_admin("m.room.message", None, {"body": "healed"}, [near[-1], far[-1]])]
+    # An event from before the partition arrives late, and undoes the joins of both sides.
+    yield "upheaval", [room.by_admin("m.room.join_rules", "", {"join_rule": "invite"}, [head])]
 
 
 def main(template: str, seed: str, rounds: str, folder: str):

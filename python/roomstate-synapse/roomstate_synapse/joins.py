@@ -26,7 +26,7 @@ logger = logging.getLogger(__name__)
 # How many servers are asked for a template that the witnesses can vouch for.
 MOST_CONTACTS = 3
 # Synapse drops events whose signatures it cannot check. It must not lose these that way.
-ESSENTIAL_TYPES = ("m.room.create", "m.room.power_levels", "m.room.join_rules")
+ESSENTIAL_KEYS = {("m.room.create", ""), ("m.room.power_levels", ""), ("m.room.join_rules", "")}
 
 
 class Joins:
@@ -114,27 +114,32 @@ class Joins:
         return await type(client).send_join(overlay, destinations, pdu, room_version, partial_state)
 
     async def _check_answer(self, given: list, result, proof: Proof):
-        def is_true() -> bool:
-            if not all(event.is_state() for event in given):
-                return False
-            entries = [((event.type, event.state_key), event.event_id) for event in given]
-            kept = {event.event_id for event in result.state}
-            essential = (it for (kind, key), it in entries if kind in ESSENTIAL_TYPES and not key)
-            members_hash = proof.members_hash if result.partial_state else None
-            return kept.issuperset(essential) and roomstate.is_state(
-                entries, proof.state_hash, members_hash
-            )
-
-        if await self._in_thread(is_true):
+        if await self._in_thread(self._is_true_answer, given, result, proof):
             self._metrics.joins("verified").inc()
             logger.info("The join of %s is verified by %s", result.event.room_id, proof.witnesses)
             if result.partial_state:
                 await self._pending.add(result.event, proof)
+            else:
+                is_complete = len(result.state) == len(given)
+                self._metrics.whole_states("verified" if is_complete else "incomplete").inc()
             return
         self._metrics.lies("send_join").inc()
         logger.error("%s has given a false state for %s", result.origin, result.event.room_id)
         if self._config.is_on:
             raise InvalidResponseError("the state is not the one that the witnesses have signed")
+
+    def _is_true_answer(self, given: list, result, proof: Proof) -> bool:
+        if not all(event.is_state() for event in given):
+            return False
+        entries = [((event.type, event.state_key), event.event_id) for event in given]
+        # A contact could have Synapse drop an event, by spoiling its signature. In a partial state
+        # the later check shows that up. In a whole one it cannot be told from a lost key.
+        needs_all = not (result.partial_state or self._config.joins_unverified)
+        needed = (event_id for key, event_id in entries if needs_all or key in ESSENTIAL_KEYS)
+        if not {event.event_id for event in result.state}.issuperset(needed):
+            return False
+        members_hash = proof.members_hash if result.partial_state else None
+        return roomstate.is_state(entries, proof.state_hash, members_hash)
 
     async def context_of(self, dest: str, event):
         """Takes only the proven state for a join. If `dest` gives another, the witnesses are next."""

@@ -11,9 +11,9 @@ from contextlib import asynccontextmanager
 from math import inf
 
 import roomstate
-from synapse.module_api import make_deferred_yieldable
+from synapse.util.async_helpers import Linearizer
 from synapse.util.json import json_encoder
-from twisted.internet.defer import CancelledError, DeferredLock
+from twisted.internet.defer import CancelledError
 
 from . import database
 from .metrics import Metrics
@@ -39,7 +39,7 @@ class Fallback(Exception):
 
 
 class Mirror:
-    """One room. Only the holder of its lock may call it.
+    """One room. Only whoever has it from `Mirrors.use` may call it.
 
     `unsaved` maps IDs to the events that Synapse is about to store, as its own resolver gets them.
     """
@@ -47,7 +47,6 @@ class Mirror:
     def __init__(self, mirrors: "Mirrors", room_id: str, room_version: str):
         self.room = roomstate.Room(room_id, room_version)
         self.room_id, self.room_version = room_id, room_version
-        self.lock = DeferredLock()
         self.bytes = 0
         # The events that Synapse has censored since the room was last used.
         self.censored: list[str] = []
@@ -83,7 +82,9 @@ class Mirror:
         self._current = (position, state)
         return state
 
-    async def derive(self, base, event_ids: list[str], removed: list, unsaved: dict) -> roomstate.State:
+    async def derive(
+        self, base, event_ids: list[str], removed: list, unsaved: dict
+    ) -> roomstate.State:
         if not event_ids and not removed:
             return base
         await self._load(event_ids, unsaved)
@@ -132,6 +133,8 @@ class Mirrors:
         # The least recently used comes first.
         self._mirrors: OrderedDict[str, Mirror] = OrderedDict()
         self._bytes = 0
+        self._turns = Linearizer(name="roomstate", clock=api._hs.get_clock())
+        self._busy: set[str] = set()
         # By room: until when it is left to Synapse, and why.
         self._paused: dict[str, tuple[float, str]] = {}
 
@@ -142,46 +145,53 @@ class Mirrors:
     @asynccontextmanager
     async def use(self, room_id: str, room_version: str):
         """Lends a room's mirror. Whatever goes wrong meanwhile comes out as a `Fallback`."""
-        mirror = await self._lock(room_id, room_version)
-        start = time.monotonic()
-        try:
-            yield mirror
-            self.account_for(mirror)
-        except CancelledError:
-            # A thread may still be at work on it.
-            self.evict(room_id, "cancelled")
-            raise
-        except roomstate.Panicked as error:
-            logger.exception("roomstate has a bug. Synapse resolves %s until it restarts", room_id)
-            self.pause(room_id, "panic", inf)
-            raise Fallback("panic") from error
-        except Exception as error:
-            fallback = as_fallback(error)
-            logger.info("Synapse resolves %s for a while: %s", room_id, fallback)
-            self.pause(room_id, fallback.reason, PAUSE_FACTOR * (time.monotonic() - start))
-            raise fallback from None
-        finally:
-            mirror.lock.release()
-
-    async def _lock(self, room_id: str, room_version: str) -> Mirror:
         if room_version not in roomstate.ROOM_VERSIONS:
             raise Fallback("room_version")
-        while True:
+        async with self._turns.queue(room_id):
             until, reason = self._paused.get(room_id, (-inf, ""))
             if time.monotonic() < until:
                 raise Fallback(reason)
             self._paused.pop(room_id, None)
-            if room_id not in self._mirrors:
-                self._mirrors[room_id] = Mirror(self, room_id, room_version)
-            self._mirrors.move_to_end(room_id)
-            mirror = self._mirrors[room_id]
-            await make_deferred_yieldable(mirror.lock.acquire())
-            if self._holds(mirror):
-                censored, mirror.censored = mirror.censored, []
-                if not (censored and mirror.room.reads_unprotected_content(censored)):
-                    return mirror
+            self._busy.add(room_id)
+            start = time.monotonic()
+            try:
+                mirror = self._find(room_id, room_version)
+                yield mirror
+                self.account_for(mirror)
+            except CancelledError:
+                # A thread may still be at work on it.
+                self.evict(room_id, "cancelled")
+                raise
+            except Exception as error:
+                raise self._give_up(room_id, error, time.monotonic() - start) from None
+            finally:
+                self._busy.remove(room_id)
+
+    def _find(self, room_id: str, room_version: str) -> Mirror:
+        if (mirror := self._mirrors.get(room_id)) and mirror.censored:
+            censored, mirror.censored = mirror.censored, []
+            if mirror.room.reads_unprotected_content(censored):
                 self.evict(room_id, "censored")
-            mirror.lock.release()
+        if room_id not in self._mirrors:
+            self._mirrors[room_id] = Mirror(self, room_id, room_version)
+        self._mirrors.move_to_end(room_id)
+        return self._mirrors[room_id]
+
+    def _give_up(self, room_id: str, error: Exception, wasted_seconds: float) -> Fallback:
+        seconds = PAUSE_FACTOR * wasted_seconds
+        if isinstance(error, Fallback):
+            fallback = error
+        elif isinstance(error, roomstate.Unsupported):
+            fallback = Fallback("unsupported", str(error))
+        elif isinstance(error, roomstate.Panicked):
+            logger.exception("roomstate has a bug, which %s brings out", room_id)
+            fallback, seconds = Fallback("panic", str(error)), inf
+        else:
+            logger.exception("roomstate has failed in %s", room_id)
+            fallback = Fallback("error", repr(error))
+        logger.info("Synapse resolves %s for %.0f s: %s", room_id, seconds, fallback)
+        self.pause(room_id, fallback.reason, seconds)
+        return fallback
 
     def account_for(self, mirror: Mirror):
         """Drops idle rooms until all fit into the budget. If they cannot, this one falls back."""
@@ -190,10 +200,10 @@ class Mirrors:
         before, mirror.bytes = mirror.bytes, mirror.measure()
         self._count(mirror.bytes - before)
         while self._bytes > self._budget_bytes:
-            idle = next((it for it in self._mirrors.values() if not it.lock.locked), None)
+            idle = next((room_id for room_id in self._mirrors if room_id not in self._busy), None)
             if idle is None or mirror.bytes > self._budget_bytes:
                 raise Fallback("memory", "raise `memory_mib` to make room for it")
-            self.evict(idle.room_id, "memory")
+            self.evict(idle, "memory")
 
     def note_censored(self, room_id: str, event_id: str):
         if mirror := self._mirrors.get(room_id):
@@ -223,12 +233,3 @@ class Mirrors:
         self._bytes += more_bytes
         self._metrics.bytes.set(self._bytes)
         self._metrics.rooms.set(len(self._mirrors))
-
-
-def as_fallback(error: Exception) -> Fallback:
-    if isinstance(error, Fallback):
-        return error
-    if isinstance(error, roomstate.Unsupported):
-        return Fallback("unsupported", str(error))
-    logger.exception("roomstate has failed, and Synapse takes over")
-    return Fallback("error", repr(error))

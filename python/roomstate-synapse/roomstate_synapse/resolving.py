@@ -38,6 +38,8 @@ REPORT_EVERY_MS = 10 * 60 * 1000
 # Synapse's listeners read the events of a change one at a time. More than this many are worth
 # reading into its cache together, which its own resolver does in passing.
 FEWEST_PREFETCHED = 10
+# What that cache holds by default.
+MOST_PREFETCHED = 5000
 
 
 @dataclass(frozen=True)
@@ -108,7 +110,7 @@ class Resolver:
         job = ChangeCurrentState(current_state, by_synapse)
         delta = await self._answer(room_id, room_version, job)
         if len(job.touched) >= FEWEST_PREFETCHED:
-            await self._stores.main.get_events_as_list(job.touched)
+            await self._stores.main.get_events_as_list(job.touched[:MOST_PREFETCHED])
         return delta
 
     async def _answer(self, room_id: str, room_version: str, job):
@@ -161,7 +163,9 @@ class Resolver:
     async def _report(self):
         theirs, ours = self._seconds["synapse"], self._seconds["roomstate"]
         if theirs:
-            message = "Checked answers so far took Synapse %.1f s and roomstate %.1f s: %.1f s saved"
+            message = (
+                "Checked answers so far took Synapse %.1f s and roomstate %.1f s: %.1f s saved"
+            )
             logger.info(message, theirs, ours, theirs - ours)
 
 

@@ -23,11 +23,16 @@ pub fn check_join_proof(
     detached(py, || {
         let mut known = Keys::default();
         for (key_id, key) in &keys {
-            known.insert(witness, key_id, VerifyingKey::from_base64(key).ok_or(invalid("a bad key"))?);
+            known.insert(
+                witness,
+                key_id,
+                VerifyingKey::from_base64(key).ok_or(invalid("a bad key"))?,
+            );
         }
         let bytes = base64::decode(proof).ok_or(invalid("the proof is no base64"))?;
         let proof = JoinProof::from_bytes(&bytes).map_err(invalid)?;
-        let roots = proof.check(&At::heads(ids(&prev_events)?), witness, &known).map_err(invalid)?;
+        let roots =
+            proof.check(&At::heads(ids(&prev_events)?), witness, &known).map_err(invalid)?;
         Ok((roots.state.to_string(), proof.members.to_string()))
     })
 }

@@ -195,6 +195,18 @@ fn a_join_that_the_rules_reject_fails_although_the_server_took_it() {
 }
 
 #[test]
+fn a_witness_joins_by_itself_and_then_shows_up_the_false_state_of_a_matrix_server() {
+    let home = Homeserver::new("public");
+    let auto_join = format!("auto_join={}?via={}", home.room_id, home.stranger.name);
+    let witness = Node::new().with("--set", &auto_join).started();
+    eventually(|| witness.get(&room_path(&home.room_id, "join")).json["stage"] == "resident");
+    let node = Node::new().with("--set", &format!("witnesses.servers={}", witness.name)).started();
+    let refusal = home.join(&node, "unverified").json;
+    let error = refusal["error"].as_str().unwrap_or_default();
+    assert!(error.contains("not the one that is proven"), "{refusal}");
+}
+
+#[test]
 fn plain_joins_can_be_turned_off() {
     let home = Homeserver::new("public");
     let node = Node::new().with("--set", "federation.plain_joins=false").started();
