@@ -26,7 +26,7 @@ pub fn beside_synapse(lab: &Lab) -> Result<()> {
     lab.step("a member's events reach Synapse through any resident", || servers.any_resident())?;
     lab.step("Synapse answers a member's invites through that member", || servers.inviting())?;
     lab.step("a member's further users answer Synapse's invites", || servers.being_invited())?;
-    lab.step("joins of a restricted room, on a member and through it", || servers.restricted())?;
+    lab.step("joins of a restricted room, on a member and beside it", || servers.restricted())?;
     lab.step("a member becomes a resident while Synapse talks", || servers.settling())
 }
 
@@ -136,7 +136,8 @@ impl Servers<'_> {
 
         refused(sam.join(room, self.member.name()))?;
         sam.join(lobby, self.member.name())?;
-        sam.join(room, self.member.name())?;
+        // Synapse takes an authoriser only from the server that it has asked, and then asks the next.
+        sam.join(room, &format!("{}&via={}", self.member.name(), self.host.name()))?;
         refused(max.join(room, self.host.name()))?;
         self.join_further_user(max, lobby, sam)?;
         self.join_further_user(max, room, sam)?;
