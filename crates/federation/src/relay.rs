@@ -73,3 +73,45 @@ impl Relay {
         Ok((origin, Request::from_parts(parts, Body::from(body))))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use roomstate_event::{Keys, SigningKey};
+
+    use super::*;
+    use crate::ClientSettings;
+    use crate::signed::{Covered, authorization};
+
+    /// What a resident makes of a request from `relay.org`, if the joiner has signed this.
+    async fn origin_given(signed_for: &str, signed_path: &str) -> Result<String, MatrixError> {
+        let [joiner, relay, resident] = [("joiner.org", 1), ("relay.org", 2), ("resident.org", 3)]
+            .map(|(name, seed)| SigningKey::from_seed(name, "a", [seed; 32]));
+        let sign = |key: &SigningKey, destination, uri| {
+            let (method, origin) = ("GET", key.server());
+            authorization(
+                &Covered { method, uri, origin, destination, body: &[], binary: false },
+                key,
+            )
+        };
+        let request = Request::get("/asked")
+            .header(header::AUTHORIZATION, sign(&relay, "resident.org", "/asked")?)
+            .header(RELAYED, sign(&joiner, signed_for, signed_path)?);
+        let mut keys = Keys::default();
+        for key in [&joiner, &relay] {
+            keys.insert(key.server(), key.key_id(), key.verifying_key());
+        }
+        let client = Client::new(resident, &ClientSettings::default()).unwrap();
+        let keyring = Keyring::new(client, keys, Vec::new(), Box::new(|_, _| ()));
+        let (name, request) = Relay::open(request.body(Body::empty()).unwrap(), &keyring).await?;
+        assert_eq!(name, "relay.org");
+        Ok(Signed::from_request(request, &keyring).await?.origin)
+    }
+
+    #[tokio::test]
+    async fn a_relay_can_pass_on_only_what_it_was_asked_itself() {
+        assert_eq!(origin_given("relay.org", "/asked").await.unwrap(), "joiner.org");
+        for (server, path) in [("relay.org", "/other"), ("other.org", "/asked")] {
+            assert_eq!(origin_given(server, path).await.unwrap_err().status, 401);
+        }
+    }
+}

@@ -27,6 +27,7 @@ mod rebuilding;
 mod redacting;
 mod refusing;
 mod rejoining;
+mod relaying;
 mod replicating;
 mod retrying;
 mod rogue;
