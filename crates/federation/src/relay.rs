@@ -80,7 +80,7 @@ mod tests {
 
     use super::*;
     use crate::ClientSettings;
-    use crate::signed::{Covered, authorization};
+    use crate::signing::{Covered, authorization};
 
     /// What a resident makes of a request from `relay.org`, if the joiner has signed this.
     async fn origin_given(signed_for: &str, signed_path: &str) -> Result<String, MatrixError> {

@@ -3,15 +3,17 @@
 use std::time::Duration;
 
 use roomstate_event::{EventId, Pdu};
-use roomstate_federation::{ClientError, Lane, escape};
+use roomstate_federation::{Client, ClientError, Lane, Request};
 use roomstate_node::{RoomHandle, errors};
-use serde::Deserialize;
-use serde::de::DeserializeOwned;
+use ruma::OwnedRoomId;
+use ruma::api::federation::authorization::get_event_authorization;
+use ruma::api::federation::backfill::get_backfill;
+use ruma::api::federation::event::{get_event, get_room_state, get_room_state_ids};
 use serde_json::value::RawValue;
 
 use super::Matrix;
 use super::history::MAX_EVENTS;
-use super::{V1, escaped};
+use super::wire::{self, Transaction, id};
 
 const MAX_PAGE_BYTES: usize = 8 << 20;
 const MAX_STATE_BYTES: usize = 128 << 20;
@@ -29,20 +31,6 @@ pub struct Archive<'a> {
     pub holder: &'a str,
 }
 
-#[derive(Deserialize)]
-struct Listing {
-    #[serde(default)]
-    pdus: Vec<Box<RawValue>>,
-    #[serde(default)]
-    auth_chain: Vec<Box<RawValue>>,
-}
-
-#[derive(Deserialize)]
-struct StateIds {
-    pdu_ids: Vec<EventId>,
-    auth_chain_ids: Vec<EventId>,
-}
-
 impl Archive<'_> {
     /// IDs in one request for history, and requests for single events after it.
     pub const MAX_ASKED: usize = 10;
@@ -52,8 +40,10 @@ impl Archive<'_> {
         if ids.is_empty() {
             return Ok(Vec::new());
         }
-        let from: String = ids.iter().map(|id| format!("&v={}", escaped(id))).collect();
-        self.page(format!("{V1}/backfill/{}?limit={MAX_EVENTS}{from}", self.room_id())).await
+        let from = ids.iter().map(id).collect::<Result<_, _>>()?;
+        let request =
+            get_backfill::v1::Request::new(self.room_id()?, from, (MAX_EVENTS as u32).into());
+        self.page(wire::prepare(&self.matrix.client, self.holder, request)?).await
     }
 
     /// The first few of these events, with a stretch of their ancestors. Oldest come first.
@@ -74,56 +64,56 @@ impl Archive<'_> {
     }
 
     /// One event, if the holder does as it should.
-    pub async fn event(&self, id: EventId) -> Result<Vec<Pdu>, ClientError> {
-        self.page(format!("{V1}/event/{}", escaped(&id))).await
+    pub async fn event(&self, event: EventId) -> Result<Vec<Pdu>, ClientError> {
+        let request = get_event::v1::Request::new(id(event)?);
+        self.page(wire::prepare(&self.matrix.client, self.holder, request)?).await
     }
 
     /// What the holder takes for the state before an event, and its auth chain.
     pub async fn state(&self, at: EventId) -> Result<Vec<Pdu>, ClientError> {
-        self.many(format!("{V1}/state/{}?event_id={}", self.room_id(), escaped(&at))).await
+        let request = get_room_state::v1::Request::new(id(at)?, self.room_id()?);
+        let mut state = wire::ask(self.holder(), request, as_listing).await?;
+        state.pdus.append(&mut state.auth_chain);
+        self.parse_many(state.pdus).await
     }
 
     /// The IDs of the same two.
     pub async fn state_ids(&self, at: EventId) -> Result<[Vec<EventId>; 2], ClientError> {
-        let path = format!("{V1}/state_ids/{}?event_id={}", self.room_id(), escaped(&at));
-        let StateIds { pdu_ids, auth_chain_ids } = self.large(path).await?;
-        Ok([pdu_ids, auth_chain_ids])
+        let request = get_room_state_ids::v1::Request::new(id(at)?, self.room_id()?);
+        let state = wire::ask(self.holder(), request, as_listing).await?;
+        let read = |ids| wire::event_ids(ids).map_err(|it| ClientError::BadResponse(it.message));
+        Ok([read(&state.pdu_ids)?, read(&state.auth_chain_ids)?])
     }
 
     /// The auth chain of an event.
-    pub async fn auth_chain(&self, id: EventId) -> Result<Vec<Pdu>, ClientError> {
-        self.many(format!("{V1}/event_auth/{}/{}", self.room_id(), escaped(&id))).await
+    pub async fn auth_chain(&self, event: EventId) -> Result<Vec<Pdu>, ClientError> {
+        let request = get_event_authorization::v1::Request::new(self.room_id()?, id(event)?);
+        self.parse_many(wire::ask(self.holder(), request, as_listing).await?.auth_chain).await
     }
 
-    async fn many(&self, path: String) -> Result<Vec<Pdu>, ClientError> {
-        let Listing { mut pdus, auth_chain } = self.large(path).await?;
-        pdus.extend(auth_chain);
-        let room = self.room.clone();
-        errors::blocking(move || Ok(of_room(&room, &pdus))).await.map_err(ClientError::Refused)
-    }
-
-    async fn large<T: DeserializeOwned>(&self, path: String) -> Result<T, ClientError> {
-        let request = self.matrix.client.get(self.holder, path).lane(Lane::Bulk);
-        request
-            .timeout(STATE_TIMEOUT)
-            .max_response_bytes(MAX_STATE_BYTES)
-            .send()
-            .await?
-            .json()
-            .await
-    }
-
-    async fn page(&self, path: String) -> Result<Vec<Pdu>, ClientError> {
-        let request = self.matrix.client.get(self.holder, path).timeout(PAGE_TIMEOUT);
-        let request = request.max_response_bytes(MAX_PAGE_BYTES);
-        let Listing { mut pdus, .. } = request.send().await?.json().await?;
+    async fn page(&self, request: Request) -> Result<Vec<Pdu>, ClientError> {
+        let request = request.timeout(PAGE_TIMEOUT).max_response_bytes(MAX_PAGE_BYTES);
+        let Transaction { mut pdus } = request.send().await?.json().await?;
         pdus.truncate(MAX_EVENTS);
         Ok(of_room(self.room, &pdus))
     }
 
-    fn room_id(&self) -> String {
-        escape(self.room.room_id()).to_string()
+    async fn parse_many(&self, pdus: Vec<Box<RawValue>>) -> Result<Vec<Pdu>, ClientError> {
+        let room = self.room.clone();
+        errors::blocking(move || Ok(of_room(&room, &pdus))).await.map_err(ClientError::Refused)
     }
+
+    fn holder(&self) -> (&Client, &str) {
+        (&self.matrix.client, self.holder)
+    }
+
+    fn room_id(&self) -> Result<OwnedRoomId, ClientError> {
+        id(self.room.room_id())
+    }
+}
+
+fn as_listing(request: Request) -> Request {
+    request.lane(Lane::Bulk).timeout(STATE_TIMEOUT).max_response_bytes(MAX_STATE_BYTES)
 }
 
 fn of_room(room: &RoomHandle, pdus: &[Box<RawValue>]) -> Vec<Pdu> {

@@ -6,18 +6,21 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use roomstate_event::{EventId, Pdu};
-use roomstate_federation::{ClientError, MatrixError, escape, now_ms};
+use roomstate_federation::{ClientError, MatrixError, Request, now_ms};
 use roomstate_node::join::client::ask_for_template;
 use roomstate_node::{Priority, RoomHandle, Source};
 use roomstate_protocol::join::{MAX_REFERRALS, Referral, TemplateQuery};
-use serde::Deserialize;
+use ruma::api::federation::membership::{
+    create_join_event, create_knock_event, create_leave_event,
+};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
 use super::Matrix;
 use super::backfill::Backfill;
 use super::invites::{Stripped, stripped};
-use super::{Change, V1, V2, escaped, raw};
+use super::wire::{ask, id};
+use super::{Change, raw};
 
 const MAX_RESIDENTS: usize = 16;
 /// A state without its members, and its auth chain.
@@ -41,12 +44,13 @@ pub(crate) struct Proposal {
 }
 
 /// What the resident answers to the signed event. Nothing in it has been checked.
-#[derive(Deserialize)]
+#[derive(Default)]
 pub(crate) struct Receipt {
     event: Option<Box<RawValue>>,
-    #[serde(default, alias = "knock_room_state")]
     pub state: Vec<Box<RawValue>>,
     pub servers_in_room: Option<Vec<String>>,
+    /// What the answer to a knock says about the room.
+    preview: Vec<Stripped>,
 }
 
 /// Has the first of some residents that will take a user's change. After a knock, it also
@@ -74,8 +78,7 @@ pub async fn change_through(
         match attempt.await {
             Ok(((event, receipt), by_roomstate)) => {
                 handshake.conclude(&event, by_roomstate).await?;
-                let preview = (change == Change::Knock).then(|| stripped(&receipt.state));
-                return Ok((event, preview.unwrap_or_default()));
+                return Ok((event, receipt.preview));
             }
             Err(error) => {
                 failures.push((resident, error));
@@ -154,21 +157,36 @@ impl Handshake<'_> {
 
     /// Hands the signed change over, and returns it with all the signatures that it needs.
     pub async fn send(&self, event: Pdu) -> Result<(Pdu, Receipt), ClientError> {
-        let (prefix, query) = match self.change {
-            Change::Join => (V2, "?omit_members=true"),
-            Change::Knock => (V1, ""),
-            Change::Leave => (V2, ""),
-        };
-        let (room, id) = (escape(self.room_id), escaped(&event.id()));
-        let path = format!("{prefix}/send_{}/{room}/{id}{query}", self.change.as_str());
-        let request = self.matrix.client.put(self.resident, path).json(&raw(&event));
-        let request = request.timeout(SEND_TIMEOUT).max_response_bytes(MAX_RECEIPT_BYTES);
-        let receipt: Receipt = request.send().await?.json().await?;
+        let receipt = self.hand_over(&event).await?;
         if event.required_signers().count() == 1 {
             return Ok((event, receipt));
         }
         let signed = countersigned(self.matrix, self.resident, &event, receipt.event.as_deref());
         Ok((signed.await?, receipt))
+    }
+
+    async fn hand_over(&self, event: &Pdu) -> Result<Receipt, ClientError> {
+        let (to, pdu) = ((&self.matrix.client, self.resident), raw(event));
+        let (room_id, event_id) = (id(self.room_id)?, id(event.id())?);
+        let limit = |it: Request| it.timeout(SEND_TIMEOUT).max_response_bytes(MAX_RECEIPT_BYTES);
+        match self.change {
+            Change::Join => {
+                let mut request = create_join_event::v2::Request::new(room_id, event_id, pdu);
+                request.omit_members = true;
+                let create_join_event::v2::RoomState { event, state, servers_in_room, .. } =
+                    ask(to, request, limit).await?.room_state;
+                Ok(Receipt { event, state, servers_in_room, preview: Vec::new() })
+            }
+            Change::Knock => {
+                let request = create_knock_event::v1::Request::new(room_id, event_id, pdu);
+                let preview = stripped(&ask(to, request, limit).await?.knock_room_state);
+                Ok(Receipt { preview, ..Receipt::default() })
+            }
+            Change::Leave => {
+                let request = create_leave_event::v2::Request::new(room_id, event_id, pdu);
+                ask(to, request, limit).await.map(|_| Receipt::default())
+            }
+        }
     }
 }
 

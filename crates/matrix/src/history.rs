@@ -2,77 +2,64 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use axum::Json;
-use axum::extract::{Path, Query, State};
+use axum::extract::State;
 use roomstate_event::{EventId, Pdu};
-use roomstate_federation::{MatrixError, Signed};
+use roomstate_federation::MatrixError;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::admission::Sender;
-use serde::{Deserialize, Serialize};
+use ruma::UInt;
+use ruma::api::federation::backfill::get_backfill::v1 as get_backfill;
+use ruma::api::federation::event::get_event::v1 as get_event;
+use ruma::api::federation::event::get_missing_events::v1 as get_missing_events;
 use serde_json::value::RawValue;
 
-use super::Matrix;
-use super::transactions::Transaction;
-use super::{raw, repeated};
+use super::wire::{Incoming, Outgoing, event_id, event_ids, origin_and_time};
+use super::{Matrix, raw};
 
 pub(super) const MAX_EVENTS: usize = 100;
 
 pub(super) async fn event(
     State(matrix): State<Matrix>,
-    Path(id): Path<EventId>,
-    request: Signed,
-) -> Result<Json<Transaction>, MatrixError> {
+    Incoming(request, asker): Incoming<get_event::Request>,
+) -> Result<Outgoing<get_event::Response>, MatrixError> {
     // An event that the asker may not read gets the same answer as one that does not exist.
-    let room = matrix.event_finder.find(&matrix.rooms, &request.sender(), id).await?;
-    let room = room.ok_or_else(|| MatrixError::not_found("no such event"))?;
+    let (id, absent) = (event_id(&request.event_id)?, || MatrixError::not_found("no such event"));
+    let room = matrix.event_finder.find(&matrix.rooms, &asker.sender(), id).await?;
     let choose = move |room: &mut LiveRoom| Ok(Vec::from_iter(room.position(&id)));
-    let pdus = copies(&room, request.sender(), Priority::Bulk, choose).await?;
-    Ok(Json(Transaction::new(&matrix, pdus)))
+    let mut pdus =
+        copies(&room.ok_or_else(absent)?, asker.sender(), Priority::Bulk, choose).await?;
+    let (origin, time) = origin_and_time(&matrix).map_err(MatrixError::internal)?;
+    Ok(Outgoing(get_event::Response::new(origin, time, pdus.pop().ok_or_else(absent)?)))
 }
 
 pub(super) async fn backfill(
     State(matrix): State<Matrix>,
-    Path(room_id): Path<String>,
-    Query(query): Query<Vec<(String, String)>>,
-    request: Signed,
-) -> Result<Json<Transaction>, MatrixError> {
-    let limit = repeated(&query, "limit").find_map(|limit| limit.parse().ok());
-    let limit = limit.ok_or_else(|| MatrixError::invalid_param("limit must be a number"))?;
-    let from: Vec<EventId> = repeated(&query, "v").filter_map(|id| id.parse().ok()).collect();
-    let walk = move |room: &mut LiveRoom| walk_back(room, &from, &HashSet::new(), limit);
-    let pdus = copies(&matrix.room(&room_id)?, request.sender(), Priority::Bulk, walk).await?;
-    Ok(Json(Transaction::new(&matrix, pdus)))
-}
-
-#[derive(Deserialize)]
-struct Gap {
-    earliest_events: HashSet<EventId>,
-    latest_events: Vec<EventId>,
-    limit: Option<usize>,
-}
-
-#[derive(Serialize)]
-pub(super) struct Events {
-    events: Vec<Box<RawValue>>,
+    Incoming(request, asker): Incoming<get_backfill::Request>,
+) -> Result<Outgoing<get_backfill::Response>, MatrixError> {
+    let (room, from) = (matrix.room(request.room_id.as_str())?, event_ids(&request.v)?);
+    let walk = move |room: &mut LiveRoom| walk_back(room, &from, &HashSet::new(), request.limit);
+    let pdus = copies(&room, asker.sender(), Priority::Bulk, walk).await?;
+    let (origin, time) = origin_and_time(&matrix).map_err(MatrixError::internal)?;
+    Ok(Outgoing(get_backfill::Response::new(origin, time, pdus)))
 }
 
 pub(super) async fn missing_events(
     State(matrix): State<Matrix>,
-    Path(room_id): Path<String>,
-    request: Signed,
-) -> Result<Json<Events>, MatrixError> {
-    let Gap { earliest_events: mut known, latest_events, limit } = request.json()?;
+    Incoming(request, asker): Incoming<get_missing_events::Request>,
+) -> Result<Outgoing<get_missing_events::Response>, MatrixError> {
+    let room = matrix.room(request.room_id.as_str())?;
+    let (earliest, latest) =
+        (event_ids(&request.earliest_events)?, event_ids(&request.latest_events)?);
     let walk = move |room: &mut LiveRoom| {
         let mut from = Vec::new();
-        for id in latest_events.iter().take(MAX_EVENTS) {
+        for id in latest.iter().take(MAX_EVENTS) {
             from.extend(room.event(id)?.iter().flat_map(Pdu::prev_events));
         }
-        known.extend(latest_events);
-        let positions = walk_back(room, &from, &known, limit.unwrap_or(10))?;
-        Ok(positions.into_iter().rev().collect())
+        let known = earliest.into_iter().chain(latest).collect();
+        Ok(walk_back(room, &from, &known, request.limit)?.into_iter().rev().collect())
     };
-    let events = copies(&matrix.room(&room_id)?, request.sender(), Priority::Live, walk).await?;
-    Ok(Json(Events { events }))
+    let events = copies(&room, asker.sender(), Priority::Live, walk).await?;
+    Ok(Outgoing(get_missing_events::Response::new(events)))
 }
 
 /// The positions of these events and their ancestors by `prev_events`, the newest first, without
@@ -81,13 +68,14 @@ fn walk_back(
     room: &mut LiveRoom,
     from: &[EventId],
     known: &HashSet<EventId>,
-    limit: usize,
+    limit: UInt,
 ) -> Result<Vec<usize>, JobError> {
+    let limit = usize::try_from(limit).unwrap_or(usize::MAX).min(MAX_EVENTS);
     let positions = |room: &LiveRoom, ids: &[EventId]| -> Vec<usize> {
         ids.iter().filter(|id| !known.contains(id)).filter_map(|id| room.position(id)).collect()
     };
     let (mut frontier, mut found) = (BTreeSet::from_iter(positions(room, from)), Vec::new());
-    while found.len() < limit.min(MAX_EVENTS)
+    while found.len() < limit
         && let Some(position) = frontier.pop_last()
     {
         let event = room.event_at(position)?;

@@ -4,15 +4,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::State;
 use axum::http::StatusCode;
 use parking_lot::Mutex;
 use roomstate_event::{EventId, Pdu, RoomVersion, json, server_of};
-use roomstate_federation::{ClientError, MatrixError, Signed, escape, now_ms};
+use roomstate_federation::{ClientError, MatrixError, now_ms};
 use roomstate_node::{
     Draft, JobError, LiveRoom, Memberships, Priority, Records, RoomHandle, Source, errors,
 };
+use ruma::api::federation::membership::RawStrippedState;
+use ruma::api::federation::membership::create_invite::v2 as create_invite;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
@@ -20,8 +21,10 @@ use utoipa::ToSchema;
 
 use super::Matrix;
 use super::handshake::countersigned;
+use super::membership::as_room_state;
 use super::outbox::send_transaction;
-use super::{MEMBER, V2, all_failed, escaped, membership_of, raw};
+use super::wire::{self, Incoming, Outgoing};
+use super::{MEMBER, all_failed, membership_of, raw};
 
 const TABLE: &str = "invites";
 /// Past this, the oldest is forgotten.
@@ -93,28 +96,17 @@ impl Invites {
     }
 }
 
-/// The content of `PUT invite`, and of its answer.
-#[derive(Deserialize, Serialize)]
-pub(super) struct Envelope {
-    event: Box<RawValue>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    room_version: Option<String>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    invite_room_state: Vec<Box<RawValue>>,
-}
-
 pub(super) async fn receive(
     State(matrix): State<Matrix>,
-    Path((room_id, id)): Path<(String, EventId)>,
-    request: Signed,
-) -> Result<Json<Envelope>, MatrixError> {
-    let Envelope { event, room_version, invite_room_state } = request.json()?;
-    let version =
-        RoomVersion::ALL.into_iter().find(|it| Some(it.as_str()) == room_version.as_deref());
+    Incoming(sent, request): Incoming<create_invite::Request>,
+) -> Result<Outgoing<create_invite::Response>, MatrixError> {
+    let (room_id, id) = (sent.room_id.to_string(), wire::event_id(&sent.event_id)?);
+    let create_invite::Request { event, room_version, invite_room_state, .. } = sent;
+    let version = RoomVersion::ALL.into_iter().find(|it| it.as_str() == room_version.as_str());
     let version = version.ok_or_else(|| {
         let message = "this server has only room versions 10, 11 and 12";
         MatrixError::new(StatusCode::BAD_REQUEST, "M_INCOMPATIBLE_ROOM_VERSION", message)
-            .with("room_version", room_version)
+            .with("room_version", room_version.as_str())
     })?;
     let event = Pdu::parse(event.get().as_bytes(), version).map_err(MatrixError::bad_json)?;
     let user =
@@ -142,18 +134,18 @@ pub(super) async fn receive(
         room_state: stripped(&invite_room_state),
     };
     keep_invite(&matrix, invite).await?;
-    let event = raw(&event.sign(matrix.signing_key()));
-    Ok(Json(Envelope { event, room_version: None, invite_room_state: Vec::new() }))
+    Ok(Outgoing(create_invite::Response::new(raw(&event.sign(matrix.signing_key())))))
 }
 
 /// As many of these events as there is room for.
-pub(crate) fn stripped(events: &[Box<RawValue>]) -> Vec<Stripped> {
+pub(crate) fn stripped(events: &[RawStrippedState]) -> Vec<Stripped> {
     let mut bytes_left = MAX_PREVIEW_BYTES;
     let fits = |event: &Stripped| {
         let bytes = serde_json::to_vec(event).map_or(usize::MAX, |json| json.len());
         bytes_left.checked_sub(bytes).map(|left| bytes_left = left).is_some()
     };
-    events.iter().filter_map(|json| serde_json::from_str(json.get()).ok()).filter(fits).collect()
+    let read = |event| serde_json::from_slice(&serde_json::to_vec(event).ok()?).ok();
+    events.iter().filter_map(read).filter(fits).collect()
 }
 
 async fn keep_invite(matrix: &Matrix, invite: Invite) -> Result<(), MatrixError> {
@@ -241,8 +233,8 @@ pub(crate) async fn invite(
         Ok((event, Some(preview)))
     };
     let (event, preview) = room.run(Priority::Live, make).await?;
-    let Some(invite_room_state) = preview else { return Ok(event) };
-    let event = deliver(matrix, invited, &event, invite_room_state).await?;
+    let Some(preview) = preview else { return Ok(event) };
+    let event = deliver(matrix, invited, &event, &preview).await?;
     let outcomes =
         matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
     outcomes.into_iter().try_for_each(|outcome| outcome.map(drop)).map(|()| event)
@@ -253,14 +245,14 @@ pub(super) async fn deliver(
     matrix: &Matrix,
     invited: &str,
     event: &Pdu,
-    invite_room_state: Vec<Box<RawValue>>,
+    preview: &[Pdu],
 ) -> Result<Pdu, MatrixError> {
     let delivering = async {
-        let path = format!("{V2}/invite/{}/{}", escape(event.room_id()), escaped(&event.id()));
-        let room_version = Some(event.version().as_str().into());
-        let envelope = Envelope { event: raw(event), room_version, invite_room_state };
-        let request = matrix.client.put(invited, path).json(&envelope).timeout(TIMEOUT);
-        let answer: Envelope = request.send().await?.json().await?;
+        let (room_id, event_id) = (wire::id(event.room_id())?, wire::id(event.id())?);
+        let (version, preview) = (wire::id(event.version().as_str())?, as_room_state(preview));
+        let request = create_invite::Request::new(room_id, event_id, version, raw(event), preview);
+        let answer =
+            wire::ask((&matrix.client, invited), request, |it| it.timeout(TIMEOUT)).await?;
         countersigned(matrix, invited, event, Some(&answer.event)).await
     };
     delivering.await.map_err(|error: ClientError| all_failed("the invite", &[(invited, error)]))

@@ -14,14 +14,15 @@ use roomstate_node::join::resident::{Asker, Change, MatrixRelay, offer_template,
 use roomstate_node::rooms::restricted;
 use roomstate_node::{JobError, Joiner, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::join::{MAX_REFERRALS, TemplateQuery, TemplateResponse};
-use serde::Deserialize;
+use ruma::api::federation::membership::create_join_event::v2 as send_join;
 use serde_json::Value;
 
+use super::MEMBER;
 use super::Matrix;
 use super::membership::read_event;
 use super::reply::{self, Piece, events_json, large_turn};
 use super::state::{self, PartialState};
-use super::{MEMBER, repeated};
+use super::wire::Incoming;
 
 impl MatrixRelay for Matrix {
     fn note_taken(&self, room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
@@ -40,7 +41,7 @@ pub(super) async fn make_join(
     request: Signed,
 ) -> Result<Json<TemplateResponse>, MatrixError> {
     let room = matrix.room(&room_id)?;
-    require_version(&room, &query)?;
+    require_version(&room, query.iter().filter(|it| it.0 == "ver").map(|it| it.1.as_str()))?;
     let (sync, sender) = (matrix.sync.room(&room), request.sender());
     let (joiner, query, residents) = match request.is_roomstate {
         true => (
@@ -54,13 +55,13 @@ pub(super) async fn make_join(
     Ok(Json(TemplateResponse { residents, ..offer_template(parts, &room, asker, &user).await? }))
 }
 
-/// Refuses unless the query's `ver` lists the room's version.
-pub(super) fn require_version(
+/// Refuses unless the asker supports the room's version.
+pub(super) fn require_version<'a>(
     room: &RoomHandle,
-    query: &[(String, String)],
+    mut supported: impl Iterator<Item = &'a str>,
 ) -> Result<(), MatrixError> {
     let version = room.version().as_str();
-    if repeated(query, "ver").any(|supported| supported == version) {
+    if supported.any(|supported| supported == version) {
         return Ok(());
     }
     let (errcode, message) =
@@ -68,20 +69,12 @@ pub(super) fn require_version(
     Err(MatrixError::new(StatusCode::BAD_REQUEST, errcode, message).with("room_version", version))
 }
 
-#[derive(Deserialize)]
-pub(super) struct Options {
-    #[serde(default)]
-    omit_members: bool,
-}
-
 pub(super) async fn send_join(
     State(matrix): State<Matrix>,
-    Path((room_id, id)): Path<(String, EventId)>,
-    Query(Options { omit_members }): Query<Options>,
-    request: Signed,
+    Incoming(sent, request): Incoming<send_join::Request>,
 ) -> Result<Response, MatrixError> {
-    let room = matrix.room(&room_id)?;
-    let (join, key) = (read_event(&request.body, &room, id)?, matrix.signing_key());
+    let (room, omit_members) = (matrix.room(sent.room_id.as_str())?, sent.omit_members);
+    let (join, key) = (read_event(&request.body, &room, &sent.event_id)?, matrix.signing_key());
     let join = restricted::countersign((&matrix.rooms, key), &room, join).await?;
     let turn = (!omit_members).then(|| large_turn(&matrix)).transpose()?;
     take_membership(
@@ -92,7 +85,7 @@ pub(super) async fn send_join(
     )
     .await?;
     if !request.is_roomstate {
-        super::followers::become_gateway(&matrix, &room, &request.origin, id).await?;
+        super::followers::become_gateway(&matrix, &room, &request.origin, join.id()).await?;
     }
     let json = Bytes::from(join.to_json());
     matrix.replicas.save_copies_with_past(&join).await?;

@@ -17,6 +17,7 @@ mod relay;
 mod reply;
 mod state;
 mod transactions;
+mod wire;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -25,8 +26,8 @@ use axum::extract::FromRef;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
-use roomstate_event::{EventId, Pdu, SigningKey};
-use roomstate_federation::{Client, Keyring, MatrixError, escape};
+use roomstate_event::{Pdu, SigningKey};
+use roomstate_federation::{Client, Keyring, MatrixError};
 use roomstate_node::directory::Directory;
 use roomstate_node::join::Joins;
 use roomstate_node::member::Members;
@@ -204,17 +205,7 @@ async fn version() -> Json<Value> {
     Json(json!({"server": {"name": "roomstate", "version": env!("CARGO_PKG_VERSION")}}))
 }
 
-/// An event ID as a part of a path or a query.
-fn escaped(id: &EventId) -> String {
-    escape(&id.to_string()).to_string()
-}
-
 /// An event as a part of a request or a response.
 fn raw(event: &Pdu) -> Box<RawValue> {
     RawValue::from_string(event.to_json()).unwrap_or_default()
-}
-
-/// The values of one parameter of a query, in which Matrix writes a list by repeating the name.
-fn repeated<'a>(query: &'a [(String, String)], name: &'a str) -> impl Iterator<Item = &'a str> {
-    query.iter().filter(move |(key, _)| key == name).map(|(_, value)| value.as_str())
 }

@@ -9,7 +9,7 @@ use serde_json::{Map, Value};
 
 use super::invites::{close_invites, deliver, invited_server, is_removal, tell_of_removal};
 use super::membership::PREVIEW;
-use super::{Change, MEMBER, Matrix, change_through, raw};
+use super::{Change, MEMBER, Matrix, change_through};
 
 /// Sends an `m.room.member` event as one of a member's users.
 pub async fn change_as_member(
@@ -46,7 +46,7 @@ async fn countersign(
     let mut keys = Vec::from(PREVIEW.map(|event_type| (event_type, "")));
     keys.push((MEMBER, invite.sender()));
     let preview = member.entries(&keys).await?;
-    deliver(matrix, invited, &invite, preview.iter().map(raw).collect()).await
+    deliver(matrix, invited, &invite, &preview).await
 }
 
 /// What the member's own state forbids may still be allowed: a resident can vouch for a join of a

@@ -2,20 +2,23 @@
 
 use std::sync::Arc;
 
-use axum::Json;
-use axum::extract::{Path, Query, State};
-use roomstate_event::{EventId, Pdu};
+use axum::extract::State;
+use roomstate_event::Pdu;
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::join::resident::{require_user_of, take_membership, unhashed};
 use roomstate_node::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::StateId;
-use serde::Serialize;
-use serde_json::value::RawValue;
-use serde_json::{Value, json};
+use ruma::RoomVersionId;
+use ruma::api::federation::membership::RawStrippedState;
+use ruma::api::federation::membership::create_knock_event::v1 as send_knock;
+use ruma::api::federation::membership::create_leave_event::v2 as send_leave;
+use ruma::api::federation::membership::prepare_knock_event::v1 as make_knock;
+use ruma::api::federation::membership::prepare_leave_event::v1 as make_leave;
+use serde_json::value::{RawValue, to_raw_value};
 
-use super::Matrix;
 use super::join::require_version;
-use super::{Change, MEMBER, raw};
+use super::wire::{self, Incoming, Outgoing};
+use super::{Change, MEMBER, Matrix, raw};
 
 /// What somebody who is invited, or knocks, is shown of a room.
 pub(super) const PREVIEW: [&str; 7] = [
@@ -30,86 +33,87 @@ pub(super) const PREVIEW: [&str; 7] = [
 
 pub(super) async fn make_leave(
     State(matrix): State<Matrix>,
-    Path((room_id, user)): Path<(String, String)>,
-    Signed { origin, .. }: Signed,
-) -> Result<Json<Value>, MatrixError> {
-    make(&matrix.room(&room_id)?, origin, Change::Leave, user).await
+    Incoming(request, asker): Incoming<make_leave::Request>,
+) -> Result<Outgoing<make_leave::Response>, MatrixError> {
+    let room = matrix.room(request.room_id.as_str())?;
+    let (version, event) =
+        make(&room, asker, Change::Leave.draft(request.user_id.as_str())).await?;
+    Ok(Outgoing(make_leave::Response::new(Some(version), event)))
 }
 
 pub(super) async fn make_knock(
     State(matrix): State<Matrix>,
-    Path((room_id, user)): Path<(String, String)>,
-    Query(query): Query<Vec<(String, String)>>,
-    Signed { origin, .. }: Signed,
-) -> Result<Json<Value>, MatrixError> {
-    let room = matrix.room(&room_id)?;
-    require_version(&room, &query)?;
-    make(&room, origin, Change::Knock, user).await
+    Incoming(request, asker): Incoming<make_knock::Request>,
+) -> Result<Outgoing<make_knock::Response>, MatrixError> {
+    let room = matrix.room(request.room_id.as_str())?;
+    require_version(&room, request.ver.iter().map(RoomVersionId::as_str))?;
+    let (version, event) =
+        make(&room, asker, Change::Knock.draft(request.user_id.as_str())).await?;
+    Ok(Outgoing(make_knock::Response::new(version, event)))
 }
 
 async fn make(
     room: &RoomHandle,
-    origin: String,
-    change: Change,
-    user: String,
-) -> Result<Json<Value>, MatrixError> {
-    let make = move |room: &mut LiveRoom| template(room, &origin, change.draft(&user));
-    let template = room.run(Priority::Live, make).await?;
-    Ok(Json(json!({"room_version": room.version(), "event": unhashed(&template)?})))
+    asker: Signed,
+    draft: Draft,
+) -> Result<(RoomVersionId, Box<RawValue>), MatrixError> {
+    let sender = asker.sender();
+    let make = move |room: &mut LiveRoom| template(room, &asker.origin, draft);
+    let template = unhashed(&room.run_as(sender, Priority::Live, make).await?)?;
+    let version = wire::id(room.version().as_str()).map_err(MatrixError::internal)?;
+    Ok((version, to_raw_value(&template).map_err(MatrixError::internal)?))
 }
 
 pub(super) async fn send_leave(
     State(matrix): State<Matrix>,
-    Path((room_id, id)): Path<(String, EventId)>,
-    request: Signed,
-) -> Result<Json<Value>, MatrixError> {
-    take(&matrix, &matrix.room(&room_id)?, id, Change::Leave, &request).await?;
-    Ok(Json(json!({})))
-}
-
-#[derive(Serialize)]
-pub(super) struct Knocked {
-    knock_room_state: Vec<Box<RawValue>>,
+    Incoming(request, sender): Incoming<send_leave::Request>,
+) -> Result<Outgoing<send_leave::Response>, MatrixError> {
+    let room = matrix.room(request.room_id.as_str())?;
+    take(&matrix, &room, &request.event_id, Change::Leave, &sender).await?;
+    Ok(Outgoing(send_leave::Response::new()))
 }
 
 pub(super) async fn send_knock(
     State(matrix): State<Matrix>,
-    Path((room_id, id)): Path<(String, EventId)>,
-    request: Signed,
-) -> Result<Json<Knocked>, MatrixError> {
-    let room = matrix.room(&room_id)?;
-    take(&matrix, &room, id, Change::Knock, &request).await?;
+    Incoming(request, sender): Incoming<send_knock::Request>,
+) -> Result<Outgoing<send_knock::Response>, MatrixError> {
+    let room = matrix.room(request.room_id.as_str())?;
+    take(&matrix, &room, &request.event_id, Change::Knock, &sender).await?;
     let preview =
         |room: &mut LiveRoom| room.present().state().and_then(|it| preview(room, it, None));
-    Ok(Json(Knocked { knock_room_state: room.run_admitted(Priority::Live, 1, preview).await? }))
+    let preview = room.run_admitted(Priority::Live, 1, preview).await?;
+    Ok(Outgoing(send_knock::Response::new(as_room_state(&preview))))
 }
 
 async fn take(
     matrix: &Matrix,
     room: &RoomHandle,
-    id: EventId,
+    id: &ruma::EventId,
     change: Change,
     request: &Signed,
 ) -> Result<(), MatrixError> {
-    let event = read_event(&request.body, room, id)?;
-    take_membership(
-        (room, Arc::new(matrix.clone())),
-        request.sender(),
-        (change, &event),
-        |_, _| Ok(()),
-    )
-    .await?;
+    let (event, relay) = (read_event(&request.body, room, id)?, Arc::new(matrix.clone()));
+    take_membership((room, relay), request.sender(), (change, &event), |_, _| Ok(())).await?;
     matrix.replicas.save_copies_with_past(&event).await?;
     Ok(())
 }
 
 /// The event of a request whose path names its ID.
-pub(super) fn read_event(json: &[u8], room: &RoomHandle, id: EventId) -> Result<Pdu, MatrixError> {
+pub(super) fn read_event(
+    json: &[u8],
+    room: &RoomHandle,
+    id: &ruma::EventId,
+) -> Result<Pdu, MatrixError> {
     let event = Pdu::parse(json, room.version()).map_err(MatrixError::bad_json)?;
-    match event.id() == id {
+    match event.id() == wire::event_id(id)? {
         true => Ok(event),
         false => Err(MatrixError::invalid_param("the event has another ID than the path says")),
     }
+}
+
+/// A preview as an invite or the answer to a knock has it.
+pub(super) fn as_room_state(preview: &[Pdu]) -> Vec<RawStrippedState> {
+    preview.iter().map(|event| RawStrippedState::Pdu(raw(event))).collect()
 }
 
 /// The unsigned event of one of `origin`'s users, or Matrix's error if it would not be taken.
@@ -124,9 +128,9 @@ pub(super) fn preview(
     room: &mut LiveRoom,
     state: StateId,
     inviter: Option<&str>,
-) -> Result<Vec<Box<RawValue>>, JobError> {
+) -> Result<Vec<Pdu>, JobError> {
     let keys = PREVIEW.map(|event_type| (event_type, "")).into_iter();
     let keys = keys.chain(inviter.map(|user| (MEMBER, user)));
     let ids: Vec<_> = keys.filter_map(|(kind, key)| room.get(state, kind, key)).collect();
-    ids.iter().map(|id| Ok(raw(&room.held(id)?))).collect()
+    ids.iter().map(|id| room.held(id)).collect()
 }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use roomstate_event::{EventId, base64, server_of};
 use roomstate_federation::ClientError;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
+use ruma::api::federation::transactions::send_transaction_message::v1 as send;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use sha2::{Digest, Sha256};
@@ -18,8 +19,8 @@ use tokio::time::{sleep, timeout};
 
 use super::Matrix;
 use super::followers::{Follower, Share};
-use super::transactions::{MAX_PDUS, Transaction};
-use super::{V1, raw};
+use super::transactions::MAX_PDUS;
+use super::{raw, wire};
 
 /// Positions that one job looks through. Only the events that are due are read.
 const MAX_SCANNED: usize = 4096;
@@ -273,6 +274,8 @@ pub(super) async fn send_transaction(
     let id = base64::encode(&id[..18]).replace(['+', '/'], "_");
     let line = matrix.outbox.line(name);
     let _turn = line.turn.lock().await;
-    let request = matrix.client.put(name, format!("{V1}/send/{id}"));
-    request.json(&Transaction::new(matrix, pdus)).timeout(TIMEOUT).send().await?.json().await
+    let (origin, time) = wire::origin_and_time(matrix)?;
+    let mut transaction = send::Request::new(id.into(), origin, time);
+    transaction.pdus = pdus;
+    wire::prepare(&matrix.client, name, transaction)?.timeout(TIMEOUT).send().await?.json().await
 }

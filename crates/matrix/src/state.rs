@@ -4,50 +4,44 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Path, Query, State};
+use axum::extract::State;
 use axum::response::Response;
 use roomstate_certificate::Hash;
 use roomstate_event::EventId;
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_room::{Answer, StateId};
-use serde::Deserialize;
+use ruma::api::federation::authorization::get_event_authorization;
+use ruma::api::federation::event::{get_room_state, get_room_state_ids};
 
 use super::Matrix;
 use super::reply::{self, Piece, events_json, large_turn};
+use super::wire::{Incoming, event_id};
 
 /// A partial state with more text than this is written out anew for each join.
 const MAX_KEPT_BYTES: usize = 4 << 20;
 /// A listing takes 64 bytes or so for each member, so it is not kept for good.
 const LISTING_LIFETIME: Duration = Duration::from_secs(60);
 
-#[derive(Deserialize)]
-pub(super) struct At {
-    event_id: EventId,
-}
-
 pub(super) async fn state_ids(
     State(matrix): State<Matrix>,
-    Path(room_id): Path<String>,
-    Query(at): Query<At>,
-    request: Signed,
+    Incoming(request, asker): Incoming<get_room_state_ids::v1::Request>,
 ) -> Result<Response, MatrixError> {
-    list(&matrix, &room_id, at, &request.origin, ["pdu_ids", "auth_chain_ids"], Piece::Ids).await
+    let at = (request.room_id.as_str(), event_id(&request.event_id)?);
+    list(&matrix, at, &asker.origin, ["pdu_ids", "auth_chain_ids"], Piece::Ids).await
 }
 
 pub(super) async fn state(
     State(matrix): State<Matrix>,
-    Path(room_id): Path<String>,
-    Query(at): Query<At>,
-    request: Signed,
+    Incoming(request, asker): Incoming<get_room_state::v1::Request>,
 ) -> Result<Response, MatrixError> {
-    list(&matrix, &room_id, at, &request.origin, ["pdus", "auth_chain"], Piece::Events).await
+    let at = (request.room_id.as_str(), event_id(&request.event_id)?);
+    list(&matrix, at, &asker.origin, ["pdus", "auth_chain"], Piece::Events).await
 }
 
 async fn list(
     matrix: &Matrix,
-    room_id: &str,
-    At { event_id }: At,
+    (room_id, event_id): (&str, EventId),
     reader: &str,
     [state_field, chain_field]: [&str; 2],
     form: fn(Ids) -> Piece,
@@ -74,10 +68,10 @@ async fn list(
 
 pub(super) async fn event_auth(
     State(matrix): State<Matrix>,
-    Path((room_id, event_id)): Path<(String, EventId)>,
-    Signed { origin, .. }: Signed,
+    Incoming(request, Signed { origin, .. }): Incoming<get_event_authorization::v1::Request>,
 ) -> Result<Response, MatrixError> {
-    let (room, turn) = (matrix.room(&room_id)?, large_turn(&matrix)?);
+    let event_id = event_id(&request.event_id)?;
+    let (room, turn) = (matrix.room(request.room_id.as_str())?, large_turn(&matrix)?);
     let walk = move |room: &mut LiveRoom| {
         room.present().admit_to(&origin, &event_id)?;
         state_before(room, &event_id)?;

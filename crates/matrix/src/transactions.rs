@@ -5,37 +5,21 @@ use std::collections::{BTreeMap, HashSet, VecDeque};
 use axum::Json;
 use axum::extract::State;
 use roomstate_event::{EventId, Pdu};
-use roomstate_federation::{MatrixError, Signed, now_ms};
+use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Source, errors, sync};
 use roomstate_protocol::Timers;
 use roomstate_room::Inserted;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::Matrix;
+use super::wire::Transaction;
 use super::{Archive, MEMBER};
 
 pub(super) const MAX_PDUS: usize = 50;
 const MAX_CHAIN_REQUESTS: usize = 16;
-
-/// A transaction, without its ephemeral part: typing, receipts and the like are not room state.
-#[derive(Deserialize, Serialize)]
-pub(super) struct Transaction {
-    #[serde(default)]
-    origin: String,
-    #[serde(default)]
-    origin_server_ts: i64,
-    #[serde(default)]
-    pub pdus: Vec<Box<RawValue>>,
-}
-
-impl Transaction {
-    pub fn new(matrix: &Matrix, pdus: Vec<Box<RawValue>>) -> Self {
-        Self { origin: matrix.name().into(), origin_server_ts: now_ms(), pdus }
-    }
-}
 
 /// What the sender is told about each event: nothing, or why it was dropped.
 type Results = BTreeMap<EventId, Result<(), MatrixError>>;
@@ -45,7 +29,7 @@ pub(super) async fn receive(
     State(matrix): State<Matrix>,
     request: Signed,
 ) -> Result<Json<Value>, MatrixError> {
-    let Transaction { pdus, .. } = request.json()?;
+    let Transaction { pdus } = request.json()?;
     if pdus.len() > MAX_PDUS {
         return Err(MatrixError::bad_json(format!("a transaction has at most {MAX_PDUS} events")));
     }
