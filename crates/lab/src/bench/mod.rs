@@ -11,6 +11,7 @@ mod explaining;
 mod harbor;
 mod intake;
 mod joining;
+mod members;
 mod memory;
 mod merges;
 mod orders;
@@ -56,6 +57,9 @@ pub struct Args {
     /// Who comes to the resident of the joining suite. By default, each kind in turn.
     #[arg(long, value_enum, value_delimiter = ',')]
     pub visitors: Vec<Visitors>,
+    /// A setting for the residents of the members suite.
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    pub settings: Vec<String>,
     /// Print one JSON object a line.
     #[arg(long)]
     pub json: bool,
@@ -85,6 +89,8 @@ pub enum Suite {
     Joining,
     /// What one join costs at this scale: processor time, bytes, stage 2, and a resident's memory.
     Cost,
+    /// Real members and their feeder: following the room, a heal, and witnesses that fail.
+    Members,
     /// Two servers against one, behind HAProxy.
     Balancer,
     /// Unusual shapes of history, beside an ordinary room.
@@ -132,6 +138,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Suite::Serving => serving::run(args.scale, args.seed, &mut report)?,
             Suite::Joining => joining::run(&harbor()?, args.seed, &args.visitors, &mut report)?,
             Suite::Cost => cost::run(&harbor()?, args.seed, &mut report)?,
+            Suite::Members => members::run(&harbor()?, args.seed, &args.settings, &mut report)?,
             Suite::Balancer => balancer::run(args.scale, args.seed, &mut report)?,
             Suite::Cliffs => cliffs::run(args.scale, args.seed, &mut report)?,
             Suite::Orders => orders::run(&harbor()?.events()?, args.seed, &mut report)?,

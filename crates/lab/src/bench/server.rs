@@ -19,7 +19,7 @@ pub struct Server {
     process: Process,
     /// Of its local API.
     pub url: String,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 impl Server {
@@ -44,7 +44,7 @@ impl Server {
         command.args(["--api-listen", &api.to_string(), "--keys", "keys.json"]);
         command.args(["--set", "log.level=warn"]).current_dir(&folder);
         let process = Process::start(command, &folder.path().join("log"))?;
-        Ok(Self { process, url: format!("http://{api}"), _folder: folder })
+        Ok(Self { process, url: format!("http://{api}"), folder })
     }
 
     /// Waits until it is ready.
@@ -67,6 +67,23 @@ impl Server {
         let user_and_system = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
         let ticks: u32 = user_and_system.filter_map(|ticks| ticks.parse::<u32>().ok()).sum();
         Some(Duration::from_secs(ticks.into()) / rustix::param::clock_ticks_per_second() as u32)
+    }
+
+    /// The most memory that it has had, in bytes, where the system tells. That leaves out the
+    /// pages of the program itself, which all servers on a machine share.
+    pub fn peak_memory(&self) -> Option<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process.id()?)).ok()?;
+        let kibibytes = |name: &str| {
+            let rest = status.lines().find_map(|line| line.strip_prefix(name))?;
+            rest.split_whitespace().next()?.parse::<u64>().ok()
+        };
+        Some((kibibytes("VmHWM:")? - kibibytes("RssFile:")? - kibibytes("RssShmem:")?) << 10)
+    }
+
+    /// The bytes of the files at the top of its data folder, which leaves out residents' rooms.
+    pub fn disk(&self) -> Result<u64> {
+        let files = fs::read_dir(self.folder.path().join("data"))?;
+        files.map(|file| Ok(file?.metadata()?.len())).sum()
     }
 
     /// The answer of its local API.
