@@ -11,6 +11,7 @@ pub mod generate;
 pub mod interop;
 pub mod judge;
 pub mod misbehave;
+mod misfeed;
 #[cfg(target_os = "linux")]
 pub mod module;
 pub mod peers;

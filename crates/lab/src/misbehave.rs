@@ -14,6 +14,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
+use percent_encoding::percent_decode_str;
 use roomstate_certificate::Freshness;
 use roomstate_certificate::{At, Kind};
 use roomstate_event::{EventId, Pdu, SigningKey};
@@ -25,6 +26,8 @@ use roomstate_protocol::witness::{Question, WitnessReply, write_testimonies};
 use roomstate_server::{AppState, Server, Settings};
 use roomstate_testkit::liar::Liar;
 use serde::{Deserialize, Serialize};
+
+use crate::misfeed::Misfeeder;
 
 const MAX_BODY_BYTES: usize = 64 << 20;
 /// A room begins with its create event, its creator, its power levels and its join rules.
@@ -58,6 +61,9 @@ pub enum Conduct {
     /// Like `lie`, but its welcome passes every check except the count of witnesses. It reads the
     /// whole room for each join.
     Forge,
+    /// Is honest but to members. Each of its feeds has a trick, and it spoils half of their pages
+    /// and drops half of their events.
+    Misfeed,
     /// Gives a join template at once, so as to be chosen, and never answers anything else.
     Stall,
     /// Answers everything with 403.
@@ -71,6 +77,7 @@ struct Rogue {
     args: Args,
     /// The story that it tells of each room, by its create event.
     liars: Mutex<HashMap<EventId, Liar>>,
+    misfeeder: Misfeeder,
 }
 
 /// Runs the subcommand.
@@ -95,7 +102,8 @@ impl Args {
 
     /// Makes an honest server's federation routes misbehave.
     pub fn wrap(self, server: &Arc<Server>, routes: Router<AppState>) -> Router<AppState> {
-        let rogue = Rogue { server: server.clone(), args: self, liars: Mutex::default() };
+        let (liars, misfeeder) = Default::default();
+        let rogue = Rogue { server: server.clone(), args: self, liars, misfeeder };
         routes.route_layer(from_fn_with_state(Arc::new(rogue), intercept))
     }
 }
@@ -108,8 +116,14 @@ async fn intercept(State(rogue): State<Arc<Rogue>>, request: Request, next: Next
         (Conduct::Stall, _) if !path.contains("/make_join/") => std::future::pending().await,
         (Conduct::Refuse, _) => MatrixError::forbidden("go away").into_response(),
         (Conduct::Lie, "feed") => spoil_feed(next.run(request).await),
-        (Conduct::Lie, "deliver") => pretend_to_save(request).await,
-        (Conduct::Lie, "page" | "chunks")
+        (Conduct::Misfeed, "feed") => {
+            let room_id = percent_decode_str(path.rsplit('/').nth(1).unwrap_or_default());
+            let honest = next.run(request).await;
+            rogue.misfeeder.feed(&rogue.server, room_id.decode_utf8_lossy().into(), honest)
+        }
+        (Conduct::Misfeed, _) if rand::random() => next.run(request).await,
+        (Conduct::Lie | Conduct::Misfeed, "deliver") => pretend_to_save(request).await,
+        (Conduct::Lie | Conduct::Misfeed, "page" | "chunks")
         | (Conduct::Lie | Conduct::Forge, "join" | "statement" | "testimony" | "chunk")
         | (Conduct::Vouch, "statement") => match rogue.deceive(endpoint, request, next).await {
             Ok(response) => response,

@@ -5,7 +5,8 @@
 //! Meanwhile the `nemesis` disturbs the network, `strikes` the machines of the `cast`, and sends
 //! `abuse`. A `lone` server on default settings has faults of its own.
 //! After the `ending`, `check` holds the record against `docs/promises.md`. `attack` is a
-//! second scenario, with a hostile server in the place of the faults.
+//! second scenario, with a hostile server in the place of the faults, and `feeding` a third, in
+//! which members have a hostile feeder.
 //!
 //! A seed fixes the rooms and the draws of each client and lane of faults. It cannot fix the timing
 //! of real processes, so a failure keeps its record, the servers' logs and their disks.
@@ -17,6 +18,7 @@ pub(crate) mod cast;
 mod check;
 mod clients;
 mod ending;
+pub(crate) mod feeding;
 mod load;
 pub(crate) mod lone;
 pub(crate) mod nemesis;
@@ -103,6 +105,9 @@ pub struct Args {
     /// No fault but a hostile server, among servers on default settings. The seed decides the rest.
     #[arg(long, conflicts_with_all = ["only", "long_partition", "overload", "resident"])]
     hostile: bool,
+    /// Members with a hostile feeder, under a few faults. The seed decides the rest.
+    #[arg(long, conflicts_with_all = ["only", "long_partition", "overload", "resident", "hostile"])]
+    members: bool,
     /// The `roomstate` program [default: the one beside this program].
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
@@ -162,6 +167,7 @@ fn trial(args: &Args) -> Result<Report> {
     let trial = Trial { args, seed, folder: &folder.path().canonicalize()?, runtime: &runtime };
     let (clients, findings) = match args.hostile {
         true => trial.attack()?,
+        false if args.members => trial.feed()?,
         false => {
             let is_here = args.elsewhere.resident.is_empty();
             let clients = if is_here { trial.fail_here()? } else { trial.fail_elsewhere()? };
@@ -196,6 +202,11 @@ impl Trial<'_> {
         let plot = Plot::draw(&mut random);
         let testbed = self.testbed(plot.names())?;
         self.runtime.block_on(plot.run(testbed.clone(), random))
+    }
+
+    fn feed(&self) -> Result<(Arc<Clients>, Findings)> {
+        let testbed = self.testbed(feeding::NAMES)?;
+        self.runtime.block_on(feeding::run(testbed.clone(), Random::seed_from_u64(self.seed)))
     }
 
     fn fail_here(&self) -> Result<Arc<Clients>> {

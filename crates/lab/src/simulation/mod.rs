@@ -30,6 +30,9 @@ pub struct Args {
     /// No faults but a hostile server, among servers on default settings.
     #[arg(long)]
     hostile: bool,
+    /// Members with a hostile feeder, under a few faults.
+    #[arg(long, conflicts_with = "hostile")]
+    members: bool,
     /// Run each seed a second time, and fail unless the two traces are the same.
     #[arg(long)]
     twice: bool,
@@ -50,7 +53,7 @@ pub struct Args {
 /// Runs the command.
 pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(seed) = args.inside {
-        println!("{}", serde_json::to_string(&trial::run(seed, args.hostile)?)?);
+        println!("{}", serde_json::to_string(&trial::run(seed, &args)?)?);
         return Ok(ExitCode::SUCCESS);
     }
     let first = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
@@ -112,7 +115,7 @@ fn launch(
     fs::create_dir(folder)?;
     let mut command = Command::new(program);
     command.args(["simulate", "--inside", &seed.to_string()]).current_dir(folder);
-    command.args(args.hostile.then_some("--hostile"));
+    command.args(args.hostile.then_some("--hostile")).args(args.members.then_some("--members"));
     platform::install(&mut command, library, seed);
     let output = command.output()?;
     Ok(serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {

@@ -13,12 +13,12 @@ use serde_json::Value;
 
 use crate::faults::attack::Plot;
 use crate::faults::cast::{Cast, Servers};
-use crate::faults::lone;
 use crate::faults::nemesis::Dealing;
 use crate::faults::profile::SIMULATION;
 use crate::faults::report::Report;
 use crate::faults::rooms::{MAIN, Rooms, jumbled_schedule};
 use crate::faults::scenario::{Plan, Run, judge};
+use crate::faults::{feeding, lone};
 use crate::misbehave::Conduct;
 use crate::testbed::Testbed;
 use crate::testbed::simulated::{simulate, trace};
@@ -43,14 +43,19 @@ pub struct Outcome {
     pub figures: Value,
 }
 
-/// Makes the run of faults or of an attack, with its files in the current folder.
-pub fn run(seed: u64, is_attack: bool) -> Result<Outcome> {
+/// Makes the run of the chosen scenario, with its files in the current folder.
+pub fn run(seed: u64, args: &super::Args) -> Result<Outcome> {
     let mut random = Random::seed_from_u64(seed);
     let mut clock = Random::from_rng(&mut random);
-    let ended = if is_attack {
+    let ended = if args.hostile {
         let plot = Plot::draw(&mut random);
         simulate(plot.names(), &mut clock, async |testbed| {
             let (clients, findings) = plot.run(testbed, random).await?;
+            Ok((Report::new(seed, &clients.record(), findings), 1))
+        })
+    } else if args.members {
+        simulate(feeding::NAMES, &mut clock, async |testbed| {
+            let (clients, findings) = feeding::run(testbed, random).await?;
             Ok((Report::new(seed, &clients.record(), findings), 1))
         })
     } else {

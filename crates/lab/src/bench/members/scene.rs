@@ -51,9 +51,7 @@ impl Scene {
         let stock = tempfile::tempdir()?;
         let oracle = std::thread::scope(|scope| {
             let oracle = scope.spawn(|| load_one_side(harbor, FileLog::scratch()?));
-            roomstate_server::preload(stock.path(), keys.clone(), |log| {
-                load_one_side(harbor, log)
-            })?;
+            roomstate_node::preload(stock.path(), keys.clone(), |log| load_one_side(harbor, log))?;
             oracle.join().expect("no panic")
         })?;
 

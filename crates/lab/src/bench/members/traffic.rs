@@ -10,8 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, RoomVersion, SigningKey, Template};
 use roomstate_federation::now_ms;
 use roomstate_room::{Log, Room};
-
-use crate::generate::Servers;
+use roomstate_testkit::generate::Servers;
 
 /// Harborline's rate in the storm: 11 users and 5 servers join each second, and those 5 speak.
 const EVENTS_A_SECOND: f64 = 21.0;

@@ -47,6 +47,10 @@ pub enum Promise {
     BecomesReady,
     BansHold,
     CostsAreLimited,
+    /// A member that lacks what its witnesses have says so.
+    SaysStale,
+    /// A member's timeline has each event, once.
+    ShownOnce,
 }
 
 /// What the checks have found.
