@@ -18,6 +18,7 @@ use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, ServerName, base64};
 use roomstate_federation::{ClientError, Lane, now, sleep_until};
 use roomstate_protocol::Random;
+use roomstate_protocol::feed::Move;
 use roomstate_protocol::feed::follower::{Action, Follower, Input};
 use roomstate_protocol::feed::wire::{
     MAX_HEADS, MAX_WITNESSES, Message, Messages, Place, PlaceRequest, Subscription, Update,
@@ -303,11 +304,12 @@ fn take(
     let (held, events) = (view.progress.head_ids(), frame.events);
     let cited = events.iter().flat_map(|event| event.pdu.prev_events());
     let below: HashSet<_> = cited.chain(finding.at.events()).copied().collect();
-    let descends = held.iter().all(|id| below.contains(id));
-    let Some(recency) = view.recency.after_move(now().time, age, descends) else {
-        return Ok(false);
+    let how = match held.iter().all(|id| below.contains(id)) {
+        true if view.progress.at() == finding.at => Move::Stay,
+        true => Move::Descend,
+        false => Move::Jump,
     };
-    if view.progress.ending.is_some() {
+    if view.progress.ending.is_some() || !view.recency.try_move(now().time, age, how, &TIMERS) {
         return Ok(false);
     }
 
@@ -326,7 +328,6 @@ fn take(
     view.confirm(member, database, |id| below.contains(id))?;
     view.progress.widen_gap(lacking, held);
 
-    view.recency = recency;
     let progress = &mut view.progress;
     (progress.heads.seals, progress.depth, progress.power_levels) =
         (seals, depth, frame.power_levels);

@@ -8,4 +8,4 @@ pub mod publisher;
 mod recency;
 pub mod wire;
 
-pub use recency::{Hold, Recency};
+pub use recency::{Hold, Move, Recency};

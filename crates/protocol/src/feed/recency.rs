@@ -16,6 +16,21 @@ pub struct Recency {
     dated: Option<(Time, Age)>,
     /// Whether they were proven at that moment, and not only read from disk.
     is_proven: bool,
+    /// When the member last got other heads. A ban in them may be no older than that.
+    moved_at: Time,
+    /// When it last refused a branch only because it had moved since that was signed.
+    contested_at: Option<Time>,
+}
+
+/// How newly proven heads lie to a member's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Move {
+    /// They are the same.
+    Stay,
+    /// They descend from them, and so keep every ban.
+    Descend,
+    /// They are not known to. They may be an old branch, which witnesses sign as readily.
+    Jump,
 }
 
 /// Why a member holds an event back.
@@ -32,12 +47,17 @@ pub enum Hold {
 impl Recency {
     /// Heads that have just been proven. Without witnesses' signatures their age is not known.
     pub fn proven(now: Time, age: Option<Age>) -> Self {
-        Self { dated: Some((now, age.unwrap_or(UNKNOWN))), is_proven: true }
+        Self {
+            dated: Some((now, age.unwrap_or(UNKNOWN))),
+            is_proven: true,
+            moved_at: now,
+            contested_at: None,
+        }
     }
 
     /// Heads that were read from disk. Nothing is sent on them until a feed has confirmed them.
     pub fn restored(now: Time, age: Age) -> Self {
-        Self { dated: Some((now, age)), is_proven: false }
+        Self { is_proven: false, ..Self::proven(now, Some(age)) }
     }
 
     /// The age of the heads.
@@ -58,19 +78,35 @@ impl Recency {
         !(self.is_proven && self.dated.is_some_and(is_recent))
     }
 
-    /// The recency after a move to newly proven heads, or `None` if the member must not move.
+    /// Notes a move to newly proven heads, or returns false if the member must not make it.
     ///
-    /// Heads that descend from the present ones keep every ban. Others may be an old branch, which
-    /// witnesses sign as readily, so they must be known to lack no restriction that ours have.
-    pub fn after_move(&self, now: Time, age: Option<Age>, descends: bool) -> Option<Self> {
-        let (ours, theirs) = (self.age(now), age.unwrap_or(UNKNOWN));
-        if descends {
-            let complete = ours.complete.min(theirs.complete);
-            let restrictions = ours.restrictions.min(theirs.restrictions);
-            return Some(Self::proven(now, Some(Age { complete, restrictions })));
+    /// A jump must lose no ban. So the witnesses must have found no restriction lacking in the new
+    /// heads at some time after the member got its own. A feeder could prevent that for ever, by
+    /// moving the member along its branch. So for a while after a jump has been refused for that
+    /// reason, every move has to meet the same condition.
+    pub fn try_move(&mut self, now: Time, age: Option<Age>, how: Move, timers: &Timers) -> bool {
+        let (ours, mut theirs) = (self.age(now), age.unwrap_or(UNKNOWN));
+        let is_as_fresh =
+            theirs.restrictions <= ours.restrictions && theirs.restrictions < Duration::MAX;
+        let has_our_bans = is_as_fresh && theirs.restrictions <= now.since(self.moved_at);
+        let is_contested = self.contested_at.is_some_and(|at| now.since(at) < timers.member_stale);
+        match how {
+            Move::Jump if !has_our_bans => {
+                self.contested_at = self.contested_at.max(is_as_fresh.then_some(now));
+                return false;
+            }
+            Move::Descend if is_contested && !has_our_bans => return false,
+            Move::Jump => {}
+            Move::Stay | Move::Descend => {
+                theirs.complete = ours.complete.min(theirs.complete);
+                theirs.restrictions = ours.restrictions.min(theirs.restrictions);
+            }
         }
-        let is_as_fresh = theirs.restrictions <= ours.restrictions;
-        (is_as_fresh && theirs.restrictions < Duration::MAX).then(|| Self::proven(now, age))
+        (self.dated, self.is_proven) = (Some((now, theirs)), true);
+        if how != Move::Stay {
+            (self.moved_at, self.contested_at) = (now, None);
+        }
+        true
     }
 
     /// Whether an event like this one may be made on the heads now.
@@ -142,14 +178,30 @@ mod tests {
 
     #[test]
     fn a_member_moves_to_another_branch_only_if_that_is_as_fresh() {
-        let ours = Recency::proven(at(100), aged(1));
-        let after = |age, descends| Some(ours.after_move(at(102), age, descends)?.age(at(102)));
-        assert_eq!(after(aged(0), false), aged(0));
-        assert_eq!(after(aged(3), false), aged(3));
-        assert_eq!(after(aged(4), false), None);
-        assert_eq!(after(None, false), None);
-        assert_eq!(after(aged(9), true), aged(3));
-        assert_eq!(after(None, true), aged(3));
-        assert!(Recency::default().after_move(at(0), None, false).is_none());
+        let after = |age, how| {
+            let mut ours = Recency::proven(at(100), aged(1));
+            ours.try_move(at(102), age, how, &Timers::DEFAULT).then(|| ours.age(at(102)))
+        };
+        assert_eq!(after(aged(0), Move::Jump), aged(0));
+        assert_eq!(after(aged(2), Move::Jump), aged(2));
+        assert_eq!(after(aged(3), Move::Jump), None);
+        assert_eq!(after(aged(4), Move::Jump), None);
+        assert_eq!(after(None, Move::Jump), None);
+        assert_eq!(after(aged(9), Move::Descend), aged(3));
+        assert_eq!(after(None, Move::Descend), aged(3));
+        assert!(!Recency::default().try_move(at(0), None, Move::Jump, &Timers::DEFAULT));
+    }
+
+    #[test]
+    fn steps_are_not_taken_back_by_older_signatures_and_hold_no_member_on_a_branch() {
+        let mut ours = Recency::proven(at(100), aged(0));
+        let mut moves = |now, age, how| ours.try_move(at(now), age, how, &Timers::DEFAULT);
+        assert!(moves(103, None, Move::Descend));
+        assert!(!moves(104, aged(2), Move::Jump), "the steps may have brought a ban");
+        assert!(!moves(105, None, Move::Descend));
+        assert!(moves(106, aged(2), Move::Jump));
+        assert!(moves(107, None, Move::Descend));
+        assert!(!moves(108, aged(2), Move::Jump));
+        assert!(moves(120, None, Move::Descend), "the witnesses have fallen silent again");
     }
 }
