@@ -23,7 +23,6 @@ use roomstate_protocol::feed::wire::{
     MAX_PAGE_STARTS, MAX_WITNESSES, PageRequest, Place, PlaceRequest, Receipt, Subscription,
 };
 use roomstate_protocol::witness::MAX_QUESTION_HEADS;
-use roomstate_room::Budget;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -35,9 +34,8 @@ use crate::rooms::{Access, Delivery};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
 const TIMERS: Timers = Timers::DEFAULT;
-/// The most work that resolving a member's heads may take. They were some resident's parents, so
-/// they lie close together.
-const HEADS_BUDGET: Budget = Budget::of_steps(2048);
+/// The most entries in which a member's heads may differ, if it makes us resolve them.
+const MAX_NEW_CONFLICT: usize = 1 << 15;
 
 /// Streams the feed, for as long as the member reads it and may.
 pub(super) async fn feed(
@@ -268,7 +266,11 @@ fn require_readable(room: &mut LiveRoom, sender: &Sender, at: &At) -> Result<(),
             return Err(JobError::forbidden("your server may not read that state"));
         }
     }
-    Ok(room.check_budget(at, at.events(), HEADS_BUDGET)?)
+    // After a heal, a feed's heads are far apart. Its feeder and the witnesses have resolved them.
+    match room.is_merge_above(at.events(), MAX_NEW_CONFLICT)? {
+        true => Err(JobError::unavailable("this resident has not resolved those heads")),
+        false => Ok(()),
+    }
 }
 
 fn require_at_most(count: usize, most: usize, what: &str) -> Result<(), JobError> {

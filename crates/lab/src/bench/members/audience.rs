@@ -61,9 +61,9 @@ impl Audience {
         self.heard.lock().by_subscriber.len()
     }
 
-    /// The size of the largest frame that any has got.
+    /// The size of the largest update that any has got: a frame with its certificate.
     pub fn largest_frame(&self) -> usize {
-        self.heard.lock().updates.values().map(|update| update.frame.len()).max().unwrap_or(0)
+        self.heard.lock().updates.values().map(|update| update.to_bytes().len()).max().unwrap_or(0)
     }
 
     /// Whether every update is true, and every subscriber has got each of the `wanted` events.

@@ -101,7 +101,7 @@ pub fn run(harbor: &Harbor, seed: u64, settings: &[String], report: &mut Report)
     bench.heal(harbor)?;
     bench.footprint("after the heal")?;
     let (largest, most) = (tap.largest_frame() as f64, Target::AtMost(MAX_BYTES as f64 / 1024.0));
-    bench.report.aim("the largest frame", largest / 1024.0, "KiB", most);
+    bench.report.aim("the largest frame, with its certificate", largest / 1024.0, "KiB", most);
     let held = oracle.len();
     catch_up(&mut oracle, &bench.scene.feeder().url, held)?;
     bench.check(&mut oracle)
@@ -205,18 +205,21 @@ impl Bench<'_> {
         Ok(serde_json::from_value(answer["events"].take())?)
     }
 
-    /// The residents get all that the other side has made, and the members follow.
+    /// The residents get all that the other side has made, and the members follow. Nobody makes an
+    /// event that merges the sides, so the feed's heads stay far apart.
     fn heal(&mut self, harbor: &Harbor) -> Result<()> {
         let partition = harbor.manifest.partition.as_ref().context("the room has no partition")?;
         let backlog = Vec::from_iter(lines(harbor, partition.sides[1].lines.clone())?);
         let events = Vec::from_iter(harbor.parse_all(&backlog)?.iter().map(|event| event.id()));
-        let (backlog, token, before) = (backlog.join("\n"), self.token()?, self.usage()?);
-        let arrivals = thread::scope(|scope| {
-            for resident in &self.scene.residents {
-                scope.spawn(|| post(resident, "/_roomstate/v1/import", &backlog));
-            }
-            self.watch(token, &events, before.at + 5 * PATIENCE)
+        let (backlog, token, before) = (&backlog.join("\n"), self.token()?, self.usage()?);
+        thread::scope(|scope| {
+            let import =
+                |resident| scope.spawn(move || post(resident, "/_roomstate/v1/import", backlog));
+            let imports = Vec::from_iter(self.scene.residents.iter().map(import));
+            imports.into_iter().try_for_each(|import| import.join().expect("no panic"))
         })?;
+        let imported_at = Instant::now();
+        let arrivals = self.watch(token, &events, imported_at + 5 * PATIENCE)?;
         self.sent.extend(&events);
         self.until_settled()?;
         let after = self.usage()?;
@@ -225,9 +228,15 @@ impl Bench<'_> {
         self.report.aim("heal: bytes", megabytes, "MB", Target::AtMost(10.0));
         let busy = (after.member_busy - before.member_busy).as_secs_f64();
         self.report.aim("heal: a member's processor time", busy, "s", Target::AtMost(0.5));
-        let times = || events.iter().map(|id| arrivals[id] - before.at);
-        self.report.time("heal: the first event comes after", times().min().unwrap_or_default());
-        self.report.time("heal: the last event comes after", times().max().unwrap_or_default());
+        let times = || events.iter().map(|id| arrivals[id] - imported_at);
+        self.report.time(
+            "heal: from the residents' intake to the first event",
+            times().min().unwrap_or_default(),
+        );
+        self.report.time(
+            "heal: from the residents' intake to the last event",
+            times().max().unwrap_or_default(),
+        );
         Ok(())
     }
 
