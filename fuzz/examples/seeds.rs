@@ -10,6 +10,7 @@ use roomstate_federation::KeyDocument;
 use roomstate_fuzz::servers::{Federation, ROOM, assumptions, room_path, runtime};
 use roomstate_fuzz::{ROOMS, TARGETS};
 use roomstate_room::{Log, MemoryLog, Room};
+use roomstate_protocol::feed::wire::{Message, Update};
 use roomstate_protocol::join::Welcome;
 use roomstate_node::sync::chunk::Packer;
 use roomstate_protocol::witness::WitnessReply;
@@ -62,6 +63,8 @@ fn matrix_requests() -> impl Iterator<Item = String> {
     let (id, json, old) = (event.id(), event.to_json(), ROOM.events[9].id());
     let v1 = "/_matrix/federation/v1";
     let ends = format!(r#"{{"earliest_events":["{old}"],"latest_events":["{id}"],"limit":5}}"#);
+    let page = serde_json::json!({"from": [old], "held": [], "heads": [old], "limit": 5});
+    let chunks = serde_json::json!({"at": {"heads": [old]}, "ranges": ["01"]});
     [
         format!("PUT {v1}/send/1\n{{\"pdus\":[{json}],\"edus\":[]}}"),
         format!("PUT /_matrix/federation/v2/send_join/{room}/{id}?omit_members=true\n{json}"),
@@ -75,6 +78,10 @@ fn matrix_requests() -> impl Iterator<Item = String> {
         format!("GET {}\n", room_path(&format!("waiting?after={old}"))),
         format!("POST {}\n[\"{old}\"]", room_path("testimony")),
         format!("POST {}\n", room_path("dispute")),
+        format!("POST {}\n{{\"join\":\"{old}\"}}", room_path("place")),
+        format!("POST {}\n{{\"events\":[{json}]}}", room_path("deliver")),
+        format!("POST {}\n{page}", room_path("page")),
+        format!("POST {}\n{chunks}", room_path("chunks")),
     ]
     .into_iter()
 }
@@ -152,6 +159,9 @@ fn messages(events: &[Pdu], specimens: &[Vec<u8>], document: &KeyDocument) -> Ve
             residents: vec!["a.test".into()],
         };
         messages.push(welcome.to_bytes());
+        let update = Update { certificate: vec![1], frame: specimen.clone() };
+        let update = Message::Update(vec![signed.signature.clone()], update);
+        messages.push([Message::Heartbeat.to_bytes(), update.to_bytes()].concat());
         messages.push(WitnessReply { signed, behind: 1, unix_ms: 1 }.to_bytes());
     }
     messages

@@ -1,8 +1,9 @@
-//! What servers say to each other in sync, gossip, joins and disputes.
+//! What servers say to each other in sync, gossip, joins, feeds and disputes.
 
 #![no_main]
 
 use roomstate_event::Pdu;
+use roomstate_protocol::feed::wire::{Message, Messages};
 use roomstate_protocol::join::Welcome;
 use roomstate_node::sync::chunk::{Packer, unpack};
 use roomstate_node::sync::{Heads, read_message};
@@ -25,6 +26,18 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Ok(word) = WitnessReply::from_bytes(bytes) {
         assert_eq!(word.to_bytes(), bytes);
     }
+    assert_eq!(read_feed(bytes, 7), read_feed(bytes, usize::MAX));
+    assert!(bytes.starts_with(&Vec::from_iter(read_feed(bytes, 1).iter().flat_map(Message::to_bytes))));
     assert!(bytes.starts_with(&write_testimonies(read_testimonies(bytes))));
     let _ = (serde_json::from_slice::<Question>(bytes), serde_json::from_slice::<Heads>(bytes));
 });
+
+/// The messages of a feed that comes in pieces of this size, up to its first error.
+fn read_feed(bytes: &[u8], size: usize) -> Vec<Message> {
+    let (mut stream, mut messages) = (Messages::default(), Vec::new());
+    for piece in bytes.chunks(size) {
+        stream.push(piece);
+        messages.extend(std::iter::from_fn(|| stream.pop().ok().flatten()));
+    }
+    messages
+}

@@ -34,6 +34,12 @@ fn a_hostile_server_cannot_split_stop_or_read_a_room() {
 }
 
 #[test]
+fn a_hostile_feeder_costs_members_only_time() {
+    let summary = simulate(1, 24, &["--members"]);
+    assert!(summary["answers_checked"].as_u64().unwrap() >= 100 * 24, "{summary}");
+}
+
+#[test]
 fn an_attack_replays_exactly() {
     simulate(101, 2, &["--hostile", "--twice"]);
 }
