@@ -17,6 +17,9 @@ pub(super) const APPROVED_TABLE: &str = "approved";
 pub(super) const APPOINTMENTS_TABLE: &str = "appointments";
 const PINNED_TABLE: &str = "pinned";
 const RETIRED_TABLE: &str = "retired";
+/// The pinned keys are stored in pieces. SQLite copies a whole row whenever a search passes it, so
+/// one row with thousands of keys would slow down all the server's records.
+const PIECE_BYTES: usize = 1024;
 
 pub(super) fn open_keyring(
     settings: &Settings,
@@ -79,11 +82,20 @@ fn lenders(settings: &Settings, own_key_is_new: bool) -> Result<Lenders> {
 /// Adds to the keys that have ever been pinned here, and returns them all. Where two disagree,
 /// the operator's later word wins.
 pub(crate) fn pin(records: &mut Database, mut keys: Keys) -> io::Result<Keys> {
-    let stored = records.get(PINNED_TABLE, b"")?.unwrap_or_else(|| b"{}".into());
+    let (mut rows, mut stored) = (Vec::new(), Vec::new());
+    records.each(PINNED_TABLE, |row, piece| {
+        rows.push(row.to_vec());
+        stored.extend_from_slice(piece);
+    })?;
     // Usually nothing has changed, and reading thousands of keys again would slow the start.
     if keys.to_json().as_bytes() != stored {
-        add_missing(&mut keys, &Keys::from_json(&stored).map_err(io::Error::other)?);
-        records.put(PINNED_TABLE, b"", keys.to_json().as_bytes())?;
+        if !rows.is_empty() {
+            add_missing(&mut keys, &Keys::from_json(&stored).map_err(io::Error::other)?);
+        }
+        rows.iter().try_for_each(|row| records.delete(PINNED_TABLE, row))?;
+        for (number, piece) in (0_u32..).zip(keys.to_json().as_bytes().chunks(PIECE_BYTES)) {
+            records.put(PINNED_TABLE, &number.to_be_bytes(), piece)?;
+        }
     }
     Ok(keys)
 }
