@@ -14,7 +14,7 @@ use crate::{JobError, LiveRoom};
 const FRAME_WINDOW: usize = 1 << 14;
 const PAGE_WINDOW: usize = 1 << 18;
 /// The most work that the steps of one update may take. Beyond it, members wait for witnesses.
-const STEPS_BUDGET: Budget = Budget::of_steps(2048);
+const STEPS_BUDGET: Budget = Budget::of_steps(128);
 
 /// What stands behind the heads of an update.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -12,7 +12,7 @@ pub const MAX_HEADS: usize = MAX_PREV_EVENTS - 1;
 /// The most witnesses that a member may name to its feeder.
 pub const MAX_WITNESSES: usize = 16;
 /// The size of the largest certificate of steps in a feed.
-pub const MAX_STEPS_BYTES: usize = 1024 << 10;
+pub const MAX_STEPS_BYTES: usize = 256 << 10;
 /// The most events that a page may start from.
 pub const MAX_PAGE_STARTS: usize = 1024;
 /// The most entries that one request asks for.

@@ -23,7 +23,7 @@ use serde_json::Value;
 
 use self::audience::Audience;
 use self::scene::{Member, Scene, lines, post};
-use self::traffic::Traffic;
+use self::traffic::{BUSY, QUIET, Traffic};
 use super::harbor::Harbor;
 use super::joining::newcomer::catch_up;
 use super::report::{Report, Target, quantile};
@@ -96,8 +96,10 @@ pub fn run(harbor: &Harbor, seed: u64, settings: &[String], report: &mut Report)
     bench.report.check("each of them got every event, in true frames", is_served.is_ok());
     drop(audience);
 
-    bench.without_witnesses("slow", SLOW)?;
-    bench.without_witnesses("down", Fate::Reset)?;
+    bench.without_witnesses("witnesses slow", BUSY, SLOW)?;
+    bench.without_witnesses("witnesses down", BUSY, Fate::Reset)?;
+    bench.without_witnesses("quiet, witnesses slow", QUIET, SLOW)?;
+    bench.without_witnesses("quiet, witnesses down", QUIET, Fate::Reset)?;
     bench.heal(harbor)?;
     bench.footprint("after the heal")?;
     let (largest, most) = (tap.largest_frame() as f64, Target::AtMost(MAX_BYTES as f64 / 1024.0));
@@ -109,8 +111,8 @@ pub fn run(harbor: &Harbor, seed: u64, settings: &[String], report: &mut Report)
 
 impl Bench<'_> {
     fn follow(&mut self) -> Result<Costs> {
-        self.play(3, Fate::Pass)?;
-        let costs = self.play(2 * SECONDS, Fate::Pass)?;
+        self.play(3, BUSY, Fate::Pass)?;
+        let costs = self.play(2 * SECONDS, BUSY, Fate::Pass)?;
         let report = &mut self.report;
         report.aim("following: bytes an event", costs.bytes_each, "bytes", Target::AtMost(2500.0));
         let name = "following: a member's processor time an event";
@@ -120,7 +122,7 @@ impl Bench<'_> {
     }
 
     fn feed_many(&mut self, members: usize, alone: &Costs) -> Result<Costs> {
-        let (costs, name) = (self.play(SECONDS, Fate::Pass)?, format!("{members} members"));
+        let (costs, name) = (self.play(SECONDS, BUSY, Fate::Pass)?, format!("{members} members"));
         self.describe(&name, &costs);
         let load_of_each = (costs.feeder_load - alone.feeder_load).max(1e-3) / members as f64;
         let fed = (1.0 - alone.feeder_load) / load_of_each;
@@ -130,12 +132,12 @@ impl Bench<'_> {
         Ok(costs)
     }
 
-    fn without_witnesses(&mut self, how: &str, fate: Fate) -> Result<()> {
-        let (costs, name) = (self.play(SECONDS, fate)?, format!("witnesses {how}"));
+    fn without_witnesses(&mut self, name: &str, rate: f64, fate: Fate) -> Result<()> {
+        let costs = self.play(SECONDS, rate, fate)?;
         self.report.figure(&format!("{name}: bytes an event"), costs.bytes_each, "bytes");
         let figure = format!("{name}: a member's processor time an event");
         self.report.figure(&figure, costs.milliseconds_each, "ms");
-        self.describe(&name, &costs);
+        self.describe(name, &costs);
         self.until_settled()
     }
 
@@ -146,8 +148,8 @@ impl Bench<'_> {
     }
 
     /// Sends traffic while the witnesses have this fate, and waits until the members have it all.
-    fn play(&mut self, seconds: u32, fate: Fate) -> Result<Costs> {
-        let plan = self.traffic.next(seconds)?;
+    fn play(&mut self, seconds: u32, rate: f64, fate: Fate) -> Result<Costs> {
+        let plan = self.traffic.next(seconds, rate)?;
         let events = Vec::from_iter(plan.iter().map(|(_, event)| event.id()));
         let token = self.token()?;
         *self.scene.witnesses_fate.lock() = fate;

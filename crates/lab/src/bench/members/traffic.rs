@@ -13,7 +13,9 @@ use roomstate_room::{Log, Room};
 use roomstate_testkit::generate::Servers;
 
 /// Harborline's rate in the storm: 11 users and 5 servers join each second, and those 5 speak.
-const EVENTS_A_SECOND: f64 = 21.0;
+pub const BUSY: f64 = 21.0;
+/// The events a second of a large room in which little happens.
+pub const QUIET: f64 = 2.0;
 /// The rate in each second, as a multiple of the mean.
 const BURSTS: [f64; 5] = [0.5, 0.5, 3.0, 0.5, 0.5];
 const MEAN_LAG_S: f64 = 0.3;
@@ -62,10 +64,10 @@ impl Traffic {
     }
 
     /// The events of the next seconds, each with the time from now at which it is sent.
-    pub fn next(&mut self, seconds: u32) -> Result<Vec<(Duration, Pdu)>> {
+    pub fn next(&mut self, seconds: u32, mean_rate: f64) -> Result<Vec<(Duration, Pdu)>> {
         let (start, mut events) = (self.clock, Vec::new());
         while self.clock < start + f64::from(seconds) {
-            let rate = EVENTS_A_SECOND * BURSTS[self.clock as usize % BURSTS.len()];
+            let rate = mean_rate * BURSTS[self.clock as usize % BURSTS.len()];
             self.clock += self.exponential(1.0 / rate);
             events.push((Duration::from_secs_f64(self.clock - start), self.event()?));
         }
