@@ -114,8 +114,6 @@ pub struct Limits {
     pub gossip_rooms: usize,
     /// The members that this server feeds in each room. It refers others to other residents.
     pub members: usize,
-    /// Whether it sends members steps while their witnesses are silent.
-    pub step_frames: bool,
     /// The newest events that a member keeps of each room. It fetches older ones when asked.
     pub timeline_events: u64,
     /// Requests or events that may queue for one room, at each priority.
@@ -343,7 +341,6 @@ impl Default for Limits {
             rooms: 10_000,
             gossip_rooms: 128,
             members: 100,
-            step_frames: true,
             timeline_events: 50_000,
             room_queue: 4096,
             intake_events: 8192,

@@ -133,8 +133,6 @@ impl Publishing {
                 Action::ChooseHeads => self.choose_heads(),
                 Action::Ask(round, witness, heads) => self.ask(round, witness, &heads),
                 Action::SendSealed(heads, members) => self.pack(&heads, Basis::Witnesses, members),
-                Action::SendSteps(..)
-                    if !self.feeds.rooms.context().settings.limits.step_frames => {}
                 Action::SendSteps(heads, members) => {
                     let members = members.into_iter().map(|id| (id, Vec::new())).collect();
                     self.pack(&heads, Basis::Steps, members);
