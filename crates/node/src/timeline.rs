@@ -165,15 +165,17 @@ fn handed_over(
     let start = from.position.saturating_sub(handover.first) as usize;
     let ids = handover.events.iter().skip(start).take(limit);
     let positions = Vec::from_iter(ids.filter_map(|id| room.position(id)));
-    let next = match start + limit < handover.events.len() {
-        true => Token::Member(Cursor { position: handover.first + (start + limit) as u64, ..from }),
-        false => {
+    let is_last = start + limit >= handover.events.len();
+    let next = match is_last {
+        false => Token::Member(Cursor { position: handover.first + (start + limit) as u64, ..from }),
+        true => {
             let length = room.position(&handover.newest).map_or(0, |position| position + 1);
             Token::After(handover.newest, fingerprint(room, length))
         }
     };
     let events = judge(room, positions, Age::Old)?;
-    Ok(Batch { events, next: Some(next), is_limited: from.position < handover.first })
+    let is_limited = from.position < handover.first || handover.is_limited && is_last;
+    Ok(Batch { events, next: Some(next), is_limited })
 }
 
 fn scroll_back(

@@ -320,6 +320,9 @@ timers! {
     member_read_only: Duration = secs(30),
     /// A member's request goes to the next resident as well when one has not answered in this time.
     member_hedge: Duration = millis(600),
+    /// The same for a page that fills a gap. It is large, and after a heal every resident is busy
+    /// with them, so asking the next one sooner would only multiply that load.
+    member_gap_hedge: Duration = secs(2),
     /// A member gives up on a user's request after this long.
     member_patience: Duration = secs(10),
     /// A member offers its event to another resident after these pauses, until the feed brings it.

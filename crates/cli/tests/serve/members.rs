@@ -453,6 +453,22 @@ fn a_member_becomes_a_resident_while_its_user_talks_and_its_client_misses_nothin
 }
 
 #[test]
+fn a_member_that_becomes_a_resident_while_it_fills_a_gap_still_shows_all_of_that_gap() {
+    let harbor = Harbor::new(4, "12");
+    let (mut member, mut reader) = (harbor.member(), harbor.reader());
+    reader.until(&member, &harbor.alice_says("before"));
+    member.kill();
+    let missed = numbered(&"x".repeat(60_000), 150);
+    let ids = Vec::from_iter(missed.iter().map(|body| harbor.alice_says(body)));
+    member.start();
+    reader.until(&member, &ids[ids.len() - 1]);
+
+    harbor.join(&member, "resident");
+    reader.until(&member, &harbor.alice_says("after"));
+    assert_eq!(reader.bodies().len(), missed.len() + 2);
+}
+
+#[test]
 fn a_full_resident_refers_members_on_and_witnesses_are_asked_for_all_of_them_at_once() {
     let mut harbor = Harbor::new(4, "12");
     let full = &mut harbor.residents[3];

@@ -163,7 +163,7 @@ impl Member {
         let progress = self.view.borrow().progress.clone();
         let (at, state_hash) = (&progress.at(), progress.parsed_state_hash()?);
         let wanted = Wanted { from: anchor.claim.links(), held: &[], limit: 1, at, state_hash };
-        self.page(wanted, &[]).await?.0.events.pop().ok_or(MemberError::UnknownEvent)
+        self.page(wanted).await?.events.pop().ok_or(MemberError::UnknownEvent)
     }
 
     fn certify(&self, kind: Kind, at: &At, (anchor, records): Way) -> Result<Proven, MemberError> {

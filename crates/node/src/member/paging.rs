@@ -16,8 +16,9 @@ use super::progress::{Ending, Gap, Progress, ids_of};
 use super::{Inner, Member, MemberError, TIMERS, View, timeline};
 
 /// A gap of more events than this is left unfilled. The backlog of a long partition fits.
-const LARGEST_GAP: usize = 40_000;
-/// The gap after a large one waits, so that gaps take no more of the line than this on average.
+pub(super) const LARGEST_GAP: usize = 40_000;
+/// Gaps are filled no faster than this. After a heal all members have one at the same moment, and
+/// the residents' uplinks must stay free for joins.
 const BYTES_A_SECOND: u32 = 1 << 20;
 
 /// Which old events are wanted, and under which state.
@@ -61,15 +62,21 @@ impl Member {
         let from = from.unwrap_or_else(|| progress.heads.seals.clone());
         let (at, state_hash) = (&progress.at(), progress.parsed_state_hash()?);
         let wanted = Wanted { from: &from, held: &[], limit, at, state_hash };
-        let events = self.page(wanted, &[]).await?.0.events;
+        let events = self.page(wanted).await?.events;
         Ok(going_back(from, events))
     }
 
+    /// A checked page for which somebody is waiting.
+    pub(super) async fn page(&self, wanted: Wanted<'_>) -> Result<Frame, MemberError> {
+        Ok(self.fetch_page(wanted, &[], TIMERS.member_hedge).await?.0)
+    }
+
     /// A checked page, and its size. Residents that are `doubted` are asked last.
-    pub(super) async fn page(
+    async fn fetch_page(
         &self,
         Wanted { from, held, limit, at, state_hash }: Wanted<'_>,
         doubted: &[ServerName],
+        hedge: Duration,
     ) -> Result<(Frame, usize), MemberError> {
         let from = &from[..from.len().min(MAX_PAGE_STARTS)];
         let request = &PageRequest {
@@ -90,7 +97,7 @@ impl Member {
             }
             Ok((page, bytes.len()))
         };
-        Ok(self.ask_residents(doubted, ask).await?.1)
+        Ok(self.ask_residents_hedging(doubted, hedge, ask).await?.1)
     }
 
     /// Makes sure that the power levels are at hand, if a frame has redactions to be judged.
@@ -129,26 +136,28 @@ pub(crate) fn going_back(
 }
 
 /// Fills each gap that the feed leaves. It asks another resident than the feeder, which may have
-/// left the events out on purpose.
+/// left the events out on purpose, and than the one that answered last. That is at first the contact
+/// of the join, and a popular contact would otherwise serve a heal's backlog to a third of the room.
 pub(super) async fn keep_filling_gaps(member: &Member) {
     loop {
         member.until(|view| view.progress.gap.as_ref().map(drop)).await;
-        let mut bytes = 0;
-        while let Some(fetched) = fill_some(member).await {
-            bytes += fetched;
+        let spared = member.contacts.lock().helper.clone();
+        while let Some(bytes) = fill_some(member, spared.clone()).await {
+            sleep(Duration::from_secs(bytes as u64) / BYTES_A_SECOND).await;
         }
-        sleep(TIMERS.member_gap.max(Duration::from_secs(bytes as u64) / BYTES_A_SECOND)).await;
+        sleep(TIMERS.member_gap).await;
     }
 }
 
 /// Fetches one page of the gap, and returns its size if there may be more.
-async fn fill_some(member: &Member) -> Option<usize> {
+async fn fill_some(member: &Member, spared: Option<ServerName>) -> Option<usize> {
     let progress = member.view.borrow().progress.clone();
     let (gap, at) = (progress.gap.as_ref()?, &progress.at());
     let (from, state_hash) = (&gap.from.seals, progress.parsed_state_hash().ok()?);
     let wanted = Wanted { from, held: &gap.held, limit: frame::MAX_EVENTS, at, state_hash };
-    let feeder = Vec::from_iter(member.contacts.lock().feeder.clone());
-    let (page, bytes) = member.page(wanted, &feeder).await.ok()?;
+    let feeder = member.contacts.lock().feeder.clone();
+    let last = Vec::from_iter(spared.into_iter().chain(feeder));
+    let (page, bytes) = member.fetch_page(wanted, &last, TIMERS.member_gap_hedge).await.ok()?;
     member.prepare_for_redactions(at, state_hash, &page).await.ok()?;
     let asked = Vec::from_iter(from.iter().take(MAX_PAGE_STARTS).copied());
     let is_last = page.events.is_empty();
@@ -227,5 +236,5 @@ async fn last_events(member: &Member, at: &At) -> Option<Vec<SealedEvent>> {
     let held = &member.view.borrow().progress.head_ids();
     let wanted =
         Wanted { from: &parents, held, limit: frame::MAX_EVENTS, at, state_hash: roots.state };
-    Some(member.page(wanted, &[]).await.ok()?.0.events)
+    Some(member.page(wanted).await.ok()?.events)
 }

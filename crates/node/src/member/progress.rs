@@ -12,6 +12,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::Arc;
 
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{At, Checkpoint, Link};
@@ -77,7 +78,7 @@ pub enum Ending {
     /// The join has been shown to be wrong, so nothing that followed from it can be trusted.
     Refuted,
     /// This server has become a resident.
-    Resident(Handover),
+    Resident(#[serde(with = "shared")] Arc<Handover>),
 }
 
 /// What lets a client that follows the timeline carry on from a member's to a resident's.
@@ -87,8 +88,24 @@ pub struct Handover {
     pub events: Vec<EventId>,
     /// The position of the first of them in the member's timeline.
     pub first: u64,
+    /// Whether the member lacked more events than could be listed.
+    #[serde(default)]
+    pub is_limited: bool,
     /// The room's newest event at that moment.
     pub newest: EventId,
+}
+
+/// An ending is cloned for every request, and a handover can list a whole heal.
+mod shared {
+    use super::*;
+
+    pub fn serialize<S: serde::Serializer>(it: &Handover, to: S) -> Result<S::Ok, S::Error> {
+        it.serialize(to)
+    }
+
+    pub fn deserialize<'a, D: serde::Deserializer<'a>>(from: D) -> Result<Arc<Handover>, D::Error> {
+        Handover::deserialize(from).map(Arc::new)
+    }
 }
 
 /// The keys of one room's rows.

@@ -1,6 +1,7 @@
 //! Asking residents, none of which is trusted or sure to answer.
 
 use std::fmt::Display;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -76,6 +77,16 @@ impl Inner {
         doubted: &[ServerName],
         ask: impl Fn(ServerName) -> F,
     ) -> Result<(ServerName, T), MemberError> {
+        self.ask_residents_hedging(doubted, TIMERS.member_hedge, ask).await
+    }
+
+    /// The same, where a resident is slow once it has taken `hedge`.
+    pub(super) async fn ask_residents_hedging<T, F: Future<Output = Result<T, Miss>>>(
+        &self,
+        doubted: &[ServerName],
+        hedge: Duration,
+        ask: impl Fn(ServerName) -> F,
+    ) -> Result<(ServerName, T), MemberError> {
         let mut untried = self.contacts.lock().in_order(doubted);
         untried.retain(|name| !self.services.convictions.names(name));
         let (mut untried, mut asked) = (untried.into_iter(), FuturesUnordered::new());
@@ -91,7 +102,7 @@ impl Inner {
                         (name, Ok(answer)) => return Some((name, answer)),
                         (name, Err(Miss(reason))) => failure = format!("{name} has failed: {reason}"),
                     },
-                    () = sleep(TIMERS.member_hedge), if untried.len() > 0 => {}
+                    () = sleep(hedge), if untried.len() > 0 => {}
                 }
             }
         };

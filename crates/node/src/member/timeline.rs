@@ -10,14 +10,14 @@ use roomstate_room::{Reach, is_kept_whole};
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
-use super::progress::{ANCHORS, Ending, Handover, POSITIONS, TIMELINE};
+use super::paging::LARGEST_GAP;
+use super::progress::{ANCHORS, Ending, Gap, Handover, POSITIONS, TIMELINE, ids_of};
 use super::{Inner, Member, MemberError, View};
 use crate::keys::Verified;
 use crate::rooms::reach_under;
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
 
-/// How many of its last events a member hands over when it becomes a resident, and how many the
-/// room may be ahead by.
+/// How many of its last events a member hands over when it becomes a resident.
 const HANDED_OVER: usize = 1024;
 
 /// Which positions a timeline holds.
@@ -115,7 +115,7 @@ impl Member {
         let heads = progress.head_ids();
         let held = if progress.ending.is_none() { heads.clone() } else { Vec::new() };
         let outbox = Vec::from_iter(outbox.into_iter().map(|event| event.pdu));
-        let job = move |room: &mut LiveRoom| take_over(room, &held, outbox);
+        let job = move |room: &mut LiveRoom| take_over(room, &held, progress.gap, outbox);
         let Ok(Some((lacking, newest))) = room.run(Priority::Live, job).await else { return };
         let hand_over = move |member: &Inner, database: &mut Database, view: &mut View| match view
             .progress
@@ -130,10 +130,12 @@ impl Member {
 }
 
 /// If the room holds the member's heads, gives it the member's last events, so that the room's
-/// first own event follows them. Returns the events that the heads do not lead to, and the newest.
+/// first own event follows them. Returns the events that the member may lack, which are those in
+/// its gap and those that its heads do not lead to, and the room's newest.
 fn take_over(
     room: &mut LiveRoom,
     heads: &[EventId],
+    gap: Option<Gap>,
     outbox: Vec<Pdu>,
 ) -> Result<Option<(Vec<EventId>, EventId)>, JobError> {
     if heads.iter().any(|id| room.position(id).is_none()) {
@@ -144,9 +146,11 @@ fn take_over(
             let _ = Delivery::new(Source::Operator).admit(room, Verified::own(event))?;
         }
     }
-    let limit = if heads.is_empty() { 0 } else { HANDED_OVER };
-    let positions = room.events_between(&room.heads(), heads, limit, usize::MAX);
-    let lacking = positions.into_iter().rev().map(|position| room.id_at(position)).collect();
+    let limit = if heads.is_empty() { 0 } else { LARGEST_GAP };
+    let between = |from: &[_], held: &[_]| room.events_between(from, held, limit, usize::MAX);
+    let mut positions = BTreeSet::from_iter(between(&room.heads(), heads));
+    positions.extend(gap.iter().flat_map(|gap| between(&ids_of(&gap.from.seals), &gap.held)));
+    let lacking = positions.into_iter().map(|position| room.id_at(position)).collect();
     Ok(Some((lacking, room.id_at(room.len() - 1))))
 }
 
@@ -157,6 +161,10 @@ fn end_timeline(
     lacking: Vec<EventId>,
     newest: EventId,
 ) -> io::Result<()> {
+    let (is_limited, mut unseen) = (lacking.len() >= LARGEST_GAP, Vec::new());
+    for id in lacking {
+        unseen.extend(position_of(member, database, &id)?.is_none().then_some(id));
+    }
     let extent = &mut view.progress.timeline;
     prune(member, database, extent, HANDED_OVER as u64)?;
     let (first, mut events) = (extent.first, Vec::new());
@@ -164,11 +172,9 @@ fn end_timeline(
         let entry = entry_at(member, database, position)?;
         events.push(entry.map_or(member.create.id(), |entry| entry.event.pdu.id()));
     }
-    for id in lacking {
-        events.extend(position_of(member, database, &id)?.is_none().then_some(id));
-    }
+    events.extend(unseen);
     prune(member, database, extent, 0)?;
-    view.progress.ending = Some(Ending::Resident(Handover { events, first, newest }));
+    view.progress.ending = Some(Ending::Resident(Handover { events, first, is_limited, newest }.into()));
     view.progress.gap = None;
     Ok(())
 }
