@@ -164,7 +164,8 @@ impl Publishing {
             let (via, timeout) = (feeds.client.signing_key().server(), Timers::DEFAULT.feed_trial);
             let inquiry = Inquiry { room_id: room.room_id(), at: &at, via, timeout };
             feeds.rooms.context().metrics.feed_questions.inc();
-            let signed = feeds.witnesses.ask(&witness, inquiry).await.ok().map(|it| it.signed);
+            let signed =
+                feeds.witnesses.ask_for_feed(&witness, inquiry).await.ok().map(|it| it.signed);
             let agreeing = signed.filter(|signed| Some(&signed.statement) == ours.as_deref());
             Done::Answered(Input::Answer(round, witness, agreeing.map(|it| it.signature.into())))
         }));

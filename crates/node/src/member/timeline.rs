@@ -174,7 +174,8 @@ fn end_timeline(
     }
     events.extend(unseen);
     prune(member, database, extent, 0)?;
-    view.progress.ending = Some(Ending::Resident(Handover { events, first, is_limited, newest }.into()));
+    view.progress.ending =
+        Some(Ending::Resident(Handover { events, first, is_limited, newest }.into()));
     view.progress.gap = None;
     Ok(())
 }

@@ -51,7 +51,25 @@ impl WitnessClient {
         witness: &str,
         inquiry: Inquiry<'_>,
     ) -> Result<WitnessReply, ClientError> {
-        let (bytes, received) = (self.send(witness, "statement", inquiry).await?, now());
+        self.ask_at("statement", witness, inquiry).await
+    }
+
+    /// The same for a feed's heads. No join waits for those, so the witness may refuse a large merge.
+    pub async fn ask_for_feed(
+        &self,
+        witness: &str,
+        inquiry: Inquiry<'_>,
+    ) -> Result<WitnessReply, ClientError> {
+        self.ask_at("statement?feed=true", witness, inquiry).await
+    }
+
+    async fn ask_at(
+        &self,
+        endpoint: &str,
+        witness: &str,
+        inquiry: Inquiry<'_>,
+    ) -> Result<WitnessReply, ClientError> {
+        let (bytes, received) = (self.send(witness, endpoint, inquiry).await?, now());
 
         let reply = WitnessReply::from_bytes(&bytes).map_err(bad_response)?;
         let signature = &reply.signed.signature;
@@ -151,7 +169,8 @@ impl WitnessClient {
         Inquiry { room_id, at, via, timeout }: Inquiry<'_>,
     ) -> Result<Bytes, ClientError> {
         let (room_id, via) = (escape(room_id), escape(via));
-        let path = format!("/_roomstate/v1/rooms/{room_id}/{endpoint}?via={via}");
+        let separator = if endpoint.contains('?') { '&' } else { '?' };
+        let path = format!("/_roomstate/v1/rooms/{room_id}/{endpoint}{separator}via={via}");
         let request = self.client.post(witness, path).json(&Question::from(at.clone()));
         let request = request.lane(Lane::Join).timeout(timeout).max_response_bytes(MAX_REPLY_BYTES);
         request.send().await?.bytes().await

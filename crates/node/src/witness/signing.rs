@@ -7,10 +7,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roomstate_certificate::{At, Freshness, Signed, Statement};
 use roomstate_event::{MAX_PREV_EVENTS, SigningKey};
-use roomstate_federation::{ClientAddress, now_ms};
+use roomstate_federation::{ClientAddress, now, now_ms};
 use roomstate_protocol::admission::Sender;
-use roomstate_protocol::witness::{MAX_QUESTION_HEADS, WitnessReply};
+use roomstate_protocol::witness::{FeedMerges, MAX_QUESTION_HEADS, WitnessReply};
 use roomstate_protocol::{Backoff, Timers};
+use roomstate_room::{Budget, RoomError};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -26,6 +27,8 @@ const ANCIENT_EVENTS: usize = 200_000;
 const BEHIND_WINDOW: usize = 1024;
 /// A witness that has had this many questions in this time is a popular one, in a storm.
 const DEMAND: (usize, Duration) = (48, Duration::from_secs(120));
+/// Heads that differ in up to about 8,000 entries are resolved for any feed.
+const SMALL_MERGE: Budget = Budget::of_steps(512);
 const SIGNATURES_KEPT: usize = 16;
 
 /// This server as a witness. Clones share everything.
@@ -91,12 +94,13 @@ impl Witness {
         room: &RoomHandle,
         at: At,
         asker: ClientAddress,
+        is_for_feed: bool,
     ) -> Result<WitnessReply, JobError> {
         let place = self.0.questions.try_acquire();
         let _place = place.map_err(|_| JobError::overloaded("too many questions are waiting"))?;
         let payer = asker.0.map(|address| asker.sender(&address.to_string()));
         let Observation { statement, freshness, behind } =
-            self.observe_for(payer, room, at).await?;
+            self.observe_for(payer, room, at, is_for_feed).await?;
         // Anybody can ask, and so keep readers of history away. Only what a newcomer asks counts.
         if behind < BEHIND_WINDOW && room.summary().is_large() {
             let mut asked = self.0.asked.lock();
@@ -128,7 +132,7 @@ impl Witness {
 
     /// What this server computes about `at`. It waits a little for events that are on their way.
     pub async fn observe(&self, room: &RoomHandle, at: At) -> Result<Observation, JobError> {
-        self.observe_for(None, room, at).await
+        self.observe_for(None, room, at, false).await
     }
 
     async fn observe_for(
@@ -136,6 +140,7 @@ impl Witness {
         payer: Option<Sender>,
         room: &RoomHandle,
         at: At,
+        is_for_feed: bool,
     ) -> Result<Observation, JobError> {
         if at.events().len() > MAX_QUESTION_HEADS {
             let limit = format!("a witness resolves {MAX_QUESTION_HEADS} heads at most");
@@ -146,7 +151,10 @@ impl Witness {
             let (mut priority, mut pauses) = (Priority::Join, Backoff::new(&timers.witness_looks));
             loop {
                 let at = at.clone();
-                let job = move |room: &mut LiveRoom| try_to_observe(room, &at, priority);
+                let job = move |room: &mut LiveRoom| match is_for_feed {
+                    true => try_to_observe_for_feed(room, &at, priority),
+                    false => try_to_observe(room, &at, priority),
+                };
                 let outcome = match payer.clone() {
                     Some(payer) => room.run_as(payer, priority, job).await,
                     None => room.run(priority, job).await,
@@ -175,6 +183,27 @@ impl Witness {
         *next = now + Timers::DEFAULT.rest_after_ancient_question;
         Ok(Priority::Bulk)
     }
+}
+
+fn try_to_observe_for_feed(
+    room: &mut LiveRoom,
+    at: &At,
+    priority: Priority,
+) -> Result<Outcome, JobError> {
+    let began = now().time;
+    let is_large = matches!(at, At::Heads(heads) if heads.iter().all(|id| room.position(id).is_some())
+        && !room.is_costly(heads)?
+        && matches!(room.check_budget(at, heads, SMALL_MERGE), Err(RoomError::TooFar)));
+    if !is_large {
+        return try_to_observe(room, at, priority);
+    }
+    if let Some(retry_after) = room.slot::<FeedMerges>().0.wait(began, &Timers::DEFAULT) {
+        let reason = "large merges for feeds are rationed".into();
+        return Err(JobError::Overloaded { reason, retry_after });
+    }
+    let outcome = try_to_observe(room, at, priority);
+    room.slot::<FeedMerges>().0.charge(began, now().since(began));
+    outcome
 }
 
 fn try_to_observe(room: &mut LiveRoom, at: &At, priority: Priority) -> Result<Outcome, JobError> {

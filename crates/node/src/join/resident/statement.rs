@@ -20,6 +20,9 @@ use crate::Priority;
 pub(super) struct Hint {
     /// A server that has the events.
     via: Option<String>,
+    /// Whether the question is about the heads of a feed.
+    #[serde(default)]
+    feed: bool,
 }
 
 pub(super) async fn serve(
@@ -63,7 +66,8 @@ async fn answer(
     let question: Question = serde_json::from_slice(&body).map_err(MatrixError::bad_json)?;
     let room = resident.directory.room(room_id)?;
     let asker = asker.map_or(ClientAddress(None), |Extension(address)| address);
-    let mut answering = std::pin::pin!(resident.witness.answer(&room, question.into(), asker));
+    let mut answering =
+        std::pin::pin!(resident.witness.answer(&room, question.into(), asker, hint.feed));
     if let Ok(reply) = timeout(Timers::DEFAULT.witness_pull, &mut answering).await {
         return Ok(reply?);
     }
