@@ -46,6 +46,10 @@ pub struct Args {
     /// The liar whose statements `vouch` signs as its own.
     #[arg(long, value_name = "HOST:PORT", required_if_eq("conduct", "vouch"))]
     vouch_for: Option<String>,
+    /// It also spoils or withholds its members' updates and pages, and drops the events that it
+    /// says it has saved.
+    #[arg(long)]
+    cheat_members: bool,
     /// A setting, as for `roomstate serve`. May be repeated.
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
@@ -56,7 +60,6 @@ pub struct Args {
 #[serde(rename_all = "snake_case")]
 pub enum Conduct {
     /// Tells one false story as a contact, as a witness and in disputes, and spoils chunks of state.
-    /// As a feeder it spoils or withholds updates, and drops the events that it says it has saved.
     Lie,
     /// Like `lie`, but its welcome passes every check except the count of witnesses. It reads the
     /// whole room for each join.
@@ -97,7 +100,7 @@ impl Args {
 
     /// The same, with lies that begin in each room at the newest event, when it is first asked.
     pub fn anywhere(conduct: Conduct) -> Self {
-        Self { conduct, lie_at: None, vouch_for: None, set: Vec::new() }
+        Self { conduct, lie_at: None, vouch_for: None, cheat_members: false, set: Vec::new() }
     }
 
     /// Makes an honest server's federation routes misbehave.
@@ -111,24 +114,24 @@ impl Args {
 async fn intercept(State(rogue): State<Arc<Rogue>>, request: Request, next: Next) -> Response {
     let path = request.uri().path().to_owned();
     let endpoint = path.rsplit('/').next().unwrap_or_default();
+    let cheats_members = rogue.args.cheat_members || rogue.args.conduct == Conduct::Misfeed;
     match (rogue.args.conduct, endpoint) {
         _ if path.starts_with("/_matrix/key/") => next.run(request).await,
         (Conduct::Stall, _) if !path.contains("/make_join/") => std::future::pending().await,
         (Conduct::Refuse, _) => MatrixError::forbidden("go away").into_response(),
-        (Conduct::Lie, "feed") => spoil_feed(next.run(request).await),
+        (_, "feed") if rogue.args.cheat_members => spoil_feed(next.run(request).await),
         (Conduct::Misfeed, "feed") => {
             let room_id = percent_decode_str(path.rsplit('/').nth(1).unwrap_or_default());
             let honest = next.run(request).await;
             rogue.misfeeder.feed(&rogue.server, room_id.decode_utf8_lossy().into(), honest)
         }
         (Conduct::Misfeed, _) if rand::random() => next.run(request).await,
-        (Conduct::Lie | Conduct::Misfeed, "deliver") => pretend_to_save(request).await,
-        (Conduct::Lie | Conduct::Misfeed, "page" | "chunks")
-        | (Conduct::Lie | Conduct::Forge, "join" | "statement" | "testimony" | "chunk")
-        | (Conduct::Vouch, "statement") => match rogue.deceive(endpoint, request, next).await {
-            Ok(response) => response,
-            Err(error) => MatrixError::internal(format!("{error:#}")).into_response(),
-        },
+        (_, "deliver") if cheats_members => pretend_to_save(request).await,
+        (_, "page" | "chunks") if cheats_members => {
+            rogue.answer_falsely(endpoint, request, next).await
+        }
+        (Conduct::Lie | Conduct::Forge, "join" | "statement" | "testimony" | "chunk")
+        | (Conduct::Vouch, "statement") => rogue.answer_falsely(endpoint, request, next).await,
         _ => next.run(request).await,
     }
 }
@@ -166,6 +169,16 @@ async fn pretend_to_save(request: Request) -> Response {
 }
 
 impl Rogue {
+    async fn answer_falsely(
+        self: Arc<Self>,
+        endpoint: &str,
+        request: Request,
+        next: Next,
+    ) -> Response {
+        let answer = self.deceive(endpoint, request, next).await;
+        answer.unwrap_or_else(|error| MatrixError::internal(format!("{error:#}")).into_response())
+    }
+
     /// Lets the honest server answer, and then says something else.
     async fn deceive(
         self: Arc<Self>,

@@ -233,6 +233,7 @@ impl Yard<'_> {
         command.args(["misbehave", "--conduct", &format!("{conduct:?}").to_lowercase()]);
         // All that is made during the storm descends from this event, on both sides.
         command.args(["--lie-at", &self.preamble.joins[0].id().to_string()]);
+        command.args((conduct == Conduct::Lie).then_some("--cheat-members"));
         if conduct == Conduct::Vouch {
             let lies = |&it: &usize| servers[it].conduct == Some(Conduct::Lie);
             let is_apart = |&it: &usize| !self.cast.schedule.connects(server, it, 0);

@@ -13,6 +13,7 @@ use roomstate_store::Database;
 use tokio::time::sleep;
 
 use super::progress::{Ending, Gap, Progress, ids_of};
+use super::residents::Miss;
 use super::{Inner, Member, MemberError, TIMERS, View, timeline};
 
 /// A gap of more events than this is left unfilled. The backlog of a long partition fits.
@@ -68,36 +69,28 @@ impl Member {
 
     /// A checked page for which somebody is waiting.
     pub(super) async fn page(&self, wanted: Wanted<'_>) -> Result<Frame, MemberError> {
-        Ok(self.fetch_page(wanted, &[], TIMERS.member_hedge).await?.0)
+        let (_, (page, _)) = self.ask_residents(&[], |it| self.page_from(it, &wanted)).await?;
+        Ok(page)
     }
 
-    /// A checked page, and its size. Residents that are `doubted` are asked last.
-    async fn fetch_page(
+    /// One resident's page, checked, and its size.
+    async fn page_from(
         &self,
-        Wanted { from, held, limit, at, state_hash }: Wanted<'_>,
-        doubted: &[ServerName],
-        hedge: Duration,
-    ) -> Result<(Frame, usize), MemberError> {
+        resident: ServerName,
+        &Wanted { from, held, limit, at, state_hash }: &Wanted<'_>,
+    ) -> Result<(Frame, usize), Miss> {
         let from = &from[..from.len().min(MAX_PAGE_STARTS)];
-        let request = &PageRequest {
-            from: ids_of(from),
-            held: held.into(),
-            heads: at.events().into(),
-            limit,
-        };
-        let ask = async |resident: ServerName| {
-            let request =
-                self.post(&resident, "page", request).max_response_bytes(frame::MAX_BYTES);
-            let bytes = request.send().await?.bytes().await?;
-            self.services.context.metrics.feed_bytes.inc_by(bytes.len() as u64);
-            let context = frame::Context { create: &self.create, state_hash, age: Age::Old };
-            let page = frame::verify(&bytes, context, from)?;
-            if page.events.is_empty() && held.is_empty() && !from.is_empty() {
-                return Err("it has left out events that the heads lead to".into());
-            }
-            Ok((page, bytes.len()))
-        };
-        Ok(self.ask_residents_hedging(doubted, hedge, ask).await?.1)
+        let request =
+            PageRequest { from: ids_of(from), held: held.into(), heads: at.events().into(), limit };
+        let request = self.post(&resident, "page", &request).max_response_bytes(frame::MAX_BYTES);
+        let bytes = request.send().await?.bytes().await?;
+        self.services.context.metrics.feed_bytes.inc_by(bytes.len() as u64);
+        let context = frame::Context { create: &self.create, state_hash, age: Age::Old };
+        let page = frame::verify(&bytes, context, from)?;
+        if page.events.is_empty() && held.is_empty() && !from.is_empty() {
+            return Err("it has left out events that the heads lead to".into());
+        }
+        Ok((page, bytes.len()))
     }
 
     /// Makes sure that the power levels are at hand, if a frame has redactions to be judged.
@@ -135,29 +128,31 @@ pub(crate) fn going_back(
     (events, next.into_iter().collect())
 }
 
-/// Fills each gap that the feed leaves. It asks another resident than the feeder, which may have
-/// left the events out on purpose, and than the one that answered last. That is at first the contact
-/// of the join, and a popular contact would otherwise serve a heal's backlog to a third of the room.
+/// Fills each gap that the feed leaves.
 pub(super) async fn keep_filling_gaps(member: &Member) {
     loop {
         member.until(|view| view.progress.gap.as_ref().map(drop)).await;
-        let spared = member.contacts.lock().helper.clone();
-        while let Some(bytes) = fill_some(member, spared.clone()).await {
+        let mut source = None;
+        while let Some(bytes) = fill_some(member, &mut source).await {
             sleep(Duration::from_secs(bytes as u64) / BYTES_A_SECOND).await;
         }
         sleep(TIMERS.member_gap).await;
     }
 }
 
-/// Fetches one page of the gap, and returns its size if there may be more.
-async fn fill_some(member: &Member, spared: Option<ServerName>) -> Option<usize> {
+/// Fetches one page of the gap, and returns its size if there may be more. The `source` of the
+/// page before is asked first.
+async fn fill_some(member: &Member, source: &mut Option<ServerName>) -> Option<usize> {
     let progress = member.view.borrow().progress.clone();
     let (gap, at) = (progress.gap.as_ref()?, &progress.at());
     let (from, state_hash) = (&gap.from.seals, progress.parsed_state_hash().ok()?);
     let wanted = Wanted { from, held: &gap.held, limit: frame::MAX_EVENTS, at, state_hash };
-    let feeder = member.contacts.lock().feeder.clone();
-    let last = Vec::from_iter(spared.into_iter().chain(feeder));
-    let (page, bytes) = member.fetch_page(wanted, &last, TIMERS.member_gap_hedge).await.ok()?;
+    let mut residents = member.contacts.lock().for_a_gap();
+    residents.sort_by_key(|name| Some(name) != source.as_ref());
+    let ask = |resident| member.page_from(resident, &wanted);
+    let (resident, (page, bytes)) =
+        member.ask_in_order(residents, TIMERS.member_gap_hedge, ask).await.ok()?;
+    *source = Some(resident);
     member.prepare_for_redactions(at, state_hash, &page).await.ok()?;
     let asked = Vec::from_iter(from.iter().take(MAX_PAGE_STARTS).copied());
     let is_last = page.events.is_empty();

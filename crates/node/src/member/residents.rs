@@ -60,6 +60,16 @@ impl Contacts {
         names.truncate(MOST_ASKED);
         names
     }
+
+    /// Whom to ask for the events that a feed has left out, which the feeder may have done on
+    /// purpose. The helper is spared too. It is at first the contact of the join, and a popular
+    /// contact would otherwise serve a heal's backlog to a third of the room.
+    pub fn for_a_gap(&self) -> Vec<ServerName> {
+        let last = Vec::from_iter(self.helper.iter().chain(&self.feeder).cloned());
+        let mut names = self.in_order(&last);
+        names.sort_by_key(|name| Some(name) == self.feeder.as_ref());
+        names
+    }
 }
 
 impl Inner {
@@ -77,17 +87,19 @@ impl Inner {
         doubted: &[ServerName],
         ask: impl Fn(ServerName) -> F,
     ) -> Result<(ServerName, T), MemberError> {
-        self.ask_residents_hedging(doubted, TIMERS.member_hedge, ask).await
+        let residents = self.contacts.lock().in_order(doubted);
+        let (name, answer) = self.ask_in_order(residents, TIMERS.member_hedge, ask).await?;
+        self.contacts.lock().helper = Some(name.clone());
+        Ok((name, answer))
     }
 
-    /// The same, where a resident is slow once it has taken `hedge`.
-    pub(super) async fn ask_residents_hedging<T, F: Future<Output = Result<T, Miss>>>(
+    /// The same among these residents, each of which is slow once it has taken `hedge`.
+    pub(super) async fn ask_in_order<T, F: Future<Output = Result<T, Miss>>>(
         &self,
-        doubted: &[ServerName],
+        mut untried: Vec<ServerName>,
         hedge: Duration,
         ask: impl Fn(ServerName) -> F,
     ) -> Result<(ServerName, T), MemberError> {
-        let mut untried = self.contacts.lock().in_order(doubted);
         untried.retain(|name| !self.services.convictions.names(name));
         let (mut untried, mut asked) = (untried.into_iter(), FuturesUnordered::new());
         let mut failure = "no resident has answered".to_owned();
@@ -107,9 +119,7 @@ impl Inner {
             }
         };
         let answered = timeout(TIMERS.member_patience, asking).await.ok().flatten();
-        let (name, answer) = answered.ok_or(MemberError::Unanswered(failure))?;
-        self.contacts.lock().helper = Some(name.clone());
-        Ok((name, answer))
+        answered.ok_or(MemberError::Unanswered(failure))
     }
 
     /// What [`chunks`](Self::chunks) gives, always from a resident.
