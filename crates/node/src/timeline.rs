@@ -167,7 +167,9 @@ fn handed_over(
     let positions = Vec::from_iter(ids.filter_map(|id| room.position(id)));
     let is_last = start + limit >= handover.events.len();
     let next = match is_last {
-        false => Token::Member(Cursor { position: handover.first + (start + limit) as u64, ..from }),
+        false => {
+            Token::Member(Cursor { position: handover.first + (start + limit) as u64, ..from })
+        }
         true => {
             let length = room.position(&handover.newest).map_or(0, |position| position + 1);
             Token::After(handover.newest, fingerprint(room, length))

@@ -18,7 +18,7 @@ const THRESHOLD: usize = 3;
 const MAX_LYING_WITNESSES: usize = 2;
 const NEWCOMERS_PER_FAKE: usize = 30;
 const NOTARIES_PER_SIDE: usize = 2;
-/// The exponent of Zipf's law. Even at its lowest, two witnesses are in nearly every list.
+/// The exponent of Zipf's law.
 const SKEW: Range<f64> = 1.3..1.8;
 /// One newcomer in so many knows, as its first contact, another that has only just joined. One in
 /// four of those knows nobody else.
@@ -253,6 +253,11 @@ impl Draw {
             });
         }
         list.extend(fake);
+        for &popular in self.ranking.iter().filter(|&&it| self.schedule.is_honest(it)).take(2) {
+            if !list.contains(&popular) && self.random.random_ratio(19, 20) {
+                list.push(popular);
+            }
+        }
         self.fill(&mut list, WITNESSES, |schedule, list, server| {
             let liars = list.iter().filter(|&&it| !schedule.is_honest(it)).count();
             schedule.is_honest(server) || liars < MAX_LYING_WITNESSES
