@@ -5,7 +5,7 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use roomstate_lab::loopback::Network;
+use roomstate_lab::loopback::{Network, copy_folder};
 use serde_json::{Value, json};
 
 use crate::federating::{metric, through};
@@ -309,6 +309,27 @@ fn a_member_that_has_lost_its_disk_joins_again_and_its_client_is_told() {
     member.start();
     harbor.join(&member, "verified");
     harbor.reader().until(&harbor.residents[0], &harbor.say(&member, "new", "second life"));
+    assert_eq!(harbor.get(&member, &format!("timeline?from={token}"))["limited"], true);
+}
+
+#[test]
+fn a_member_with_an_old_disk_tells_its_client_that_the_timeline_is_another() {
+    let harbor = Harbor::new(4, "12");
+    let mut member = harbor.member();
+    harbor.until_all_agree(&[&member]);
+    assert!(harbor.get(&member, "state?inline=false")["certificate"].is_string());
+    member.kill();
+    copy_folder(&member.path("data"), &member.path("old")).unwrap();
+    member.start();
+    harbor.reader().until(&member, &harbor.alice_says("before"));
+    let token = harbor.get(&member, "timeline")["next"].as_str().unwrap().to_owned();
+
+    member.kill();
+    fs::remove_dir_all(member.path("data")).unwrap();
+    fs::rename(member.path("old"), member.path("data")).unwrap();
+    fs::write(member.path("data/rebuilding"), "").unwrap();
+    member.start();
+    harbor.reader().until(&member, &harbor.alice_says("after"));
     assert_eq!(harbor.get(&member, &format!("timeline?from={token}"))["limited"], true);
 }
 

@@ -165,8 +165,13 @@ impl Members {
         let stored = context.records.transact(progress::load_all)?;
         let services = Arc::new(Services { context, client, witnesses, convictions });
         let members = Self { services, by_room: Arc::default() };
-        for (create, progress, outbox) in stored {
+        let losses = members.services.context.losses.outstanding();
+        for (create, mut progress, outbox) in stored {
             let Some(policy) = members.policy() else { break };
+            // The timeline may have lost its end, whose positions will now hold other events.
+            if losses.iter().any(|loss| loss.room_id.is_none()) {
+                progress.timeline.epoch = rand::random();
+            }
             let age = progress.age(&members.services.witnesses.clocks(), policy.threshold());
             let view = View { progress, recency: Recency::restored(now().time, age), outbox };
             members.insert(Member::new(members.services.clone(), policy, create, view));

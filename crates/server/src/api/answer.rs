@@ -130,7 +130,8 @@ impl Resolved {
         })
     }
 
-    /// The answer of a member. Its `history` link works once it is a resident.
+    /// The answer of a member. Its `history` link works only once it is a resident, so it has its
+    /// certificate even with `inline=false`.
     pub fn of_member(
         proven: Proven,
         member: Option<MemberStatus>,
@@ -155,7 +156,7 @@ impl Resolved {
             state_hash: finding.state_hash.to_string(),
             entries: finding.entries,
             seal: seal.map(|seal| seal.to_string()),
-            certificate: (wishes.inline != Some(false)).then(|| padded_base64(&certificate)),
+            certificate: Some(padded_base64(&certificate)),
             basis: Some(if checkpoint.is_some() { "checkpoint" } else { "witnesses" }),
             checkpoint,
             history: link(&finding.room.room_id, "history", &finding.at),
