@@ -71,7 +71,7 @@ impl<'a> Backfill<'a> {
         while let Some(seeds) = pages.pop().filter(|_| began.elapsed() < 2 * LONGEST_DESCENT) {
             let events = ancestry(&seeds, self.archive.backfill(&seeds).await?);
             let saving = self.matrix.intake.submit(source.clone(), Priority::Bulk, events);
-            saving.await.map_err(ClientError::Refused)?;
+            saving.await?;
         }
         Ok(())
     }

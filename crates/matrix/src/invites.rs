@@ -237,7 +237,7 @@ pub(crate) async fn invite(
     let event = deliver(matrix, invited, &event, &preview).await?;
     let outcomes =
         matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
-    outcomes.into_iter().try_for_each(|outcome| outcome.map(drop)).map(|()| event)
+    Ok(outcomes.into_iter().try_for_each(|outcome| outcome.map(drop)).map(|()| event)?)
 }
 
 /// Hands an invite to the invited server, and returns it with that server's signature.

@@ -208,5 +208,5 @@ async fn conclude(
             status.error = Some(format!("{contact} took the join, but the rules reject it"));
         }
     };
-    join.save(record).await.map(|()| true)
+    Ok(join.save(record).await.map(|()| true)?)
 }

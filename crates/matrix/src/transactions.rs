@@ -101,7 +101,9 @@ async fn take_in(
         .await?;
 
     let (sync, mut results, mut to_copy) = (matrix.sync.room(room), Results::new(), Vec::new());
-    for (event, outcome) in events.iter().zip(outcomes) {
+    for (event, outcome) in
+        events.iter().zip(outcomes.into_iter().map(|it| it.map_err(MatrixError::from)))
+    {
         // If too much waits, it is filling the gap that makes room.
         let outcome = final_outcome(outcome).inspect_err(|_| sync.ask_for_ancestors(origin))?;
         match outcome.as_ref().map(|saved| saved.inserted) {
@@ -149,7 +151,7 @@ async fn fetch_unknown_join(
         matrix.sync.room(room).ask_for_ancestors(origin);
     }
     let resolved = timeout(wait, sync::resolved(room, &mut waiting)).await;
-    resolved.map_err(|_| errors::unavailable("your server's join is still being fetched"))?
+    Ok(resolved.map_err(|_| errors::unavailable("your server's join is still being fetched"))??)
 }
 
 /// The membership events among these events and their auth chain, the oldest first, as far as a few

@@ -49,7 +49,7 @@ impl Directory {
     pub async fn hold(&self, create: Pdu, standing: Standing) -> Result<RoomHandle, JobError> {
         let (rooms, id) = (self.rooms.clone(), create.id());
         let adding = blocking::spawn(move || rooms.add(create, standing));
-        let room = adding.await.map_err(roomstate_federation::MatrixError::internal)??;
+        let room = adding.await.map_err(JobError::internal)??;
         if room.create().id() != id {
             return Err(JobError::forbidden("the room held here has another create event"));
         }

@@ -44,6 +44,9 @@ pub enum JobError {
     /// The room cannot do what was asked with these arguments. It becomes a 400.
     #[error("{0}")]
     Invalid(String),
+    /// A bug, or stored data that cannot be used. It becomes a 500.
+    #[error("{0}")]
+    Internal(String),
     /// A job that a handler wrote has chosen the response itself.
     #[error(transparent)]
     Response(#[from] MatrixError),
@@ -75,6 +78,21 @@ impl JobError {
         Self::Invalid(reason.to_string())
     }
 
+    /// [`Malformed`](Self::Malformed), for this reason.
+    pub fn malformed(reason: impl Display) -> Self {
+        Self::Malformed(reason.to_string())
+    }
+
+    /// [`Internal`](Self::Internal), for this reason.
+    pub fn internal(reason: impl Display) -> Self {
+        Self::Internal(reason.to_string())
+    }
+
+    /// Whether the rules or the sender's place in the room refuse it, as opposed to its being faulty.
+    pub fn is_forbidden(&self) -> bool {
+        MatrixError::from(self.clone()).status == 403
+    }
+
     /// When to try again, or `None` if the error is final.
     pub fn retry_after(&self) -> Option<Duration> {
         match self {
@@ -82,7 +100,11 @@ impl JobError {
             Self::Unavailable(_) | Self::Storage(_) => Some(RETRY_AFTER),
             Self::Refused(refusal) => refusal.is_temporary().then_some(RETRY_AFTER),
             Self::Response(response) => response.retry_after(),
-            Self::NotFound(_) | Self::Forbidden(_) | Self::Malformed(_) | Self::Invalid(_) => None,
+            Self::NotFound(_)
+            | Self::Forbidden(_)
+            | Self::Malformed(_)
+            | Self::Invalid(_)
+            | Self::Internal(_) => None,
         }
     }
 }
@@ -98,6 +120,7 @@ impl From<JobError> for MatrixError {
             JobError::Forbidden(reason) => Self::forbidden(reason),
             JobError::Malformed(reason) => Self::bad_json(reason),
             JobError::Invalid(reason) => Self::invalid_param(reason),
+            JobError::Internal(reason) => Self::internal(reason),
             JobError::Response(response) => response,
         }
     }
@@ -129,6 +152,13 @@ impl From<RoomError> for JobError {
             other => Self::invalid(other),
         }
     }
+}
+
+/// Runs work that would hold up the network's threads. Handlers use [`blocking`].
+pub(crate) async fn blocking_job<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, JobError> + Send + 'static,
+) -> Result<T, JobError> {
+    crate::blocking::spawn(work).await.map_err(JobError::internal)?
 }
 
 /// 429 with a retry hint: a queue is full.

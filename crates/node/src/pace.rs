@@ -5,9 +5,9 @@
 
 use std::sync::mpsc;
 
-use roomstate_federation::MatrixError;
 use tokio::sync::oneshot;
 
+use crate::JobError;
 use crate::errors;
 
 /// How work competes for a core. Only Linux tells these apart.
@@ -41,16 +41,16 @@ impl PacedThread {
     /// Runs `work` after what came before it, unless nobody waits for it by then.
     pub async fn run<T: Send + 'static>(
         &self,
-        work: impl FnOnce() -> Result<T, MatrixError> + Send + 'static,
-    ) -> Result<T, MatrixError> {
-        let Some(pieces) = &self.0 else { return errors::blocking(work).await };
+        work: impl FnOnce() -> Result<T, JobError> + Send + 'static,
+    ) -> Result<T, JobError> {
+        let Some(pieces) = &self.0 else { return errors::blocking_job(work).await };
         let (answer, answered) = oneshot::channel();
         let _ = pieces.send(Box::new(move || {
             if !answer.is_closed() {
                 let _ = answer.send(work());
             }
         }));
-        answered.await.map_err(MatrixError::internal)?
+        answered.await.map_err(JobError::internal)?
     }
 }
 

@@ -11,14 +11,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roomstate_event::RoomId;
-use roomstate_federation::MatrixError;
 use roomstate_protocol::Timers;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
 use crate::replicas::Replicas;
 use crate::replicas::copies::room_id_of;
-use crate::{Intake, Outcomes, Priority, Saved, Source, errors};
+use crate::{Intake, JobError, Outcomes, Priority, Saved, Source};
 
 /// Together these keep a batch within what one request for copies may hold.
 const MAX_EVENTS: usize = 256;
@@ -33,7 +32,7 @@ pub struct WriteBatches {
     gathering: Arc<Mutex<HashMap<RoomId, Vec<Write>>>>,
 }
 
-type Write = (Bytes, oneshot::Sender<Result<Saved, MatrixError>>);
+type Write = (Bytes, oneshot::Sender<Result<Saved, JobError>>);
 
 impl WriteBatches {
     /// Batches that go to `intake`, and are acknowledged once `replicas` have their copies.
@@ -43,15 +42,11 @@ impl WriteBatches {
 
     /// Takes in the operator's events and has them copied. Those that are `Ok` may be acknowledged.
     /// An error with a retry hint, for any of them, is returned for all.
-    pub async fn save(
-        &self,
-        priority: Priority,
-        events: Vec<Bytes>,
-    ) -> Result<Outcomes, MatrixError> {
+    pub async fn save(&self, priority: Priority, events: Vec<Bytes>) -> Result<Outcomes, JobError> {
         let Some(outcome) = self.add_to_batch(priority, &events) else {
             return self.save_together(priority, events).await;
         };
-        match outcome.await.map_err(|_| errors::unavailable("the server is stopping"))? {
+        match outcome.await.map_err(|_| JobError::unavailable("the server is stopping"))? {
             Err(error) if error.retry_after().is_some() => Err(error),
             outcome => Ok(vec![outcome]),
         }
@@ -62,7 +57,7 @@ impl WriteBatches {
         &self,
         priority: Priority,
         events: &[Bytes],
-    ) -> Option<oneshot::Receiver<Result<Saved, MatrixError>>> {
+    ) -> Option<oneshot::Receiver<Result<Saved, JobError>>> {
         let [event] = events else { return None };
         (priority == Priority::Live && event.len() <= MAX_EVENT_BYTES).then_some(())?;
         let (room_id, (caller, outcome)) = (RoomId::from(room_id_of(event)?), oneshot::channel());
@@ -106,7 +101,7 @@ impl WriteBatches {
         &self,
         priority: Priority,
         events: Vec<Bytes>,
-    ) -> Result<Outcomes, MatrixError> {
+    ) -> Result<Outcomes, JobError> {
         let outcomes = self.intake.submit(Source::Operator, priority, events.clone()).await?;
         let mut saved = Vec::new();
         for (event, outcome) in events.into_iter().zip(&outcomes) {

@@ -32,7 +32,7 @@ impl Host for SyncHost {
         events: Vec<Pdu>,
     ) -> BoxFuture<'static, Result<Outcomes, JobError>> {
         let server = self.server();
-        async move { Ok(server?.intake().submit(source, priority, events).await?) }.boxed()
+        async move { server?.intake().submit(source, priority, events).await }.boxed()
     }
 
     fn may_take_over(&self, room: &mut LiveRoom) -> Result<bool, JobError> {
@@ -96,7 +96,7 @@ impl replicas::Host for SyncHost {
         events: Vec<Bytes>,
     ) -> BoxFuture<'static, Result<Outcomes, JobError>> {
         let server = self.server();
-        async move { Ok(server?.intake().submit(source, priority, events).await?) }.boxed()
+        async move { server?.intake().submit(source, priority, events).await }.boxed()
     }
 
     fn hold_rooms(

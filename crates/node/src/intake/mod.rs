@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roomstate_event::{EventId, Pdu};
-use roomstate_federation::{MatrixError, now};
+use roomstate_federation::now;
 use roomstate_protocol::Timers;
 use roomstate_protocol::budget::Cost;
 use roomstate_room::Inserted;
@@ -84,7 +84,7 @@ pub struct Saved {
 }
 
 /// What became of each event of a submission, in order. An error with a retry hint is not final.
-pub type Outcomes = Vec<Result<Saved, MatrixError>>;
+pub type Outcomes = Vec<Result<Saved, JobError>>;
 
 /// The events of one room whose signatures are good, each with its index in the submission.
 type Ready = VecDeque<(usize, Verified)>;
@@ -112,7 +112,7 @@ impl Intake {
     pub fn open(
         rooms: Rooms,
         has_room_list: impl Fn() -> bool + Send + Sync + 'static,
-    ) -> Result<Arc<Self>, MatrixError> {
+    ) -> Result<Arc<Self>, JobError> {
         let context = rooms.context().clone();
         let settings = &context.settings;
         Ok(Arc::new(Self {
@@ -146,7 +146,7 @@ impl Intake {
         source: Source,
         priority: Priority,
         events: Vec<impl Into<Incoming>>,
-    ) -> Result<Outcomes, MatrixError> {
+    ) -> Result<Outcomes, JobError> {
         let events: Vec<Incoming> = events.into_iter().map(Into::into).collect();
         let weight = events.iter().map(Incoming::weight).sum();
         if let Source::Pushed(sender) | Source::Gossiped(sender) = &source {
@@ -156,7 +156,8 @@ impl Intake {
         }
         let permit = self.reserve(priority, weight).await?;
         let intake = self.clone();
-        errors::detached(async move {
+        // The work goes on to its end even if the client hangs up.
+        tokio::spawn(async move {
             let screened = intake.screen(&source, priority, events.clone()).await?;
             if source == Source::Operator && priority == Priority::Live && events.len() > 1 {
                 intake.let_others_catch_up().await;
@@ -168,6 +169,7 @@ impl Intake {
             Ok(outcomes)
         })
         .await
+        .map_err(JobError::internal)?
     }
 
     /// Takes a place among the events that await screening.
@@ -175,7 +177,7 @@ impl Intake {
         &self,
         priority: Priority,
         weight: usize,
-    ) -> Result<Option<OwnedSemaphorePermit>, MatrixError> {
+    ) -> Result<Option<OwnedSemaphorePermit>, JobError> {
         Ok(match priority {
             Priority::Join => None,
             Priority::Backlog | Priority::Bulk => self.bulk.clone().acquire_owned().await.ok(),
@@ -184,7 +186,7 @@ impl Intake {
                 let permit = self.live.clone().try_acquire_many_owned(permits);
                 Some(
                     permit
-                        .map_err(|_| errors::overloaded("too many events are on their way in"))?,
+                        .map_err(|_| JobError::overloaded("too many events are on their way in"))?,
                 )
             }
         })
@@ -196,7 +198,7 @@ impl Intake {
         priority: Priority,
         events: Vec<Incoming>,
         (screened, opened): (Vec<Screened>, bool),
-    ) -> Result<Outcomes, MatrixError> {
+    ) -> Result<Outcomes, JobError> {
         let delivery = || Delivery::new(source.clone());
         let (mut outcomes, mut wanting) = insert(delivery, priority, screened).await?;
         if self.remote_server(&source).is_some() {
@@ -204,7 +206,7 @@ impl Intake {
             for (index, it) in wanting {
                 match self.check_unverified(delivery(), priority, &it.event).await {
                     Ok(()) => admissible.push((index, it)),
-                    Err(error) => outcomes[index] = Err(error.into()),
+                    Err(error) => outcomes[index] = Err(error),
                 }
             }
             wanting = admissible;
@@ -216,7 +218,7 @@ impl Intake {
                 wanting.into_iter().map(|(index, it)| (it, events[index].json())).collect();
             let stranger = self.remote_server(&source);
             let parked =
-                errors::blocking(move || Ok(intake.parked.park(&source, stranger, wanting)?));
+                errors::blocking_job(move || intake.parked.park(&source, stranger, wanting));
             indices.into_iter().zip(parked.await?).for_each(|(index, it)| outcomes[index] = it);
         }
         if opened {
@@ -244,7 +246,7 @@ impl Intake {
         (!self.settings().is_replica(name)).then(|| name.as_str().into())
     }
 
-    fn count(&self, outcome: &Result<Saved, MatrixError>) {
+    fn count(&self, outcome: &Result<Saved, JobError>) {
         let outcome = match outcome.as_ref().map(|saved| saved.inserted) {
             Ok(Some(Inserted::Resolved)) => "resolved",
             Ok(Some(Inserted::Waiting)) => "waiting",
@@ -298,7 +300,7 @@ async fn insert(
     {
         match (&mut outcomes[index], admitted) {
             (Ok(saved), Ok(inserted)) => saved.inserted = Some(inserted),
-            (outcome, Err(error)) => *outcome = Err(error.into()),
+            (outcome, Err(error)) => *outcome = Err(error),
             (Err(_), Ok(_)) => {}
         }
     }

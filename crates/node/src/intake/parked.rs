@@ -22,7 +22,6 @@ use utoipa::ToSchema;
 
 use super::{Claim, Outcomes, Saved, Source};
 use crate::JobError;
-use crate::errors;
 use crate::keys::{MissingKey, RoomKeys};
 use crate::rooms::{Context, Rooms};
 
@@ -146,7 +145,7 @@ impl Parked {
                 if held.is_none_or(|held| held.stranger.is_some() && stranger.is_none()) {
                     if !self.charge(&index, &entry) {
                         let message = "too many events are waiting for a key or a create event";
-                        outcomes.push(Err(errors::overloaded(message)));
+                        outcomes.push(Err(JobError::overloaded(message)));
                         continue;
                     }
                     let line = serde_json::to_vec(&entry)?;

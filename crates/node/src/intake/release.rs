@@ -2,22 +2,21 @@
 
 use std::sync::Arc;
 
-use roomstate_federation::MatrixError;
 use roomstate_protocol::{Backoff, Timers};
 use tokio::time::sleep;
 
 use super::{Incoming, Intake};
-use crate::{Delivery, Priority, errors};
+use crate::{Delivery, JobError, Priority, errors};
 
 const EVENTS_AT_ONCE: usize = 1024;
 
 impl Intake {
     /// Releases every parked event that is due. Each stays parked until it is durable in its room.
-    pub async fn release_parked(self: &Arc<Self>) -> Result<(), MatrixError> {
+    pub async fn release_parked(self: &Arc<Self>) -> Result<(), JobError> {
         let _alone = self.releasing.lock().await;
         while let Some((source, names)) = self.parked.due(EVENTS_AT_ONCE) {
             let (intake, wanted) = (self.clone(), names.clone());
-            let events = errors::blocking(move || Ok(intake.parked.read(&wanted)?)).await?;
+            let events = errors::blocking_job(move || intake.parked.read(&wanted)).await?;
             let events = events.into_iter().map(Incoming::Json).collect();
             let (screened, _) = self.screen(&source, Priority::Bulk, events).await?;
             let delivery = || Delivery::parked(source.clone());
@@ -29,7 +28,7 @@ impl Intake {
                 done[index].take_if(|name| self.parked.now_awaits(*name, wanting.awaits));
             }
             let (intake, done) = (self.clone(), Vec::from_iter(done.into_iter().flatten()));
-            errors::blocking(move || Ok(intake.parked.remove(&done)?)).await?;
+            errors::blocking_job(move || intake.parked.remove(&done)).await?;
         }
         Ok(())
     }

@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use roomstate_event::{EventError, Pdu, RoomVersion, json};
-use roomstate_federation::MatrixError;
 use roomstate_room::HistoryError;
 
 use super::parked::{Awaits, Wanting};
 use super::{Incoming, Intake, Source};
 use crate::keys::{Unverified, Verified};
-use crate::{Priority, RoomHandle, Standing, errors};
+use crate::{JobError, Priority, RoomHandle, Standing, errors};
 
 /// Fewer events than this are not worth another thread.
 const EVENTS_PER_THREAD: usize = 128;
@@ -17,7 +16,7 @@ const EVENTS_PER_THREAD: usize = 128;
 pub(super) enum Screened {
     Ready(RoomHandle, Verified),
     Wanting(Wanting),
-    Refused(MatrixError),
+    Refused(JobError),
 }
 
 impl Intake {
@@ -28,13 +27,13 @@ impl Intake {
         source: &Source,
         priority: Priority,
         events: Vec<Incoming>,
-    ) -> Result<(Vec<Screened>, bool), MatrixError> {
+    ) -> Result<(Vec<Screened>, bool), JobError> {
         let share = events.len().div_ceil(self.settings().thread_count()).max(EVENTS_PER_THREAD);
         let creates: Vec<_> = events.iter().filter(|it| may_be_create(it)).cloned().collect();
         let mut opened = false;
         if !creates.is_empty() && self.remote_server(source).is_none() {
             let (intake, source) = (self.clone(), source.clone());
-            opened = errors::blocking(move || intake.start_rooms(&source, &creates)).await?;
+            opened = errors::blocking_job(move || intake.start_rooms(&source, &creates)).await?;
         }
         // Handing one small event to another thread costs more than screening it.
         if let [event] = &events[..]
@@ -51,7 +50,7 @@ impl Intake {
                     Priority::Join => None,
                     _ => Some(self.screening.acquire().await),
                 };
-                errors::blocking(move || {
+                errors::blocking_job(move || {
                     share.iter().map(|it| intake.screen_one(&source, it, priority)).collect()
                 })
                 .await
@@ -61,7 +60,7 @@ impl Intake {
         Ok((shares.into_iter().flatten().collect(), opened))
     }
 
-    fn start_rooms(&self, source: &Source, candidates: &[Incoming]) -> Result<bool, MatrixError> {
+    fn start_rooms(&self, source: &Source, candidates: &[Incoming]) -> Result<bool, JobError> {
         let mut opened = false;
         for candidate in candidates {
             if let Screened::Wanting(Wanting { event, awaits: Awaits::Room(_) }) =
@@ -88,7 +87,7 @@ impl Intake {
         source: &Source,
         incoming: &Incoming,
         priority: Priority,
-    ) -> Result<Screened, MatrixError> {
+    ) -> Result<Screened, JobError> {
         let parsed = match incoming {
             Incoming::Parsed(event) => Ok(event.clone()),
             Incoming::Json(json) => self.parse(json),
@@ -98,7 +97,7 @@ impl Intake {
             Err(error) => return Ok(Screened::Refused(error)),
         };
         if let Err(deleted) = self.rooms.require_not_deleted(event.room_id()) {
-            return Ok(Screened::Refused(deleted.into()));
+            return Ok(Screened::Refused(deleted));
         }
         // If the room came while we parsed under a guess, the event is parked and released at once.
         let room = self.rooms.get(event.room_id()).filter(|room| room.version() == event.version());
@@ -107,7 +106,7 @@ impl Intake {
         }
         if event.needs_whole() && !event.is_whole() {
             self.redacted.note_among(std::slice::from_ref(&event));
-            return Ok(Screened::Refused(MatrixError::invalid_param(HistoryError::NeedsWhole)));
+            return Ok(Screened::Refused(JobError::invalid(HistoryError::NeedsWhole)));
         }
         let keys = match &room {
             Some(room) => room.keys().clone(),
@@ -128,14 +127,14 @@ impl Intake {
 
     /// Without its room, an event may be of version 10 or 11. For most events both give the same
     /// ID. For the rest they differ in what is signed, so the sender's signature fits only one.
-    fn parse(&self, json: &[u8]) -> Result<Pdu, MatrixError> {
-        let versions = self.possible_versions(json).map_err(MatrixError::bad_json)?;
+    fn parse(&self, json: &[u8]) -> Result<Pdu, JobError> {
+        let versions = self.possible_versions(json).map_err(JobError::malformed)?;
         let mut readings: Vec<_> = versions.into_iter().map(|it| Pdu::parse(json, it)).collect();
         if readings.iter().any(Result::is_ok) {
             readings.retain(Result::is_ok);
         }
         let readings: Result<Vec<_>, _> = readings.into_iter().collect();
-        let mut readings = readings.map_err(MatrixError::bad_json)?;
+        let mut readings = readings.map_err(JobError::malformed)?;
         readings.dedup_by_key(|event| event.id());
         if readings.len() > 1 {
             readings.retain(|it| {
@@ -143,7 +142,7 @@ impl Intake {
             });
         }
         readings.pop().ok_or_else(|| {
-            MatrixError::invalid_param(
+            JobError::invalid(
                 "the event's ID depends on its room's version, and no signature under a known key \
                  tells which that is: send the create event first",
             )

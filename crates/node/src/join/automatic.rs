@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use roomstate_federation::{Client, HostPort, MatrixError, escape};
+use roomstate_federation::{Client, HostPort, escape};
 use roomstate_protocol::join::{RoomAddress, RoomName};
 use roomstate_protocol::{Backoff, Timers};
 use tokio::time::sleep;
 
 use super::{JoinError, JoinRequest, Joins, MAX_CONTACTS, PlainJoins, Stage};
-use crate::errors;
+use crate::JobError;
 
 /// Tries until the join has passed stage 1. From there it goes on as any other join does.
 pub(super) async fn join(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, entry: String) {
@@ -24,7 +24,7 @@ async fn attempt(
     joins: &Arc<Joins>,
     plain: Arc<dyn PlainJoins>,
     entry: &str,
-) -> Result<(), MatrixError> {
+) -> Result<(), JoinError> {
     let Some(name) = RoomName::parse(entry) else { return Ok(()) };
     let RoomAddress { room_id, servers: mut via } = locate(&joins.parts.client, name).await?;
     // A room that has removed this server is not joined again behind its operator's back.
@@ -36,16 +36,16 @@ async fn attempt(
     let request = JoinRequest { user: None, via, until: Some(Stage::Resident) };
     match joins.join(plain, &room_id, request).await {
         Ok(_) | Err(JoinError::Held) => Ok(()),
-        Err(error) => Err(error.into()),
+        Err(error) => Err(error),
     }
 }
 
-async fn locate(client: &Client, name: RoomName<'_>) -> Result<RoomAddress, MatrixError> {
+async fn locate(client: &Client, name: RoomName<'_>) -> Result<RoomAddress, JobError> {
     let (alias, server) = match name {
         RoomName::Id(address) => return Ok(address),
         RoomName::Alias { alias, server } => (alias, server),
     };
     let path = format!("/_matrix/federation/v1/query/directory?room_alias={}", escape(alias));
     let query = async { client.get(server, path).send().await?.json().await };
-    query.await.map_err(errors::unavailable)
+    query.await.map_err(JobError::unavailable)
 }

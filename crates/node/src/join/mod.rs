@@ -90,7 +90,7 @@ pub enum JoinError {
     Withdrawn(String),
     /// Stage 1 or the disk has failed.
     #[error(transparent)]
-    Failed(#[from] MatrixError),
+    Failed(#[from] JobError),
 }
 
 impl Joins {
@@ -137,7 +137,7 @@ impl Joins {
     }
 
     /// Takes up the joins that a restart has interrupted, and begins those of `auto_join`.
-    pub fn resume(self: &Arc<Self>, plain: Arc<dyn PlainJoins>) -> Result<(), MatrixError> {
+    pub fn resume(self: &Arc<Self>, plain: Arc<dyn PlainJoins>) -> Result<(), JobError> {
         for saved in saved::all(&self.parts.records)? {
             let join = Join::new(saved.status.room_id.as_str().into(), self.parts.records.clone());
             join.conclude_stage_1(Ok(saved));
@@ -163,11 +163,16 @@ impl Joins {
             let (rooms, room_id) = (self.rooms.clone(), room_id.to_owned());
             let delete = move || {
                 rooms.delete(&room_id)?;
-                rooms.context().room_files.undelete(&room_id).map(drop).map_err(errors::unavailable)
+                rooms
+                    .context()
+                    .room_files
+                    .undelete(&room_id)
+                    .map(drop)
+                    .map_err(JobError::unavailable)
             };
-            errors::blocking(delete).await?;
+            errors::blocking_job(delete).await?;
         }
-        self.members.forget(room_id).await.map_err(MatrixError::from)?;
+        self.members.forget(room_id).await.map_err(JobError::from)?;
         let (key, file) = (room_id.to_owned(), self.rooms.context().folder.state_file(room_id));
         let copy = self.rooms.context().folder.current_state_file(room_id);
         let delete = move |records: &mut _| {
@@ -175,7 +180,7 @@ impl Joins {
             crate::member::remove_whole_state(&copy)?;
             saved::delete(records, &key)
         };
-        let was_stored = self.parts.records.run(delete).await.map_err(MatrixError::from)?;
+        let was_stored = self.parts.records.run(delete).await?;
         (was_stored || join.is_some()).then_some(()).ok_or(JoinError::NotFound)
     }
 
@@ -189,7 +194,7 @@ impl Joins {
             Some(room) => room.run(Priority::Live, has_lost_its_place).await,
             None => Ok::<_, JobError>(true),
         };
-        match is_cut_off.map_err(MatrixError::from)? {
+        match is_cut_off? {
             true => Err(JoinError::Withdrawn(reason)),
             false => Ok(()),
         }
@@ -215,7 +220,7 @@ impl Joins {
         if !user.starts_with('@') || server_of(user) != Some(self.name()) {
             return Err(JoinError::ForeignUser(self.name().into()));
         }
-        self.rooms.require_not_deleted(room_id).map_err(MatrixError::from)?;
+        self.rooms.require_not_deleted(room_id)?;
         let mut joins = self.by_room.lock();
         let earlier = joins.get(room_id).cloned();
         let stands = |join: &&Arc<Join>| join.status().is_none_or(|it| !it.gives_way_to(&request));
@@ -260,7 +265,7 @@ impl Joins {
 impl From<JoinError> for MatrixError {
     fn from(error: JoinError) -> Self {
         match error {
-            JoinError::Failed(error) => error,
+            JoinError::Failed(error) => error.into(),
             JoinError::NotFound => Self::not_found(error),
             JoinError::TooMany => errors::overloaded(error),
             JoinError::Withdrawn(_) => errors::unavailable(error),

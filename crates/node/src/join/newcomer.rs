@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use roomstate_certificate::{At, Invalid, Policy, Signed, Trust};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
-use roomstate_federation::{Client, KeyDocument, MatrixError, now, sleep_until};
+use roomstate_federation::{Client, KeyDocument, now, sleep_until};
 use roomstate_protocol::join::{
     Action, Config, Delivery, Failure, Input, Joined, Newcomer, NotJoined, TemplateQuery,
     TemplateResponse, Welcome,
@@ -24,7 +24,7 @@ use super::verified::{VerifiedJoin, invalid};
 use super::{history, saved};
 use crate::keys::KeyStore;
 use crate::witness::{Disputes, Inquiry, WitnessClient};
-use crate::{Records, Stop};
+use crate::{JobError, Records, Stop};
 
 /// The parts of a server that stage 1 needs.
 #[derive(Clone)]
@@ -94,7 +94,7 @@ pub(super) async fn run(
     (room_id, user): (&RoomId, &str),
     contacts: Vec<ServerName>,
     holders: Holders,
-) -> Result<Result<Passed, NotJoined>, MatrixError> {
+) -> Result<Result<Passed, NotJoined>, JobError> {
     let keyring = parts.keys.keyring().clone();
     let stapled = async move {
         drop(timeout(Timers::DEFAULT.wait_for_staple, keyring.until_stapled()).await)
@@ -126,7 +126,7 @@ pub(super) async fn run(
         Ok(joined) => {
             let verified = errand.evidence.lock().verified.get(&joined.delivery).cloned();
             let (verified, certificate_bytes) =
-                verified.ok_or_else(|| MatrixError::internal("the verified join is lost"))?;
+                verified.ok_or_else(|| JobError::internal("the verified join is lost"))?;
             Ok(Passed { verified, joined, certificate_bytes })
         }
         Err(not_joined) => {
@@ -140,7 +140,7 @@ impl Driver {
     async fn drive(
         &mut self,
         mut newcomer: Newcomer,
-    ) -> Result<Result<Joined, NotJoined>, MatrixError> {
+    ) -> Result<Result<Joined, NotJoined>, JobError> {
         loop {
             while let Some(action) = newcomer.poll_action() {
                 tracing::debug!(room = %self.errand.room_id, "{action}");
@@ -221,7 +221,7 @@ impl Driver {
 }
 
 impl Errand {
-    async fn record(&self, joins: Vec<Pdu>) -> Result<(), MatrixError> {
+    async fn record(&self, joins: Vec<Pdu>) -> Result<(), JobError> {
         saved::set_signed_joins(&self.parts.records, &self.room_id, &self.user, joins).await
     }
 

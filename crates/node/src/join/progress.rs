@@ -5,7 +5,6 @@ use std::sync::Arc;
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use roomstate_event::RoomId;
-use roomstate_federation::MatrixError;
 use roomstate_store::Database;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -14,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use super::newcomer::Holders;
 use super::saved::Saved;
 use super::{JoinStatus, Stage, StateFile, Withdrawal};
+use crate::JobError;
 use crate::Records;
 
 /// One join.
@@ -23,7 +23,7 @@ pub struct Join {
     records: Records,
     began: Instant,
     /// Empty until stage 1 has passed or failed.
-    progress: watch::Sender<Option<Result<Saved, MatrixError>>>,
+    progress: watch::Sender<Option<Result<Saved, JobError>>>,
     /// Held from reading the status until its change is stored and shown.
     saving: tokio::sync::Mutex<()>,
     /// The entries of stage 2, for as long as there is no room to ask instead.
@@ -64,15 +64,15 @@ impl Join {
     }
 
     /// Publishes the outcome of stage 1.
-    pub(super) fn conclude_stage_1(&self, outcome: Result<Saved, MatrixError>) {
+    pub(super) fn conclude_stage_1(&self, outcome: Result<Saved, JobError>) {
         self.progress.send_replace(Some(outcome));
     }
 
     /// Waits for the outcome of stage 1.
-    pub(super) async fn stage_1(&self) -> Result<Saved, MatrixError> {
+    pub(super) async fn stage_1(&self) -> Result<Saved, JobError> {
         let mut progress = self.progress.subscribe();
         let outcome = progress.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
-        outcome.unwrap_or_else(|| Err(MatrixError::internal("the join has no outcome")))
+        outcome.unwrap_or_else(|| Err(JobError::internal("the join has no outcome")))
     }
 
     /// Waits until stage 1 has passed and the join meets a condition.
@@ -117,20 +117,20 @@ impl Join {
     }
 
     /// Changes the status durably. Nobody sees the change before it is on disk.
-    pub async fn save(&self, change: impl Fn(&mut Saved)) -> Result<(), MatrixError> {
+    pub async fn save(&self, change: impl Fn(&mut Saved)) -> Result<(), JobError> {
         let _turn = self.saving.lock().await;
         let Some(mut saved) = self.saved() else { return Ok(()) };
         change(&mut saved);
         self.store(saved).await.map(|()| self.update(change))
     }
 
-    pub(super) async fn store(&self, saved: Saved) -> Result<(), MatrixError> {
+    pub(super) async fn store(&self, saved: Saved) -> Result<(), JobError> {
         let ended = self.ended.clone();
         let store = move |records: &mut Database| match ended.is_cancelled() {
             true => Ok(()),
             false => saved.store(records),
         };
-        Ok(self.records.run(store).await?)
+        self.records.run(store).await
     }
 
     /// Says that the join no longer holds, and why. Its evidence stays in the status. Asking for

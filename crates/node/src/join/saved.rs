@@ -6,7 +6,6 @@ use std::io;
 use ::base64::prelude::{BASE64_STANDARD, Engine};
 use roomstate_certificate::{At, Basis, Finding, Link, RoomRef, Signed};
 use roomstate_event::{Pdu, RoomVersion, ServerName};
-use roomstate_federation::MatrixError;
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -14,6 +13,7 @@ use serde_json::value::RawValue;
 use super::newcomer::Passed;
 use super::verified::{SealedJoin, VerifiedJoin};
 use super::{JoinStatus, Stage};
+use crate::JobError;
 use crate::Records;
 
 /// A [`Saved`] for each room ID.
@@ -90,12 +90,12 @@ impl Saved {
     }
 
     /// The join event and the create event.
-    pub fn events(&self) -> Result<(Pdu, Pdu), MatrixError> {
+    pub fn events(&self) -> Result<(Pdu, Pdu), JobError> {
         self.parse_event(&self.join).zip(self.parse_event(&self.create)).ok_or_else(unusable)
     }
 
     /// What stage 1 has established.
-    pub fn verified_join(&self) -> Result<VerifiedJoin, MatrixError> {
+    pub fn verified_join(&self) -> Result<VerifiedJoin, JobError> {
         let ((join, create), status) = (self.events()?, &self.status);
         let finding = Finding {
             room: RoomRef::of(&create),
@@ -141,12 +141,12 @@ impl Saved {
     }
 }
 
-fn unusable() -> MatrixError {
-    MatrixError::internal("the saved join is unusable")
+fn unusable() -> JobError {
+    JobError::internal("the saved join is unusable")
 }
 
 /// Every join that has passed stage 1.
-pub(super) fn all(records: &Records) -> Result<Vec<Saved>, MatrixError> {
+pub(super) fn all(records: &Records) -> Result<Vec<Saved>, JobError> {
     let mut all = Vec::new();
     records
         .transact(|it| it.each(JOINS_TABLE, |_, json| all.extend(serde_json::from_slice(json))))?;
@@ -155,7 +155,7 @@ pub(super) fn all(records: &Records) -> Result<Vec<Saved>, MatrixError> {
 
 /// The rooms whose history a join is still fetching. They have yet to catch up, whether or not this
 /// server has replicas, and since that may never end, they do not keep it from being ready.
-pub fn unfinished_rooms(records: &Records) -> Result<HashSet<String>, MatrixError> {
+pub fn unfinished_rooms(records: &Records) -> Result<HashSet<String>, JobError> {
     let mut joins = all(records)?;
     joins.retain(|it| it.until == Stage::Resident && it.status.stage < Stage::Resident);
     Ok(joins.into_iter().map(|it| it.status.room_id).collect())
@@ -176,7 +176,7 @@ pub(super) async fn signed_joins(
     records: &Records,
     room_id: &str,
     user: &str,
-) -> Result<Vec<Pdu>, MatrixError> {
+) -> Result<Vec<Pdu>, JobError> {
     let room_id = room_id.to_owned();
     let mut joins = records.run(move |records| read_signed_joins(records, &room_id)).await?;
     joins.retain(|join| join.sender() == user);
@@ -189,7 +189,7 @@ pub(super) async fn set_signed_joins(
     room_id: &str,
     user: &str,
     joins: Vec<Pdu>,
-) -> Result<(), MatrixError> {
+) -> Result<(), JobError> {
     let (room_id, user) = (room_id.to_owned(), user.to_owned());
     let replace = move |records: &mut Database| {
         let others = read_signed_joins(records, &room_id)?.into_iter();
@@ -200,7 +200,7 @@ pub(super) async fn set_signed_joins(
             false => records.put(SIGNED_TABLE, room_id.as_bytes(), &serde_json::to_vec(&all)?),
         }
     };
-    Ok(records.run(replace).await?)
+    records.run(replace).await
 }
 
 fn read_signed_joins(records: &mut Database, room_id: &str) -> io::Result<Vec<Pdu>> {

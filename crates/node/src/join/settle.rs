@@ -6,14 +6,13 @@
 use std::sync::Arc;
 
 use roomstate_event::Pdu;
-use roomstate_federation::MatrixError;
 use roomstate_protocol::Timers;
 use tokio::time::{sleep, timeout};
 
 use super::{Join, Parts, VerifiedJoin, Withdrawal, client};
 use crate::directory::Directory;
 use crate::sync::Syncing;
-use crate::{Intake, LiveRoom, Priority, Replicas, Source, Standing};
+use crate::{Intake, JobError, LiveRoom, Priority, Replicas, Source, Standing};
 
 /// The history behind a state of this many entries takes seconds at least.
 pub(super) const LARGE_STATE: u64 = 20_000;
@@ -36,7 +35,7 @@ pub(super) async fn run(
     parts: &Parts,
     join: &Join,
     verified: &VerifiedJoin,
-) -> Result<bool, MatrixError> {
+) -> Result<bool, JobError> {
     let room = residency
         .directory
         .hold(signed_create(parts, join, verified).await, Standing::Joining)

@@ -15,8 +15,8 @@ use super::membership;
 use super::newcomer::holders_of;
 use super::{Join, JoinRequest, JoinStatus, Joins, Saved, Stage, VerifiedJoin, Withdrawal};
 use super::{newcomer, settle, upkeep, whole_state};
-use crate::errors;
 use crate::member::{Beginning, remove_whole_state};
+use crate::{JobError, errors};
 
 const HISTORY_ADVICE: &str = "No witnesses vouched, so this server must recompute the room before \
     its user can talk. To talk at once, name witnesses that hold the room under [witnesses], and \
@@ -59,8 +59,7 @@ pub(super) struct Begun {
 impl Begun {
     pub async fn run(self, joins: Arc<Joins>, plain: Arc<dyn PlainJoins>) {
         let outcome = self.join.ended.run_until_cancelled(self.stage_1(&joins, &*plain)).await;
-        let outcome =
-            outcome.unwrap_or_else(|| Err(MatrixError::not_found("the join is forgotten")));
+        let outcome = outcome.unwrap_or_else(|| Err(JobError::not_found("the join is forgotten")));
         let Self { join, earlier, .. } = self;
         let room = join.room_id.as_str();
         match &outcome {
@@ -82,7 +81,7 @@ impl Begun {
         carry_on(joins, plain, join).await;
     }
 
-    async fn stage_1(&self, joins: &Joins, plain: &dyn PlainJoins) -> Result<Saved, MatrixError> {
+    async fn stage_1(&self, joins: &Joins, plain: &dyn PlainJoins) -> Result<Saved, JobError> {
         let Self { join, user, request, earlier } = self;
         let parts = &joins.parts;
         let contacts = Vec::from_iter(request.via.iter().map(|name| name.as_str().into()));
@@ -104,7 +103,7 @@ impl Begun {
                 saved.until = last_stage(&saved.status, request.until);
                 saved
             }
-            Err(failed) => return Err(explain(&failed, user)),
+            Err(failed) => return Err(explain(&failed, user).into()),
         };
         saved.status.elapsed_ms = join.elapsed_ms();
         plain.note_joined(&join.room_id, user).await?;
@@ -122,7 +121,7 @@ impl Begun {
         join.store(saved.clone()).await.map(|()| saved)
     }
 
-    async fn save_verified(&self, joins: &Joins, mut saved: Saved) -> Result<Saved, MatrixError> {
+    async fn save_verified(&self, joins: &Joins, mut saved: Saved) -> Result<Saved, JobError> {
         let holders = holders_of(&self.join.holders, saved.status.event_id);
         let named =
             joins.rooms.context().settings.witnesses.servers.iter().chain(&self.request.via);
@@ -195,7 +194,7 @@ async fn later_stages(joins: &Joins, plain: &dyn PlainJoins, join: &Join) {
     let goes_on = |it: &Saved| it.status.error.is_none() && it.status.stage < Stage::Resident;
     while let Some(saved) = join.saved().filter(goes_on) {
         let outcome = match saved.status.stage {
-            Stage::Unverified => plain.finish(join, &saved).await,
+            Stage::Unverified => plain.finish(join, &saved).await.map_err(JobError::from),
             _ => async { stages_2_and_3(joins, join, &saved.verified_join()?).await }.await,
         };
         let Err(error) = outcome else { return };
@@ -211,7 +210,7 @@ async fn later_stages(joins: &Joins, plain: &dyn PlainJoins, join: &Join) {
         if !joins.parts.stop.is_requested() {
             tracing::error!(room = %join.room_id, %error, "the join cannot go on until a restart");
         }
-        join.update(|saved| saved.status.error = Some(error.message));
+        join.update(|saved| saved.status.error = Some(MatrixError::from(error).message));
     }
 }
 
@@ -219,7 +218,7 @@ async fn stages_2_and_3(
     joins: &Joins,
     join: &Join,
     verified: &VerifiedJoin,
-) -> Result<(), MatrixError> {
+) -> Result<(), JobError> {
     join.until(|saved| saved.until >= Stage::WholeState).await;
     let path = joins.rooms.context().folder.state_file(&join.room_id);
     let copy = joins.rooms.context().folder.current_state_file(&join.room_id);
@@ -247,7 +246,7 @@ async fn stages_2_and_3(
     let is_right = tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
     // Nothing comes back for the file once the last stage is saved. Readers still have it open.
     let remove = move || remove_if_there(&path).and_then(|()| remove_whole_state(&copy));
-    errors::blocking(move || remove().map_err(errors::unavailable)).await?;
+    errors::blocking_job(move || remove().map_err(JobError::unavailable)).await?;
     if is_right {
         if let Some(member) = joins.members.get(&join.room_id) {
             member.handed_over().await;
@@ -271,7 +270,7 @@ async fn until_stage_2_ends_or_stalls(join: &Join) {
     }
 }
 
-async fn reach(join: &Join, stage: Stage) -> Result<(), MatrixError> {
+async fn reach(join: &Join, stage: Stage) -> Result<(), JobError> {
     tracing::info!(room = %join.room_id, ?stage, "the join has reached its next stage");
     join.save(|saved| saved.status.stage = saved.status.stage.max(stage)).await
 }

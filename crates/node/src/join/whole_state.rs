@@ -11,11 +11,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roomstate_certificate::Hash;
 use roomstate_certificate::chunk::{self, Range};
-use roomstate_federation::{ClientError, Lane, MatrixError, escape};
+use roomstate_federation::{ClientError, Lane, escape};
 use roomstate_protocol::Timers;
 use tokio::time::{Instant, sleep};
 
 use super::{Join, Parts, StateFile, VerifiedJoin, client};
+use crate::JobError;
 use crate::errors;
 use crate::pace::{Pace, PacedThread};
 use crate::sync::room_path;
@@ -48,10 +49,10 @@ pub(super) async fn fetch(
     path: PathBuf,
     join: &Join,
     verified: &VerifiedJoin,
-) -> Result<Arc<StateFile>, MatrixError> {
+) -> Result<Arc<StateFile>, JobError> {
     let finding = verified.finding.clone();
-    let checker = PacedThread::start(Pace::Polite).map_err(errors::unavailable)?;
-    let open = move || StateFile::open(&path, finding).map_err(errors::unavailable);
+    let checker = PacedThread::start(Pace::Polite).map_err(JobError::unavailable)?;
+    let open = move || StateFile::open(&path, finding).map_err(JobError::unavailable);
     let (file, fetched) = checker.run(open).await?;
     let download =
         Download { parts, verified, file: Arc::new(file), checker, began: Instant::now() };
@@ -62,11 +63,7 @@ pub(super) async fn fetch(
     download.sync().await.map(|()| download.file)
 }
 
-async fn complete(
-    download: &Download<'_>,
-    join: &Join,
-    mut fetched: u64,
-) -> Result<(), MatrixError> {
+async fn complete(download: &Download<'_>, join: &Join, mut fetched: u64) -> Result<(), JobError> {
     let (Download { parts, verified, .. }, mut wanted) = (download, download.file.lacking());
     // One slot is one request in flight. Spare slots wait their turn behind those that work.
     let all_slots = || {
@@ -135,7 +132,7 @@ impl<'a> Download<'a> {
         &self,
         source: &'a str,
         range: Range,
-    ) -> (&'a str, Range, Result<Result<u64, Miss>, MatrixError>) {
+    ) -> (&'a str, Range, Result<Result<u64, Miss>, JobError>) {
         let join = &self.verified.join;
         let endpoint = format!("state/{}/chunk?range={range}", escape(&join.id().to_string()));
         let request = self.parts.client.get(source, room_path(join.room_id(), &endpoint));
@@ -146,7 +143,7 @@ impl<'a> Download<'a> {
         let outcome = match async { request.send().await?.bytes().await }.await {
             Ok(bytes) => {
                 let file = self.file.clone();
-                let add = move || file.add(range, &bytes).map_err(errors::unavailable);
+                let add = move || file.add(range, &bytes).map_err(JobError::unavailable);
                 self.checker.run(add).await.map(|entries| entries.ok_or(Miss::Useless))
             }
             Err(ClientError::Refused(error)) => {
@@ -157,7 +154,11 @@ impl<'a> Download<'a> {
         (source, range, outcome)
     }
 
-    async fn consider_refusal(&self, source: &str, error: &MatrixError) -> Miss {
+    async fn consider_refusal(
+        &self,
+        source: &str,
+        error: &roomstate_federation::MatrixError,
+    ) -> Miss {
         if error.status == StatusCode::PAYLOAD_TOO_LARGE {
             return Miss::TooLarge;
         }
@@ -173,15 +174,15 @@ impl<'a> Download<'a> {
     }
 
     /// So that little is left to wait for at the end.
-    async fn keep_syncing(&self) -> Result<(), MatrixError> {
+    async fn keep_syncing(&self) -> Result<(), JobError> {
         loop {
             sleep(Timers::DEFAULT.state_file_sync).await;
             self.sync().await?;
         }
     }
 
-    async fn sync(&self) -> Result<(), MatrixError> {
+    async fn sync(&self) -> Result<(), JobError> {
         let file = self.file.clone();
-        errors::blocking(move || file.sync().map_err(errors::unavailable)).await
+        errors::blocking_job(move || file.sync().map_err(JobError::unavailable)).await
     }
 }

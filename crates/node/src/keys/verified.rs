@@ -78,6 +78,12 @@ impl fmt::Debug for Verified {
     }
 }
 
+impl From<Unverified> for crate::JobError {
+    fn from(error: Unverified) -> Self {
+        Self::Response(error.into())
+    }
+}
+
 impl From<Unverified> for MatrixError {
     fn from(error: Unverified) -> Self {
         match error {

@@ -79,6 +79,12 @@ impl From<JobError> for MemberError {
     }
 }
 
+impl From<MemberError> for crate::JobError {
+    fn from(error: MemberError) -> Self {
+        Self::Response(error.into())
+    }
+}
+
 impl From<MemberError> for MatrixError {
     fn from(error: MemberError) -> Self {
         match &error {

@@ -238,11 +238,12 @@ async fn pull_until_resolved(
 ) -> Result<(), MatrixError> {
     let timers = Timers::DEFAULT;
     if let Ok(outcome) = timeout(timers.copy_overtaken, sync::resolved(room, &mut events)).await {
-        return outcome;
+        return Ok(outcome?);
     }
     replicas.0.syncing.room(room).heard_from(sender, true);
     let pulled = timeout(timers.copy_pull, sync::resolved(room, &mut events)).await;
-    pulled.map_err(|_| errors::unavailable("the ancestors of these events are not all here yet"))?
+    Ok(pulled
+        .map_err(|_| errors::unavailable("the ancestors of these events are not all here yet"))??)
 }
 
 #[derive(Deserialize)]

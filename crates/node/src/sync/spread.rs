@@ -12,9 +12,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use roomstate_event::codec::{Reader, Write};
 use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, RoomVersion};
-use roomstate_federation::{
-    Gossip, KeyDocument, MAX_MESSAGE_BYTES, MatrixError, Rumour, Validation, now,
-};
+use roomstate_federation::{Gossip, KeyDocument, MAX_MESSAGE_BYTES, Rumour, Validation, now};
 use roomstate_protocol::sync::chunk::{self, Packer};
 use tokio::time::{sleep, timeout};
 
@@ -157,10 +155,10 @@ async fn validate(
     syncing: Syncing,
     sync: Arc<RoomSync>,
     Rumour { from, data }: Rumour,
-) -> Result<Validation, MatrixError> {
+) -> Result<Validation, JobError> {
     let room = sync.room.clone();
     let (version, room_id) = (room.version(), room.room_id().to_owned());
-    let read = errors::blocking(move || Ok(read_message(&data, version, &room_id))).await?;
+    let read = errors::blocking_job(move || Ok(read_message(&data, version, &room_id))).await?;
     let Some((documents, events)) = read else { return Ok(Validation::Reject) };
     if sync.is_transferring() && (room.is_joining() || !have_parents(&room, &events).await?) {
         // These events would only wait. The pull that follows this one brings them.
@@ -173,7 +171,7 @@ async fn validate(
         match outcome {
             Ok(saved) => ids.push(saved.id),
             // A neighbour's room may let in what ours does not yet. A pull will bring it if it counts.
-            Err(error) if error.retry_after().is_some() || error.status == 403 => {
+            Err(error) if error.retry_after().is_some() || error.is_forbidden() => {
                 sync.heard_from(&from, true);
                 return Err(error);
             }
@@ -192,7 +190,7 @@ async fn validate(
 
 /// Waits until the events have resolved, and has them relayed if all are accepted. A message is
 /// relayed as it came, so none of them may have been redacted.
-async fn when_resolved(sync: &RoomSync, ids: &[EventId]) -> Result<Validation, MatrixError> {
+async fn when_resolved(sync: &RoomSync, ids: &[EventId]) -> Result<Validation, JobError> {
     let mut changes = sync.room.watch();
     loop {
         let (ids, mesh) = (ids.to_vec(), sync.mesh());
@@ -204,24 +202,23 @@ async fn when_resolved(sync: &RoomSync, ids: &[EventId]) -> Result<Validation, M
         match sync.room.run(Priority::Live, decide).await? {
             Some(true) => return Ok(Validation::Relay),
             Some(false) => return Ok(Validation::Ignore),
-            None => changes.changed().await.map_err(MatrixError::internal)?,
+            None => changes.changed().await.map_err(JobError::internal)?,
         }
     }
 }
 
 /// Whether the events could resolve at once. Amid a backlog, those of our own side can, and
 /// newcomers are waiting for us to vouch for them.
-async fn have_parents(room: &RoomHandle, events: &[Pdu]) -> Result<bool, MatrixError> {
+async fn have_parents(room: &RoomHandle, events: &[Pdu]) -> Result<bool, JobError> {
     let own: HashSet<_> = events.iter().map(Pdu::id).collect();
     let parents = events.iter().flat_map(Pdu::prev_events).filter(|id| !own.contains(id));
     let parents: Vec<_> = parents.copied().collect();
-    Ok(room
-        .run(Priority::Live, move |room| Ok(parents.iter().all(|id| room.position(id).is_some())))
-        .await?)
+    room.run(Priority::Live, move |room| Ok(parents.iter().all(|id| room.position(id).is_some())))
+        .await
 }
 
 /// Waits until the events have resolved.
-pub async fn resolved(room: &RoomHandle, events: &mut Vec<EventId>) -> Result<(), MatrixError> {
+pub async fn resolved(room: &RoomHandle, events: &mut Vec<EventId>) -> Result<(), JobError> {
     let mut changes = room.watch();
     while !events.is_empty() {
         let mut ids = events.clone();
@@ -231,7 +228,7 @@ pub async fn resolved(room: &RoomHandle, events: &mut Vec<EventId>) -> Result<()
         };
         *events = room.run(Priority::Live, keep_unresolved).await?;
         if !events.is_empty() {
-            changes.changed().await.map_err(MatrixError::internal)?;
+            changes.changed().await.map_err(JobError::internal)?;
         }
     }
     Ok(())

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use roomstate_certificate::Conviction;
-use roomstate_federation::MatrixError;
 use roomstate_store::Database;
 use tokio::sync::watch;
 
+use crate::JobError;
 use crate::Records;
 
 /// Fraud proofs, by the server that they convict. One for each is enough.
@@ -35,7 +35,7 @@ struct Known {
 
 impl Convictions {
     /// Reads the stored convictions. `witnesses` are those that the operator has named.
-    pub fn load(records: Records, witnesses: &[String]) -> Result<Self, MatrixError> {
+    pub fn load(records: Records, witnesses: &[String]) -> Result<Self, JobError> {
         let mut known = Known::default();
         let add = &mut |_: &[u8], row: &[u8]| {
             let Some((bytes, conviction)) = row.split_first_chunk() else { return };
@@ -57,9 +57,9 @@ impl Convictions {
     }
 
     /// The stored proof that a server has lied.
-    pub async fn proof_against(&self, server: &str) -> Result<Option<Vec<u8>>, MatrixError> {
+    pub async fn proof_against(&self, server: &str) -> Result<Option<Vec<u8>>, JobError> {
         let server = server.to_owned();
-        Ok(self.records.run(move |records| records.get(PROOFS_TABLE, server.as_bytes())).await?)
+        self.records.run(move |records| records.get(PROOFS_TABLE, server.as_bytes())).await
     }
 
     /// Waits until `find` finds something among the convictions.
@@ -78,7 +78,7 @@ impl Convictions {
     }
 
     /// Adds a conviction, with the proof that has just been checked. It blocks.
-    pub(super) fn add(&self, conviction: Conviction, proof: &[u8]) -> Result<(), MatrixError> {
+    pub(super) fn add(&self, conviction: Conviction, proof: &[u8]) -> Result<(), JobError> {
         let mut is_stored = false;
         self.known.send_if_modified(|known| {
             if known.convictions.contains(&conviction) {
@@ -102,9 +102,9 @@ impl Convictions {
         let (server, event) = (conviction.server(), conviction.event());
         tracing::warn!(server, %event, "convicted of fraud; the proof is kept");
         let row = [&(proof.len() as u32).to_le_bytes()[..], &conviction.to_own_record()].concat();
-        Ok(self.records.transact(|records: &mut Database| {
+        self.records.transact(|records: &mut Database| {
             records.put(PROOFS_TABLE, server.as_bytes(), proof)?;
             records.put(CONVICTIONS_TABLE, server.as_bytes(), &row)
-        })?)
+        })
     }
 }

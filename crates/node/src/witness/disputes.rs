@@ -113,9 +113,7 @@ impl Disputes {
         // Many newcomers meet the same liar at once, and one proof serves them all.
         let lock = usize::from(Hash::of(&[accused.as_bytes()]).0[0]) % LOCKS;
         let mut silent = timeout(Timers::DEFAULT.dispute_turn, self.locks[lock].lock()).await;
-        if let Some(proof) =
-            self.convictions().proof_against(&accused).await.map_err(JobError::from)?
-        {
+        if let Some(proof) = self.convictions().proof_against(&accused).await? {
             return Ok(proof);
         }
         let last_silent = silent.as_deref().ok().and_then(Option::as_ref);
@@ -190,10 +188,10 @@ impl Disputes {
     async fn convict(&self, accused: &str, proof: Vec<u8>) -> Result<Vec<u8>, JobError> {
         let (keys, convictions) = (self.keys_of(accused), self.convictions().clone());
         let check = move || {
-            let conviction = check_fraud(&proof, &keys).map_err(MatrixError::invalid_param)?;
+            let conviction = check_fraud(&proof, &keys).map_err(JobError::invalid)?;
             convictions.add(conviction, &proof).map(|()| proof)
         };
-        Ok(errors::blocking(check).await?)
+        errors::blocking_job(check).await
     }
 
     fn keys_of(&self, server: &str) -> Keys {

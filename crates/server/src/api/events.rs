@@ -108,7 +108,9 @@ async fn acknowledge(
         for (line, outcome) in batch.numbers.into_iter().zip(outcomes) {
             match outcome {
                 Ok(event) => on_saved(event.id),
-                Err(error) => refused.push(Refused { line, error: error.message }),
+                Err(error) => {
+                    refused.push(Refused { line, error: MatrixError::from(error).message })
+                }
             }
         }
         if refused.len() > MAX_REFUSED {
