@@ -30,6 +30,7 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 
 ## Servers
 
+- [layout.md](layout.md): cutting the server into crates, the cycles that were found, and the size that was not reached.
 - [store.md](store.md): SQLite or redb, and how many files.
 - [server.md](server.md): rooms, acknowledgements, copies and overload.
 - [joins-a-second.md](joins-a-second.md): how many verified joins one core serves, and what they cost.
