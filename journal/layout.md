@@ -12,15 +12,19 @@ Before is commit 2906204. Lines are those of `wc -l` on each crate's `src`, with
 
 | | Before | After |
 |---|---|---|
-| Methods of `Server` | 125, in 28 files | @SM@, in one |
-| Files that name `Server` | 72 | @SF@, all in the crate `server` |
+| Methods of `Server` | 125, in 28 files | 27, in one |
+| Files that name `Server` | 72 | 28, all in the crate `server` |
 | Methods of `LiveRoom` | 106, in 17 files | 17, in one |
 | Cycles among a crate's top-level modules | 10, in 9 crates | 0 |
 | Modules in the largest of those | 17 | |
-| Cycles among the files of one top-level module | 11 | @NC@ |
-@LINES@
+| Cycles among the files of one top-level module | 11 | 13 |
+| Lines of `server` | 18,700 | 5,000 |
+| Of `node`, `matrix` and `api` | | 20,100, 3,100 and 300 |
+| Of `protocol` | | 11,100 |
+| Of `federation` | 3,800 | 4,500 |
+| Of all these | 22,500 | 44,100 |
 
-**The aim of 19,000 lines was missed by more than half.** About 5,800 of the new lines are members and their feed, and about 2,400 are tests
+**The aim was 19,000 lines, and there are more than twice as many.** About 5,800 of the new lines are members and their feed, and about 2,400 are tests
 beside the code. The rest came with room notaries, budgets, restrictions, known losses and transaction IDs, and with the state machines
 themselves: each has inputs, actions and a driver where an `async` function had none. We did not measure how that rest divides.
 The cut itself added about 300 lines, mostly the documentation of what became public.
@@ -52,7 +56,7 @@ We did not make a `Node` with all the parts in it for `join` and `matrix` to sha
 - The files inside `rooms/`, `sync/` and `member/` still use each other in circles, as do those of some smaller modules. The test looks at top-level modules only.
 - `rooms::Context` is shared by every part. It holds no part, but it does hold all settings.
 - Stages 2 and 3 of the join, disputes and all of `matrix` are `async` code with timers, and not state machines.
-  The durations of connections are constants in `federation`.
+  The durations of connections are constants in `federation`, and the sender of transactions has a gentler back-off of its own.
 - Room IDs and server names are types where they are stored, and mostly `&str` in arguments. A position is still a `usize`.
 - `JobError::Response` still carries a ready Matrix error, for the refusals that have fields or codes of their own.
 - `api` has the command's client and the status. The other types are beside their handlers, and the lab has a second client, which can run on a simulated network.

@@ -1,10 +1,9 @@
 //! Asking a server that speaks only Matrix for events. Their signatures are still to be checked.
 
-use std::time::Duration;
-
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{Client, ClientError, Lane, Request};
 use roomstate_node::{RoomHandle, errors};
+use roomstate_protocol::Timers;
 use ruma::OwnedRoomId;
 use ruma::api::federation::authorization::get_event_authorization;
 use ruma::api::federation::backfill::get_backfill;
@@ -17,8 +16,6 @@ use super::wire::{self, Transaction, id};
 
 const MAX_PAGE_BYTES: usize = 8 << 20;
 const MAX_STATE_BYTES: usize = 128 << 20;
-const PAGE_TIMEOUT: Duration = Duration::from_secs(20);
-const STATE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// One room's history on another server.
 #[derive(Clone, Copy)]
@@ -92,7 +89,8 @@ impl Archive<'_> {
     }
 
     async fn page(&self, request: Request) -> Result<Vec<Pdu>, ClientError> {
-        let request = request.timeout(PAGE_TIMEOUT).max_response_bytes(MAX_PAGE_BYTES);
+        let request =
+            request.timeout(Timers::DEFAULT.matrix_page).max_response_bytes(MAX_PAGE_BYTES);
         let Transaction { mut pdus } = request.send().await?.json().await?;
         pdus.truncate(MAX_EVENTS);
         Ok(of_room(self.room, &pdus))
@@ -113,7 +111,10 @@ impl Archive<'_> {
 }
 
 fn as_listing(request: Request) -> Request {
-    request.lane(Lane::Bulk).timeout(STATE_TIMEOUT).max_response_bytes(MAX_STATE_BYTES)
+    request
+        .lane(Lane::Bulk)
+        .timeout(Timers::DEFAULT.matrix_state)
+        .max_response_bytes(MAX_STATE_BYTES)
 }
 
 fn of_room(room: &RoomHandle, pdus: &[Box<RawValue>]) -> Vec<Pdu> {

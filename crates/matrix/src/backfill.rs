@@ -5,7 +5,7 @@
 //! Only events that are cited by hash from what we already have are taken.
 
 use std::collections::{BTreeSet, HashMap};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, MatrixError};
@@ -13,6 +13,7 @@ use roomstate_node::keys::Verified;
 use roomstate_node::pace::Pace;
 use roomstate_node::sync::{CONSIDERED, some_of};
 use roomstate_node::{Delivery, LiveRoom, Priority, RoomHandle, Source, intake};
+use roomstate_protocol::Timers;
 use roomstate_room::Inserted;
 
 use super::Archive;
@@ -20,7 +21,6 @@ use super::Matrix;
 
 /// A hundred events each.
 const MAX_BRIDGED_PAGES: usize = 5_000;
-const LONGEST_DESCENT: Duration = Duration::from_secs(600);
 
 /// Missing parents, each with the depth of a child, so that the newest sort last.
 type Frontier = BTreeSet<(u64, EventId)>;
@@ -56,7 +56,7 @@ impl<'a> Backfill<'a> {
         self.frontier = missing.take(Archive::MAX_ASKED).map(|id| (u64::MAX, id)).collect();
         let (mut pages, began) = (Vec::new(), Instant::now());
         while !self.frontier.is_empty() {
-            if pages.len() == MAX_BRIDGED_PAGES || began.elapsed() > LONGEST_DESCENT {
+            if pages.len() == MAX_BRIDGED_PAGES || began.elapsed() > Timers::DEFAULT.gap_descent {
                 return Err(ClientError::BadResponse("the gap has no end".into()));
             }
             let seeds = self.seeds();
@@ -68,7 +68,9 @@ impl<'a> Backfill<'a> {
             pages.push(seeds);
         }
         let source = Source::Fetched(self.archive.holder.into());
-        while let Some(seeds) = pages.pop().filter(|_| began.elapsed() < 2 * LONGEST_DESCENT) {
+        while let Some(seeds) =
+            pages.pop().filter(|_| began.elapsed() < 2 * Timers::DEFAULT.gap_descent)
+        {
             let events = ancestry(&seeds, self.archive.backfill(&seeds).await?);
             let saving = self.matrix.intake.submit(source.clone(), Priority::Bulk, events);
             saving.await?;

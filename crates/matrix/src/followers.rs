@@ -5,8 +5,8 @@
 //! events, on Matrix's own API. Residents tell one another. A mistake costs one transaction, whose
 //! answer says that it comes from roomstate.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::time::{Duration, Instant};
+use std::collections::BTreeSet;
+use std::time::Instant;
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -16,122 +16,20 @@ use roomstate_event::{EventId, server_of};
 use roomstate_federation::{HostPort, MatrixError, Signed};
 use roomstate_node::sync::{self, room_path};
 use roomstate_node::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source, errors};
+use roomstate_protocol::Timers;
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 use tokio::time::timeout;
 
 use super::Matrix;
 use super::outbox;
+use super::roster::{Follower, Roster, Share, roster, store_follower};
 
-const TABLE: &str = "followers";
-const TAKEN_TABLE: &str = "taken";
 /// In one room.
 const MAX_FOLLOWERS: usize = 4096;
-const MAX_TAKEN: usize = 4096;
 /// A follower that we learn of late gets what is due to it among this many of the newest events.
 const LOOK_BACK: usize = 1024;
-/// How long a list that we have read is not asked for again, if ours still differs.
-const LIST_MEMORY: Duration = Duration::from_secs(10);
 /// How many residents are told of a new follower at once. Its join is answered when one has heard.
 const TOLD_AT_ONCE: usize = 3;
-const TELLING_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Which events a follower gets from us.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
-pub(super) enum Share {
-    /// Those of our own users and those that we took for others: memberships, and members' events.
-    OwnEvents,
-    /// Those of all roomstate servers, since one of us joined through the other. So it also gets
-    /// the events of servers that have yet to hear of it, or that went down before they could send.
-    Everything,
-}
-
-#[derive(Clone, Copy, Deserialize, Serialize)]
-pub(super) struct Follower {
-    pub share: Share,
-    /// The last event that was dealt with. An ID, since damage can change positions.
-    pub after: EventId,
-}
-
-/// One room's followers. It is read from the room's file when it is first needed.
-#[derive(Default)]
-pub(super) struct Roster {
-    pub followers: BTreeMap<String, Follower>,
-    /// By position, the newest events that other servers have handed to us.
-    pub taken: BTreeMap<usize, EventId>,
-    /// Servers that were taken for followers, and have turned out to run roomstate.
-    mistaken: HashSet<String>,
-    lists_read: HashMap<u32, Instant>,
-    digest: u32,
-}
-
-pub(super) fn roster(room: &mut LiveRoom) -> Result<&mut Roster, JobError> {
-    let roster = match room.slot::<Option<Roster>>().0.take() {
-        Some(roster) => roster,
-        None => read_roster(room)?,
-    };
-    Ok(room.slot::<Option<Roster>>().0.insert(roster))
-}
-
-fn read_roster(room: &mut LiveRoom) -> Result<Roster, JobError> {
-    let (mut roster, mut taken) = (Roster::default(), Vec::new());
-    room.log_mut().each(TABLE, |name, json| {
-        if let Ok(follower) = serde_json::from_slice(json) {
-            roster.followers.insert(String::from_utf8_lossy(name).into(), follower);
-            roster.digest ^= digest_of(name);
-        }
-    })?;
-    room.log_mut()
-        .each(TAKEN_TABLE, |id, _| taken.extend(id.try_into().map(EventId::from_bytes)))?;
-    roster.taken.extend(taken.into_iter().filter_map(|id| Some((room.position(&id)?, id))));
-    Ok(roster)
-}
-
-/// Stands for the followers' names, and is 0 if there are none.
-pub fn followers_digest(room: &mut LiveRoom) -> Result<u32, JobError> {
-    Ok(roster(room)?.digest)
-}
-
-/// Notes that it is up to us to pass on this event of another server's user.
-pub(super) fn note_taken(room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
-    let Some(position) = room.position(&id) else { return Ok(()) };
-    let Roster { followers, taken, .. } = roster(room)?;
-    if followers.is_empty() {
-        return Ok(());
-    }
-    taken.insert(position, id);
-    if let Some((_, oldest)) = (taken.len() > MAX_TAKEN).then(|| taken.pop_first()).flatten() {
-        room.log_mut().delete(TAKEN_TABLE, oldest.as_bytes())?;
-    }
-    Ok(room.log_mut().put(TAKEN_TABLE, id.as_bytes(), &[])?)
-}
-
-pub(super) fn store_follower(
-    room: &mut LiveRoom,
-    name: &str,
-    it: Follower,
-) -> Result<(), JobError> {
-    let roster = roster(room)?;
-    if roster.followers.insert(name.into(), it).is_none() {
-        roster.digest ^= digest_of(name.as_bytes());
-        roster.mistaken.remove(name);
-    }
-    let json = serde_json::to_vec(&it).map_err(MatrixError::internal)?;
-    Ok(room.log_mut().put(TABLE, name.as_bytes(), &json)?)
-}
-
-pub(super) fn drop_follower(
-    room: &mut LiveRoom,
-    name: &str,
-    mistaken: bool,
-) -> Result<(), JobError> {
-    let roster = roster(room)?;
-    if roster.followers.remove(name).is_some() {
-        roster.digest ^= digest_of(name.as_bytes());
-    }
-    roster.mistaken.extend(mistaken.then(|| name.to_owned()));
-    Ok(room.log_mut().delete(TABLE, name.as_bytes())?)
-}
 
 fn follower_names(room: &mut LiveRoom) -> Result<Vec<String>, JobError> {
     Ok(roster(room)?.followers.keys().cloned().collect())
@@ -161,11 +59,6 @@ fn enrol(
         enrolled.push(name);
     }
     Ok(enrolled)
-}
-
-fn digest_of(name: &[u8]) -> u32 {
-    let [a, b, c, d, ..]: [u8; 32] = Sha256::digest(name).into();
-    u32::from_le_bytes([a, b, c, d])
 }
 
 /// Says that `name` speaks only Matrix, and that one of us has joined through the other.
@@ -221,7 +114,7 @@ pub(super) async fn enrol_follower(
 pub async fn compare_followers(matrix: &Matrix, room: &RoomHandle, peer: &str, theirs: u32) {
     let is_news = move |room: &mut LiveRoom| {
         let Roster { lists_read, digest, .. } = roster(room)?;
-        lists_read.retain(|_, at| at.elapsed() < LIST_MEMORY);
+        lists_read.retain(|_, at| at.elapsed() < Timers::DEFAULT.followers_memory);
         let is_news = theirs != *digest && !lists_read.contains_key(&theirs);
         lists_read.entry(theirs).or_insert_with(Instant::now);
         Ok(is_news)
@@ -239,8 +132,12 @@ async fn swap_followers(
 ) -> Option<()> {
     let followers = room.run(Priority::Live, follower_names).await.ok()?;
     let request = matrix.client.post(peer, room_path(room.room_id(), "followers"));
-    let response =
-        request.json(&List { followers, after }).timeout(TELLING_TIMEOUT).send().await.ok()?;
+    let response = request
+        .json(&List { followers, after })
+        .timeout(Timers::DEFAULT.followers_swap)
+        .send()
+        .await
+        .ok()?;
     hear_of(matrix, room, response.json().await.ok()?).await.ok()
 }
 
@@ -287,7 +184,8 @@ pub(super) async fn swap(
     let ours = room.run_for(&request.origin, Priority::Live, follower_names).await?;
     if let Some(join) = after {
         matrix.sync.room(&room).heard_from(&request.origin, true);
-        let arrival = timeout(TELLING_TIMEOUT, sync::resolved(&room, &mut vec![join])).await;
+        let arrival =
+            timeout(Timers::DEFAULT.followers_swap, sync::resolved(&room, &mut vec![join])).await;
         arrival.map_err(|_| errors::unavailable("that join has not come yet"))??;
     }
     hear_of(&matrix, &room, followers).await?;

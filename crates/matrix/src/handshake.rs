@@ -1,15 +1,13 @@
 //! Joining, knocking and leaving through another server: `make_…`, and then `send_…`.
 
 use std::collections::VecDeque;
-use std::fmt::Display;
-use std::time::Duration;
 
-use axum::http::StatusCode;
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, MatrixError, Request, now_ms};
 use roomstate_node::join::client::ask_for_template;
 use roomstate_node::{Priority, RoomHandle, Source};
-use roomstate_protocol::join::{MAX_REFERRALS, Referral, TemplateQuery};
+use roomstate_protocol::Timers;
+use roomstate_protocol::join::TemplateQuery;
 use ruma::api::federation::membership::{
     create_join_event, create_knock_event, create_leave_event,
 };
@@ -17,6 +15,7 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 
 use super::Matrix;
+use super::answers::{all_failed, countersigned, referred};
 use super::backfill::Backfill;
 use super::invites::{Stripped, stripped};
 use super::wire::{ask, id};
@@ -25,7 +24,6 @@ use super::{Change, raw};
 const MAX_RESIDENTS: usize = 16;
 /// A state without its members, and its auth chain.
 const MAX_RECEIPT_BYTES: usize = 64 << 20;
-const SEND_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// One of our users' changes, and the server in the room that is to take it.
 pub(crate) struct Handshake<'a> {
@@ -97,13 +95,6 @@ pub async fn change_through(
     Err(error)
 }
 
-/// The residents that a member has named in place of an answer.
-fn referred(error: &ClientError) -> Vec<String> {
-    let ClientError::Refused(error) = error else { return Vec::new() };
-    let residents = error.fields().into_iter().flat_map(|it: Referral| it.residents);
-    residents.take(MAX_REFERRALS).map(|name| name.to_string()).collect()
-}
-
 /// Whether one of our users is joined to the room, which we hold or are a member of.
 pub async fn is_in(matrix: &Matrix, room_id: &str) -> Result<bool, MatrixError> {
     if matrix.members.taking_part(room_id).is_some() {
@@ -168,7 +159,9 @@ impl Handshake<'_> {
     async fn hand_over(&self, event: &Pdu) -> Result<Receipt, ClientError> {
         let (to, pdu) = ((&self.matrix.client, self.resident), raw(event));
         let (room_id, event_id) = (id(self.room_id)?, id(event.id())?);
-        let limit = |it: Request| it.timeout(SEND_TIMEOUT).max_response_bytes(MAX_RECEIPT_BYTES);
+        let limit = |it: Request| {
+            it.timeout(Timers::DEFAULT.matrix_send_join).max_response_bytes(MAX_RECEIPT_BYTES)
+        };
         match self.change {
             Change::Join => {
                 let mut request = create_join_event::v2::Request::new(room_id, event_id, pdu);
@@ -188,34 +181,4 @@ impl Handshake<'_> {
             }
         }
     }
-}
-
-/// The first refusal that any of the servers gave, or else 502, with what became of each.
-pub(crate) fn all_failed(what: &str, failures: &[(impl Display, ClientError)]) -> MatrixError {
-    let each: Vec<_> = failures.iter().map(|(name, error)| format!("{name}: {error}")).collect();
-    let refusal = failures.iter().find_map(|(_, error)| match error {
-        _ if !referred(error).is_empty() => None,
-        // 401 would tell our own client that its token is wrong.
-        ClientError::Refused(error) if matches!(error.status.as_u16(), 400 | 403 | 404) => {
-            Some(error.clone())
-        }
-        _ => None,
-    });
-    let mut error = refusal.unwrap_or(MatrixError::new(StatusCode::BAD_GATEWAY, "M_UNKNOWN", ""));
-    error.message = format!("no server took {what} ({})", each.join("; "));
-    error
-}
-
-/// The copy of our own event that `signer` has returned, if it is the same and both have signed.
-pub(super) async fn countersigned(
-    matrix: &Matrix,
-    signer: &str,
-    ours: &Pdu,
-    returned: Option<&RawValue>,
-) -> Result<Pdu, ClientError> {
-    let copy = returned.and_then(|json| Pdu::parse(json.get().as_bytes(), ours.version()).ok());
-    let copy = copy.filter(|copy| copy.id() == ours.id() && copy.is_whole());
-    let copy = copy.filter(|copy| copy.signatures().any(|it| it.server == signer));
-    let signed = matrix.sync.keep_signed(Vec::from_iter(copy), signer).await.pop();
-    signed.ok_or_else(|| ClientError::BadResponse("it has not signed the event".into()))
 }

@@ -12,6 +12,7 @@ use roomstate_federation::{ClientError, MatrixError, now_ms};
 use roomstate_node::{
     Draft, JobError, LiveRoom, Memberships, Priority, Records, RoomHandle, Source, errors,
 };
+use roomstate_protocol::Timers;
 use ruma::api::federation::membership::RawStrippedState;
 use ruma::api::federation::membership::create_invite::v2 as create_invite;
 use serde::{Deserialize, Serialize};
@@ -20,11 +21,11 @@ use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
 use super::Matrix;
-use super::handshake::countersigned;
+use super::answers::{all_failed, countersigned};
 use super::membership::as_room_state;
 use super::outbox::send_transaction;
 use super::wire::{self, Incoming, Outgoing};
-use super::{MEMBER, all_failed, membership_of, raw};
+use super::{MEMBER, membership_of, raw};
 
 const TABLE: &str = "invites";
 /// Past this, the oldest is forgotten.
@@ -32,7 +33,6 @@ const MAX_INVITES: usize = 4096;
 /// Past this, a server's invites are refused.
 const MAX_FROM_ONE_SERVER: usize = 256;
 const MAX_PREVIEW_BYTES: usize = 8 << 10;
-const TIMEOUT: Duration = Duration::from_secs(30);
 /// The pauses before each try at telling a server that an invite no longer stands.
 const WITHDRAWAL_PAUSES_S: [u64; 4] = [0, 2, 10, 60];
 
@@ -251,8 +251,10 @@ pub(super) async fn deliver(
         let (room_id, event_id) = (wire::id(event.room_id())?, wire::id(event.id())?);
         let (version, preview) = (wire::id(event.version().as_str())?, as_room_state(preview));
         let request = create_invite::Request::new(room_id, event_id, version, raw(event), preview);
-        let answer =
-            wire::ask((&matrix.client, invited), request, |it| it.timeout(TIMEOUT)).await?;
+        let answer = wire::ask((&matrix.client, invited), request, |it| {
+            it.timeout(Timers::DEFAULT.matrix_invite)
+        })
+        .await?;
         countersigned(matrix, invited, event, Some(&answer.event)).await
     };
     delivering.await.map_err(|error: ClientError| all_failed("the invite", &[(invited, error)]))

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use axum::http::StatusCode;
 use axum::response::Response;
 use bytes::Bytes;
 use roomstate_event::{EventId, Pdu};
@@ -19,14 +18,14 @@ use serde_json::Value;
 
 use super::MEMBER;
 use super::Matrix;
-use super::membership::read_event;
+use super::membership::{read_event, require_version};
 use super::reply::{self, Piece, events_json, large_turn};
 use super::state::{self, PartialState};
 use super::wire::Incoming;
 
 impl MatrixRelay for Matrix {
     fn note_taken(&self, room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
-        super::followers::note_taken(room, id)
+        super::roster::note_taken(room, id)
     }
 
     fn pass_on(&self, room: &RoomHandle) {
@@ -53,20 +52,6 @@ pub(super) async fn make_join(
     };
     let (parts, asker) = ((&matrix.rooms, &matrix.witness_client), Asker { sender, joiner, query });
     Ok(Json(TemplateResponse { residents, ..offer_template(parts, &room, asker, &user).await? }))
-}
-
-/// Refuses unless the asker supports the room's version.
-pub(super) fn require_version<'a>(
-    room: &RoomHandle,
-    mut supported: impl Iterator<Item = &'a str>,
-) -> Result<(), MatrixError> {
-    let version = room.version().as_str();
-    if supported.any(|supported| supported == version) {
-        return Ok(());
-    }
-    let (errcode, message) =
-        ("M_INCOMPATIBLE_ROOM_VERSION", "your server lacks this room's version");
-    Err(MatrixError::new(StatusCode::BAD_REQUEST, errcode, message).with("room_version", version))
 }
 
 pub(super) async fn send_join(

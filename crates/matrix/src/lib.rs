@@ -1,5 +1,10 @@
 //! Matrix's server-server API, so that servers which know nothing of roomstate can take part.
+//!
+//! This crate stands outside the node. It listens to each room's stream of committed events to
+//! learn what to send, and what it receives goes in through the node's one door. [`Matrix`] holds
+//! its state, and fills in the traits by which the node asks for a plain join or an invite.
 
+mod answers;
 mod archive;
 mod backfill;
 mod event_finder;
@@ -15,6 +20,7 @@ mod outbox;
 mod plain_join;
 mod relay;
 mod reply;
+mod roster;
 mod state;
 mod transactions;
 mod wire;
@@ -41,14 +47,11 @@ use tokio::sync::Semaphore;
 
 pub use self::archive::Archive;
 pub use self::followers::compare_followers;
-pub use self::followers::followers_digest;
 pub use self::gaps::fetch_missing;
-use self::handshake::all_failed;
-pub use self::handshake::change_through;
-pub use self::handshake::is_in;
-pub use self::invites::Invite;
-pub use self::invites::Stripped;
+pub use self::handshake::{change_through, is_in};
+pub use self::invites::{Invite, Stripped};
 pub use self::members::change_as_member;
+pub use self::roster::followers_digest;
 pub use roomstate_node::join::resident::Change;
 
 const V1: &str = "/_matrix/federation/v1";

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::State;
+use axum::http::StatusCode;
 use roomstate_event::Pdu;
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::join::resident::{require_user_of, take_membership, unhashed};
@@ -16,7 +17,6 @@ use ruma::api::federation::membership::prepare_knock_event::v1 as make_knock;
 use ruma::api::federation::membership::prepare_leave_event::v1 as make_leave;
 use serde_json::value::{RawValue, to_raw_value};
 
-use super::join::require_version;
 use super::wire::{self, Incoming, Outgoing};
 use super::{Change, MEMBER, Matrix, raw};
 
@@ -133,4 +133,18 @@ pub(super) fn preview(
     let keys = keys.chain(inviter.map(|user| (MEMBER, user)));
     let ids: Vec<_> = keys.filter_map(|(kind, key)| room.get(state, kind, key)).collect();
     ids.iter().map(|id| room.held(id)).collect()
+}
+
+/// Refuses unless the asker supports the room's version.
+pub(super) fn require_version<'a>(
+    room: &RoomHandle,
+    mut supported: impl Iterator<Item = &'a str>,
+) -> Result<(), MatrixError> {
+    let version = room.version().as_str();
+    if supported.any(|supported| supported == version) {
+        return Ok(());
+    }
+    let (errcode, message) =
+        ("M_INCOMPATIBLE_ROOM_VERSION", "your server lacks this room's version");
+    Err(MatrixError::new(StatusCode::BAD_REQUEST, errcode, message).with("room_version", version))
 }

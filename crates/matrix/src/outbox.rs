@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use roomstate_event::{EventId, base64, server_of};
 use roomstate_federation::ClientError;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
+use roomstate_protocol::Timers;
 use ruma::api::federation::transactions::send_transaction_message::v1 as send;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -18,8 +19,8 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::Matrix;
-use super::followers::{Follower, Share};
-use super::transactions::MAX_PDUS;
+use super::roster::{Follower, Share, drop_follower, roster, store_follower};
+use super::wire::MAX_PDUS;
 use super::{raw, wire};
 
 /// Positions that one job looks through. Only the events that are due are read.
@@ -27,9 +28,6 @@ const MAX_SCANNED: usize = 4096;
 /// Each pause is a quarter longer, and so about a quarter of the time that the follower has been away.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
-/// An idle sender looks at the room this often, in case it has missed the bell.
-const IDLE: Duration = Duration::from_secs(30);
-const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The tasks that send, one for each room and follower.
 #[derive(Default)]
@@ -151,7 +149,9 @@ impl Sender {
                 Next::Gone => return,
                 Next::LookFurther => {}
                 Next::Wait(Share::Everything) => drop(summary.changed().await),
-                Next::Wait(Share::OwnEvents) => drop(timeout(IDLE, self.bell.changed()).await),
+                Next::Wait(Share::OwnEvents) => {
+                    drop(timeout(Timers::DEFAULT.outbox_idle, self.bell.changed()).await)
+                }
                 Next::Send(pdus, up_to) => match self.send(pdus, up_to).await {
                     Some(made) => (progress, pause) = (made, FIRST_PAUSE),
                     None => {
@@ -191,9 +191,9 @@ fn next(
     let end = |room: &mut LiveRoom, mistaken| {
         // Inside the job, so that a join right after it finds no task and starts one.
         matrix.outbox.rooms.lock().get_mut(room.room_id()).map(|it| it.names.remove(name));
-        super::followers::drop_follower(room, name, mistaken).map(|()| Next::Gone)
+        drop_follower(room, name, mistaken).map(|()| Next::Gone)
     };
-    let Some(mut follower) = super::followers::roster(room)?.followers.get(name).copied() else {
+    let Some(mut follower) = roster(room)?.followers.get(name).copied() else {
         return end(room, false);
     };
     match progress {
@@ -201,7 +201,7 @@ fn next(
         Progress::RunsRoomstate => return end(room, true),
         Progress::DeliveredUpTo(after) => {
             follower.after = after;
-            super::followers::store_follower(room, name, follower)?;
+            store_follower(room, name, follower)?;
         }
     }
     let start =
@@ -218,7 +218,7 @@ fn next(
         return Ok(Next::Send(pdus, after));
     }
     // It is not worth a write: a restart only looks through these events again.
-    super::followers::roster(room)?.followers.insert(name.into(), Follower { after, ..follower });
+    roster(room)?.followers.insert(name.into(), Follower { after, ..follower });
     Ok(Next::LookFurther)
 }
 
@@ -236,7 +236,7 @@ fn batch(
     for position in (start..room.len()).take(MAX_SCANNED) {
         last = position;
         let origin = server_of(room.sender_at(position)).unwrap_or_default().to_owned();
-        let roster = super::followers::roster(room)?;
+        let roster = roster(room)?;
         let is_due = origin == context.settings.name
             || roster.taken.contains_key(&position) && origin != name
             || share == Share::Everything && !roster.followers.contains_key(&origin);
@@ -277,5 +277,10 @@ pub(super) async fn send_transaction(
     let (origin, time) = wire::origin_and_time(matrix)?;
     let mut transaction = send::Request::new(id.into(), origin, time);
     transaction.pdus = pdus;
-    wire::prepare(&matrix.client, name, transaction)?.timeout(TIMEOUT).send().await?.json().await
+    wire::prepare(&matrix.client, name, transaction)?
+        .timeout(Timers::DEFAULT.matrix_transaction)
+        .send()
+        .await?
+        .json()
+        .await
 }

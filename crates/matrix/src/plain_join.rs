@@ -5,7 +5,6 @@
 //! fetched all that comes before it and computed the state ourselves, and we are then a resident.
 
 use std::collections::HashSet;
-use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -18,15 +17,14 @@ use roomstate_node::join::{Join, PlainJoins, Saved, Stage, Vouched};
 use roomstate_node::rooms::can_start_room;
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Source, Standing};
 use roomstate_protocol::join::MAX_RESIDENTS;
+use roomstate_protocol::{Backoff, Timers};
 use tokio::time::{sleep, timeout};
 
 use super::Matrix;
+use super::answers::all_failed;
 use super::backfill::Backfill;
-use super::handshake::{Handshake, Proposal, Receipt, all_failed};
+use super::handshake::{Handshake, Proposal, Receipt};
 
-/// Between rounds of asking every known server for what is still missing.
-const FIRST_PAUSE: Duration = Duration::from_millis(500);
-const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// How many missing events the status names.
 const MOST_NAMED: usize = 16;
 
@@ -131,7 +129,8 @@ async fn finish(matrix: &Matrix, join: &Join, saved: &Saved) -> Result<(), Matri
     matrix.intake.submit(Source::Operator, Priority::Bulk, vec![event.clone()]).await?;
     matrix.sync.room(&room).ask_for_ancestors(&saved.status.sender);
 
-    let (mut pause, mut states_read) = (FIRST_PAUSE, HashSet::new());
+    let pauses = &Timers::DEFAULT.plain_join_rounds;
+    let (mut backoff, mut states_read) = (Backoff::new(pauses), HashSet::new());
     loop {
         for holder in saved.residents.iter().rev() {
             let mut backfill = Backfill::new(matrix, &room, holder);
@@ -151,12 +150,12 @@ async fn finish(matrix: &Matrix, join: &Join, saved: &Saved) -> Result<(), Matri
                 return Ok(());
             }
         }
-        sleep(FIRST_PAUSE).await;
+        sleep(*pauses.start()).await;
         // Whatever else brings events, such as the operator, ends the pause.
         let mut changes = room.watch();
         changes.mark_unchanged();
+        let pause = backoff.fail(&mut rand::rng());
         let _ = timeout(pause, changes.changed()).await;
-        pause = (pause * 2).min(LONGEST_PAUSE);
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::State;
 use axum::response::Response;
@@ -10,6 +9,7 @@ use roomstate_certificate::Hash;
 use roomstate_event::EventId;
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
+use roomstate_protocol::Timers;
 use roomstate_room::{Answer, StateId};
 use ruma::api::federation::authorization::get_event_authorization;
 use ruma::api::federation::event::{get_room_state, get_room_state_ids};
@@ -20,8 +20,6 @@ use super::wire::{Incoming, event_id};
 
 /// A partial state with more text than this is written out anew for each join.
 const MAX_KEPT_BYTES: usize = 4 << 20;
-/// A listing takes 64 bytes or so for each member, so it is not kept for good.
-const LISTING_LIFETIME: Duration = Duration::from_secs(60);
 
 pub(super) async fn state_ids(
     State(matrix): State<Matrix>,
@@ -108,7 +106,7 @@ impl Listing {
     }
 
     async fn forget_later(room: RoomHandle, hash: Hash) {
-        tokio::time::sleep(LISTING_LIFETIME).await;
+        tokio::time::sleep(Timers::DEFAULT.state_listing).await;
         let forget = move |it: &mut LiveRoom| {
             Ok(it.slot::<Option<Listing>>().0.take_if(|kept| kept.hash == hash))
         };

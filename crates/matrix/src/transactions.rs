@@ -15,10 +15,9 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::Matrix;
-use super::wire::Transaction;
+use super::wire::{MAX_PDUS, Transaction};
 use super::{Archive, MEMBER};
 
-pub(super) const MAX_PDUS: usize = 50;
 const MAX_CHAIN_REQUESTS: usize = 16;
 
 /// What the sender is told about each event: nothing, or why it was dropped.

@@ -23,6 +23,9 @@ use serde_json::value::RawValue;
 
 use super::Matrix;
 
+/// The most events that a transaction may have.
+pub(super) const MAX_PDUS: usize = 50;
+
 /// A request whose signature was checked, and who sent it.
 pub(super) struct Incoming<R>(pub R, pub Signed);
 

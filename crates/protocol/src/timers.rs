@@ -354,6 +354,28 @@ timers! {
     scrub_delay: Duration = secs(1),
 
     // Servers that speak only Matrix.
+    /// A server that takes longer for a page of history is passed over for the next.
+    matrix_page: Duration = secs(20),
+    /// A whole state can be hundreds of megabytes, which Synapse builds before it answers.
+    matrix_state: Duration = secs(300),
+    /// A walk down a gap ends after this long, so that a server cannot lead us on for ever.
+    gap_descent: Duration = secs(600),
+    /// How long a list of followers that we have read is not asked for again, if ours still differs.
+    followers_memory: Duration = secs(10),
+    /// A new follower's join waits no longer than this for another resident to hear of it.
+    followers_swap: Duration = secs(2),
+    /// Synapse may have to load a large room's state before it answers `send_join`.
+    matrix_send_join: Duration = secs(120),
+    /// Our user waits this long for the invited server to sign an invite.
+    matrix_invite: Duration = secs(30),
+    /// An idle sender of transactions looks at the room this often, in case it has missed the bell.
+    outbox_idle: Duration = secs(30),
+    /// A transaction that is not answered in this time is sent again.
+    matrix_transaction: Duration = secs(60),
+    /// A listing of a state takes 64 bytes or so for each member, so it is not kept for good.
+    state_listing: Duration = secs(60),
+    /// The pauses of a plain join between rounds of asking every known server for what is missing.
+    plain_join_rounds: RangeInclusive<Duration> = millis(500)..=secs(60),
 }
 
 impl Default for Timers {

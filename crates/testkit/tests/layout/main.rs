@@ -108,11 +108,7 @@ fn the_pure_crates_have_no_io_and_no_clock_and_no_global_randomness() {
 
 #[test]
 fn no_crate_has_a_cycle_of_top_level_modules() {
-    assert_holds(|name, folder| match name {
-        // Its handlers and its senders still use each other.
-        "matrix" => Vec::new(),
-        _ => Modules::read(&folder.join("src")).cycles(),
-    });
+    assert_holds(|_, folder| Modules::read(&folder.join("src")).cycles());
 }
 
 #[test]

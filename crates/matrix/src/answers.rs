@@ -1,0 +1,48 @@
+//! Reading what other servers answer when we ask them to take or sign an event of ours.
+
+use std::fmt::Display;
+
+use axum::http::StatusCode;
+use roomstate_event::Pdu;
+use roomstate_federation::{ClientError, MatrixError};
+use roomstate_protocol::join::{MAX_REFERRALS, Referral};
+use serde_json::value::RawValue;
+
+use super::Matrix;
+
+/// The residents that a member has named in place of an answer.
+pub(super) fn referred(error: &ClientError) -> Vec<String> {
+    let ClientError::Refused(error) = error else { return Vec::new() };
+    let residents = error.fields().into_iter().flat_map(|it: Referral| it.residents);
+    residents.take(MAX_REFERRALS).map(|name| name.to_string()).collect()
+}
+
+/// The first refusal that any of the servers gave, or else 502, with what became of each.
+pub(crate) fn all_failed(what: &str, failures: &[(impl Display, ClientError)]) -> MatrixError {
+    let each: Vec<_> = failures.iter().map(|(name, error)| format!("{name}: {error}")).collect();
+    let refusal = failures.iter().find_map(|(_, error)| match error {
+        _ if !referred(error).is_empty() => None,
+        // 401 would tell our own client that its token is wrong.
+        ClientError::Refused(error) if matches!(error.status.as_u16(), 400 | 403 | 404) => {
+            Some(error.clone())
+        }
+        _ => None,
+    });
+    let mut error = refusal.unwrap_or(MatrixError::new(StatusCode::BAD_GATEWAY, "M_UNKNOWN", ""));
+    error.message = format!("no server took {what} ({})", each.join("; "));
+    error
+}
+
+/// The copy of our own event that `signer` has returned, if it is the same and both have signed.
+pub(super) async fn countersigned(
+    matrix: &Matrix,
+    signer: &str,
+    ours: &Pdu,
+    returned: Option<&RawValue>,
+) -> Result<Pdu, ClientError> {
+    let copy = returned.and_then(|json| Pdu::parse(json.get().as_bytes(), ours.version()).ok());
+    let copy = copy.filter(|copy| copy.id() == ours.id() && copy.is_whole());
+    let copy = copy.filter(|copy| copy.signatures().any(|it| it.server == signer));
+    let signed = matrix.sync.keep_signed(Vec::from_iter(copy), signer).await.pop();
+    signed.ok_or_else(|| ClientError::BadResponse("it has not signed the event".into()))
+}

@@ -1,0 +1,115 @@
+//! A room's stored list of [followers](super::followers), and how far each has been sent to.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::Instant;
+
+use roomstate_event::EventId;
+use roomstate_node::{JobError, LiveRoom};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+const TABLE: &str = "followers";
+const TAKEN_TABLE: &str = "taken";
+const MAX_TAKEN: usize = 4096;
+
+/// Which events a follower gets from us.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+pub(super) enum Share {
+    /// Those of our own users and those that we took for others: memberships, and members' events.
+    OwnEvents,
+    /// Those of all roomstate servers, since one of us joined through the other. So it also gets
+    /// the events of servers that have yet to hear of it, or that went down before they could send.
+    Everything,
+}
+
+#[derive(Clone, Copy, Deserialize, Serialize)]
+pub(super) struct Follower {
+    pub share: Share,
+    /// The last event that was dealt with. An ID, since damage can change positions.
+    pub after: EventId,
+}
+
+/// One room's followers. It is read from the room's file when it is first needed.
+#[derive(Default)]
+pub(super) struct Roster {
+    pub followers: BTreeMap<String, Follower>,
+    /// By position, the newest events that other servers have handed to us.
+    pub taken: BTreeMap<usize, EventId>,
+    /// Servers that were taken for followers, and have turned out to run roomstate.
+    pub mistaken: HashSet<String>,
+    pub lists_read: HashMap<u32, Instant>,
+    pub digest: u32,
+}
+
+pub(super) fn roster(room: &mut LiveRoom) -> Result<&mut Roster, JobError> {
+    let roster = match room.slot::<Option<Roster>>().0.take() {
+        Some(roster) => roster,
+        None => read_roster(room)?,
+    };
+    Ok(room.slot::<Option<Roster>>().0.insert(roster))
+}
+
+fn read_roster(room: &mut LiveRoom) -> Result<Roster, JobError> {
+    let (mut roster, mut taken) = (Roster::default(), Vec::new());
+    room.log_mut().each(TABLE, |name, json| {
+        if let Ok(follower) = serde_json::from_slice(json) {
+            roster.followers.insert(String::from_utf8_lossy(name).into(), follower);
+            roster.digest ^= digest_of(name);
+        }
+    })?;
+    room.log_mut()
+        .each(TAKEN_TABLE, |id, _| taken.extend(id.try_into().map(EventId::from_bytes)))?;
+    roster.taken.extend(taken.into_iter().filter_map(|id| Some((room.position(&id)?, id))));
+    Ok(roster)
+}
+
+/// Stands for the followers' names, and is 0 if there are none.
+pub fn followers_digest(room: &mut LiveRoom) -> Result<u32, JobError> {
+    Ok(roster(room)?.digest)
+}
+
+/// Notes that it is up to us to pass on this event of another server's user.
+pub(super) fn note_taken(room: &mut LiveRoom, id: EventId) -> Result<(), JobError> {
+    let Some(position) = room.position(&id) else { return Ok(()) };
+    let Roster { followers, taken, .. } = roster(room)?;
+    if followers.is_empty() {
+        return Ok(());
+    }
+    taken.insert(position, id);
+    if let Some((_, oldest)) = (taken.len() > MAX_TAKEN).then(|| taken.pop_first()).flatten() {
+        room.log_mut().delete(TAKEN_TABLE, oldest.as_bytes())?;
+    }
+    Ok(room.log_mut().put(TAKEN_TABLE, id.as_bytes(), &[])?)
+}
+
+pub(super) fn store_follower(
+    room: &mut LiveRoom,
+    name: &str,
+    it: Follower,
+) -> Result<(), JobError> {
+    let roster = roster(room)?;
+    if roster.followers.insert(name.into(), it).is_none() {
+        roster.digest ^= digest_of(name.as_bytes());
+        roster.mistaken.remove(name);
+    }
+    let json = serde_json::to_vec(&it).map_err(JobError::internal)?;
+    Ok(room.log_mut().put(TABLE, name.as_bytes(), &json)?)
+}
+
+pub(super) fn drop_follower(
+    room: &mut LiveRoom,
+    name: &str,
+    mistaken: bool,
+) -> Result<(), JobError> {
+    let roster = roster(room)?;
+    if roster.followers.remove(name).is_some() {
+        roster.digest ^= digest_of(name.as_bytes());
+    }
+    roster.mistaken.extend(mistaken.then(|| name.to_owned()));
+    Ok(room.log_mut().delete(TABLE, name.as_bytes())?)
+}
+
+fn digest_of(name: &[u8]) -> u32 {
+    let [a, b, c, d, ..]: [u8; 32] = Sha256::digest(name).into();
+    u32::from_le_bytes([a, b, c, d])
+}
