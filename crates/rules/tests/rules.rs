@@ -154,6 +154,38 @@ fn codes_names_and_sizes() {
     assert_eq!((names.name(keys[1]), names.len()), (("a", "bc"), 5));
 }
 
+#[test]
+fn rewinding_forgets_the_names_since_the_mark_and_no_others() {
+    let mut names = Names::default();
+    let (earlier, mark) = (names.key("earlier", ""), names.mark());
+    let later = names.key("later", "");
+    names.rewind(mark);
+    assert_eq!((names.find("earlier", ""), names.find("later", "")), (Some(earlier), None));
+    assert_eq!(names.key("another", ""), later);
+}
+
+/// The count of keys is what an invite is charged for, and the signer is what a store saves.
+#[test]
+fn an_invite_s_keys_are_counted_and_its_signer_is_remembered() {
+    let (version, lines) = rooms(CASES[3]).remove(0);
+    let accepted = lines.iter().map(String::as_str).filter(|line| !line.contains(" => "));
+    let mut lines = Vec::from_iter(accepted);
+    lines.truncate(1 + lines.iter().position(|line| line.contains("signed")).unwrap());
+    let mut room = Room::with(version, &lines);
+    let unchecked = room.gist(&room.event(lines[lines.len() - 1]));
+    let checked = &room.state[&unchecked.key().unwrap()];
+    let signer = checked.invite_signer().unwrap();
+    assert!(lines[lines.len() - 2].contains(&roomstate_event::base64::encode(signer)));
+    assert_eq!(unchecked.invite_signer(), None);
+    unchecked.restore_invite_signer(signer);
+    assert_eq!(unchecked.invite_signer(), Some(signer));
+
+    let [one, other] = ["A", "Q"].map(|last| format!(r#""public_key":"{}{last}""#, "A".repeat(42)));
+    let line =
+        format!(r#"@a:x third_party_invite u {{{one},"public_keys":[{{{one}}},{{{other}}}]}}"#);
+    assert_eq!(room.gist(&room.event(&line)).invite_keys_offered(), 2);
+}
+
 /// Each room of a file, once for each of its versions, with the abbreviations spelled out.
 fn rooms(file: &str) -> Vec<(RoomVersion, Vec<String>)> {
     let lets =

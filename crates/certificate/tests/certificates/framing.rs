@@ -67,6 +67,15 @@ fn no_step_and_no_resolution_convicts_an_honest_server() {
 }
 
 #[test]
+fn a_conviction_comes_back_from_its_record() {
+    let fixture = &mut Fixture::new(2);
+    let case = case(fixture, fixture.pdus[20].id(), try_liar);
+    let record = check(fixture, &case).unwrap().to_own_record();
+    let restored = Conviction::from_own_record(&record).unwrap();
+    assert_eq!((restored.server(), restored.to_own_record()), (LIAR, record));
+}
+
+#[test]
 fn a_liars_statement_cannot_be_laid_at_an_honest_door() {
     let fixture = &mut Fixture::new(2);
     let id = fixture.pdus[20].id();
