@@ -86,6 +86,9 @@ timers! {
     /// A far branch or a restriction waits at most this long and one quiet period. With
     /// `merge_overdue` that stays under the 30 seconds in which templates must descend from a ban.
     longest_deferral: Duration = secs(15),
+    /// Lagging branches that one merge has no slots for wait another quiet period, unless they hold a
+    /// restriction. That goes on for this long at most, which is enough for about 500 branches.
+    longest_merge_series: Duration = secs(120),
     /// A merge that is due is left for this long to events whose state no witness has to sign.
     merge_overdue: Duration = secs(3),
     /// Branches that cost as much as the whole room to merge are left to gather for this long.

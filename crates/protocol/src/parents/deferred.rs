@@ -33,6 +33,8 @@ pub(super) struct Deferred {
     tips: BTreeMap<Position, (Reason, Position)>,
     /// Since when there have been costly ones, without any of them being merged.
     costly_since: Option<Time>,
+    /// Since when there have been lagging ones, without a break.
+    lagging_since: Option<Time>,
     /// Until when a backlog is expected, or when the last one ended.
     backlog_until: Time,
     /// When somebody last merged a far branch, or was given the parents to do so.
@@ -48,6 +50,7 @@ impl Deferred {
             timers,
             tips: BTreeMap::new(),
             costly_since: None,
+            lagging_since: None,
             backlog_until: Time::ZERO,
             merged_at: Time::ZERO,
             quiet_period: random.random_range(timers.merge_quiet_period.clone()),
@@ -56,8 +59,10 @@ impl Deferred {
     }
 
     pub fn insert(&mut self, now: Time, tip: Position, reason: Reason, oldest: Position) {
-        if reason == Reason::Costly {
-            self.costly_since.get_or_insert(now);
+        match reason {
+            Reason::Costly => _ = self.costly_since.get_or_insert(now),
+            Reason::Lagging => _ = self.lagging_since.get_or_insert(now),
+            Reason::OtherSide => {}
         }
         self.tips.insert(tip, (reason, oldest));
     }
@@ -90,6 +95,8 @@ impl Deferred {
         let since = self.costly_since.filter(|_| !has_merged_costly).unwrap_or(now);
         let has_costly = self.because(Reason::Costly).next().is_some();
         self.costly_since = has_costly.then_some(since);
+        let has_lagging = self.because(Reason::Lagging).next().is_some();
+        self.lagging_since = self.lagging_since.filter(|_| has_lagging);
     }
 
     /// Begins a new quiet period. Each server draws its length anew, so that one of them goes
@@ -120,6 +127,7 @@ impl Deferred {
         arrivals: &Arrivals,
         restrictions: &[Position],
     ) -> Option<Time> {
+        let has_restriction = !restrictions.is_empty();
         let restrictions = restrictions.iter().map(|&event| (event, (Reason::Lagging, event)));
         let (mut oldest, mut newest, mut has_other_side) = (None, 0, false);
         for (tip, (reason, first)) in self.mergeable_with_details(now).chain(restrictions) {
@@ -133,7 +141,13 @@ impl Deferred {
                 arrivals.of(newest).max(self.backlog_until).max(self.merged_at) + self.quiet_period
             }
         };
-        Some(wanted.min(waiting_since + self.timers.longest_deferral + self.quiet_period))
+        let mut deadline = waiting_since + self.timers.longest_deferral;
+        // A burst of joins leaves more lagging branches than one event can cite. If the rest were
+        // due at once, every server would merge the same ones before it saw anybody else's merge.
+        if let Some(since) = self.lagging_since.filter(|_| !has_restriction && !has_other_side) {
+            deadline = deadline.max(self.merged_at.min(since + self.timers.longest_merge_series));
+        }
+        Some(wanted.min(deadline + self.quiet_period))
     }
 
     fn mergeable_with_details(

@@ -213,6 +213,36 @@ fn a_heal_is_merged_once_and_what_lags_behind_waits_for_a_quiet_period() {
 }
 
 #[test]
+fn branches_that_one_merge_has_no_slots_for_wait_again_but_not_for_ever() {
+    let mut server = Server::new(1);
+    let [ours, theirs] = server.heal();
+    let mut tip = server.room.chain(&[ours, theirs], 1);
+    let mut lagging = server.siblings(ours, 200);
+    server.choose();
+    // Another server merges one of them each second, which is sooner than any quiet period ends.
+    let mut waited = Duration::ZERO;
+    while server.for_event() == [tip] {
+        server.wait(Duration::from_secs(1));
+        waited += Duration::from_secs(1);
+        tip = server.room.chain(&[tip, lagging.pop().expect("the branches are starved")], 1);
+    }
+    let longest = TIMERS.longest_merge_series;
+    assert!((longest..=longest + *TIMERS.merge_quiet_period.end()).contains(&waited), "{waited:?}");
+
+    let mut server = Server::new(1);
+    let [ours, theirs] = server.heal();
+    let mut tip = server.room.chain(&[ours, theirs], 1);
+    let ban = server.push(&[ours], HONEST, Effect::Restricts);
+    server.choose();
+    for lagging in server.siblings(ours, PROMISE.as_secs() as usize) {
+        server.choose();
+        server.wait(Duration::from_secs(1));
+        tip = server.room.chain(&[tip, lagging], 1);
+    }
+    server.assert_all_descend_from(ban);
+}
+
+#[test]
 fn members_and_newcomers_alone_merge_a_heal_within_seconds_of_the_backlog() {
     let mut server = Server::new(1);
     let [ours, theirs] = server.heal();
@@ -282,6 +312,15 @@ fn a_merge_that_is_held_back_does_not_hide_its_recent_parents() {
 }
 
 #[test]
+fn a_merge_that_is_held_back_does_not_bring_a_rejected_parent_into_the_choice() {
+    let mut server = Server::new(1);
+    let rejected = server.push(&[99], HONEST, Effect::Rejected);
+    let merge = server.room.chain(&[rejected, 5], 1);
+    server.parents.hold_back(server.now.time, merge);
+    assert_eq!(server.all_parents(), [[99]; 4]);
+}
+
+#[test]
 fn a_wide_room_s_templates_leave_out_the_last_second_but_not_a_ban() {
     let mut server = Server::new(1);
     let message = server.push(&[99], HONEST, Effect::Message);
@@ -292,6 +331,20 @@ fn a_wide_room_s_templates_leave_out_the_last_second_but_not_a_ban() {
     assert_eq!(server.for_template(WIDE), [ban]);
     server.wait(TIMERS.propagation + TIMERS.propagation_step);
     assert_eq!(server.for_template(WIDE), [last]);
+}
+
+#[test]
+fn templates_stay_the_same_for_a_whole_step_and_then_move_on() {
+    let (mut server, mut events) = (Server::new(1), vec![99]);
+    let tick = TIMERS.propagation_step / 5;
+    let mut templates = Vec::new();
+    for _ in 0..60 {
+        events.push(server.push(&events[events.len() - 1..], HONEST, Effect::Joins));
+        templates.push(server.for_template(WIDE)[0]);
+        server.wait(tick);
+    }
+    let last_steps = Vec::from_iter(templates[45..].chunks(5));
+    assert_eq!(last_steps, [[events[25]; 5], [events[30]; 5], [events[35]; 5]]);
 }
 
 #[test]
