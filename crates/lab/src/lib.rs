@@ -17,6 +17,7 @@ pub mod module;
 pub mod peers;
 #[cfg(target_os = "linux")]
 pub mod race;
+pub mod scale;
 #[cfg(target_os = "linux")]
 pub mod simulation;
 pub mod spread;

@@ -25,6 +25,8 @@ enum Command {
     /// Time joins of one room by Synapse and by roomstate, side by side.
     #[cfg(target_os = "linux")]
     Race(roomstate_lab::race::Args),
+    /// Run the protocol of a whole federation in one process, with a model of the room.
+    Scale(roomstate_lab::scale::Args),
     /// Check every promise in a simulation that a seed replays exactly.
     #[cfg(target_os = "linux")]
     Simulate(roomstate_lab::simulation::Args),
@@ -52,6 +54,7 @@ fn main() -> ExitCode {
         Command::Race(args) => roomstate_lab::race::run(args),
         #[cfg(target_os = "linux")]
         Command::Simulate(args) => roomstate_lab::simulation::run(args),
+        Command::Scale(args) => roomstate_lab::scale::run(args),
         Command::Spread(args) => roomstate_lab::spread::run(args),
         Command::Storm(args) => roomstate_lab::storm::run(*args),
         Command::Misbehave(args) => roomstate_lab::misbehave::run(args),

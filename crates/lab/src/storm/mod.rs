@@ -13,7 +13,7 @@ mod delivery;
 mod drive;
 mod figure;
 mod fleet;
-mod harborline;
+pub(crate) mod harborline;
 mod host;
 mod inbox;
 mod network;
@@ -25,7 +25,7 @@ mod process;
 mod reach;
 mod records;
 mod report;
-mod schedule;
+pub(crate) mod schedule;
 mod stock;
 
 use std::path::{Path, PathBuf};

@@ -1,0 +1,124 @@
+//! One resident's copy of the room, with the protocol's memory of its parents.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use roomstate_certificate::Freshness;
+use roomstate_protocol::parents::{Effect, Graph, Parents, Position};
+use roomstate_protocol::witness::{RecentParents, present};
+use roomstate_protocol::{Now, Random, Time, Timers};
+
+use super::costs;
+use super::room::{EventIndex, Events, Log, Room};
+
+pub struct Resident {
+    timers: &'static Timers,
+    pub log: Log,
+    parents: Parents,
+    recent_parents: RecentParents,
+    chosen_at: Time,
+    large_merge_cost: Duration,
+    /// The large merges that it has worked out, for events and for questions.
+    pub large_merges: BTreeSet<Vec<EventIndex>>,
+    /// When it first held an event that descends from both sides of the partition.
+    pub merged_at: Option<Time>,
+}
+
+impl Resident {
+    pub fn new(
+        (name, now): (&str, Now),
+        (events, log): (&Events, Log),
+        conflicting_events: usize,
+        timers: &'static Timers,
+        random: Random,
+    ) -> Self {
+        let room = Room(events, &log);
+        let parents =
+            Parents::new(now.time, &room, room.forward_extremities(), name, timers, random);
+        let mut resident = Self {
+            timers,
+            log,
+            parents,
+            recent_parents: RecentParents::default(),
+            chosen_at: now.time,
+            large_merge_cost: costs::LARGE_MERGE_PER_EVENT * conflicting_events as u32,
+            large_merges: BTreeSet::new(),
+            merged_at: None,
+        };
+        resident.commit(now, events);
+        resident
+    }
+
+    /// Calls the protocol's choice of parents.
+    pub fn with_parents<T>(
+        &mut self,
+        events: &Events,
+        call: impl FnOnce(&mut Parents, &mut Room) -> T,
+    ) -> T {
+        call(&mut self.parents, &mut Room(events, &self.log))
+    }
+
+    /// The events that a call of the protocol's chooses.
+    pub fn choose(
+        &mut self,
+        events: &Events,
+        call: impl FnOnce(&mut Parents, &mut Room) -> Vec<Position>,
+    ) -> Vec<EventIndex> {
+        let chosen = self.with_parents(events, call);
+        chosen.into_iter().map(|position| self.log.at(position)).collect()
+    }
+
+    /// Adds a new event whose parents are here. Returns what resolving those has cost.
+    pub fn insert(&mut self, now: Now, events: &Events, event: EventIndex) -> Duration {
+        self.log.push(events, event);
+        if events.get(event).sides == super::room::BOTH_SIDES {
+            self.merged_at.get_or_insert(now.time);
+        }
+        self.resolve(events, &events.get(event).parents)
+    }
+
+    /// What it costs to resolve the states after these events.
+    pub fn resolve(&mut self, events: &Events, heads: &[EventIndex]) -> Duration {
+        let sorted = || BTreeSet::from_iter(heads.iter().copied()).into_iter().collect();
+        match events.is_large_merge(heads) && self.large_merges.insert(sorted()) {
+            true => self.large_merge_cost,
+            false => costs::SMALL_MERGE * u32::from(heads.len() > 1),
+        }
+    }
+
+    /// Ends a job that has inserted events. Like a real room, it chooses parents when that is
+    /// cheap or due, and remembers them for witnessing.
+    pub fn commit(&mut self, now: Now, events: &Events) {
+        let (parents, room) = (&mut self.parents, &mut Room(events, &self.log));
+        parents.observe(now.time, room);
+        let is_cheap =
+            !(parents.is_busy() || parents.has_deferred() || parents.is_amid_backlog(now.time));
+        if is_cheap || now.since(self.chosen_at) >= self.timers.idle_choice {
+            parents.choose(now.time, room);
+            self.chosen_at = now.time;
+        }
+        self.recent_parents.note_length(self.log.len(), now, self.timers);
+        if self.recent_parents.is_snapshot_due(now, self.timers) {
+            let (chosen, restrictions) = self.present(now, events);
+            self.recent_parents.take_snapshot(chosen, &restrictions, now);
+        }
+    }
+
+    /// The times that it signs for heads that it holds.
+    pub fn freshness(&mut self, now: Now, events: &Events, heads: &[EventIndex]) -> Freshness {
+        let (chosen, restrictions) = self.present(now, events);
+        let heads = Vec::from_iter(heads.iter().filter_map(|&head| self.log.position(head)));
+        let (room, present_ms) = (Room(events, &self.log), present(now, self.timers));
+        self.recent_parents.freshness(&room, &heads, (&chosen, &restrictions), present_ms)
+    }
+
+    /// The chosen parents, and the restrictions that are unmerged or newer than the last snapshot.
+    fn present(&mut self, now: Now, events: &Events) -> (Vec<Position>, Vec<Position>) {
+        let room = &mut Room(events, &self.log);
+        let chosen = self.parents.choose_shared(now.time, room).to_vec();
+        let end = self.parents.last_restricting().map_or(0, |last| last + 1);
+        let new = (self.recent_parents.first_new()..end)
+            .filter(|&position| room.effect(position) == Effect::Restricts);
+        (chosen, new.chain(self.parents.unmerged_restricting().iter().copied()).collect())
+    }
+}
