@@ -5,7 +5,7 @@
 use roomstate_fuzz::mangle::mangle;
 use roomstate_fuzz::servers::{Federation, runtime};
 
-const ENDPOINTS: [&str; 15] = [
+const ENDPOINTS: [&str; 14] = [
     "/v2/server",
     "/v2/query",
     "/v1/keys",
@@ -20,7 +20,6 @@ const ENDPOINTS: [&str; 15] = [
     "/chunk",
     "/signers",
     "/history",
-    "/certificate",
 ];
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

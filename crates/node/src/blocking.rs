@@ -21,7 +21,7 @@ pub(crate) fn threads_are_simulated() -> bool {
     SIMULATED_DELAY.get().is_some()
 }
 
-/// Starts work that takes long. It must not wait for any task: see [`consume`].
+/// Starts work that takes long. It must not wait for any task: see `consume`.
 #[expect(clippy::disallowed_methods, reason = "this is what to use in its place")]
 pub fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
     match SIMULATED_DELAY.get() {

@@ -24,7 +24,7 @@ impl Records {
         self.0.put_soon(table, key, value);
     }
 
-    /// Makes all that was [put](Self::put_soon) durable, or else stops the server.
+    /// Makes all that was put durable, or else stops the server.
     pub async fn flush(&self) {
         let _ = self.run(|_| Ok(())).await;
     }

@@ -31,7 +31,7 @@ pub struct NewRoom {
 impl Author {
     /// Creates a room, and returns its first events' IDs once they are acknowledged.
     ///
-    /// A [retry](retries) goes on with the room of the earlier request.
+    /// A retry goes on with the room of the earlier request.
     pub async fn create_room(
         &self,
         new: NewRoom,

@@ -112,7 +112,7 @@ impl Author {
 
     /// Sends an event as one of this server's users, and returns it once it is acknowledged.
     ///
-    /// A [retry](retries) acknowledges the event of the earlier request instead.
+    /// A retry acknowledges the event of the earlier request instead.
     pub async fn send(
         &self,
         room: &RoomHandle,

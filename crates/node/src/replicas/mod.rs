@@ -1,7 +1,7 @@
 //! This server's replicas: the servers that its operator trusts with everything.
 //!
 //! They hold the [`copies`] that an acknowledgement requires, keep the list of rooms
-//! ([`inventory`]), and remember how far this server's disk had got ([`generations`]).
+//! (`inventory`), and remember how far this server's disk had got (`generations`).
 
 pub mod copies;
 mod generations;

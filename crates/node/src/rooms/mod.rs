@@ -111,7 +111,7 @@ impl Rooms {
     }
 
     /// Closes a room, which ends its tasks and refuses its jobs, and deletes its files. It cannot be
-    /// [added](Self::add) again until it is [undeleted](RoomFiles::undelete). It blocks.
+    /// [added](Self::add) again until it is [undeleted](roomstate_store::RoomFiles::undelete). It blocks.
     pub fn delete(&self, room_id: &str) -> Result<(), JobError> {
         let _adding = self.adding.lock();
         let room = self.registry.write().handles.remove(room_id);
