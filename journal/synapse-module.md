@@ -49,22 +49,50 @@ round trip. Asking beside `send_join` would cost none, but would leave a join ev
 
 **An honest answer can fail the hash**, because Synapse drops events whose keys are lost. Refusing would keep such a room partial for ever. Checking
 the claimed IDs instead would let a liar have a ban dropped, by spoiling its signature. So the module then asks each witness that vouched, and
-takes a state that all of them lead to. That assumes no more than the proof did. No test reaches this path yet.
+takes a state that all of them lead to. That assumes no more than the proof did. Only a test with stand-ins for Synapse reaches this path.
 
 **roomstate's own join through a Synapse** uses the same proof. It also needs the join's seal and verdict. A statement on the join as the only head
 has the seal, and its state hash differs from the one before exactly if the join is accepted. So that took no new endpoint.
 
 ## Figures
 
-At 100,000 members, a fork took 65 ms with the module and 7.9 s without it. An event without a fork took 59 ms.
+Synapse 1.167.1 on PostgreSQL, with default caches, at 100,000 members: `tools/synapse/module_speed.py`, which is the `speed` part of
+`roomstate-lab module --members 100000`. The 32-core machine was shared, with a load of about 55 in run A and 125 in run B, so trust the ratios and the processor
+time. A had five forks. B had three, and the query plan that is kindest to Synapse. Medians, with the worst in brackets:
+
+| | A: stock | A: module | B: stock | B: module |
+|---|---|---|---|---|
+| No fork | 51 ms (87) | 59 ms (74) | 67 ms (162) | 86 ms (88) |
+| A fork | 7.9 s (9.3) | 65 ms (161) | 6.5 s (8.9) | 101 ms (224) |
+| Its processor time | 7.3 s | 0.07 s | 4.6 s | 0.1 s |
+| The first fork, which loads the room | 6.2 s | 2.5 s | 13.4 s | 4.2 s |
+| The longest wait for `/health` meanwhile | | | 3.6 s | 85 ms |
+| An event from the far side of a partition | 8.1 s (10.2) | 74 ms (316) | 11.6 s (21.6) | 112 ms (649) |
+| Processor time for all of those | 154 s | 1.7 s | 57 s | 1.0 s |
+| Processor time for the events of this side | 11.8 s | 19.3 s | 8.8 s | 8.5 s |
+
+So a fork costs 1.1 to 1.2 times no fork in the median, and 2.6 times at worst. The room takes 20 MB. The partition is small, with 120 to 200 events on this side and
+12 to 20 on the far one. In B, one event waited 33 s in the inbox of the Synapse with the module, until Synapse's sweep of that inbox found it. Such an event
+never reaches the module. At 500 members there was nothing to gain: 2.78 against 2.72 processor seconds in all.
+
+Synapse's listeners read changed events one at a time, and its resolver used to warm its cache for them. The module reads up to 5,000 in one go. What that saves was not measured apart.
+
+`roomstate-lab module --only hostile --rooms 1200` stored 86,113 events, with 200 rooms in each of the six feeds. Both resolvers worked out 40,645 resolutions and
+24,278 changes of the current state, and **none differed**. Another 1,506 answers, or 2.3%, fell back: 1,428 as `unsupported`, 57 for a rejected event and 21 for the room's version.
+The planted wrong resolver was caught in 56 of 60 rooms, and each of those rooms still ended as in a stock Synapse. On 1.162.0 and 1.163.2, 18 rooms and the joins passed.
+
+All six lies were refused on all three releases, and a stock Synapse accepted the two that apply to it. Synapse's own suite passed with the module on: 5,417 tests, and 530 skipped, on SQLite.
 
 ## Wrong guesses
 
-- **That the query plan decides Synapse's time.** With default settings, without JIT, with more `work_mem` and cheap random reads, and without
-  nested loops, a fork took 5.3 to 7.9 s, in no order. No statement took over 311 ms in any of them. The time is Python's.
+- **That the query plan did not matter.** With default settings, without JIT, with more `work_mem` and cheap random reads, and without nested loops, a fork took
+  stock Synapse 5.3 to 7.9 s, in no order. Then a run without hash and merge joins took 4.1 s. Side by side, that plan needed 4.1 to 5.0 processor seconds against 6.1 to 8.2, so it is the one in use.
+- **That a missed eviction would show as a disagreement.** With evictions switched off, twelve rooms with censored events still agreed. The lab now demands the evictions themselves.
+- **That Synapse comes to rest.** When a public room closes, it was still busy after 100 processor seconds, probably in its user directory. One run was ended there, and its figures lost. In B both
+  processes were paused to get past that last step, whose processor time is no longer measured.
 - **The first harness let a room die quietly.** Synapse forgets an event on which its rules raise an error, and then lacks a parent for all that
-  follows. It stored 20 of one room's 55 events, and reported no disagreement in its no resolutions. Such events are now stored as rejected.
+  follows. It stored 20 of one room's 55 events, and resolved nothing in it. Such events are now stored as rejected.
 - **The first lie in `send_join` proved nothing.** The test looked at the final state, which `/state_ids` repairs even in a stock Synapse. The
   control caught that: the lie did not work without the module either. The test now demands that the join itself fails.
-- **Timing 200 events in one Synapse and then in the other** gave 19.3 against 11.8 processor seconds, for events that never reach the module. The
-  two now take turns every ten events.
+- **Timing 200 events in one Synapse and then in the other** gave 19.3 against 11.8 processor seconds, in run A, for events that never reach the
+  module. The two now take turns every ten events.

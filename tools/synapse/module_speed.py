@@ -27,8 +27,15 @@ from signedjson.sign import sign_json
 from synapse.events import make_event_from_dict
 
 PATIENCE_S = 900
-# Nothing that was tried was kinder to Synapse's own resolver: see journal/synapse-module.md.
-PLANNER = {"jit": "off", "work_mem": "256MB", "random_page_cost": "1.1"}
+# Of the settings that were tried, these are the kindest to Synapse's own resolver:
+# see journal/synapse-module.md.
+PLANNER = {
+    "jit": "off",
+    "work_mem": "256MB",
+    "random_page_cost": "1.1",
+    "enable_hashjoin": "off",
+    "enable_mergejoin": "off",
+}
 # For each round: the events on this side of a partition, and on the far side.
 NEAR, FAR = 40, 4
 ANNOUNCE_COMMITS = """
@@ -225,7 +232,11 @@ def main(template: str, seed: str, rounds: str, folder: str):
         wrong_states = 0
         for figure, events in steps(LargeRoom(int(seed)), both[0].newest_event(), int(rounds)):
             for synapse in both:
-                synapse.take_at_rest(events, figure)
+                if figure == "upheaval":
+                    # A room that closes keeps the user directory busy with each of its members.
+                    synapse.take(events[0], "upheaval_ms")
+                else:
+                    synapse.take_at_rest(events, figure)
             wrong_states += both[0].current_state() != both[1].current_state()
         report = {synapse.name: synapse.figures for synapse in both}
         for name in ("answers_total", "fallbacks_total", "memory_bytes"):

@@ -174,6 +174,9 @@ class Mirrors:
                 self.evict(room_id, "censored")
         if room_id not in self._mirrors:
             self._mirrors[room_id] = Mirror(self, room_id, room_version)
+        elif self._mirrors[room_id].room_version != room_version:
+            # Synapse takes the version from any create event that it is about to store.
+            raise Fallback("room_version", f"Synapse now takes it for {room_version}")
         self._mirrors.move_to_end(room_id)
         return self._mirrors[room_id]
 

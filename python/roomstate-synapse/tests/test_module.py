@@ -57,7 +57,3 @@ class UnknownSynapse(unittest.TestCase):
             patch.object(synapse.state, "_make_state_cache_entry", lambda state: None),
         ):
             self.assert_installs_nothing({"also_on_synapse": ["1.999.0"]}, "other parameters")
-
-
-if __name__ == "__main__":
-    unittest.main()

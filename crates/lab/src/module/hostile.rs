@@ -59,6 +59,10 @@ pub(super) fn run(bench: &Bench, report: &mut Report) -> Result<()> {
     for job in ["resolve_groups", "resolve_maps", "current_state"] {
         report.require(total(&outcomes, &format!("checked {job}")) > 0, &format!("no {job} ran"));
     }
+    // A stale copy changes an answer too seldom for the comparison to show that.
+    for reason in ["evictions censored", "evictions purge"] {
+        report.require(total(&outcomes, reason) > 0, &format!("there are no {reason}"));
+    }
     compare_twins(bench, &rooms, report)
 }
 
