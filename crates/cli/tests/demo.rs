@@ -33,6 +33,7 @@ fn the_sides_differ_and_then_everybody_but_the_forger_has_one_hash() {
     let first_shown = |hash| hashes.iter().position(|other| other == hash).unwrap();
     let pattern: Vec<_> = hashes.iter().map(first_shown).collect();
     assert_eq!(pattern, [0, 1, 2, 3, 3, 3, 3, 7, 3, 3, 3, 3, 3], "{text}");
+    assert!(text.contains("Hello, harbor") && text.contains("Welcome aboard"));
     assert!(text.contains("refused") && text.contains("× faster"));
     assert!(text.lines().all(|line| line.chars().count() <= 80));
     assert!(is_empty(folder.path()));

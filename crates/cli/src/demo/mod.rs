@@ -29,6 +29,8 @@ use crate::output::tell;
 const THRESHOLD: usize = 2;
 /// One check is too short to time alone, so the median of this many is shown.
 const CHECKS: usize = 21;
+const GREETING: &str = "Hello, harbor";
+const REPLY: &str = "Welcome aboard";
 /// Only so that a broken join fails and does not hang.
 const PATIENCE: Duration = Duration::from_secs(60);
 const PATIENCE_PER_EVENT: Duration = Duration::from_millis(1);
@@ -169,26 +171,63 @@ impl Demo {
 
     fn join(&self, newcomer: &Resident) -> Result<JoinStatus> {
         let scene = Scene::open("It asks A instead, and takes nothing on A's word");
-        let reach = |stage| self.ask_to_join(newcomer, self.residents[0].name(), stage);
-        let show = |label, status: &JoinStatus, what: String| {
-            let after = span(Duration::from_millis(status.elapsed_ms));
-            scene.hash(label, &status.state_hash, format!("{after:>7}  {what}"));
+        let reach = |stage| {
+            let began = Instant::now();
+            let status = self.ask_to_join(newcomer, self.residents[0].name(), stage)?;
+            anyhow::Ok((status, span(began.elapsed())))
         };
-        let verified = reach(JoinStage::Verified)?;
+        let (verified, time) = reach(JoinStage::Verified)?;
         let (bytes, witnesses) = (count(verified.certificate_bytes), verified.witnesses.len());
-        show("verified", &verified, format!("{bytes} bytes of proof, {witnesses} witnesses"));
-        let whole = reach(JoinStage::WholeState)?;
+        let how = format!("{time:>7}  {bytes} bytes of proof, {witnesses} witnesses");
+        scene.hash("verified", &verified.state_hash, how);
+        self.talk(&scene, newcomer)?;
+        drop(scene);
+
+        let scene = Scene::open("It could stay a member, but goes on to become a resident");
+        let (whole, time) = reach(JoinStage::WholeState)?;
         ensure!(whole.entries_fetched == verified.entries, "the newcomer lacks entries");
-        show("whole state", &whole, format!("{} entries, each proven", count(whole.entries)));
-        let resident = reach(JoinStage::Resident)?;
-        let events = count(resident.events_fetched);
-        show("resident", &resident, format!("{events} events, all recomputed"));
+        let how = format!("{time:>7}  {} entries, each proven", count(whole.entries));
+        scene.hash("whole state", &whole.state_hash, how);
+        let (resident, time) = reach(JoinStage::Resident)?;
+        let how = format!("{time:>7}  {} events, all recomputed", count(resident.events_fetched));
+        scene.hash("resident", &resident.state_hash, how);
         let at_join = self.path(&format!("state/{}?inline=false", verified.event_id));
         for resident in &self.residents {
             let answer = eventually("the join has spread", || resident.text("GET", &at_join, ""))?;
             ensure!(answer.contains(&verified.state_hash), "a resident disagrees: {answer}");
         }
         Ok(verified)
+    }
+
+    /// The newcomer's user and one of D's exchange messages, while the newcomer holds no history.
+    fn talk(&self, scene: &Scene, newcomer: &Resident) -> Result<()> {
+        let say = |server: &Resident, user: &str, body: &str| {
+            let content = json!({"msgtype": "m.text", "body": body});
+            let event =
+                json!({"sender": server.user(user), "type": "m.room.message", "content": content});
+            server.text("POST", &self.path("send"), &event.to_string()).map(drop)
+        };
+        let until_shown = |server: &Resident, body: &str| {
+            eventually("a message has arrived", || {
+                let timeline = server.text("GET", &self.path("timeline"), "")?;
+                ensure!(timeline.contains(body), "{} has not shown it", server.name());
+                Ok(())
+            })
+        };
+        let (far, began) = (&self.residents[3], Instant::now());
+        say(newcomer, "new", GREETING)?;
+        scene.message("its user", GREETING, began.elapsed(), "saved by A");
+        until_shown(far, GREETING)?;
+
+        let join = json!({"user_id": far.user("old"), "membership": "join"});
+        far.text("POST", &self.path("membership"), &join.to_string())?;
+        let began = Instant::now();
+        say(far, "old", REPLY)?;
+        until_shown(newcomer, REPLY)?;
+        scene.message("a user of D", REPLY, began.elapsed(), "received, and its verdict proven");
+        let rooms = newcomer.text("GET", "/_roomstate/v1/rooms", "")?;
+        ensure!(rooms.contains(r#""rooms":[]"#), "the newcomer has fetched the room");
+        Ok(())
     }
 
     /// Both are done again here, in one process, and must give what the servers have said.

@@ -46,6 +46,11 @@ impl Scene {
         self.line(format_args!("{label:<12} {hash}  {remark}"));
     }
 
+    pub fn message(&self, speaker: &str, body: &str, time: Duration, fate: &str) {
+        let body = style(format!("{:<HASH_DIGITS$}", format!("{body:?}"))).italic();
+        self.line(format_args!("{speaker:<12} {body}  {:>7}  {fate}", span(time)));
+    }
+
     pub fn refusal(&self, reason: &str) {
         self.line(format_args!("{:<12} {reason}", style("refused").bold()));
     }
