@@ -68,6 +68,7 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [retries.md](retries.md): transaction IDs that outlive a disk, and retries that have none.
 - [members.md](members.md): taking part by checking proofs: frames that need no shared state, one stream for each member, and a copy of the state that checks itself.
 - [members-beside-synapse.md](members-beside-synapse.md): passing Synapse's requests on with its own signature, and invites that hold up no other event.
+- [members-under-attack.md](members-under-attack.md): why only witnesses can refuse a member's event, and the work that strangers got for free.
 - [ruma-on-the-wire.md](ruma-on-the-wire.md): ruma's types for Matrix's requests and responses, and the three places where they do not fit.
 - [two-join-events.md](two-join-events.md): a second template that is known to work, the times that witnesses sign, and a slower join at the heal.
 - [synapse-module.md](synapse-module.md): inside Synapse: placeholders in place of whole states, and one hash that proves a partial join.

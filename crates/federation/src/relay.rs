@@ -6,16 +6,23 @@
 
 use axum::body::Body;
 use axum::extract::{FromRequest, OriginalUri, Request};
-use axum::http::{HeaderValue, Method, header};
+use axum::http::{HeaderValue, Method, StatusCode, header};
+use roomstate_event::MAX_EVENT_BYTES;
+use roomstate_protocol::admission::Sender;
 use serde_json::value::RawValue;
 
 use crate::signing::{Addressee, RELAYED};
 use crate::{Client, Keyring, MatrixError, Signed};
 
+/// A body is one event, perhaps with white space and `unsigned`.
+const MAX_BODY_BYTES: usize = 2 * MAX_EVENT_BYTES;
+
 /// A `GET` or `PUT` whose signature was checked, and that another server is to answer.
 pub struct Relay {
     /// Whether its sender says that it runs roomstate.
     pub is_roomstate: bool,
+    /// Who answers for what it costs.
+    pub sender: Sender,
     path: String,
     body: Option<Box<RawValue>>,
     authorization: HeaderValue,
@@ -29,8 +36,13 @@ impl Relay {
         let is_put = request.method() == Method::PUT;
         let authorization = request.headers().get(header::AUTHORIZATION).cloned();
         let signed = Signed::from_request(request, keyring).await?;
+        if signed.body.len() > MAX_BODY_BYTES {
+            let reason = "that is too large for one event";
+            return Err(MatrixError::new(StatusCode::PAYLOAD_TOO_LARGE, "M_TOO_LARGE", reason));
+        }
         Ok(Self {
             is_roomstate: signed.is_roomstate,
+            sender: signed.sender(),
             path,
             body: is_put.then(|| signed.json()).transpose()?,
             authorization: authorization.unwrap_or(HeaderValue::from_static("")),
@@ -40,6 +52,11 @@ impl Relay {
     /// Whether the request has a body, and so changes something.
     pub fn is_put(&self) -> bool {
         self.body.is_some()
+    }
+
+    /// The size of its body.
+    pub fn bytes(&self) -> usize {
+        self.body.as_ref().map_or(0, |body| body.get().len())
     }
 
     /// The same request to another server.

@@ -23,6 +23,7 @@ mod notaries;
 mod operating;
 mod plain;
 mod proving;
+mod prying;
 mod rebuilding;
 mod redacting;
 mod refusing;

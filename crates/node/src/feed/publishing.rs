@@ -12,6 +12,7 @@ use roomstate_certificate::{At, Statement, StatementSignature};
 use roomstate_event::ServerName;
 use roomstate_federation::{now, sleep_until};
 use roomstate_protocol::admission::Sender;
+use roomstate_protocol::budget::Cost;
 use roomstate_protocol::feed::publisher::{
     Action, FeedId, Heads, Input, Publisher, RoundId, Subscriber,
 };
@@ -188,15 +189,12 @@ impl Publishing {
             let event_keys = room.keys().event_keys();
             let job = move |room: &mut LiveRoom| {
                 let packer = Packer { key: &key, event_keys: &event_keys, reader: "", held: &held };
-                pack_for_each(room, packer, &readers, &heads, basis)
+                pack_at_shared_cost(room, packer, &readers, &heads, basis)
             };
             self.work.push(Box::pin(async move {
-                // A member that is in step with others costs nothing more. One that is alone pays.
-                let packed = match &group[..] {
-                    [(.., alone)] => room.run_as(alone.clone(), Priority::Live, job).await,
-                    _ => room.run(Priority::Live, job).await,
-                };
-                let packed = packed
+                let packed = room
+                    .run(Priority::Live, job)
+                    .await
                     .unwrap_or_default()
                     .into_iter()
                     .chain(std::iter::repeat(Packed::Nothing));
@@ -253,6 +251,32 @@ impl Publishing {
 
 fn heartbeat() -> Pieces {
     [Bytes::from_static(&Message::HEARTBEAT), Bytes::new()]
+}
+
+/// The readers share the cost, so many members in step pay next to nothing, and names that ask for
+/// old heads together gain nothing by it. The bytes of an update that they share count once.
+fn pack_at_shared_cost(
+    room: &mut LiveRoom,
+    packer: Packer,
+    readers: &[Sender],
+    heads: &Heads,
+    basis: Basis,
+) -> Result<Vec<Packed>, JobError> {
+    if readers.iter().all(|reader| room.context.check_budget(reader).is_err()) {
+        return Ok(Vec::new());
+    }
+    let began = now().time;
+    let packed = pack_for_each(room, packer, readers, heads, basis);
+    let sizes = packed.iter().flatten().map(|packed| match packed {
+        Packed::Update(update, _) => update.len(),
+        Packed::Nothing | Packed::Refused => 0,
+    });
+    let share = Cost {
+        time: now().since(began) / readers.len() as u32,
+        bytes: sizes.max().unwrap_or(0) / readers.len(),
+    };
+    readers.iter().for_each(|reader| room.context.charge(reader, share));
+    packed
 }
 
 /// Each reader's access is checked now, after the heads were chosen, so none gets an event from

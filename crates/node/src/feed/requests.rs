@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Path, State};
@@ -17,6 +18,7 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::{Sender, Source};
+use roomstate_protocol::budget::Cost;
 use roomstate_protocol::feed::publisher::Subscriber;
 use roomstate_protocol::feed::wire::{
     self, Changes, ChangesRequest, ChunksRequest, MAX_CHANGES, MAX_CHUNKS, MAX_DELIVERED,
@@ -34,6 +36,8 @@ use crate::rooms::{Access, Delivery};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
 const TIMERS: Timers = Timers::DEFAULT;
+/// Roughly what it takes to check one signature, or to read 8 KiB of events.
+const CHECK_COST: Duration = Duration::from_micros(100);
 /// The most entries in which a member's heads may differ, if it makes us resolve them.
 const MAX_NEW_CONFLICT: usize = 1 << 15;
 
@@ -49,15 +53,22 @@ pub(super) async fn feed(
     let (room, sender) = (feeds.room(&room_id)?, request.sender());
     until_resolved(&room, vec![join]).await?;
 
-    // Otherwise a member could have us ask any server in the world, every second.
+    // Otherwise a member could have us ask any server in the world, every second. That a server may
+    // read the room is not enough, because in a world-readable room every server may.
     let mut witnesses = BTreeSet::from_iter(witnesses);
     witnesses.remove(feeds.client.signing_key().server());
+    let reader = sender.name.clone();
     let those_in_room = move |room: &mut LiveRoom| {
+        room.present().admit(&reader)?;
         room.require_caught_up()?;
-        witnesses.retain(|name| room.present().admit(name).is_ok());
+        witnesses.retain(|name| {
+            room.context.is_replica(name)
+                || room.present().check_acl(name).is_ok()
+                    && matches!(room.present().is_in_room(name), Ok(true))
+        });
         Ok(Vec::from_iter(witnesses))
     };
-    let witnesses = room.run_for(&sender.name, Priority::Live, those_in_room).await?;
+    let witnesses = room.run_as(sender.clone(), Priority::Live, those_in_room).await?;
 
     let address = sender.address.unwrap_or(IpAddr::V6(Ipv6Addr::UNSPECIFIED));
     let subscriber = Subscriber { address, witnesses, threshold: threshold.max(1) };
@@ -173,6 +184,10 @@ pub(super) async fn deliver(
     let (wire::Delivery { events }, room) = (request.json()?, feeds.room(&room_id)?);
     require_at_most(events.len(), MAX_DELIVERED, "events")?;
     let (sender, mut verified) = (request.sender(), Vec::<Verified>::new());
+    // Signatures are checked before the door sees an event, and any stranger gets this far.
+    let (context, kib) = (feeds.rooms.context(), request.body.len() >> 10);
+    context.check_budget(&sender)?;
+    context.charge(&sender, Cost { time: CHECK_COST * (events.len() + kib / 8) as u32, bytes: 0 });
     for json in events {
         let event = Pdu::parse(json.get().as_bytes(), room.version()).map_err(JobError::from)?;
         if sender.name != *event.origin() {
@@ -187,8 +202,9 @@ pub(super) async fn deliver(
     let mut events = Vec::from_iter(verified.iter().map(|event| Pdu::clone(event)));
     let receipt = errors::detached(async move {
         let noting = relay.clone();
+        let payer = sender.clone();
         let admit = move |room: &mut LiveRoom| admit_all(room, sender, verified, &*noting);
-        let receipt = room.run(Priority::Live, admit).await;
+        let receipt = room.run_as(payer, Priority::Live, admit).await;
         relay.pass_on(&room);
         Ok(receipt?)
     });
@@ -261,6 +277,9 @@ async fn until_resolved(room: &RoomHandle, mut ids: Vec<EventId>) -> Result<(), 
 }
 
 fn require_readable(room: &mut LiveRoom, sender: &Sender, at: &At) -> Result<(), JobError> {
+    if at.events().is_empty() {
+        return Err(JobError::invalid("the request names no heads"));
+    }
     for id in at.events() {
         if !room.present().may_read(&sender.name, id)? {
             return Err(JobError::forbidden("your server may not read that state"));

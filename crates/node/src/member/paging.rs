@@ -9,12 +9,14 @@ use roomstate_certificate::{At, Checkpoint, Claim, Hash, Link};
 use roomstate_event::{EventId, ServerName};
 use roomstate_protocol::feed::wire::{MAX_PAGE_STARTS, PageRequest};
 use roomstate_protocol::witness::MAX_QUESTION_HEADS;
+use roomstate_room::Reach;
 use roomstate_store::Database;
 use tokio::time::sleep;
 
 use super::progress::{Ending, Gap, Progress, ids_of};
 use super::residents::Miss;
 use super::{Inner, Member, MemberError, TIMERS, View, timeline};
+use crate::rooms::{membership_of, reach_under};
 
 /// A gap of more events than this is left unfilled. The backlog of a long partition fits.
 pub(super) const LARGEST_GAP: usize = 40_000;
@@ -112,6 +114,32 @@ impl Member {
         }
         Ok(())
     }
+
+    /// A page hides only what banned users have sent, and a kick leaves a moderator's power level
+    /// as it was. So such a user could backdate redactions, and have them arrive in a gap.
+    async fn hide_redactions_of_former_moderators(
+        &self,
+        at: &At,
+        state_hash: Hash,
+        page: &mut Frame,
+    ) -> Result<(), MemberError> {
+        let levels = self.known_entry("m.room.power_levels", "");
+        let is_moderation = |SealedEvent { pdu, is_shown, .. }: &SealedEvent| {
+            *is_shown
+                && pdu.redacts().is_some()
+                && reach_under(levels.as_ref(), &self.create, pdu.sender()) == Reach::Anybody
+        };
+        let senders = page.events.iter().filter(|it| is_moderation(it)).map(|it| it.pdu.sender());
+        for sender in BTreeSet::from_iter(senders.map(String::from)) {
+            let key = [("m.room.member".into(), sender.clone())];
+            let entry = self.fetch_entries(at, state_hash, &key).await?.pop();
+            if entry.as_ref().and_then(membership_of).as_deref() != Some("join") {
+                let theirs = page.events.iter_mut().filter(|it| it.pdu.sender() == sender);
+                theirs.filter(|it| is_moderation(it)).for_each(|it| it.is_shown = false);
+            }
+        }
+        Ok(())
+    }
 }
 
 /// The events of a page that began at `from`, newest first, and where the next page begins.
@@ -147,13 +175,14 @@ async fn fill_some(member: &Member, source: &mut Option<ServerName>) -> Option<u
     let (gap, at) = (progress.gap.as_ref()?, &progress.at());
     let (from, state_hash) = (&gap.from.seals, progress.parsed_state_hash().ok()?);
     let wanted = Wanted { from, held: &gap.held, limit: frame::MAX_EVENTS, at, state_hash };
-    let mut residents = member.contacts.lock().for_a_gap();
+    let mut residents = member.before_witnesses(member.contacts.lock().for_a_gap());
     residents.sort_by_key(|name| Some(name) != source.as_ref());
     let ask = |resident| member.page_from(resident, &wanted);
-    let (resident, (page, bytes)) =
+    let (resident, (mut page, bytes)) =
         member.ask_in_order(residents, TIMERS.member_gap_hedge, ask).await.ok()?;
     *source = Some(resident);
     member.prepare_for_redactions(at, state_hash, &page).await.ok()?;
+    member.hide_redactions_of_former_moderators(at, state_hash, &mut page).await.ok()?;
     let asked = Vec::from_iter(from.iter().take(MAX_PAGE_STARTS).copied());
     let is_last = page.events.is_empty();
     let narrow = move |member: &Inner, database: &mut Database, view: &mut View| {

@@ -1,7 +1,10 @@
 //! Joins, knocks and leaves that a member cannot make or take itself, and leaves to residents.
 
+use std::time::Duration;
+
 use roomstate_event::{Pdu, ServerName};
-use roomstate_federation::{ClientError, MatrixError, Relay, Response};
+use roomstate_federation::{ClientError, MatrixError, Relay, Response, now};
+use roomstate_protocol::budget::Cost;
 use roomstate_protocol::join::Referral;
 use tokio::time::timeout;
 
@@ -9,6 +12,8 @@ use super::{Member, MemberError, TIMERS, View};
 
 /// One resident's refusal may be a lie. Any stranger can cause these requests, so it is only two.
 const REFUSALS: usize = 2;
+/// What a sender pays beforehand for each resident that is asked on its behalf.
+const LEAST_COST: Duration = Duration::from_millis(25);
 
 impl Member {
     /// The residents that this member would turn to, the most promising first.
@@ -28,9 +33,18 @@ impl Member {
     pub async fn pass_on(&self, relay: &Relay) -> Result<Response, MatrixError> {
         let patience = if relay.is_put() { TIMERS.relayed_change } else { TIMERS.relayed_template };
         let (mut refusal, mut refusals) = (None, 0);
+        let context = &self.services.context;
         for resident in self.residents() {
+            context.check_budget(&relay.sender)?;
+            context.charge(&relay.sender, Cost { time: LEAST_COST, bytes: relay.bytes() });
             let request = relay.to(&self.services.client, &resident).timeout(patience);
-            match request.max_response_bytes(usize::MAX).send().await {
+            let began = now().time;
+            let answer = request.max_response_bytes(usize::MAX).send().await;
+            // The resident has charged our address for at most this long.
+            if matches!(answer, Ok(_) | Err(ClientError::Refused(_))) {
+                context.charge(&relay.sender, Cost { time: now().since(began), bytes: 0 });
+            }
+            match answer {
                 Ok(response) => {
                     self.contacts.lock().helper = Some(resident);
                     return Ok(response);

@@ -80,6 +80,19 @@ impl Inner {
         self.services.client.post(server, path).json(body).lane(Lane::Join)
     }
 
+    /// This member's witnesses.
+    pub(super) fn witnesses(&self) -> impl Iterator<Item = ServerName> {
+        self.policy.witnesses().iter().map(|name| name.as_str().into())
+    }
+
+    /// These residents, and then the witnesses. One hostile contact may have named all the others.
+    pub(super) fn before_witnesses(&self, mut residents: Vec<ServerName>) -> Vec<ServerName> {
+        for witness in self.witnesses() {
+            residents.extend((!residents.contains(&witness)).then_some(witness));
+        }
+        residents
+    }
+
     /// The first good answer, and who gave it. The next resident is asked when one has failed or
     /// is slow.
     pub(super) async fn ask_residents<T, F: Future<Output = Result<T, Miss>>>(
@@ -87,7 +100,7 @@ impl Inner {
         doubted: &[ServerName],
         ask: impl Fn(ServerName) -> F,
     ) -> Result<(ServerName, T), MemberError> {
-        let residents = self.contacts.lock().in_order(doubted);
+        let residents = self.before_witnesses(self.contacts.lock().in_order(doubted));
         let (name, answer) = self.ask_in_order(residents, TIMERS.member_hedge, ask).await?;
         self.contacts.lock().helper = Some(name.clone());
         Ok((name, answer))

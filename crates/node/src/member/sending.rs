@@ -22,8 +22,6 @@ use crate::author::retries::{self, Digest, Transaction};
 const MAX_DEPTH: u64 = (1 << 53) - 1;
 /// The most events that may be on their way. They all fit in one delivery.
 const MAX_OUTBOX_BYTES: usize = 2 << 20;
-/// One resident's refusal may be a lie, so an event is given up only after this many.
-const REFUSALS: usize = 3;
 /// So many events that were given up are remembered, for the requests that still wait for them.
 const MAX_GIVEN_UP: usize = 4096;
 /// A transaction ID is remembered for a day. Older ones are cleared out at one send in so many.
@@ -284,10 +282,12 @@ impl Member {
             return self.failure_of(id).map_or(Ok(()), Err);
         };
         outbox.truncate(last + 1);
-        let (mut doubted, mut refusals) = (outbox[last].saved_by.clone(), Vec::new());
-        while refusals.len() < REFUSALS {
-            let answer =
-                self.ask_residents(&doubted, |resident| self.hand_to(resident, &outbox)).await;
+        let (mut untried, mut refusals) = (self.recipients(), Vec::new());
+        untried.sort_by_key(|name| outbox[last].saved_by.contains(name));
+        // A hostile contact can name any number of residents, so only witnesses' refusals count.
+        let (refused, reason) = loop {
+            let hand = |resident| self.hand_to(resident, &outbox);
+            let answer = self.ask_in_order(untried.clone(), TIMERS.member_hedge, hand).await;
             match answer {
                 Ok((resident, None)) => {
                     self.view.send_modify(|view| {
@@ -299,21 +299,31 @@ impl Member {
                     });
                     return Ok(());
                 }
-                Ok((resident, Some(refusal))) => {
-                    let has_asked_all = doubted.contains(&resident);
-                    refusals.push(refusal);
-                    doubted.push(resident);
-                    if has_asked_all {
-                        break;
+                Ok((resident, Some((refused, reason)))) => {
+                    untried.retain(|name| *name != resident);
+                    refusals.extend(self.witnesses().any(|it| it == resident).then_some(refused));
+                    if refusals.iter().filter(|it| **it == refused).count()
+                        >= self.policy.threshold()
+                    {
+                        break (refused, reason);
                     }
                 }
-                Err(_) if !refusals.is_empty() => break,
                 Err(error) => return Err(MemberError::Undelivered(*id, error.to_string())),
             }
-        }
-        let (refused, reason) = refusals.swap_remove(0);
+        };
         self.give_up(refused, MemberError::Forbidden(reason)).await?;
         Err(MemberError::Undelivered(*id, "some residents have refused an event".into()))
+    }
+
+    /// Who is given our events: the feeder and the witnesses, and at first the resident that took the
+    /// join. Any other may have been banned since it was named, or may never have been in the room.
+    fn recipients(&self) -> Vec<ServerName> {
+        let is_new = self.view.borrow().progress.certificate.is_none();
+        let contacts = self.contacts.lock();
+        let first = contacts.helper.iter().filter(|_| is_new).chain(&contacts.feeder);
+        let mut names = Vec::from_iter(first.cloned());
+        names.dedup();
+        self.before_witnesses(names)
     }
 
     async fn give_up(&self, id: EventId, why: MemberError) -> Result<(), MemberError> {

@@ -1,0 +1,340 @@
+//! Hostile servers at the endpoints for members, and at a member itself.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use axum::Router;
+use axum::response::IntoResponse;
+use axum::routing::post;
+use roomstate_certificate::steps::Draft;
+use roomstate_event::EventId;
+use roomstate_federation::{ClientError, Request, escape};
+use roomstate_protocol::feed::wire::{Message, Messages, Update};
+use serde_json::{Value, json};
+
+use crate::federating::{metric, through};
+use crate::harness::{Node, Reply, eventually, room_path};
+use crate::joining::last_status;
+use crate::rogue::{Cast, room_of};
+use crate::scene::Scene;
+use crate::strangers::Stranger;
+
+const VISIBILITY: &str = "m.room.history_visibility";
+
+fn request(scene: &Scene, server: &Stranger, endpoint: &str, body: &Value) -> Request {
+    let path = format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(&scene.room_id));
+    server.client.post(&scene.residents[0].name, path).json(body)
+}
+
+/// The first update of a feed, unless that is refused or ends.
+fn first_update(scene: &Scene, server: &Stranger, subscription: &Value) -> Option<Update> {
+    let request = request(scene, server, "feed", subscription);
+    server.runtime.block_on(async {
+        let (mut response, mut messages) = (request.send().await.ok()?, Messages::default());
+        loop {
+            messages.push(&response.chunk().await.ok()??);
+            while let Some(message) = messages.pop().unwrap() {
+                if let Message::Update(_, update) = message {
+                    return Some(update);
+                }
+            }
+        }
+    })
+}
+
+fn subscription(held: EventId, witnesses: &[&String]) -> Value {
+    json!({"join": held, "held": [held], "witnesses": witnesses, "threshold": 1})
+}
+
+fn has_secret(bytes: &[u8]) -> bool {
+    bytes.windows(6).any(|it| it == b"secret")
+}
+
+#[test]
+fn hidden_history_is_in_no_step_frame_or_page() {
+    let scene = Scene::new(1);
+    let hidden = scene.send(0, VISIBILITY, Some(""), json!({"history_visibility": "joined"}));
+    let secret = scene.say(0);
+    let player = scene.add_player();
+    let update = first_update(&scene, &player.server, &subscription(hidden, &[])).unwrap();
+    let steps = Draft::from_bytes(&update.certificate).unwrap().0.plan.steps;
+    assert!(steps.iter().any(|event| event.id() == secret));
+    assert!(!has_secret(&update.to_bytes()));
+
+    let page = |id: EventId| {
+        let body = json!({"from": [id], "held": [], "heads": [id], "limit": 1});
+        player.server.bytes(request(&scene, &player.server, "page", &body)).unwrap()
+    };
+    assert!(!has_secret(&page(secret)) && has_secret(&page(scene.say(0))));
+}
+
+#[test]
+fn neither_a_stranger_nor_a_banned_server_reads_by_the_endpoints_for_members() {
+    let scene = Scene::new(1);
+    let (player, stranger) = (scene.add_player(), Stranger::serving(Router::new()));
+    scene.set_join_rule("invite");
+    let ban = scene.set_membership(0, &player.user, "ban");
+    let later = [scene.say(0), scene.send(0, "m.room.topic", Some(""), json!({"topic": "secret"}))];
+    for (server, late) in
+        [&player.server, &stranger].into_iter().flat_map(|it| later.map(|id| (it, id)))
+    {
+        for (endpoint, body) in [
+            ("feed", subscription(ban, &[])),
+            ("page", json!({"from": [late], "held": [], "heads": [ban], "limit": 9})),
+            ("page", json!({"from": [ban], "held": [], "heads": [ban, late], "limit": 9})),
+            ("page", json!({"from": [late], "held": [], "heads": [], "limit": 9})),
+            ("chunks", json!({"at": {"heads": [late]}, "ranges": [""]})),
+            ("chunks", json!({"at": {"event": late}, "ranges": [""]})),
+            ("chunks", json!({"at": {"heads": []}, "ranges": [""]})),
+            ("changes", json!({"from": [ban], "to": [late]})),
+            ("changes", json!({"from": [late], "to": [ban]})),
+        ] {
+            assert!(!server.is_answered(request(&scene, server, endpoint, &body)), "{body}");
+        }
+    }
+    let place = |server| request(&scene, server, "place", &json!({"join": later[1]}));
+    assert_eq!(player.server.ask(place(&player.server)), Ok(json!({"removed": [ban]})));
+    assert_eq!(stranger.ask(place(&stranger)), Ok(json!({"removed": []})));
+}
+
+#[test]
+fn no_odd_request_of_a_member_makes_a_resident_panic() {
+    let scene = Scene::new(1);
+    let (player, last) = (scene.add_player(), scene.say(0));
+    let (create, unknown) = (scene.sketch(0).room.id_at(0), EventId::from_bytes([7; 32]));
+    let lists = [vec![], vec![create], vec![last; 64], vec![last, create]];
+    let mut requests = Vec::new();
+    for (one, other) in lists.iter().flat_map(|one| lists.iter().map(move |it| (one, it))) {
+        requests.push(("changes", json!({"from": one, "to": other})));
+        for (held, limit) in [(json!([unknown]), 0), (json!(other), usize::MAX)] {
+            requests
+                .push(("page", json!({"from": one, "held": held, "heads": other, "limit": limit})));
+        }
+    }
+    for range in ["", "2", "é", &"1".repeat(255), &"0".repeat(256), &"1".repeat(257)] {
+        for at in [json!({"event": create}), json!({"heads": [create]}), json!({"event": last})] {
+            requests.push(("chunks", json!({"at": at, "ranges": [range]})));
+        }
+    }
+    let create_json: Value =
+        serde_json::from_str(&scene.sketch(0).room.event_at(0).unwrap().to_json()).unwrap();
+    for events in [json!([]), json!([null]), json!([{}]), json!([create_json])] {
+        requests.push(("deliver", json!({"events": events})));
+    }
+    let server = &player.server;
+    for (endpoint, body) in requests {
+        let answer = server.fetch(request(&scene, server, endpoint, &body));
+        let is_fault =
+            matches!(&answer, Err(ClientError::Refused(it)) if it.status.as_u16() == 500);
+        assert!(!is_fault, "{endpoint} {body}");
+    }
+    for held in lists {
+        let witnesses = ["", "[", &server.name];
+        let body =
+            json!({"join": last, "held": held, "witnesses": witnesses, "threshold": usize::MAX});
+        assert!(server.is_answered(request(&scene, server, "feed", &body)));
+        first_update(&scene, &scene.add_player().server, &subscription(last, &[])).unwrap();
+    }
+    let log = std::fs::read_to_string(scene.residents[0].path("log")).unwrap();
+    assert!(!log.contains("panicked"), "{log}");
+}
+
+#[test]
+fn a_reader_of_a_world_readable_room_cannot_have_a_third_party_questioned() {
+    let scene = Scene::new(1);
+    let open = scene.send(0, VISIBILITY, Some(""), json!({"history_visibility": "world_readable"}));
+    scene.say(0);
+    let questions = Arc::new(AtomicUsize::new(0));
+    let counted = questions.clone();
+    let count = async move || counted.fetch_add(1, Ordering::Relaxed).to_string();
+    let routes = Router::new().route("/_roomstate/v1/rooms/{room}/statement", post(count));
+    let (bystander, reader) = (Stranger::serving(routes), Stranger::serving(Router::new()));
+    first_update(&scene, &reader, &subscription(open, &[&bystander.name])).unwrap();
+    let asked = metric(&scene.residents[0], "feed_questions");
+    assert_eq!((asked, questions.load(Ordering::Relaxed)), (0, 0));
+}
+
+#[test]
+fn members_that_ask_for_old_heads_in_pairs_pay_for_their_frames() {
+    let mut scene = Scene::new(1);
+    let (players, old) = ([scene.add_player(), scene.add_player()], scene.say(0));
+    let mut sketch = scene.sketch(0);
+    sketch.messages(&players[0], old, 100);
+    scene.deliver(0, &mut sketch);
+    restart_with(&mut scene.residents[0], "limits.sender_kib_per_s=1");
+    // Each update is far more than a second's budget. A first round puts both in step.
+    let [one, other] = &players;
+    let body = subscription(old, &[]);
+    for _ in 0..12 {
+        let feeds = [one, other].map(|it| {
+            it.server.runtime.block_on(request(&scene, &it.server, "feed", &body).send())
+        });
+        if feeds.iter().all(Result::is_err) {
+            return assert_ne!(metric(&scene.residents[0], "over_budget"), 0);
+        }
+        for (mut feed, player) in
+            feeds.into_iter().zip(&players).filter_map(|(it, player)| Some((it.ok()?, player)))
+        {
+            let is_heartbeat = |bytes: Option<axum::body::Bytes>| {
+                bytes.is_some_and(|it| it.iter().all(|byte| *byte == 0))
+            };
+            while player.server.runtime.block_on(feed.chunk()).is_ok_and(is_heartbeat)
+                && metric(&scene.residents[0], "over_budget") == 0
+            {}
+        }
+    }
+    panic!("they were never refused");
+}
+
+#[test]
+fn a_stranger_pays_for_the_signatures_in_its_deliveries() {
+    let mut scene = Scene::new(1);
+    let (player, last) = (scene.add_player(), scene.say(0));
+    let mut sketch = scene.sketch(0);
+    sketch.messages(&player, last, 1);
+    scene.set_membership(0, &player.user, "ban");
+    restart_with(&mut scene.residents[0], "limits.sender_cpu_percent=1");
+    let event = sketch.room.event_at(sketch.room.len() - 1).unwrap().to_json();
+    let body = json!({"events": vec![serde_json::from_str::<Value>(&event).unwrap(); 64]});
+    let deliver = || player.server.ask(request(&scene, &player.server, "deliver", &body));
+    eventually(|| deliver().is_err_and(|error| error.starts_with("429")));
+}
+
+fn restart_with(node: &mut Node, setting: &str) {
+    node.kill();
+    node.arguments.extend(["--set".into(), setting.into()]);
+    node.start();
+    node.wait_until_ready();
+}
+
+/// A member with two honest witnesses. It has joined through a rogue, which has named three more.
+fn among_rogues() -> (Cast, Node) {
+    let cast = Cast::new(room_of(20), 2, &[None; 4]);
+    let node = cast.newcomer(&[&cast.honest[0].name, &cast.honest[1].name], 2);
+    let names = Vec::from_iter(cast.rogues.iter().map(|rogue| &rogue.name));
+    cast.join(&node, &names, "verified");
+    eventually(|| {
+        let member = standing(&cast, &node);
+        member["stale"] == false && member["feeder"].is_string() && member["residents"] == 6
+    });
+    (cast, node)
+}
+
+fn standing(cast: &Cast, node: &Node) -> Value {
+    node.get(&cast.path("state")).json["member"].take()
+}
+
+fn say(cast: &Cast, node: &Node) -> Reply {
+    let content = json!({"body": "secret"});
+    let message = json!({"sender": node.user("new"), "type": "m.room.message", "content": content});
+    node.post(&cast.path("send"), &message.to_string())
+}
+
+#[test]
+fn a_feeder_and_the_residents_that_it_has_named_cannot_refuse_a_member_s_events() {
+    let (cast, node) = among_rogues();
+    for rogue in &cast.rogues {
+        rogue.on("deliver", async |_| {
+            axum::Json(json!({"saved": 0, "refusal": "no"})).into_response()
+        });
+    }
+    let sent = say(&cast, &node);
+    assert_eq!(sent.status, 200, "{}", sent.json);
+}
+
+#[test]
+fn a_member_gives_its_messages_to_no_server_that_cannot_show_that_it_reads_the_room() {
+    let cast = Cast::new(room_of(20), 3, &[None]);
+    let (node, rogue) = (cast.newcomer(&[&cast.honest[0].name], 1), &cast.rogues[0]);
+    // It is like a banned resident: it has taken the join, and can prove nothing since.
+    rogue.on("feed", async |_| crate::settling::not_now());
+    cast.join(&node, &[&rogue.name], "verified");
+    eventually(|| {
+        let member = standing(&cast, &node);
+        member["feeder"].is_string() && node.get(&cast.path("state")).json["basis"] == "witnesses"
+    });
+    assert_eq!(say(&cast, &node).status, 200);
+    assert_eq!(rogue.script.asked("deliver").len(), 0);
+}
+
+#[test]
+fn a_stranger_cannot_flood_residents_through_a_member() {
+    let (cast, node) = among_rogues();
+    let (stranger, id) = (Stranger::serving(Router::new()), EventId::from_bytes([7; 32]));
+    let path =
+        format!("/_matrix/federation/v2/send_leave/{}/{id}", escape(&cast.room.manifest.room_id));
+    let junk = |bytes: usize| {
+        let request = stranger.client.put(&node.name, &path).user_agent("Synapse/1");
+        stranger.ask(request.json(&json!({"junk": "x".repeat(bytes)}))).unwrap_err()
+    };
+    let relayed = || -> usize {
+        let asked = cast.rogues.iter().flat_map(|rogue| rogue.script.asked(&id.to_string()));
+        asked.map(|asked| asked.body.len()).sum()
+    };
+    let refusal = junk(3 << 20);
+    assert_eq!(relayed(), 0, "{refusal}");
+    assert!((0..200).any(|_| junk(1000).starts_with("429")), "{} bytes were relayed", relayed());
+    assert_ne!(relayed(), 0);
+    assert_eq!(say(&cast, &node).status, 200);
+}
+
+#[test]
+fn a_kicked_moderator_s_backdated_redaction_erases_nothing_in_a_member_s_gap() {
+    let scene = Scene::new(2);
+    let player = scene.add_player();
+    scene.set_power(0, json!({&player.user: 50}));
+    let node = through(&scene.network, Node::new().with("--witness", &scene.residents[1].name));
+    let mut node = node.with("--threshold", "1").started();
+    let join =
+        json!({"user": node.user("new"), "via": [scene.residents[0].name], "until": "verified"});
+    last_status(&node.in_room(&scene.room_id, "join", join));
+    let copy_of = |node: &Node, id: EventId| {
+        let timeline = node.get(&scene.path("timeline?all=true&limit=1000")).json;
+        let mut events = timeline["events"].as_array().into_iter().flatten();
+        events.find(|it| it["event_id"] == json!(id)).map(|it| it["event"]["content"].clone())
+    };
+    let target = scene.say(0);
+    let (mut sketch, kick) = (scene.sketch(0), scene.set_membership(0, &player.user, "leave"));
+    eventually(|| copy_of(&node, kick).is_some() && copy_of(&node, target).is_some());
+
+    // More follows the redaction than one frame holds.
+    let content = json!({"redacts": target});
+    let redaction = sketch.write(&player, &[target], ("m.room.redaction", None), content);
+    sketch.messages(&player, redaction, 400);
+    node.kill();
+    scene.deliver(0, &mut sketch);
+    scene.say(0);
+    scene.converge();
+    node.start();
+    eventually(|| copy_of(&node, redaction).is_some());
+    let kept = Some(json!({"body": "secret"}));
+    assert_eq!([&scene.residents[0], &node].map(|it| copy_of(it, target)), [kept.clone(), kept]);
+}
+
+#[test]
+fn a_resident_known_only_by_hearsay_is_offered_no_message_of_a_private_room() {
+    let [mut host, mirror] = Node::replicas();
+    let (node, admin) = (Node::new().started(), host.user("admin"));
+    let [private, public] = ["invite", "public"].map(|rule| {
+        let room = host.create_room(json!({"creator": admin, "join_rule": rule}));
+        let invite = json!({"sender": admin, "user_id": node.user("new"), "membership": "invite"});
+        assert_eq!(host.in_room(&room, "membership", invite).status, 200);
+        let join =
+            json!({"user": node.user("new"), "via": [host.name, mirror.name], "until": "resident"});
+        last_status(&node.in_room(&room, "join", join));
+        room
+    });
+    // From here on, the mirror can have the newcomer's events only from the newcomer.
+    host.kill();
+    let say = |room: &str| {
+        let message = json!({"sender": node.user("new"), "type": "m.room.message", "content": {}});
+        let id = node.in_room(room, "send", message).json["event_id"].take();
+        room_path(room, &format!("state/{}", id.as_str().unwrap()))
+    };
+    let secret = say(&private);
+    for _ in 0..3 {
+        let said = say(&public);
+        eventually(|| mirror.get(&said).status == 200);
+    }
+    assert_eq!(mirror.get(&secret).status, 404);
+}

@@ -1,0 +1,25 @@
+# Members under attack
+
+**Problem.** A member asked "another resident" whenever it doubted one, but it learns of residents from its contact, and names are free.
+**Decision.** Where an answer cannot be proven, only witnesses count. A member gives its events to its feeder and its witnesses alone, and
+gives one up only when `threshold` witnesses have refused it. All work that a request causes is charged to its sender.
+
+Each attack ran against real servers before its fix, and is a test in `crates/cli/tests/serve/prying.rs`.
+
+| Attack | Before | Now |
+|---|---|---|
+| A contact and the residents that it names refuse every delivery | The user got a false 403, and no witness was asked | A witness takes the event |
+| The resident that took the join stops feeding, as a banned one must | It still got the member's next message | It gets none |
+| A kicked moderator backdates a redaction, and 400 messages after it | The member erased the target, and the resident kept it | Both keep it |
+| A stranger to a world-readable room names a bystander as its witness | The resident questioned the bystander | Only servers in the room are asked |
+| A stranger sends a member 3 MiB of junk as `send_leave` | Four watched residents got 12 MiB from the member | 413. Smaller requests are charged for each resident |
+| A stranger delivers 64 signed events, over 48 connections | 16 CPU-seconds in 8 s, and no 429 in 5,146 requests | It is charged before the signatures are checked |
+| Two names ask for the same old heads again and again | Only a member that was alone paid for its frame | They share the cost |
+
+These guesses were wrong: that steps would carry hidden messages whole (they are redacted), that a banned server could read past its ban
+by mixing old heads with new events, and that empty or repeated lists would panic a resident.
+
+The price of the first fix is that a refused event holds up a member's later ones while too few witnesses answer. The price of the third
+is that a member misses the redactions of a moderator who has left during the same gap. Judging a gap's page as a new frame would close the
+whole class, but would hide all that anybody said before leaving. That was not built.
+[SECURITY.md](../SECURITY.md#what-it-can-do-to-a-member) lists what is still open. Those points come from reading the code.
