@@ -72,8 +72,8 @@ time. A had five forks. B had three, and the query plan that is kindest to Synap
 | Processor time for the events of this side | 11.8 s | 19.3 s | 8.8 s | 8.5 s |
 
 So a fork costs 1.1 to 1.2 times no fork in the median, and 2.6 times at worst. The room takes 20 MB. The partition is small, with 120 to 200 events on this side and
-12 to 20 on the far one. In B, one event waited 33 s in the inbox of the Synapse with the module, until Synapse's sweep of that inbox found it. Such an event
-never reaches the module. At 500 members there was nothing to gain: 2.78 against 2.72 processor seconds in all.
+12 to 20 on the far one. In B, one event waited 33 s in the inbox of the Synapse with the module, until Synapse's sweep of that inbox found it. That happened in one
+smaller run too, again with the module, to an event that never reaches it. The harness now waits until Synapse has let go of its inbox before it sends the next. At 500 members there was nothing to gain: 2.78 against 2.72 processor seconds in all.
 
 Synapse's listeners read changed events one at a time, and its resolver used to warm its cache for them. The module reads up to 5,000 in one go. What that saves was not measured apart.
 

@@ -80,6 +80,7 @@ class Synapse:
         signed = sign_json(request | {"content": body}, origin, KEYS[origin])
         signature = signed["signatures"][origin]["ed25519:a"]
         header = f'X-Matrix origin="{origin}",key="ed25519:a",sig="{signature}"'
+        self.wait_for_inbox()
         start = time.monotonic()
         call(self.port, uri, "PUT", json.dumps(body).encode(), {"Authorization": header})
         while not any(it.payload == event.event_id for it in self._commits.notifies):
@@ -89,6 +90,15 @@ class Synapse:
         if figure:
             self.figures[figure].append(round(1000 * (time.monotonic() - start), 1))
         self._commits.notifies.clear()
+
+    def wait_for_inbox(self):
+        """An event that comes just as Synapse lets go of its inbox lies there for up to a minute."""
+        cursor = self._commits.cursor()
+        while True:
+            cursor.execute("SELECT 1 FROM worker_locks WHERE lock_name = 'federation_inbound_pdu'")
+            if not cursor.fetchall():
+                return
+            time.sleep(0.01)
 
     def take_at_rest(self, events, figure: str):
         """Also notes the processor time until this Synapse is idle again."""

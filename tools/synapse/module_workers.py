@@ -62,7 +62,8 @@ def main(template: str, seed: str, folder: str):
     with ExitStack() as stack:
         synapse, worker = start_both(stack, template, Path(folder))
         room = LargeRoom(int(seed))
-        for _, events in steps(room, synapse.newest_event(), 1):
+        # The last step closes the room, and leaves it forked.
+        for _, events in list(steps(room, synapse.newest_event(), 1))[:-1]:
             for event in events:
                 synapse.take(event)
 
