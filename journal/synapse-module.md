@@ -82,7 +82,7 @@ Synapse's listeners read changed events one at a time, and its resolver used to 
 The planted wrong resolver was caught in 56 of 60 rooms, and each of those rooms still ended as in a stock Synapse. On 1.162.0 and 1.163.2, 18 rooms and the joins passed.
 
 All six lies were refused on all three releases, and a stock Synapse accepted the two that apply to it. Synapse's own suite passed with the module on: 5,417 tests, and 530 skipped, on SQLite.
-In a second run, on the final code and at a load of 130, one test of Synapse's Rust HTTP client timed out. It uses no room, and passed alone with and without the module.
+In a second run, on the final code and at a load of 130, one test of Synapse's Rust HTTP client timed out. It uses no room. Run once more, its file passed with the module and had an error without it.
 
 ## Wrong guesses
 
