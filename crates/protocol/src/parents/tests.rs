@@ -348,6 +348,17 @@ fn templates_stay_the_same_for_a_whole_step_and_then_move_on() {
 }
 
 #[test]
+fn of_too_many_propagated_extremities_a_template_takes_the_oldest_and_the_newest() {
+    let (mut server, mut joins) = (Server::new(1), Vec::new());
+    for _ in 0..30 {
+        joins.push(server.push(&[99], HONEST, Effect::Joins));
+        server.wait(Duration::from_millis(1));
+    }
+    server.wait(2 * TIMERS.propagation);
+    assert_eq!(server.for_template(WIDE), [&joins[..10], &joins[20..]].concat());
+}
+
+#[test]
 fn templates_that_are_made_together_merge_all_that_a_burst_of_joins_has_left() {
     let mut server = Server::new(1);
     server.siblings(99, 200);
