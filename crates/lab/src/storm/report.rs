@@ -156,9 +156,9 @@ impl Outcome {
                 self.in_reach().map(|join| join.first_message_ms),
             ),
             Figure::new(
-                ("  downloaded by then", "KiB"),
+                ("  downloaded by then, by those that stay members", "KiB"),
                 Some(Target::P99(256.0)),
-                each(|it| Some(it.downloaded_bytes? >> 10)),
+                each(|it| Some(it.downloaded_bytes.filter(|_| it.until == Stage::Verified)? >> 10)),
             ),
             Figure::new(
                 ("verified later, with no honest contact in reach at first", "ms"),

@@ -81,6 +81,9 @@ impl KeptStatements {
 
     /// The newest parents that enough of a newcomer's witnesses have signed, if too few of them
     /// answer. If this resident, `own_name`, is one of them, it can sign when it is asked.
+    ///
+    /// A rare witness was often in no round before a popular one went down. So a newcomer that
+    /// insists gets parents that the silent ones have signed, and asks the others about those.
     pub fn for_template(
         &self,
         query: &TemplateQuery,
@@ -98,11 +101,19 @@ impl KeptStatements {
             query.witnesses.iter().any(|name| *name == *signed.signature.server)
                 && age.saturating_add(timers.template_patience) < timers.stale_join
         };
-        self.rounds.iter().find_map(|round| {
-            let statements = Vec::from_iter(round.statements.iter().filter(counts).cloned());
-            (!statements.is_empty() && statements.len() + own >= query.threshold)
-                .then(|| SignedParents { parents: round.parents.clone(), statements })
-        })
+        let mut rounds = self.rounds.iter().map(|round| SignedParents {
+            parents: round.parents.clone(),
+            statements: round.statements.iter().filter(counts).cloned().collect(),
+        });
+        let is_enough = |SignedParents { statements, .. }: &SignedParents| {
+            !statements.is_empty() && statements.len() + own >= query.threshold
+        };
+        let stands_in = |SignedParents { statements, .. }: &SignedParents| {
+            let is_silent = |it: &&Signed| self.silent.contains(it.signature.server.as_str());
+            let kept = statements.iter().filter(is_silent).count();
+            query.wants_signed && kept > 0 && kept + answering >= query.threshold
+        };
+        rounds.clone().find(is_enough).or_else(|| rounds.find(stands_in))
     }
 }
 
@@ -146,6 +157,20 @@ mod tests {
             (parents(&kept, false, 33), parents(&kept, false, 35)),
             (Some(vec![id(5)]), None)
         );
+    }
+
+    #[test]
+    fn a_kept_signature_stands_in_for_a_silent_witness_beside_one_that_was_never_asked() {
+        let mut kept = KeptStatements::default();
+        kept.note_named(&["a".into()], at(0));
+        round(&mut kept, 0, &["a"]);
+        let parents = |kept: &KeptStatements, wants_signed, seconds| {
+            kept.for_template(&query(wants_signed), "us", at(seconds), &TIMERS).map(|it| it.parents)
+        };
+        assert_eq!(parents(&kept, true, 1), None);
+        round(&mut kept, 5, &[]);
+        assert_eq!((parents(&kept, false, 6), parents(&kept, true, 6)), (None, Some(vec![id(0)])));
+        assert_eq!(parents(&kept, true, 30), None);
     }
 
     #[test]
