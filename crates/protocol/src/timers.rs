@@ -139,6 +139,8 @@ timers! {
     transfer_slice: Duration = millis(10),
     /// The same in the background, where longer slices mean fewer commits.
     background_transfer_slice: Duration = secs(1),
+    /// On a slow disk a slice lasts as long as a commit, for which a join waits anyway, up to this.
+    longest_slice: Duration = millis(200),
     /// A pull's leader has this long for a list or a chunk, however many requests that takes.
     leader_patience: Duration = secs(15),
     /// A helper has only this long for a chunk, since the leader can stand in.

@@ -3,8 +3,10 @@
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
+use std::time::Duration;
 
 use roomstate_event::{EventId, Pdu};
+use roomstate_protocol::Timers;
 use roomstate_room::{Room, StateId};
 use roomstate_store::Database;
 
@@ -25,6 +27,8 @@ pub struct LiveRoom {
     incarnation: u64,
     /// Who delivered the events that have resolved since the last commit.
     pub(super) deliveries: Vec<(Range<usize>, Source)>,
+    /// How long the last commit took.
+    pub(super) commit_time: Duration,
     slots: Slots,
     /// What all rooms share.
     pub context: Arc<Context>,
@@ -43,9 +47,16 @@ impl LiveRoom {
             standing,
             incarnation: rand::random(),
             deliveries: Vec::new(),
+            commit_time: Duration::ZERO,
             slots: Slots::default(),
             context,
         })
+    }
+
+    /// How long a long job should run at a time, if `usual` is enough on a fast disk. Each slice
+    /// ends in a commit, so on a slow disk short slices would leave little time for the work.
+    pub fn slice(&self, usual: Duration) -> Duration {
+        usual.max(self.commit_time.min(Timers::DEFAULT.longest_slice))
     }
 
     /// The state of type `T` that a higher layer keeps for this room, beside the room itself.

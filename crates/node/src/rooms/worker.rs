@@ -6,6 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use roomstate_federation::now;
 use roomstate_store::is_damage;
 
 use super::handle::{Job, Reply, Shared};
@@ -95,9 +96,10 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
     if room.log_mut().needs_commit() {
         // Only the log can fail here, and the commit then does too.
         let _ = room.present().prepare_commit();
-        let start = Instant::now();
+        let start = now().time;
         room.log_mut().commit()?;
-        metrics.commit_seconds.observe(start.elapsed().as_secs_f64());
+        room.commit_time = now().since(start);
+        metrics.commit_seconds.observe(room.commit_time.as_secs_f64());
     }
     let summary = room.summary();
     if summary.waiting < shared.summary.borrow().waiting {

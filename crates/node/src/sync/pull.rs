@@ -292,6 +292,7 @@ impl<'a> Driver<'a> {
                 if is_backlog {
                     room.present().note_backlog(true);
                 }
+                let slice = room.slice(slice);
                 intake.insert_for(room, slice).map(|absent| (intake, absent))
             };
             (intake, absent) = room.run(priority, job).await?;
