@@ -58,6 +58,7 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [assumed.md](assumed.md): answers over a gap, kept apart from the real ones, and the one place where they leaked.
 - [race.md](race.md): timing joins against Synapse fairly, and why the resident's processor time misses its target.
 - [storm.md](storm.md): the join storm as an instrument, and why its figures can be trusted.
+- [storm-with-members.md](storm-with-members.md): checking every delivery, and what a paused witness and a slow disk did to the tail.
 - [two-round-trips.md](two-round-trips.md): one join for all contacts, the nearest template, and parents that are a second old.
 - [heal-on-100-machines.md](heal-on-100-machines.md): a second collapse, three wrong guesses, and the one line behind it.
 - [present-state.md](present-state.md): why no fork or flood undoes a ban: stored parents, replayed restrictions, and what they cost.
