@@ -45,7 +45,7 @@ Each was then reproduced on one machine, with a schedule of a few servers. These
 |---|---|---|
 | `paused-witness.json --room-scale 0.001 --until verified`: the join that needs the paused witness | 11,556 ms | 1,318 ms |
 | `slow-disk.json --room-scale 0.2`: the slow resident has merged | 6.0 s | 2.0 s |
-| … and the slowest of the other three | 2.0 s | 1.2 s |
+| … and the slowest of the other three | 2.0 s | 1.5 s |
 
 The first is still over a second. The kept signature is sought only in the second round of templates.
 
@@ -58,7 +58,7 @@ delivery from its target: in four runs of 100 newcomers on one machine, its p99 
 ## Two changes that rest on a spoilt run
 
 A run of the full room on one overloaded machine collapsed: each resident got about an eighth of a core. Its times mean nothing, but
-its log of slow jobs shows where work piles up once a heal is late. Of 543 slow jobs with a large merge, 321 were witnesses'
+its log of slow jobs shows where work piles up once a heal is late. Of 552 slow jobs with a large merge, 321 were witnesses'
 answers and 92 were feeders' choices of heads. A further 423 slow jobs were pages for members.
 
 - **A witness gives large merges for feeds a quarter of its time.** Every feeder may ask about a merge of its own each second, and
