@@ -126,7 +126,7 @@ impl<'a> Driver<'a> {
     }
 
     async fn run(&mut self) -> Outcome {
-        let outcome = match self.take_steps().await {
+        let outcome = match self.take_all().await {
             Ok(Ending::UpToDate) => {
                 Outcome::UpToDate { caught_up: self.theirs.caught_up && self.is_believed().await }
             }
@@ -162,6 +162,26 @@ impl<'a> Driver<'a> {
         Outcome::Unhelpful
     }
 
+    async fn take_all(&mut self) -> Result<Ending, StepError> {
+        let ending = self.take_steps().await?;
+        if ending != Ending::UpToDate || !self.request.is_replica {
+            return Ok(ending);
+        }
+        self.fetch_waiting().await?;
+        // An event that was waiting when the leader named its log may have been resolved before it
+        // listed the waiting ones. It is then in neither list, but in the log as it is now.
+        if self.request.is_after_loss && self.theirs.waiting != 0 {
+            let request = Request { cursor: self.pull.cursor(), ..self.request.clone() };
+            let theirs = self.leader.heads(None).await?;
+            let ending = Driver::new(self.leader, self.sync, &request, theirs).take_steps().await?;
+            if ending != Ending::UpToDate {
+                return Ok(ending);
+            }
+        }
+        self.fetch_whole_copies().await?;
+        Ok(Ending::UpToDate)
+    }
+
     async fn take_steps(&mut self) -> Result<Ending, StepError> {
         while let Some(step) = self.pull.poll_action() {
             let answer = match step {
@@ -180,14 +200,11 @@ impl<'a> Driver<'a> {
                     Answer::Listed { knows_first: lacking.first() != first.as_ref(), lacking }
                 }
                 Step::Fetch(ids) => self.fetch(&ids).await?,
-                Step::End(Ending::UpToDate) if self.request.is_replica => break,
                 Step::End(ending) => return Ok(ending),
             };
             self.pull.handle(now(), answer);
         }
-        self.fetch_waiting().await?;
-        self.fetch_whole_copies().await?;
-        Ok(Ending::UpToDate)
+        Ok(Ending::Later)
     }
 
     async fn compare(&self, lists_all: bool) -> Result<Answer, StepError> {

@@ -20,6 +20,9 @@ const TAIL: usize = 256;
 /// One round of so many samples finds the start in a log of millions, as nearly as is worth it.
 const SAMPLES: usize = 1024;
 const NEAR_ENOUGH: usize = 4096;
+/// A leader that is no replica is left after so many fetches that brought nothing new. Otherwise it
+/// could list the same refused events for a whole turn, as fast as we can check their signatures.
+const FRUITLESS_FETCHES: usize = 8;
 
 /// One pull from one leader.
 pub struct Pull {
@@ -41,6 +44,7 @@ pub struct Pull {
     start: usize,
     step_back: usize,
     inserted: usize,
+    fruitless_fetches: usize,
     step: Option<Step>,
 }
 
@@ -160,6 +164,7 @@ impl Pull {
             start: length,
             step_back: chunk::MAX_EVENTS,
             inserted: 0,
+            fruitless_fetches: 0,
             step: None,
         };
         pull.step = Some(match cursor.filter(is_near) {
@@ -182,7 +187,13 @@ impl Pull {
             Answer::Granted(true) => self.begin_transfer(),
             Answer::Sampled(known) => self.after_sampling(known),
             Answer::Listed { lacking, knows_first } => self.after_listing(lacking, knows_first),
-            Answer::Fetched { inserted, result } => self.after_fetching(inserted, result),
+            Answer::Fetched { inserted, result } => {
+                self.fruitless_fetches += usize::from(inserted == 0 && !self.is_replica);
+                match self.fruitless_fetches {
+                    ..FRUITLESS_FETCHES => self.after_fetching(inserted, result),
+                    _ => Step::End(Ending::Failed("it keeps listing events that bring nothing")),
+                }
+            }
         };
         // Even a slow first list is followed by some fetching, so that every turn makes progress.
         let is_last = matches!(step, Step::End(_) | Step::Fetch(_) | Step::Compare { .. });
@@ -487,5 +498,32 @@ mod tests {
             pull.handle(now, answer);
         };
         assert!(matches!(ending, Ending::Failed(_)));
+    }
+
+    #[test]
+    fn an_endless_log_of_refused_events_is_left_even_if_no_time_passes() {
+        let request = Request {
+            name: "leader".into(),
+            is_replica: false,
+            is_after_loss: false,
+            cursor: None,
+        };
+        let theirs =
+            Heads { log: Tally { epoch: 1, length: 1 << 40, digest: 0 }, ..Heads::default() };
+        let mut pull = Pull::new(Now::default(), &request, &theirs, Duration::from_secs(20));
+        for _ in 0..100 {
+            let answer = match pull.poll_action().unwrap() {
+                Step::End(ending) => return assert!(matches!(ending, Ending::Failed(_))),
+                Step::Compare { .. } => {
+                    Answer::Compared { lacking: vec![id(1)], ours: Tally::default() }
+                }
+                Step::RequestTransfer => Answer::Granted(true),
+                Step::Sample { .. } => Answer::Sampled(0),
+                Step::List(_) => Answer::Listed { lacking: vec![id(1)], knows_first: false },
+                Step::Fetch(_) => Answer::Fetched { inserted: 0, result: Fetched::All },
+            };
+            pull.handle(Now::default(), answer);
+        }
+        panic!("the pull goes on");
     }
 }
