@@ -16,7 +16,7 @@ which wins over --config. dist/roomstate.toml explains every setting. The inspec
 Examples:
   roomstate serve --name 127.0.0.1:8448 --listen 127.0.0.1:8448 --data data
   roomstate serve --config /etc/roomstate/roomstate.toml --set log.level=debug
-  roomstate serve --name 127.0.0.1:8448 --trial --peer 127.0.0.1:8449";
+  roomstate serve --name 127.0.0.1:8448 --trial --replica 127.0.0.1:8449";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]

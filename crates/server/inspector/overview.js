@@ -56,7 +56,7 @@ export class Overview {
       more > 0 && notice("plain", `And ${plural(more, "more room")}.`),
       card("Joins", ["Room", "Stage", "Progress", "Basis"], joins.map(joinRow), "It has joined no room as a newcomer."),
       card("Parked events", ["Room", "#Events", "They wait for"], parked.map(parkedRow)),
-      card("Peers", ["Server", "Known as", "Reach", "#Round trip"], peers.map(peerRow), "It runs alone."),
+      card("Replicas", ["Server", "Known as", "Reach", "#Round trip"], peers.map(peerRow), "It runs alone."),
     );
   }
 
