@@ -64,4 +64,5 @@ not built, and are what it would take for a busy room to go on without witnesses
   benchmark guards it.
 - **One large row slowed every write.** A member took 0.57 ms an event in the full room, and 0.12 ms in a small one. We suspected the
   fsync for each frame, and then a copy of the keys for each update. It was neither. The 4,000 pinned keys were one row of `server.db`, next to the end
-  of the timeline, and SQLite copies a whole row whenever a search passes it. The small room with the full room's keys took 0.57 ms too. They are now stored in pieces, and it takes 0.17 ms.
+  of the timeline, and SQLite copies a whole row whenever a search passes it. The small room with the full room's keys took 0.57 ms too. They are now stored in pieces, and the full room takes 0.18 ms. A heal took the member 14 s of
+  processor time before that, in a debug build, and 0.90 s after, which still misses the target of 0.5 s.
