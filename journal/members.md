@@ -42,6 +42,12 @@ requests and still fails with two liars. In its place the event stays in the out
 offered to another resident if that takes seconds. The honest case costs nothing. In the same way, one resident's refusal may be a lie,
 so an event is given up only after three.
 
+That was not enough. A black-box check with cuts and lost disks lost 17 of 11,794 acknowledged events, all from members whose own disks were whole.
+Cut off from its witnesses, a member followed by steps. Its events then cited events that only the feeder had, and left the outbox as soon as a
+step brought them back. Keeping them in the outbox alone would not have helped, since their parents went with the feeder's disk. Refusing to send
+without witnesses would have, but then steps would be good for reading only. So an event now cites the last heads that the witnesses signed.
+The cost is a branch that grows older during an outage, and at most 64 events until it ends.
+
 ## The copy of the whole state checks itself
 
 | Option | Why not, or why |

@@ -389,6 +389,29 @@ fn without_its_witnesses_a_member_follows_by_steps_and_says_that_it_is_stale() {
 }
 
 #[test]
+fn what_a_member_sends_while_it_follows_by_steps_outlives_its_feeder() {
+    let mut harbor = Harbor::new(3, "12");
+    let (member, mut reader) = (harbor.member(), harbor.reader());
+    reader.until(&member, &harbor.alice_says("sealed"));
+    harbor.until_all_agree(&[&member]);
+    eventually(|| harbor.standing(&member)["feeder"] == harbor.residents[0].name);
+    harbor.network.split([harbor.residents[0].name.as_str(), member.name.as_str()]);
+    reader.until(&member, &harbor.alice_says("only on the feeder's disk"));
+    let sent = ["first", "second"].map(|body| {
+        let id = harbor.say(&member, "new", body);
+        reader.until(&member, &id);
+        id
+    });
+
+    harbor.residents[0].kill();
+    harbor.network.split([]);
+    for id in sent {
+        let path = format!("state/{id}");
+        eventually(|| harbor.get(&harbor.residents[1], &path)["status"] == "accepted");
+    }
+}
+
+#[test]
 fn after_a_heal_a_member_gets_the_far_side_but_not_what_evades_a_ban() {
     let harbor = Harbor::new(5, "12");
     let (host, far) = (&harbor.residents[0], &harbor.residents[4]);

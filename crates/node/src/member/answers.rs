@@ -107,7 +107,7 @@ impl Member {
     /// The event of one entry, as this server's next event would find it.
     pub async fn entry(&self, event_type: &str, key: &str) -> Result<Option<Pdu>, MemberError> {
         let is_entry = |it: &&Pdu| it.event_type() == event_type && it.state_key() == Some(key);
-        let own = self.view.borrow().outbox.iter().map(|it| &it.pdu).rfind(is_entry).cloned();
+        let own = self.view.borrow().beyond_heads().rfind(is_entry).cloned();
         match own {
             Some(event) => Ok(Some(event)),
             None => Ok(self.entries(&[(event_type, key)]).await?.pop()),
@@ -116,8 +116,8 @@ impl Member {
 
     /// The progress once the feed has brought the join, or an error if that takes too long.
     pub(super) async fn current_progress(&self) -> Result<Progress, MemberError> {
-        let followed = self.until(|View { progress, outbox, .. }| {
-            let has_join = outbox.iter().all(|event| event.pdu.id() != progress.join);
+        let followed = self.until(|view @ View { progress, .. }| {
+            let has_join = view.beyond_heads().all(|event| event.id() != progress.join);
             match &progress.ending {
                 Some(ending) => Some(Err(ending.into())),
                 None => (has_join && progress.certificate.is_some()).then(|| Ok(progress.clone())),

@@ -325,7 +325,11 @@ fn take(
         let entry = timeline::entry_of(member, database, &link.id)?;
         lacking.extend(entry.filter(|(_, entry)| entry.is_blank()).map(|_| link));
     }
-    view.confirm(member, database, |id| below.contains(id))?;
+    view.note_move(how, |id| below.contains(id));
+    if age.is_some() {
+        view.confirm(member, database, |event| event.is_under_heads)?;
+        view.progress.sealed_heads = finding.at.events().into();
+    }
     view.progress.widen_gap(lacking, held);
 
     let progress = &mut view.progress;

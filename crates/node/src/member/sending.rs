@@ -6,6 +6,7 @@ use rand::SeedableRng;
 use roomstate_certificate::At;
 use roomstate_event::{EventId, Pdu, ServerName, Template};
 use roomstate_federation::{now, now_ms};
+use roomstate_protocol::feed::Move;
 use roomstate_protocol::feed::wire::{Delivery, MAX_DELIVERED, Receipt};
 use roomstate_protocol::{Backoff, Random};
 use roomstate_room::{auth_keys_of, check_with};
@@ -28,21 +29,23 @@ const MAX_GIVEN_UP: usize = 4096;
 const TRANSACTION_MS: i64 = 24 * 60 * 60 * 1000;
 const SENDS_BETWEEN_CLEARINGS: u32 = 1024;
 
-/// One of our events that the feed has not brought yet.
+/// One of our events that lies under no statement of the witnesses yet.
 #[derive(Clone)]
 pub(super) struct Outgoing {
     pub pdu: Pdu,
     /// The residents that have said in this run that they have saved it.
     saved_by: Vec<ServerName>,
+    /// Whether steps have brought it. It is then under the heads, but only the feeder may have it.
+    pub is_under_heads: bool,
 }
 
 impl Outgoing {
     pub fn new(pdu: Pdu) -> Self {
-        Self { pdu, saved_by: Vec::new() }
+        Self { pdu, saved_by: Vec::new(), is_under_heads: false }
     }
 
     pub fn saved(pdu: Pdu, by: ServerName) -> Self {
-        Self { pdu, saved_by: vec![by] }
+        Self { saved_by: vec![by], ..Self::new(pdu) }
     }
 
     /// Each cites the one before it, so it is the deeper one.
@@ -53,15 +56,27 @@ impl Outgoing {
 }
 
 impl View {
-    /// Takes the events that `is_proven` finds under the heads out of the outbox, with the earlier
-    /// ones that they cite.
+    /// Notes which events of the outbox the heads lead to after a move. `is_below` finds the newest.
+    pub(super) fn note_move(&mut self, how: Move, is_below: impl Fn(&EventId) -> bool) {
+        let last = self.outbox.iter().rposition(|event| is_below(&event.pdu.id()));
+        for (index, event) in self.outbox.iter_mut().enumerate() {
+            event.is_under_heads = Some(index) <= last || event.is_under_heads && how != Move::Jump;
+        }
+    }
+
+    /// Our events that the heads do not lead to, ancestors first.
+    pub(super) fn beyond_heads(&self) -> impl DoubleEndedIterator<Item = &Pdu> {
+        self.outbox.iter().filter(|event| !event.is_under_heads).map(|event| &event.pdu)
+    }
+
+    /// Takes the events that the witnesses have out of the outbox, with the earlier ones that they cite.
     pub(super) fn confirm(
         &mut self,
         member: &Inner,
         database: &mut Database,
-        is_proven: impl Fn(&EventId) -> bool,
+        is_signed: impl Fn(&Outgoing) -> bool,
     ) -> io::Result<()> {
-        let last = self.outbox.iter().rposition(|event| is_proven(&event.pdu.id()));
+        let last = self.outbox.iter().rposition(is_signed);
         let confirmed = self.outbox.drain(..last.map_or(0, |last| last + 1));
         Vec::from_iter(confirmed).iter().try_for_each(|event| forget(member, database, event))
     }
@@ -166,10 +181,12 @@ impl Member {
         template.auth_events = check_with(&sketch, &self.create, &entries)
             .map_err(|rule| MemberError::Forbidden(rule.to_string()))?;
 
-        // Until the feed has brought any heads, they are the join's parents.
+        // Heads that came as steps may be on the feeder's disk alone, and would take our event
+        // along if that were lost. Until the witnesses have signed any, the join is in the outbox.
         let (progress, own_last) = (&view.progress, view.outbox.last().map(|event| &event.pdu));
         template.prev_events.extend(own_last.map(Pdu::id));
-        if progress.certificate.is_some() || own_last.is_none() {
+        template.prev_events.extend(&progress.sealed_heads);
+        if template.prev_events.is_empty() {
             template.prev_events.extend(progress.head_ids());
         }
         template.depth = MAX_DEPTH.min(progress.depth.max(own_last.map_or(0, Pdu::depth)) + 1);
@@ -205,13 +222,7 @@ impl Member {
         keys.retain(|(event_type, state_key)| {
             let is_entry =
                 |it: &&Pdu| it.event_type() == event_type && it.state_key() == Some(state_key);
-            let own = view
-                .outbox
-                .iter()
-                .rev()
-                .map(|event| &event.pdu)
-                .chain([&self.create])
-                .find(is_entry);
+            let own = view.beyond_heads().rev().chain([&self.create]).find(is_entry);
             entries.extend(own.cloned());
             own.is_none()
         });
@@ -333,7 +344,7 @@ impl Member {
     }
 
     /// Whether an event cites some that are out of reach: the witnesses vouch for the feed, but not
-    /// for those. They came as steps from a feeder that has gone since.
+    /// for those. All who had them have lost them.
     async fn is_stranded(&self, event: &Pdu) -> bool {
         let is_fresh = || !self.view.borrow().recency.is_stale(now().time, &TIMERS);
         let parents = At::heads(event.prev_events().to_vec());
@@ -431,7 +442,7 @@ async fn offer_again(member: &Member, oldest: EventId) {
     let confirm = move |member: &Inner, database: &mut Database, view: &mut View| {
         let has_passed =
             view.progress.ending.is_some() || !view.recency.is_stale(now().time, &TIMERS);
-        view.confirm(member, database, |id| has_passed && *id == oldest)
+        view.confirm(member, database, |event| has_passed && event.pdu.id() == oldest)
     };
     let _ = member.write(confirm).await;
 }
