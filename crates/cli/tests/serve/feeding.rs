@@ -1,7 +1,7 @@
 //! Members whose feeder is hostile. It may cost them time, and never a right answer.
 
 use std::fs;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use axum::response::IntoResponse;
 use parking_lot::Mutex;
@@ -212,10 +212,19 @@ fn entries(node: &Node, cast: &Cast) -> Option<Vec<Value>> {
 #[test]
 fn a_member_keeps_the_whole_state_current_through_lies_restarts_and_damage() {
     let cast = Cast::new(room_of(3000), 0, &[None; 3]);
-    let [liar, honest, witness] = &cast.rogues[..] else { panic!() };
-    liar.on("changes", async |_| axum::Json(json!({"entries": []})).into_response());
+    let [first, second, witness] = &cast.rogues[..] else { panic!() };
+    // Whoever is asked first leaves out every change from then on.
+    let liar = Arc::new(OnceLock::new());
+    for rogue in &cast.rogues {
+        let (liar, name) = (liar.clone(), rogue.name.clone());
+        rogue.on("changes", move |exchange| {
+            let lies = *liar.get_or_init(|| name.clone()) == name;
+            let nothing = axum::Json(json!({"entries": []})).into_response();
+            async move { if lies { nothing } else { exchange.answer().await } }
+        });
+    }
     let mut node = cast.newcomer(&[&witness.name], 1);
-    cast.join(&node, &[&liar.name, &honest.name], "whole_state");
+    cast.join(&node, &[&first.name, &second.name], "whole_state");
     // From here on, residents prove single entries alone. So all pages come from the copy.
     for rogue in &cast.rogues {
         rogue.on("chunks", async |exchange| {
@@ -245,7 +254,7 @@ fn a_member_keeps_the_whole_state_current_through_lies_restarts_and_damage() {
     };
     rename(&node, "first");
     until_named(&node, json!("first"));
-    assert!(!liar.script.asked("changes").is_empty());
+    assert!(liar.get().is_some());
 
     node.kill();
     node.start();
