@@ -137,9 +137,9 @@ fn a_newcomer_passes_all_stages_across_restarts_and_vouches_only_after_the_last(
         let one = node.get(&room_path(&federation.room, &one)).json;
         assert_eq!(one["entries"][0]["event"]["content"]["membership"], "join");
 
-        let second = Node::new().with("--witness", &node.name).started();
+        let [early, second] = [(); 2].map(|()| Node::new().with("--witness", &node.name).started());
         // A member neither takes the join nor vouches for it. It refers the newcomer to a resident.
-        let referred = last_status(&federation.join(&second, &[&node.name], "verified"));
+        let referred = last_status(&federation.join(&early, &[&node.name], "verified"));
         assert_eq!((&referred["basis"], &referred["witnesses"]), (&json!("history"), &json!([])));
         assert_ne!(referred["sender"], node.name);
 
