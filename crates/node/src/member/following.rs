@@ -277,7 +277,8 @@ impl Inner {
 
         let roomstate_certificate::Basis::Witnesses { witnesses, threshold } = &verified.basis
         else {
-            return Ok(Checked { verified, certificate: update.certificate, age: None, frame });
+            let certificate = draft.sign(self.services.client.signing_key());
+            return Ok(Checked { verified, certificate, age: None, frame });
         };
         signatures.retain(|signature| witnesses.contains(&signature.server));
         let age = self.services.witnesses.clocks().age(&signatures, *threshold, now());
