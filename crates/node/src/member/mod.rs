@@ -125,7 +125,7 @@ pub struct Inner {
 struct View {
     progress: Progress,
     recency: Recency,
-    /// Our events that the feed has not brought yet, ancestors first.
+    /// Our events that the witnesses may not have yet, ancestors first.
     outbox: Vec<Outgoing>,
 }
 
@@ -145,7 +145,7 @@ pub struct MemberStatus {
     pub removed: bool,
     /// Whether its timeline has a gap that it is still trying to fill.
     pub has_gap: bool,
-    /// How many of its events the feed has not brought yet.
+    /// How many of its events its witnesses may not have yet.
     pub unconfirmed: usize,
     /// How many residents it knows.
     pub residents: usize,

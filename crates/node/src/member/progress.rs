@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `member rooms` | | the create event |
 //! | `member progress` | | a [`Progress`] |
-//! | `member outbox` | an event ID | an event of ours that the feed has not brought yet |
+//! | `member outbox` | an event ID | an event of ours that the witnesses may not have yet |
 //! | `member transactions` | a hash of a transaction ID | when it was used, and its event |
 //! | `member timeline` | a position | an event with its record |
 //! | `member positions` | an event ID | its position |

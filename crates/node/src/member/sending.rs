@@ -1,4 +1,4 @@
-//! A member's own events: making them on the heads, and offering them until the feed brings them.
+//! A member's own events: making them on the heads, and offering them until the witnesses have them.
 
 use std::io;
 
@@ -273,7 +273,7 @@ impl Member {
         .await
     }
 
-    /// Returns once a resident has saved an event of the outbox, or the feed has brought it.
+    /// Returns once a resident has saved an event of the outbox, or the witnesses have it.
     pub(super) async fn deliver(&self, id: &EventId) -> Result<(), MemberError> {
         if self.view.borrow().outgoing(id).is_some_and(|event| !event.saved_by.is_empty()) {
             return Ok(());

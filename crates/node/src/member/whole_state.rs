@@ -22,6 +22,7 @@ use tokio::time::sleep;
 
 use super::residents::Miss;
 use super::{Chunk, Cursor, Inner, Member, MemberError, TIMERS, View};
+use crate::blocking;
 
 /// The event of each entry by its path: the ID, and then the event as a chunk packs it.
 const ENTRIES: &str = "entries";
@@ -75,7 +76,7 @@ impl Member {
                 (file.clone(), self.room.clone(), heads.clone(), seed.clone());
             let following = async {
                 let open = move || WholeState::open(&file, room, heads, &seed);
-                let copy = Arc::new(Mutex::new(blocking(open).await?));
+                let copy = Arc::new(Mutex::new(blocking::spawn(open).await??));
                 *self.whole_state.lock() = Arc::downgrade(&copy);
                 while self.ending().is_none() {
                     self.bring_up_to_date(&copy).await?;
@@ -382,11 +383,5 @@ async fn with<T: Send + 'static>(
     work: impl FnOnce(&mut WholeState) -> io::Result<T> + Send + 'static,
 ) -> Result<T, Miss> {
     let copy = copy.clone();
-    blocking(move || work(&mut copy.lock())).await
-}
-
-async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> Result<T, Miss> {
-    Ok(crate::blocking::spawn(work).await??)
+    Ok(blocking::spawn(move || work(&mut copy.lock())).await??)
 }
