@@ -12,7 +12,7 @@ use axum::http::{Request, Response};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use roomstate_event::{Pdu, RoomVersion};
-use roomstate_federation::{Carry, ClientError};
+use roomstate_federation::{RequestTransport, ClientError};
 use roomstate_node::{Standing};
 use roomstate_server::{Routers, Server, Settings};
 use tempfile::TempDir;
@@ -192,7 +192,7 @@ impl Drop for Federation {
     }
 }
 
-impl Carry for Line {
+impl RequestTransport for Line {
     fn carry(
         &self,
         server: &str,

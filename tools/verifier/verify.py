@@ -399,7 +399,7 @@ def verify_certificate(data, at, after, keys, policy):
     events = r.list(lambda: read_event(r, room), 1)
     no("nodes")
     records = r.list(lambda: read_record(r), 1)
-    no("citers"), no("steps"), no("trail")
+    no("citers"), no("steps"), no("ancestor_path")
     anchors = r.list(lambda: read_anchor(r, room), 1)
     digest, sender = H(data[: r.at]), r.signature()
     r.end()

@@ -40,7 +40,7 @@ pub struct Overview {
     /// The events that cannot enter a room yet, by room.
     pub parked: Vec<ParkedOverview>,
     /// The servers that it catches up with and leaves copies on.
-    pub peers: Vec<PeerOverview>,
+    pub peers: Vec<ReplicaOverview>,
     /// Its joins, the unfinished ones first.
     pub joins: Vec<JoinOverview>,
     /// The servers that are proven to have lied, the latest first.
@@ -111,7 +111,8 @@ pub struct RoomDetail {
     /// Whose word about keys counts, and what is amiss.
     #[serde(default)]
     pub keys: roomstate_node::keys::KeyStatus,
-    /// How many of the waiting events lack nothing, and are put off because their parents are so old.
+    /// How many of the waiting events lack nothing, and are put off because their parents are so
+    /// old.
     pub postponed: usize,
     /// How many assumptions the operator has made.
     pub assumptions: usize,
@@ -144,7 +145,7 @@ pub struct MembershipOverview {
 
 /// One replica.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct PeerOverview {
+pub struct ReplicaOverview {
     /// Its server name.
     pub name: String,
     /// Always true, since only replicas are listed.

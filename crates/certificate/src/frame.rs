@@ -15,7 +15,7 @@ use hashbrown::{HashMap, HashSet};
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::state_path;
-use roomstate_rules::{Gist, Key, Membership, Names, check};
+use roomstate_rules::{AuthFields, Key, Membership, Names, check};
 use roomstate_trie::{Hash, get};
 
 use crate::invalid::require;
@@ -182,7 +182,7 @@ struct CurrentState<'a> {
     names: Names,
     tries: Tries<'a>,
     in_frame: HashMap<EventId, &'a Pdu>,
-    gists: HashMap<EventId, Gist>,
+    all_auth_fields: HashMap<EventId, AuthFields>,
     /// For each entry that has forbidden an event, its ancestors within the frame.
     ancestors: HashMap<EventId, HashSet<EventId>>,
 }
@@ -195,7 +195,7 @@ impl<'a> CurrentState<'a> {
             names: Names::default(),
             tries: Tries::new(source),
             in_frame: known.map(|pdu| (pdu.id(), pdu)).collect(),
-            gists: HashMap::new(),
+            all_auth_fields: HashMap::new(),
             ancestors: HashMap::new(),
         }
     }
@@ -222,14 +222,14 @@ impl<'a> CurrentState<'a> {
         // An accepted event is no ban of its own sender, and cites none, so those stay unopened.
         let is_other = |id: &EventId| *id != pdu.id() && !pdu.auth_events().contains(id);
         let Some(entry) = self.entry(sender)?.filter(is_other) else { return Ok(None) };
-        Ok((self.gist(entry)?.membership() == Some(Membership::Ban)).then_some(entry))
+        Ok((self.auth_fields(entry)?.membership() == Some(Membership::Ban)).then_some(entry))
     }
 
     /// Checks an accepted message against the current state. The error is the entry that forbids
     /// it, or `None` if the sender has no membership at all.
     fn check_message(&mut self, pdu: &Pdu) -> Result<Result<(), Option<EventId>>, Invalid> {
         let create = self.context.create.id();
-        let message = Gist::of(pdu, create, &mut self.names);
+        let message = AuthFields::of(pdu, create, &mut self.names);
         let Some(member) = self.entry(message.sender())? else { return Ok(Err(None)) };
         let power_levels = self.entry(Key::POWER_LEVELS)?;
 
@@ -241,11 +241,12 @@ impl<'a> CurrentState<'a> {
         {
             return Ok(Ok(()));
         }
-        let membership = self.gist(member)?;
+        let membership = self.auth_fields(member)?;
         if membership.membership() != Some(Membership::Join) {
             return Ok(Err(Some(member)));
         }
-        let (create, levels) = (self.gist(create)?, power_levels.map(|id| self.gist(id)));
+        let (create, levels) =
+            (self.auth_fields(create)?, power_levels.map(|id| self.auth_fields(id)));
         let levels = levels.transpose()?;
         let verdict = check(pdu.version(), &message, &mut |key| match key {
             Key::CREATE => Some(create.clone()),
@@ -265,15 +266,15 @@ impl<'a> CurrentState<'a> {
         }
     }
 
-    fn gist(&mut self, id: EventId) -> Result<Gist, Invalid> {
-        if let Some(gist) = self.gists.get(&id) {
-            return Ok(gist.clone());
+    fn auth_fields(&mut self, id: EventId) -> Result<AuthFields, Invalid> {
+        if let Some(auth_fields) = self.all_auth_fields.get(&id) {
+            return Ok(auth_fields.clone());
         }
         let pdu = self.in_frame.get(&id).copied().cloned().or_else(|| self.tries.source.event(&id));
         let pdu = pdu.ok_or_else(|| Invalid::Incomplete(format!("the event {id}")))?;
         RoomRef::of(self.context.create).check_copy(&pdu)?;
-        let gist = Gist::of(&pdu, self.context.create.id(), &mut self.names);
-        Ok(self.gists.entry(id).or_insert(gist).clone())
+        let auth_fields = AuthFields::of(&pdu, self.context.create.id(), &mut self.names);
+        Ok(self.all_auth_fields.entry(id).or_insert(auth_fields).clone())
     }
 
     fn ancestors_of(&mut self, entry: EventId) -> &HashSet<EventId> {

@@ -43,9 +43,9 @@ enum Action {
     /// List the events at which states have to be assumed for this one to get an answer.
     Gaps { room_id: String, event_id: EventId },
     /// Assume the state before an event that lies after a gap.
-    State(Claim),
+    State(AssumeArgs),
     /// Assume that a redacted copy will do, of an event that counts only as a whole copy.
-    Copy(Claim),
+    Copy(AssumeArgs),
     /// Show a room's assumptions, and what has become of them.
     List { room_id: String },
     /// Take an assumption back.
@@ -59,7 +59,7 @@ enum Action {
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("source").required(true))]
-struct Claim {
+struct AssumeArgs {
     room_id: String,
     event_id: EventId,
     /// Take it from this server, with the events that it needs.
@@ -90,7 +90,7 @@ struct Fields {
 
 pub fn run(Args { action, server, json }: Args) -> Result<ExitCode> {
     let (server, all) = (server.open(), |room_id: &str| room_path(room_id, "assumptions"));
-    let make = |kind: &str, claim: &Claim| {
+    let make = |kind: &str, claim: &AssumeArgs| {
         let path = format!("{}/{kind}/{}", all(&claim.room_id), claim.event_id);
         server.call::<Value>("PUT", &path, &claim.body(kind)?.to_string())
     };
@@ -117,7 +117,7 @@ pub fn run(Args { action, server, json }: Args) -> Result<ExitCode> {
     Ok(if in_vain { NOT_YET_RESOLVABLE.into() } else { ExitCode::SUCCESS })
 }
 
-impl Claim {
+impl AssumeArgs {
     fn body(&self, kind: &str) -> Result<Value> {
         Ok(match &self.file {
             None => json!({"from": self.from}),

@@ -14,7 +14,7 @@ use crate::resolve::status;
 /// Before one event, or after several.
 #[derive(clap::Args)]
 #[group(id = "place", multiple = false)]
-pub struct Place {
+pub struct PointArgs {
     /// The event: its verdict, and the state before it.
     #[arg(long, value_name = "EVENT_ID")]
     at: Option<EventId>,
@@ -26,7 +26,7 @@ pub struct Place {
     after_file: Option<At>,
 }
 
-impl Place {
+impl PointArgs {
     /// The place, if one was given.
     pub fn get(&self) -> Option<At> {
         let heads = (!self.after.is_empty()).then(|| At::heads(self.after.iter().copied()));

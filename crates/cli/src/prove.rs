@@ -14,7 +14,7 @@ use serde::Serialize;
 use crate::entries::EntryFiles;
 use crate::input::{RoomFiles, read_keys};
 use crate::output::{Found, Printer};
-use crate::place::{Place, room_with};
+use crate::place::{PointArgs, room_with};
 use crate::{NOT_YET_RESOLVABLE, files};
 
 const EXAMPLES: &str = "\
@@ -29,7 +29,7 @@ pub struct Args {
     #[command(flatten)]
     files: RoomFiles,
     #[command(flatten)]
-    place: Place,
+    place: PointArgs,
     /// Where the certificate goes.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,

@@ -11,7 +11,7 @@ use roomstate_api::overview::{
 };
 use roomstate_node::Standing;
 use roomstate_node::join::Stage;
-use roomstate_node::sync::{Agreement, PeerAgreement, room_path};
+use roomstate_node::sync::{Agreement, ServerAgreement, room_path};
 use serde::Serialize;
 
 use crate::api::LocalApi;
@@ -54,7 +54,7 @@ struct Report {
     /// How many saved events cannot be resolved yet, in the rooms listed and among the parked.
     waiting: usize,
     /// By room, what other servers have just said.
-    agreement: BTreeMap<String, Vec<PeerAgreement>>,
+    agreement: BTreeMap<String, Vec<ServerAgreement>>,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -67,7 +67,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Ok((room.room_id.clone(), api.get(&room_path(&room.room_id, "peers"))?))
     };
     let asked = server.rooms.iter().filter(|room| !args.local && room.detail.is_some());
-    let agreement: BTreeMap<_, Vec<PeerAgreement>> = std::thread::scope(|scope| {
+    let agreement: BTreeMap<_, Vec<ServerAgreement>> = std::thread::scope(|scope| {
         let asking = Vec::from_iter(asked.take(ROOMS_COMPARED).map(|it| scope.spawn(|| ask(it))));
         asking.into_iter().filter_map(|thread| thread.join().ok()).collect::<Result<_>>()
     })?;
@@ -188,7 +188,7 @@ impl Report {
     }
 }
 
-fn agreement(f: &mut Formatter<'_>, peer: &PeerAgreement, ours: usize) -> fmt::Result {
+fn agreement(f: &mut Formatter<'_>, peer: &ServerAgreement, ours: usize) -> fmt::Result {
     let gap = Count(peer.resolved.unwrap_or(ours).abs_diff(ours), "event");
     let at = peer.at.map(|id| id.to_string()).unwrap_or_default();
     let finding = match peer.agreement {

@@ -1,4 +1,5 @@
-//! `roomstate witness`, `checkpoint` and `key`: what certificates of steps start from, made offline.
+//! `roomstate witness`, `checkpoint` and `key`: what certificates of steps start from, made
+//! offline.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -9,7 +10,7 @@ use roomstate_event::{EventId, Keys};
 
 use crate::input::{RoomFiles, read_keys};
 use crate::output::tell;
-use crate::place::{Place, room_with};
+use crate::place::{PointArgs, room_with};
 use crate::{NOT_YET_RESOLVABLE, files};
 
 const WITNESS_EXAMPLES: &str = "Examples:
@@ -21,7 +22,7 @@ pub struct WitnessArgs {
     #[command(flatten)]
     files: RoomFiles,
     #[command(flatten)]
-    place: Place,
+    place: PointArgs,
     /// The witness's key, in Synapse's format.
     #[arg(long, value_name = "FILE")]
     signing_key: PathBuf,

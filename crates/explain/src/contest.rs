@@ -7,7 +7,7 @@ use roomstate_rules::Key;
 
 use crate::excerpt::NotCopied;
 use crate::replay::Replay;
-use crate::rollback::{Setback, Setbacks};
+use crate::rollback::{RolledBackKey, RolledBackKeys};
 use crate::{Outcome, RollbackKind, TieBreak};
 
 /// The keys that are shown, and how many there are in all.
@@ -24,7 +24,7 @@ pub struct Selection {
 pub struct Shown {
     pub key: Key,
     pub winner: Option<Event>,
-    pub setback: Option<Setback>,
+    pub setback: Option<RolledBackKey>,
 }
 
 /// What became of a candidate.
@@ -42,7 +42,7 @@ impl Selection {
         wanted: impl Fn(Key, bool) -> bool,
         limit: usize,
     ) -> Result<Self, NotCopied> {
-        let (mut selection, mut setbacks) = (Self::default(), Setbacks::new(replay)?);
+        let (mut selection, mut setbacks) = (Self::default(), RolledBackKeys::new(replay)?);
         for turn in &replay.turns {
             selection.power_phase += usize::from(matches!(turn.rank, Rank::Power { .. }));
             selection.refused += usize::from(turn.check.verdict.is_err());
@@ -61,8 +61,8 @@ impl Selection {
             let mut candidates = replay.candidates(it.key);
             let kind = it.setback.map(|setback| setback.kind());
             let all_passed = candidates.clone().all(|at| replay.turns[at].check.verdict.is_ok());
-            let (first, rival) = (candidates.next(), candidates.next());
-            (kind != Some(RollbackKind::Reset), kind.is_none(), all_passed, rival.is_none(), first)
+            let (first, second) = (candidates.next(), candidates.next());
+            (kind != Some(RollbackKind::Reset), kind.is_none(), all_passed, second.is_none(), first)
         });
         selection.shown.truncate(limit);
         Ok(selection)

@@ -10,7 +10,7 @@ use roomstate_rules::{Key, sender_power};
 use crate::contest::{Fate, Selection, Shown};
 use crate::question::Subject;
 use crate::replay::Replay;
-use crate::rollback::Setback;
+use crate::rollback::RolledBackKey;
 use crate::summary::summarise;
 use crate::{
     Against, Candidate, Check, Contest, Entry, EventSummary, ExplainError, Explanation, Loss,
@@ -21,13 +21,13 @@ use crate::{
 const FEW_CANDIDATES: usize = 6;
 
 /// Writes one explanation, and keeps track of the events that it names.
-pub struct Scribe<'a, L> {
+pub struct ExplanationWriter<'a, L> {
     room: &'a mut Room<L>,
     subject: &'a Subject,
     named: BTreeSet<Event>,
 }
 
-impl<'a, L: Log> Scribe<'a, L> {
+impl<'a, L: Log> ExplanationWriter<'a, L> {
     pub fn new(room: &'a mut Room<L>, subject: &'a Subject) -> Self {
         Self { room, subject, named: subject.parents.iter().copied().collect() }
     }
@@ -69,9 +69,9 @@ impl<'a, L: Log> Scribe<'a, L> {
 
     fn checks(&mut self, event: Event) -> Vec<Check> {
         let history = self.room.history();
-        let (gist, auth) = (history.gist_at(event), history.auth_of(event).to_vec());
+        let (auth_fields, auth) = (history.auth_fields_at(event), history.auth_of(event).to_vec());
         let before = history.snapshot(history.before(event));
-        let Ok(mut checks) = trace_verdict(history, &gist, &auth, before);
+        let Ok(mut checks) = trace_verdict(history, &auth_fields, &auth, before);
         // The first check is given all that the event cites, and so looks nothing up.
         checks[0].reads.extend(auth.iter().filter_map(|&cited| {
             let key = history.key_at(cited)?;
@@ -166,7 +166,12 @@ impl<'a, L: Log> Scribe<'a, L> {
         Ok(Candidate { step: self.step(replay, place), outcome, tie_break, why, read })
     }
 
-    fn rollback(&mut self, replay: &Replay, setback: Setback, winner: Option<Event>) -> Rollback {
+    fn rollback(
+        &mut self,
+        replay: &Replay,
+        setback: RolledBackKey,
+        winner: Option<Event>,
+    ) -> Rollback {
         let (lost, number) = (&replay.turns[setback.lost], setback.lost + 1);
         let step = |event| replay.place(event).map(|place| format!("#{}", place + 1));
         let what = match winner.and_then(step) {
@@ -209,11 +214,11 @@ impl<'a, L: Log> Scribe<'a, L> {
         let history = &*self.room.history();
         // The create event is the room's first.
         let mut state = |key| match key {
-            Key::CREATE => Some(history.gist_at(Event::from_index(0))),
-            _ => read.entry.map(|levels| history.gist_at(levels)),
+            Key::CREATE => Some(history.auth_fields_at(Event::from_index(0))),
+            _ => read.entry.map(|levels| history.auth_fields_at(levels)),
         };
         let sender_power = (read.key == Key::POWER_LEVELS)
-            .then(|| sender_power(history.version(), &history.gist_at(event), &mut state));
+            .then(|| sender_power(history.version(), &history.auth_fields_at(event), &mut state));
         let (event_type, state_key) = self.spell(read.key);
         let from = if read.in_auth_events { Source::AuthEvents } else { Source::State };
         let event_id = read.entry.map(|entry| self.name(entry));

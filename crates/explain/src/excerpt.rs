@@ -5,7 +5,7 @@
 
 use roomstate_event::{EventId, RoomVersion};
 use roomstate_resolve::{Change, Event, Events, Facts, History, SETTINGS, StateId, World};
-use roomstate_rules::{Gist, Key};
+use roomstate_rules::{AuthFields, Key};
 
 /// How many events or keys one visit to the room deals with. That takes about a millisecond.
 const PER_VISIT: usize = 4096;
@@ -18,7 +18,8 @@ pub struct Excerpt {
     /// For each parent after the first, how it differs from the first.
     differences: Vec<Differences>,
     rows: Vec<Row>,
-    /// By event, where its row is, counting from 1. Unlike a hash table, this never has to be rebuilt.
+    /// By event, where its row is, counting from 1. Unlike a hash table, this never has to be
+    /// rebuilt.
     places: Vec<u32>,
     /// By key, the first parent's entry, once it has been looked up.
     entries: Vec<Option<Option<Event>>>,
@@ -40,7 +41,7 @@ struct Differences {
 
 pub struct Row {
     pub id: EventId,
-    pub gist: Gist,
+    pub auth_fields: AuthFields,
     pub timestamp: i64,
     pub auth: Events,
     pub replaced: Option<Event>,
@@ -135,7 +136,7 @@ impl Excerpt {
             let Ok(underlies_settings) = history.may_underlie_settings(first, event);
             let row = Row {
                 id: history.id(event),
-                gist: history.gist_at(event),
+                auth_fields: history.auth_fields_at(event),
                 timestamp,
                 auth: history.auth_of(event).into(),
                 replaced: history.replaced(event),
@@ -154,7 +155,7 @@ impl Excerpt {
         let first = history.snapshot(self.parents[0]);
         let end = self.replayable.unwrap_or(0).min(self.looked_up + PER_VISIT);
         for row in &self.rows[std::mem::replace(&mut self.looked_up, end)..end] {
-            for key in row.gist.auth_keys().into_iter().chain(row.gist.key()) {
+            for key in row.auth_fields.auth_keys().into_iter().chain(row.auth_fields.key()) {
                 if self.entries[key.index()].is_none() {
                     let entry = history.get(first, key);
                     self.entries[key.index()] = Some(entry);
@@ -185,8 +186,8 @@ impl World for Excerpt {
         self.row(event).map_or(EventId::from_bytes([0; 32]), |row| row.id)
     }
 
-    fn gist(&mut self, event: Event) -> Result<Gist, NotCopied> {
-        Ok(self.row(event)?.gist.clone())
+    fn auth_fields(&mut self, event: Event) -> Result<AuthFields, NotCopied> {
+        Ok(self.row(event)?.auth_fields.clone())
     }
 
     fn timestamp(&mut self, event: Event) -> Result<i64, NotCopied> {
@@ -194,7 +195,7 @@ impl World for Excerpt {
     }
 
     fn key(&mut self, event: Event) -> Result<Option<Key>, NotCopied> {
-        Ok(self.row(event)?.gist.key())
+        Ok(self.row(event)?.auth_fields.key())
     }
 
     fn auth_events(&mut self, event: Event) -> Result<Events, NotCopied> {

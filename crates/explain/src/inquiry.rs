@@ -6,7 +6,7 @@ use roomstate_room::{Log, Room, RoomError};
 
 use crate::Explanation;
 use crate::contest::Selection;
-use crate::describe::Scribe;
+use crate::describe::ExplanationWriter;
 use crate::excerpt::Excerpt;
 use crate::loss::Search;
 use crate::question::{ExplainError, MAX_HEADS, Question, Subject};
@@ -21,7 +21,8 @@ pub fn explain(room: &mut Room<impl Log>, question: Question) -> Result<Explanat
     findings.describe(room)
 }
 
-/// A question, while what it needs is copied out of the room. See [`explain`] for the order of calls.
+/// A question, while what it needs is copied out of the room. See [`explain`] for the order of
+/// calls.
 pub struct Inquiry {
     subject: Subject,
     excerpt: Option<Excerpt>,
@@ -102,6 +103,7 @@ impl Findings {
     pub fn describe(&self, room: &mut Room<impl Log>) -> Result<Explanation, ExplainError> {
         let entry =
             self.entry.as_ref().map(|(entry, search)| (*entry, search.loss(room.history())));
-        Scribe::new(room, &self.subject).explanation(self.merge.as_ref(), entry.unwrap_or_default())
+        ExplanationWriter::new(room, &self.subject)
+            .explanation(self.merge.as_ref(), entry.unwrap_or_default())
     }
 }

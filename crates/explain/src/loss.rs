@@ -24,7 +24,7 @@ pub struct Search {
     /// How many of those are marked [`Mark::BelowPlace`].
     open: usize,
     changes: Vec<Event>,
-    trail: Option<Trail>,
+    bisection: Option<Bisection>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,11 +35,11 @@ enum Mark {
 }
 
 /// A way from the change to the place.
-struct Trail {
+struct Bisection {
     events: Vec<Event>,
     /// The change is in the state after the event at this index.
     held: usize,
-    /// It is not in the state after this one, if that is on the trail.
+    /// It is not in the state after this one, if that is on the path.
     gone: usize,
 }
 
@@ -53,7 +53,7 @@ impl Search {
             unswept: parents.iter().chain(&entry).map(|it| it.index() + 1).max().unwrap_or(0),
             open: 0,
             changes: Vec::new(),
-            trail: None,
+            bisection: None,
         };
         parents.iter().for_each(|&parent| search.mark(parent, Mark::BelowPlace));
         entry.into_iter().for_each(|entry| search.mark(entry, Mark::BelowEntry));
@@ -66,19 +66,19 @@ impl Search {
             self.sweep(history);
             return false;
         }
-        if self.trail.is_none() {
-            self.trail = self.latest_change(history).map(|change| {
+        if self.bisection.is_none() {
+            self.bisection = self.latest_change(history).map(|change| {
                 let way = std::iter::successors(Some(change), |it| self.children[it.index()]);
                 let events = Vec::from_iter(way);
-                Trail { held: 0, gone: events.len(), events }
+                Bisection { held: 0, gone: events.len(), events }
             });
         }
-        self.trail.as_mut().is_none_or(|trail| trail.narrow(history))
+        self.bisection.as_mut().is_none_or(|bisection| bisection.narrow(history))
     }
 
     /// What it has found. A change that the place itself drops is not reported.
     pub fn loss(&self, history: &History) -> Option<Loss> {
-        let Trail { events, gone, .. } = self.trail.as_ref()?;
+        let Bisection { events, gone, .. } = self.bisection.as_ref()?;
         Some(Loss { event_id: history.id(events[0]), at: history.id(*events.get(*gone)?) })
     }
 
@@ -124,7 +124,7 @@ impl Search {
     }
 }
 
-impl Trail {
+impl Bisection {
     /// Gallops, and then bisects: a look costs its distance from the change, and most are dropped
     /// soon. Returns whether the two ends have met.
     fn narrow(&mut self, history: &History) -> bool {

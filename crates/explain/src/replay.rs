@@ -34,7 +34,7 @@ impl Replay {
         let turns = Vec::from_iter(turns.map(|(event, rank, check)| Turn { event, rank, check }));
         let mut by_key = Vec::with_capacity(turns.len());
         for (place, turn) in turns.iter().enumerate() {
-            by_key.extend(excerpt.row(turn.event)?.gist.key().map(|key| (key, place)));
+            by_key.extend(excerpt.row(turn.event)?.auth_fields.key().map(|key| (key, place)));
         }
         by_key.sort_unstable();
         let places = turns.iter().map(|turn| turn.event).zip(0..).collect();

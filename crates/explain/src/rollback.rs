@@ -1,8 +1,9 @@
 //! Telling a state reset from a merge that does its job.
 //!
 //! A key *goes backwards* if a parent's entry gives way to one that it had replaced, to one from a
-//! fork that had lost before, or to nothing. The lost entry is *overruled* if it was refused for something that
-//! its own branch had not heard of, such as a ban on the other side. Otherwise the key is *reset*.
+//! fork that had lost before, or to nothing. The lost entry is *overruled* if it was refused for
+//! something that its own branch had not heard of, such as a ban on the other side. Otherwise the
+//! key is *reset*.
 
 use hashbrown::HashMap;
 use roomstate_resolve::{Event, World};
@@ -14,17 +15,18 @@ use crate::replay::{Replay, Turn};
 
 /// A key that went backwards.
 #[derive(Clone, Copy)]
-pub struct Setback {
+pub struct RolledBackKey {
     /// When the lost entry was replayed.
     pub lost: usize,
-    /// Whether the winner comes from a fork that had lost before, and not from the lost entry's past.
+    /// Whether the winner comes from a fork that had lost before, and not from the lost entry's
+    /// past.
     pub is_revived: bool,
     /// The event on another branch that forbids it.
     pub overruled_by: Option<Event>,
 }
 
 /// Finds the keys of one merge that went backwards.
-pub struct Setbacks<'a> {
+pub struct RolledBackKeys<'a> {
     replay: &'a Replay,
     /// The refused events that another branch overruled, and what on it did.
     overruled: HashMap<Event, Event>,
@@ -32,13 +34,13 @@ pub struct Setbacks<'a> {
     known: HashMap<[Event; 2], bool>,
 }
 
-impl Setback {
+impl RolledBackKey {
     pub fn kind(&self) -> RollbackKind {
         self.overruled_by.map_or(RollbackKind::Reset, |_| RollbackKind::Overruled)
     }
 }
 
-impl<'a> Setbacks<'a> {
+impl<'a> RolledBackKeys<'a> {
     pub fn new(replay: &'a Replay) -> Result<Self, NotCopied> {
         let mut setbacks = Self { replay, overruled: HashMap::new(), known: HashMap::new() };
         for turn in replay.turns.iter().filter(|turn| turn.check.verdict.is_err()) {
@@ -53,7 +55,7 @@ impl<'a> Setbacks<'a> {
         &mut self,
         held: &[Option<Event>],
         winner: Option<Event>,
-    ) -> Result<Option<Setback>, NotCopied> {
+    ) -> Result<Option<RolledBackKey>, NotCopied> {
         let losers = held.iter().flatten().copied().filter(|&event| Some(event) != winner);
         let (mut undone, mut unrelated) = (Vec::new(), Vec::new());
         for event in losers {
@@ -67,7 +69,7 @@ impl<'a> Setbacks<'a> {
         let found = if is_revived { unrelated } else { undone }.into_iter().filter_map(|event| {
             let (lost, overruled_by) =
                 (self.replay.place(event)?, self.overruled.get(&event).copied());
-            Some(Setback { lost, is_revived, overruled_by })
+            Some(RolledBackKey { lost, is_revived, overruled_by })
         });
         Ok(found.min_by_key(|it| (it.kind(), std::cmp::Reverse(it.lost))))
     }
@@ -77,7 +79,8 @@ impl<'a> Setbacks<'a> {
     fn cause_on_another_branch(&mut self, turn: &Turn) -> Result<Option<Event>, NotCopied> {
         let excerpt = &self.replay.excerpt;
         let row = excerpt.row(turn.event)?;
-        let has_key = |event, key| excerpt.row(event).is_ok_and(|it| it.gist.key() == Some(key));
+        let has_key =
+            |event, key| excerpt.row(event).is_ok_and(|it| it.auth_fields.key() == Some(key));
         let cited = |key| row.auth.iter().copied().find(|&event| has_key(event, key));
         let mut causes = Vec::new();
         for &read in &turn.check.reads {
@@ -95,9 +98,9 @@ impl<'a> Setbacks<'a> {
                 let read = turn.check.reads.iter().find(|read| read.key == key);
                 let stands = read.filter(|_| undone.iter().all(|cause| cause.0 != key));
                 let entry = stands.map_or_else(|| cited(key), |read| read.entry);
-                Some(excerpt.row(entry?).ok()?.gist.clone())
+                Some(excerpt.row(entry?).ok()?.auth_fields.clone())
             };
-            check(excerpt.version(), &row.gist, &mut state).is_ok()
+            check(excerpt.version(), &row.auth_fields, &mut state).is_ok()
         };
         let alone = causes.iter().find(|&&cause| passes_without(&[cause]));
         Ok(alone.or(causes.last().filter(|_| passes_without(&causes))).map(|cause| cause.1))
@@ -117,7 +120,7 @@ impl<'a> Setbacks<'a> {
     /// The parents that have `event` as an entry or, if none does, in their auth chain.
     fn bringers(&self, event: Event) -> Result<Vec<usize>, NotCopied> {
         let excerpt = &self.replay.excerpt;
-        let key = excerpt.row(event)?.gist.key().ok_or(NotCopied)?;
+        let key = excerpt.row(event)?.auth_fields.key().ok_or(NotCopied)?;
         let (mut holding, mut citing) = (Vec::new(), Vec::new());
         for parent in excerpt.parents() {
             if excerpt.get(parent, key)? == Some(event) {

@@ -13,8 +13,8 @@ use roomstate_protocol::admission::Sender;
 /// Once three quarters of a quota are taken, an address may hold only this fraction of its limit.
 const CROWDED_DIVISOR: usize = 32;
 
-/// The IPv4 address or IPv6 /64 that answers for a request. The listener puts it among the request's
-/// extensions. It is `None` behind a proxy that does not name its client.
+/// The IPv4 address or IPv6 /64 that answers for a request. The listener puts it among the
+/// request's extensions. It is `None` behind a proxy that does not name its client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClientAddress(pub Option<IpAddr>);
 
@@ -67,17 +67,18 @@ impl Proxies {
 
     /// The address that answers for a request: the connection's, or else the last one in
     /// `X-Forwarded-For` that is no proxy. Whatever stands before that one, the client wrote.
-    pub(crate) fn client(&self, peer: IpAddr, headers: &HeaderMap) -> ClientAddress {
+    pub(crate) fn client(&self, remote: IpAddr, headers: &HeaderMap) -> ClientAddress {
         let lines = headers.get_all("x-forwarded-for").iter().rev();
         let hops = lines.flat_map(|line| line.as_bytes().rsplit(|byte| *byte == b','));
         let hops = hops.map_while(|hop| str::from_utf8(hop).ok()?.trim().parse().ok());
-        ClientAddress([peer].into_iter().chain(hops).find_map(|address| self.owner(address).0))
+        ClientAddress([remote].into_iter().chain(hops).find_map(|address| self.owner(address).0))
     }
 }
 
 /// Something that a listener has a fixed amount of, such as connections. Clones share it.
 ///
-/// The last quarter is kept for addresses that hold little, so that a few busy ones cannot take all.
+/// The last quarter is kept for addresses that hold little, so that a few busy ones cannot take
+/// all.
 #[derive(Clone)]
 pub(crate) struct Quota {
     total: usize,
@@ -162,11 +163,11 @@ mod tests {
             ("127.0.0.1", "\u{e9}, 1.1.1.1", Some("1.1.1.1")),
             ("127.0.0.1", "9.9.9.9, unknown", None),
         ];
-        for (peer, forwarded, expected) in table {
+        for (remote, forwarded, expected) in table {
             let mut headers = HeaderMap::new();
             headers.insert("x-forwarded-for", forwarded.as_bytes().try_into().unwrap());
-            let client = proxies.client(peer.parse().unwrap(), &headers);
-            assert_eq!(client.0, expected.map(|it| it.parse().unwrap()), "{peer} {forwarded}");
+            let client = proxies.client(remote.parse().unwrap(), &headers);
+            assert_eq!(client.0, expected.map(|it| it.parse().unwrap()), "{remote} {forwarded}");
         }
         assert!(Proxies::parse(&["localhost".into()]).is_err());
     }

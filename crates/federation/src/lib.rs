@@ -22,15 +22,16 @@ mod tls;
 
 pub use addresses::{BadProxy, ClientAddress, Proxies};
 pub use client::{
-    Carrier, Carry, Client, ClientError, ClientSettings, Lane, Request, Response, escape, unescape,
+    Carrier, Client, ClientError, ClientSettings, Lane, Request, RequestTransport, Response,
+    escape, unescape,
 };
 pub use clock::{now, now_ms, sleep_until};
 pub use error::MatrixError;
-pub use gossip::{Gossip, MAX_MESSAGE_BYTES, Permit, Rumour, Validation};
-pub use keyring::{KeyName, Keyring, Lenders, NotaryAnswer, SaveDocument};
+pub use gossip::{Gossip, GossipMessage, MAX_MESSAGE_BYTES, Permit, Validation};
+pub use keyring::{KeyName, KeySources, Keyring, NotaryAnswer, SaveDocument};
 pub use listener::{Limits, Listener, read_body};
 pub use name::HostPort;
 pub use relay::Relay;
 pub use roomstate_protocol::keys::{KeyDocument, RetiredKey};
-pub use signed::{Claim, Signed, Unchecked};
+pub use signed::{Authorization, Signed, Unchecked};
 pub use tls::{Identity, TlsError};

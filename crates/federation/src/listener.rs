@@ -47,7 +47,8 @@ const FREE_BODY_BYTES: usize = 8 << 10;
 const MIN_BODY_BYTES_PER_SECOND: f64 = 16_384.0;
 /// When most places are taken, connections that were idle this long make room.
 const CROWDED_IDLE: Duration = Duration::from_secs(1);
-/// QUIC serves the first seconds of a join. The caller hears of the end before silence would tell it.
+/// QUIC serves the first seconds of a join. The caller hears of the end before silence would tell
+/// it.
 const QUIC_IDLE: Duration = Duration::from_millis(3500);
 /// How long a closing connection may take to finish its requests.
 const CLOSING: Duration = Duration::from_secs(3);
@@ -116,7 +117,8 @@ impl Listener {
     }
 
     /// Serves until `shutdown` completes, then gives open requests a moment to finish.
-    /// Handlers can extract `ConnectInfo<SocketAddr>`, and a [`ClientAddress`](crate::ClientAddress).
+    /// Handlers can extract `ConnectInfo<SocketAddr>`, and a
+    /// [`ClientAddress`](crate::ClientAddress).
     pub async fn serve(self, router: Router, shutdown: impl Future<Output = ()>) {
         let Limits { connections, connections_per_address, .. } = self.limits;
         let places = Arc::new(Semaphore::new(connections));
@@ -144,11 +146,11 @@ impl Listener {
                     continue;
                 };
                 match self.socket.accept().await {
-                    Ok((stream, peer)) => {
+                    Ok((stream, remote)) => {
                         shared.make_room_among(&places);
                         let shared = shared.clone();
                         tokio::spawn(async move {
-                            shared.greet(stream, peer).await;
+                            shared.greet(stream, remote).await;
                             drop(place);
                         });
                     }
@@ -290,30 +292,30 @@ impl Shared {
         }
     }
 
-    async fn greet(&self, stream: TcpStream, peer: SocketAddr) {
-        let owner = self.limits.proxies.owner(peer.ip());
+    async fn greet(&self, stream: TcpStream, remote: SocketAddr) {
+        let owner = self.limits.proxies.owner(remote.ip());
         let Some(_share) = self.tcp_connections.take(owner, 1) else { return };
         let _ = stream.set_nodelay(true);
-        let Some(tls) = &self.tls else { return self.converse(stream, peer).await };
+        let Some(tls) = &self.tls else { return self.converse(stream, remote).await };
         if let Ok(Ok(stream)) = timeout(self.limits.header_timeout, tls.accept(stream)).await {
-            self.converse(stream, peer).await;
+            self.converse(stream, remote).await;
         }
     }
 
-    async fn converse<S>(&self, stream: S, peer: SocketAddr)
+    async fn converse<S>(&self, stream: S, remote: SocketAddr)
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let activity = Arc::new(Activity::new());
         let service = hyper::service::service_fn(|request: Request<Incoming>| {
             let handling = Handling::begin(activity.clone());
-            let address = self.limits.proxies.client(peer.ip(), request.headers());
+            let address = self.limits.proxies.client(remote.ip(), request.headers());
             // The body counts against its address for as long as the handler runs.
             let share = address.0.and_then(|_| self.bodies.take(address, 0));
             let share = Arc::new(Mutex::new(share));
             let timeout = self.limits.body_timeout;
             let mut request = request.map(|body| Metered::new(body, timeout, share.clone()));
-            request.extensions_mut().insert(ConnectInfo(peer));
+            request.extensions_mut().insert(ConnectInfo(remote));
             request.extensions_mut().insert(address);
             let (mut router, turn) = (self.router.clone(), self.handlers.take(address, 1));
             async move {
@@ -350,7 +352,7 @@ impl Shared {
     async fn outstayed(&self, activity: &Activity) {
         let mut crowded = false;
         loop {
-            let Progress { handlers, requests, at } = *activity.0.lock();
+            let LastUse { handlers, requests, at } = *activity.0.lock();
             let since = if handlers > 0 { Instant::now() } else { at };
             let allowed =
                 if requests == 0 { self.limits.header_timeout } else { self.limits.idle_timeout };
@@ -366,10 +368,10 @@ impl Shared {
 }
 
 /// When a connection last did something useful.
-struct Activity(Mutex<Progress>);
+struct Activity(Mutex<LastUse>);
 
 #[derive(Clone, Copy)]
-struct Progress {
+struct LastUse {
     handlers: usize,
     requests: u64,
     at: Instant,
@@ -377,7 +379,7 @@ struct Progress {
 
 impl Activity {
     fn new() -> Self {
-        Self(Mutex::new(Progress { handlers: 0, requests: 0, at: Instant::now() }))
+        Self(Mutex::new(LastUse { handlers: 0, requests: 0, at: Instant::now() }))
     }
 }
 

@@ -24,8 +24,9 @@ const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// Packets are paced to spread the window over a round trip. So that an answer of some tens of
 /// kilobytes leaves at once, the window has to be several times as large.
 const INITIAL_WINDOW_BYTES: u64 = 256 << 10;
-/// Nothing tells us that a peer was killed, except that it stops acknowledging. So we ping it while
-/// we wait for an answer, and only then: every packet costs a popular server its share of a core.
+/// Nothing tells us that a remote server was killed, except that it stops acknowledging. So we ping
+/// it while we wait for an answer, and only then: every packet costs a popular server its share of
+/// a core.
 const PING_AFTER: Duration = Duration::from_millis(1500);
 const SILENCE_MS: u32 = 4000;
 const MAX_PING_BYTES: usize = 64;
@@ -87,7 +88,8 @@ pub(crate) async fn pinging<T>(connection: &Connection, answer: impl Future<Outp
     loop {
         match tokio::time::timeout(PING_AFTER, &mut answer).await {
             Ok(answer) => return answer,
-            // It is acknowledged, but never read. The next one pushes it out of the peer's buffer.
+            // It is acknowledged, but never read. The next one pushes it out of the remote server's
+            // buffer.
             Err(_) => drop(connection.send_datagram(vec![0].into())),
         }
     }

@@ -101,7 +101,8 @@ where
 
     async fn from_request(request: Request, state: &S) -> Result<Self, MatrixError> {
         let (parts, body) = request.into_parts();
-        let (Claim { origin, key_id, .. }, _) = identify(&parts, &Keyring::from_ref(state)).await?;
+        let (Authorization { origin, key_id, .. }, _) =
+            identify(&parts, &Keyring::from_ref(state)).await?;
         let address = parts.extensions.get().copied().unwrap_or_default();
         Ok(Self { origin, key_id, address, body: read_body(body, MAX_BODY_BYTES).await? })
     }
@@ -111,8 +112,8 @@ where
 async fn identify(
     Parts { headers, extensions, .. }: &Parts,
     keyring: &Keyring,
-) -> Result<(Claim, Vec<VerifyingKey>), MatrixError> {
-    let claim = Claim::parse(text(headers, header::AUTHORIZATION.as_str()))
+) -> Result<(Authorization, Vec<VerifyingKey>), MatrixError> {
+    let claim = Authorization::parse(text(headers, header::AUTHORIZATION.as_str()))
         .ok_or_else(|| MatrixError::unauthorized("no valid X-Matrix authorization header"))?;
     if claim.destination.as_ref().is_some_and(|named| named != addressee(extensions, keyring)) {
         return Err(MatrixError::unauthorized("this request is meant for another server"));
@@ -139,14 +140,14 @@ fn addressee<'a>(extensions: &'a Extensions, keyring: &'a Keyring) -> &'a str {
 
 /// An `Authorization` header, not yet checked.
 #[derive(Debug, PartialEq)]
-pub struct Claim {
+pub struct Authorization {
     origin: String,
     destination: Option<String>,
     key_id: String,
     signature: [u8; 64],
 }
 
-impl Claim {
+impl Authorization {
     /// The server, the key ID and the stapled key document, or "", that a request claims.
     pub fn key_of(headers: &HeaderMap) -> Option<(crate::KeyName, &str)> {
         let claim = Self::parse(text(headers, header::AUTHORIZATION.as_str()))?;
@@ -184,7 +185,7 @@ mod tests {
     #[test]
     fn headers_are_read_in_every_style_that_servers_send() {
         let sig = base64::encode([7; 64]);
-        let expected = Some(Claim {
+        let expected = Some(Authorization {
             origin: "a.org:8448".into(),
             destination: None,
             key_id: "ed25519:1".into(),
@@ -192,9 +193,9 @@ mod tests {
         });
         let old = format!(r#"X-Matrix origin=a.org:8448,key="ed25519:1",sig="{sig}""#);
         let loose = format!(r#"x-matrix  SIG="{sig}==" , Key=ed25519:1,x=y, origin="a\.org:8448""#);
-        assert_eq!(Claim::parse(&old), expected);
-        assert_eq!(Claim::parse(&loose), expected);
-        assert_eq!(Claim::parse(&old.replace("X-Matrix", "Bearer")), None);
-        assert_eq!(Claim::parse(&old.replace("a.org", "a/b")), None);
+        assert_eq!(Authorization::parse(&old), expected);
+        assert_eq!(Authorization::parse(&loose), expected);
+        assert_eq!(Authorization::parse(&old.replace("X-Matrix", "Bearer")), None);
+        assert_eq!(Authorization::parse(&old.replace("a.org", "a/b")), None);
     }
 }

@@ -40,7 +40,7 @@ impl Identity {
         Self::new(read_certificates(chain)?, key)
     }
 
-    /// A fresh certificate for trials. Peers accept it only when they are told to.
+    /// A fresh certificate for trials. Remote servers accept it only when they are told to.
     pub fn self_signed(server_name: &str) -> Result<Self, TlsError> {
         let host = crate::HostPort::parse(server_name).map_or(server_name, |n| n.bare_host());
         // With the library's default curve, P-384, a handshake costs more than all else in a join.
@@ -104,7 +104,7 @@ fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsErr
         .map_err(|error| TlsError::File(path.into(), error))
 }
 
-/// Checks that the peer holds its certificate's key, but not who issued the certificate.
+/// Checks that the remote server holds its certificate's key, but not who issued the certificate.
 #[derive(Debug)]
 struct AnyCertificate(WebPkiSupportedAlgorithms);
 

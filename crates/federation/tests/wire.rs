@@ -177,14 +177,19 @@ async fn a_key_is_borrowed_only_from_enough_lenders_and_only_for_a_stranger_that
     gone.serving.abort();
     let _ = gone.serving.await;
     let (first, second, ignorant, gone) = (&first.name, &second.name, &ignorant.name, &gone.name);
-    let borrows = async |peers: &[&String], witnesses: &[&String], known: Option<&str>| {
+    let borrows = async |replicas: &[&String], witnesses: &[&String], known: Option<&str>| {
         let (own, mut pinned) = (key_of("own.test", 5), Keys::default());
         known.inspect(|key_id| _ = pinned.insert(gone, key_id, own.verifying_key()));
         let client = Client::new(own, &trial()).unwrap();
         let keyring = Keyring::new(client, pinned, Vec::new(), Box::new(|_, _| ()));
-        let [peers, witnesses] =
-            [peers, witnesses].map(|names| names.iter().map(|it| it.to_string()).collect());
-        keyring.borrow_from(Lenders { peers, witnesses, threshold: 2, own_key_is_new: false });
+        let [replicas, witnesses] =
+            [replicas, witnesses].map(|names| names.iter().map(|it| it.to_string()).collect());
+        keyring.borrow_from(KeySources {
+            replicas,
+            witnesses,
+            threshold: 2,
+            own_key_is_new: false,
+        });
         keyring.obtain(vec![(gone.clone(), KEY_ID.into())], Some(first)).await.is_empty()
     };
     assert!(borrows(&[first], &[], None).await);

@@ -111,7 +111,7 @@ pub(super) async fn enrol_follower(
 }
 
 /// Swaps lists with a resident whose digest is this, unless there is nothing to learn.
-pub async fn compare_followers(matrix: &Matrix, room: &RoomHandle, peer: &str, theirs: u32) {
+pub async fn compare_followers(matrix: &Matrix, room: &RoomHandle, replica: &str, theirs: u32) {
     let is_news = move |room: &mut LiveRoom| {
         let Roster { lists_read, digest, .. } = roster(room)?;
         lists_read.retain(|_, at| at.elapsed() < Timers::DEFAULT.followers_memory);
@@ -120,18 +120,18 @@ pub async fn compare_followers(matrix: &Matrix, room: &RoomHandle, peer: &str, t
         Ok(is_news)
     };
     if theirs != 0 && room.run(Priority::Live, is_news).await.unwrap_or(false) {
-        swap_followers(matrix, room, peer, None).await;
+        swap_followers(matrix, room, replica, None).await;
     }
 }
 
 async fn swap_followers(
     matrix: &Matrix,
     room: &RoomHandle,
-    peer: &str,
+    replica: &str,
     after: Option<EventId>,
 ) -> Option<()> {
     let followers = room.run(Priority::Live, follower_names).await.ok()?;
-    let request = matrix.client.post(peer, room_path(room.room_id(), "followers"));
+    let request = matrix.client.post(replica, room_path(room.room_id(), "followers"));
     let response = request
         .json(&List { followers, after })
         .timeout(Timers::DEFAULT.followers_swap)

@@ -12,7 +12,7 @@ use super::backfill::{Backfill, ancestry};
 
 /// Held while a room's long gap is being filled.
 #[derive(Default)]
-struct Bridging(Arc<tokio::sync::Mutex<()>>);
+struct GapLock(Arc<tokio::sync::Mutex<()>>);
 
 /// Fetches and saves events with some of their ancestors.
 pub async fn fetch_missing(
@@ -34,7 +34,7 @@ pub async fn fetch_missing(
 
 /// Fills a gap from its old end, beside the asking, which a slow server must not hold up.
 async fn bridge(matrix: Matrix, room: RoomHandle, holder: String) {
-    let lock = |room: &mut LiveRoom| Ok(room.slot::<Bridging>().0.0.clone().try_lock_owned());
+    let lock = |room: &mut LiveRoom| Ok(room.slot::<GapLock>().0.0.clone().try_lock_owned());
     let Ok(Ok(_alone)) = room.run(Priority::Live, lock).await else { return };
     if let Err(error) = Backfill::new(&matrix, &room, &holder).bridge().await {
         tracing::info!(room = room.room_id(), holder, %error, "cannot fill a long gap");

@@ -25,7 +25,8 @@ use super::{raw, wire};
 
 /// Positions that one job looks through. Only the events that are due are read.
 const MAX_SCANNED: usize = 4096;
-/// Each pause is a quarter longer, and so about a quarter of the time that the follower has been away.
+/// Each pause is a quarter longer, and so about a quarter of the time that the follower has been
+/// away.
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
@@ -113,7 +114,7 @@ struct Sender {
 
 /// What the last transaction has achieved.
 #[derive(Clone, Copy)]
-enum Progress {
+enum TransactionOutcome {
     None,
     DeliveredUpTo(EventId),
     RunsRoomstate,
@@ -134,7 +135,7 @@ impl Sender {
             let _ = send_transaction(&self.matrix, &self.name, Vec::new()).await;
         }
         let (mut summary, mut pause, mut progress) =
-            (self.room.watch(), FIRST_PAUSE, Progress::None);
+            (self.room.watch(), FIRST_PAUSE, TransactionOutcome::None);
         loop {
             summary.mark_unchanged();
             self.bell.mark_unchanged();
@@ -144,7 +145,7 @@ impl Sender {
                 sleep(FIRST_PAUSE).await;
                 continue;
             };
-            progress = Progress::None;
+            progress = TransactionOutcome::None;
             match next {
                 Next::Gone => return,
                 Next::LookFurther => {}
@@ -164,13 +165,13 @@ impl Sender {
         }
     }
 
-    async fn send(&self, pdus: Vec<Box<RawValue>>, up_to: EventId) -> Option<Progress> {
+    async fn send(&self, pdus: Vec<Box<RawValue>>, up_to: EventId) -> Option<TransactionOutcome> {
         let Self { matrix, room, name, .. } = self;
         match send_transaction(matrix, name, pdus).await {
-            Ok(Answer { roomstate: false }) => Some(Progress::DeliveredUpTo(up_to)),
+            Ok(Answer { roomstate: false }) => Some(TransactionOutcome::DeliveredUpTo(up_to)),
             Ok(Answer { roomstate: true }) => {
                 matrix.sync.room(room).add_contact(name);
-                Some(Progress::RunsRoomstate)
+                Some(TransactionOutcome::RunsRoomstate)
             }
             Err(error) => {
                 tracing::info!(room = room.room_id(), server = name, %error, "cannot send a transaction");
@@ -185,7 +186,7 @@ fn next(
     matrix: &Matrix,
     room: &mut LiveRoom,
     name: &str,
-    progress: Progress,
+    progress: TransactionOutcome,
 ) -> Result<Next, JobError> {
     room.require_caught_up()?;
     let end = |room: &mut LiveRoom, mistaken| {
@@ -197,9 +198,9 @@ fn next(
         return end(room, false);
     };
     match progress {
-        Progress::None => {}
-        Progress::RunsRoomstate => return end(room, true),
-        Progress::DeliveredUpTo(after) => {
+        TransactionOutcome::None => {}
+        TransactionOutcome::RunsRoomstate => return end(room, true),
+        TransactionOutcome::DeliveredUpTo(after) => {
             follower.after = after;
             store_follower(room, name, follower)?;
         }

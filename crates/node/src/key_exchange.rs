@@ -5,7 +5,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use axum::routing::post;
 use axum::{Json, Router};
-use roomstate_federation::{Claim, Keyring, MatrixError, Signed, unescape};
+use roomstate_federation::{Authorization, Keyring, MatrixError, Signed, unescape};
 use roomstate_protocol::{Backoff, Timers};
 
 use crate::directory::Directory;
@@ -46,8 +46,9 @@ impl KeyExchange {
             .with_state(self.clone())
     }
 
-    /// Gives a room appointments and key documents, and counts those that were new. New appointments
-    /// are saved and passed on at once: the notary that made them may be about to go for good.
+    /// Gives a room appointments and key documents, and counts those that were new. New
+    /// appointments are saved and passed on at once: the notary that made them may be about to go
+    /// for good.
     pub async fn offer(&self, room: &RoomHandle, documents: &[String]) -> Result<usize, JobError> {
         let appointments = || room.keys().documents_for(None::<&str>).len();
         let (before, new) = (appointments(), room.keys().offer(documents).await);
@@ -77,7 +78,7 @@ pub async fn prepare_for_join(
     let (parts, body) = request.into_parts();
     if let Some(rest) = parts.uri.path().strip_prefix("/_matrix/federation/v1/make_join/")
         && let Some(room) = rest.split('/').next().and_then(|room_id| rooms.get(&unescape(room_id)))
-        && let Some(((server, key_id), stapled)) = Claim::key_of(&parts.headers)
+        && let Some(((server, key_id), stapled)) = Authorization::key_of(&parts.headers)
     {
         room.keys().prepare_for(MissingKey::from((server.into(), key_id)), stapled).await;
     }

@@ -44,11 +44,11 @@ pub struct Metrics {
     /// Events that lack a key or a room.
     pub parked_events: Gauge,
     /// Replicas in the settings.
-    pub peers: Gauge,
+    pub replicas: Gauge,
     /// Servers that are proven to have lied.
     pub convicted_servers: Gauge,
     /// Replicas that have yet to hand back what was lost.
-    pub awaited_peers: Gauge,
+    pub awaited_replicas: Gauge,
     /// Signing keys that cannot be found.
     pub missing_keys: Gauge,
     /// Rooms none of whose notaries answers.
@@ -146,14 +146,14 @@ impl Metrics {
                 "Events that lack a key or a room",
                 Gauge::default(),
             ),
-            peers: add(it, "peers", "Replicas in the settings", Gauge::default()),
+            replicas: add(it, "peers", "Replicas in the settings", Gauge::default()),
             convicted_servers: add(
                 it,
                 "convicted_servers",
                 "Servers that a fraud proof convicts",
                 Gauge::default(),
             ),
-            awaited_peers: add(
+            awaited_replicas: add(
                 it,
                 "awaited_peers",
                 "Replicas that may hold the only copy of what this disk has lost",

@@ -1,7 +1,7 @@
 //! The step function: from an event and its parents to its verdict.
 
 use roomstate_event::{EventId, Pdu, RoomVersion};
-use roomstate_rules::{AuthEvent, Gist, Key, Rule, check, check_auth_events};
+use roomstate_rules::{AuthEvent, AuthFields, Key, Rule, check, check_auth_events};
 use smallvec::SmallVec;
 
 use crate::tracer::{Read, Tracer};
@@ -34,7 +34,7 @@ pub struct Outcome<State> {
 /// Works out the state before an event, and judges the event by its `auth_events` and that state.
 pub fn step<W: World>(
     world: &mut W,
-    event: &Gist,
+    event: &AuthFields,
     edges: &Edges,
 ) -> Result<Outcome<W::State>, W::Error> {
     let before = world.state_after(&edges.prev)?;
@@ -81,7 +81,7 @@ impl Edges {
 /// if it has one.
 pub(crate) fn verdict<W: World>(
     world: &mut W,
-    event: &Gist,
+    event: &AuthFields,
     auth: &[Event],
     before: Option<W::State>,
     tracer: &mut impl Tracer,
@@ -108,7 +108,7 @@ pub(crate) fn verdict<W: World>(
 /// Checks the rules that depend on state, reading the state through `lookup`.
 pub(crate) fn judge<W: World>(
     world: &mut W,
-    event: &Gist,
+    event: &AuthFields,
     tracer: &mut impl Tracer,
     mut lookup: impl FnMut(&mut W, Key) -> Result<Read, W::Error>,
 ) -> Result<Verdict, W::Error> {
@@ -125,7 +125,7 @@ pub(crate) fn judge<W: World>(
 
 pub(crate) fn derive_facts<W: World>(
     world: &mut W,
-    event: &Gist,
+    event: &AuthFields,
     verdict: Verdict,
     auth: &[Event],
 ) -> Result<Facts, W::Error> {

@@ -1,6 +1,6 @@
 //! What the resolver did, step by step, for those who ask why.
 
-use roomstate_rules::{Gist, Key};
+use roomstate_rules::{AuthFields, Key};
 use smallvec::SmallVec;
 
 use crate::merge::Merge;
@@ -38,7 +38,7 @@ pub fn trace_merge<W: World>(world: &mut W, parents: &[W::State]) -> Result<Merg
 /// against the state before it. The first check that fails is the last.
 pub fn trace_verdict<W: World>(
     world: &mut W,
-    event: &Gist,
+    event: &AuthFields,
     auth: &[Event],
     before: W::State,
 ) -> Result<Vec<Check>, W::Error> {

@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use roomstate_event::{EventId, RoomVersion};
-use roomstate_rules::{Gist, Key};
+use roomstate_rules::{AuthFields, Key};
 use smallvec::SmallVec;
 
 /// An event, as numbered by one [`World`]. Results never depend on the numbering.
@@ -44,7 +44,7 @@ pub trait World {
     fn id(&self, event: Event) -> EventId;
 
     /// What the rules need of an event.
-    fn gist(&mut self, event: Event) -> Result<Gist, Self::Error>;
+    fn auth_fields(&mut self, event: Event) -> Result<AuthFields, Self::Error>;
 
     /// Its `origin_server_ts`.
     fn timestamp(&mut self, event: Event) -> Result<i64, Self::Error>;
@@ -67,7 +67,8 @@ pub trait World {
     /// Says that `event` is about to be read, and is most likely in the closure of `state`.
     fn expect_in(&mut self, _state: Self::State, _event: Event) {}
 
-    /// Says that `events` are about to be read, and with `cited` the keys of their `auth_events` too.
+    /// Says that `events` are about to be read, and with `cited` the keys of their `auth_events`
+    /// too.
     fn expect(&self, _events: impl Iterator<Item = Event> + Clone, _cited: bool) {}
 
     /// False only if the auth chain of `event` holds no event of another key for which
@@ -152,12 +153,13 @@ pub(crate) fn find<W: World>(
 pub(crate) fn consult<W: World, T>(
     world: &mut W,
     mut lookup: impl FnMut(&mut W, Key) -> Result<Option<Event>, W::Error>,
-    rule: impl FnOnce(&mut dyn FnMut(Key) -> Option<Gist>) -> T,
+    rule: impl FnOnce(&mut dyn FnMut(Key) -> Option<AuthFields>) -> T,
 ) -> Result<T, W::Error> {
     let mut failure = None;
     let outcome = rule(&mut |key| {
-        let gist = lookup(world, key).and_then(|e| e.map(|e| world.gist(e)).transpose());
-        gist.unwrap_or_else(|error| {
+        let auth_fields =
+            lookup(world, key).and_then(|e| e.map(|e| world.auth_fields(e)).transpose());
+        auth_fields.unwrap_or_else(|error| {
             failure.get_or_insert(error);
             None
         })

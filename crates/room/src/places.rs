@@ -8,7 +8,7 @@ const BLOCK: usize = 16;
 const ELSEWHERE: u16 = u16::MAX;
 
 #[derive(Debug, Default)]
-pub struct Places {
+pub struct RecordOffsets {
     /// By block.
     starts: Vec<u64>,
     /// By event, how far its record is from its block's start.
@@ -16,7 +16,7 @@ pub struct Places {
     elsewhere: HashMap<Event, u64>,
 }
 
-impl Places {
+impl RecordOffsets {
     pub fn get(&self, event: Event) -> u64 {
         match self.offsets[event.index()] {
             ELSEWHERE => self.elsewhere[&event],
@@ -46,7 +46,7 @@ mod tests {
         let mut expected: Vec<u64> =
             (0..100).map(|at| at * at * 97 + (at / 50) * (1 << 40)).collect();
         expected[1] = u64::from(ELSEWHERE);
-        let mut places = Places::default();
+        let mut places = RecordOffsets::default();
         (0..100).for_each(|at| places.set(Event::from_index(at), expected[at]));
         for (at, place) in [(0, 1 << 50), (16, 3), (63, expected[48] + 1)] {
             expected[at] = place;

@@ -6,7 +6,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use roomstate_event::{Pdu, RoomVersion, SigningKey, Template, base64};
-use roomstate_rules::{Gist, Key, Names, check};
+use roomstate_rules::{AuthFields, Key, Names, check};
 
 const VERSION: RoomVersion = RoomVersion::V11;
 const ADMIN: &str = "@admin:example.org";
@@ -20,19 +20,19 @@ fn main() {
     println!("700,000 names: {} MiB", resident_mib() - before);
 
     let create = event("m.room.create", "", "{}");
-    let mut gist = |pdu: &Pdu| Gist::of(pdu, create.id(), &mut names);
+    let mut auth_fields = |pdu: &Pdu| AuthFields::of(pdu, create.id(), &mut names);
     let users: Vec<_> = (0..200).map(|number| format!(r#""{}":50"#, user(number))).collect();
     let levels =
         event("m.room.power_levels", "", &format!(r#"{{"users":{{{}}}}}"#, users.join(",")));
     let (before, mut held) = (resident_mib(), Vec::new());
-    time("read power levels of 200 users", 10_000, || held.push(gist(&levels)));
+    time("read power levels of 200 users", 10_000, || held.push(auth_fields(&levels)));
     println!("10,000 of those: {} MiB", resident_mib() - before);
 
     let join = event("m.room.member", ADMIN, r#"{"displayname":"Admin","membership":"join"}"#);
-    time("read a join", 1_000_000, || gist(&join));
+    time("read a join", 1_000_000, || auth_fields(&join));
     let public = event("m.room.join_rules", "", r#"{"join_rule":"public"}"#);
-    let [room, public, join] = [&create, &public, &join].map(&mut gist);
-    let [offer, invite] = hostile_third_party_invite().each_ref().map(gist);
+    let [room, public, join] = [&create, &public, &join].map(&mut auth_fields);
+    let [offer, invite] = hostile_third_party_invite().each_ref().map(auth_fields);
     let mut state = |key| match key {
         Key::CREATE => Some(room.clone()),
         Key::JOIN_RULES => Some(public.clone()),

@@ -2,11 +2,11 @@
 
 use roomstate_event::RoomVersion;
 
-use crate::gist::Kind;
+use crate::auth_fields::Kind;
 use crate::names::Symbol;
 use crate::power_levels::Level;
 use crate::view::{AuthState, RoomView};
-use crate::{Gist, Key, Rule, member};
+use crate::{AuthFields, Key, Rule, member};
 
 /// One of an event's `auth_events`.
 #[derive(Clone, Copy, Debug)]
@@ -22,7 +22,7 @@ pub struct AuthEvent {
 /// In version 12, where the room ID implies the create event, the caller appends it to `auth`.
 pub fn check_auth_events(
     version: RoomVersion,
-    event: &Gist,
+    event: &AuthFields,
     auth: &[AuthEvent],
 ) -> Result<(), Rule> {
     match event.facts().kind {
@@ -49,7 +49,11 @@ pub fn check_auth_events(
 }
 
 /// The rules that depend on the state: 4 and onwards.
-pub fn check(version: RoomVersion, event: &Gist, state: &mut impl AuthState) -> Result<(), Rule> {
+pub fn check(
+    version: RoomVersion,
+    event: &AuthFields,
+    state: &mut impl AuthState,
+) -> Result<(), Rule> {
     let facts = event.facts();
     match facts.kind {
         Kind::Flawed(rule) => return Err(rule),
@@ -93,7 +97,7 @@ pub fn check(version: RoomVersion, event: &Gist, state: &mut impl AuthState) -> 
 
 /// The power level of the event's sender according to `auth`, its own `auth_events`. This leads
 /// the reverse topological power ordering.
-pub fn sender_power(version: RoomVersion, event: &Gist, auth: &mut impl AuthState) -> i64 {
+pub fn sender_power(version: RoomVersion, event: &AuthFields, auth: &mut impl AuthState) -> i64 {
     // Only the create event itself has none to cite.
     let Some(create) = auth.get(Key::CREATE) else { return 0 };
     RoomView { version, create, state: auth }.powers().of(event.sender())

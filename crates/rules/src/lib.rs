@@ -1,6 +1,6 @@
 //! The authorisation rules of Matrix room versions 10, 11 and 12.
 //!
-//! An event is read once, into a [`Gist`]: a few words that hold all that the rules need, with
+//! An event is read once, into [`AuthFields`]: a few words that hold all that the rules need, with
 //! every name replaced by a number from [`Names`]. State resolution checks the same event again and
 //! again, and never touches a string or JSON to do so.
 //!
@@ -16,21 +16,21 @@
 //!
 //! [room version 12]: https://spec.matrix.org/v1.16/rooms/v12/#authorization-rules
 
+mod auth_fields;
 mod check;
 mod create;
-mod gist;
-mod gists;
 mod json;
 mod member;
 mod names;
+mod patterns;
 mod power_levels;
 mod rule;
 mod third_party;
 mod view;
 
+pub use auth_fields::{AuthFields, Membership};
 pub use check::{AuthEvent, check, check_auth_events, sender_power};
-pub use gist::{Gist, Membership};
-pub use gists::{Gists, PackedGist};
 pub use names::{Key, Mark, Names};
+pub use patterns::{PackedAuthFields, Patterns};
 pub use rule::Rule;
 pub use view::AuthState;

@@ -1,14 +1,14 @@
 //! Rule 5: changes of membership.
 
 use crate::Membership::{Ban, Invite, Join, Knock, Leave};
-use crate::gist::{Detail, JoinRule, MemberChange, TargetServer};
+use crate::auth_fields::{Detail, JoinRule, MemberChange, TargetServer};
 use crate::power_levels::Level;
 use crate::third_party::SignedToken;
 use crate::view::RoomView;
-use crate::{AuthState, Gist, Key, Rule};
+use crate::{AuthFields, AuthState, Key, Rule};
 
 pub(crate) fn check(
-    event: &Gist,
+    event: &AuthFields,
     change: MemberChange,
     room: &mut RoomView<impl AuthState>,
 ) -> Result<(), Rule> {

@@ -2,9 +2,9 @@
 
 use roomstate_event::RoomVersion;
 
-use crate::gist::{JoinRule, Kind};
+use crate::auth_fields::{JoinRule, Kind};
 use crate::power_levels::{Level, PowerLevels};
-use crate::{Gist, Key, Membership};
+use crate::{AuthFields, Key, Membership};
 
 /// The "infinite" power of a version 12 creator: one more than canonical JSON can write.
 const CREATOR_POWER: i64 = 1 << 53;
@@ -14,16 +14,16 @@ const FOUNDING_POWER: i64 = 100;
 
 /// The accepted events that an event is checked against.
 ///
-/// One check reads a key at most once, only among [`Gist::auth_keys`], and only when the verdict
-/// may turn on it: whoever proves the verdict has to prove each read.
+/// One check reads a key at most once, only among [`AuthFields::auth_keys`], and only when the
+/// verdict may turn on it: whoever proves the verdict has to prove each read.
 pub trait AuthState {
     /// The event at `key`, if there is one.
-    fn get(&mut self, key: Key) -> Option<Gist>;
+    fn get(&mut self, key: Key) -> Option<AuthFields>;
 }
 
-impl<F: FnMut(Key) -> Option<Gist>> AuthState for F {
+impl<F: FnMut(Key) -> Option<AuthFields>> AuthState for F {
     #[inline]
-    fn get(&mut self, key: Key) -> Option<Gist> {
+    fn get(&mut self, key: Key) -> Option<AuthFields> {
         self(key)
     }
 }
@@ -31,7 +31,7 @@ impl<F: FnMut(Key) -> Option<Gist>> AuthState for F {
 /// The state, in the terms of the rules.
 pub(crate) struct RoomView<'a, S> {
     pub version: RoomVersion,
-    pub create: Gist,
+    pub create: AuthFields,
     pub state: &'a mut S,
 }
 
@@ -68,8 +68,8 @@ impl<S: AuthState> RoomView<'_, S> {
 /// Who has what power: the power levels if there are any, the defaults, and the creators.
 pub(crate) struct Powers {
     version: RoomVersion,
-    pub create: Gist,
-    event: Option<Gist>,
+    pub create: AuthFields,
+    event: Option<AuthFields>,
 }
 
 impl Powers {
@@ -87,7 +87,7 @@ impl Powers {
         self.levels().map_or(level.default_value(), |levels| levels.get(level))
     }
 
-    pub(crate) fn required_to_send(&self, event: &Gist) -> i64 {
+    pub(crate) fn required_to_send(&self, event: &AuthFields) -> i64 {
         let default =
             if event.key().is_some() { Level::StateDefault } else { Level::EventsDefault };
         let by_type = self.levels().and_then(|levels| levels.events.get(event.facts().event_type));

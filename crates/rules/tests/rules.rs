@@ -7,7 +7,9 @@
 use std::collections::{BTreeSet, HashMap};
 
 use roomstate_event::{EventId, Pdu, RoomVersion, Template};
-use roomstate_rules::{AuthEvent, Gist, Key, Names, Rule, check, check_auth_events, sender_power};
+use roomstate_rules::{
+    AuthEvent, AuthFields, Key, Names, Rule, check, check_auth_events, sender_power,
+};
 
 const CASES: [&str; 4] = [
     include_str!("cases/create.txt"),
@@ -53,7 +55,7 @@ fn auth_events_must_be_accepted_distinct_and_selected() {
     let create = cited(Key::CREATE);
     for version in RoomVersion::ALL {
         let mut room = Room::with(version, &[CREATE, JOIN]);
-        let leave = room.gist(&room.event(r#"@a:x member @a:x {"membership":"leave"}"#));
+        let leave = room.auth_fields(&room.event(r#"@a:x member @a:x {"membership":"leave"}"#));
         let own = cited(leave.sender());
         let rejected_create = if version.room_id_is_create_id() {
             Rule::NoCreateEvent
@@ -81,8 +83,8 @@ fn a_create_event_cites_nothing() {
     let mut room = Room::new(RoomVersion::V11);
     let auth_events = vec![EventId::from_bytes([1; 32])];
     let create = Template { auth_events, ..room.template(CREATE) }.build(room.version).unwrap();
-    let gist = room.gist(&create);
-    assert_eq!(check_auth_events(room.version, &gist, &[]), Err(Rule::CreateHasAuthEvents));
+    let auth_fields = room.auth_fields(&create);
+    assert_eq!(check_auth_events(room.version, &auth_fields, &[]), Err(Rule::CreateHasAuthEvents));
 }
 
 #[test]
@@ -111,7 +113,7 @@ fn the_power_of_a_sender() {
         (RoomVersion::V12, &[CREATE, JOIN, levels], 1 << 53),
     ] {
         let mut room = Room::with(version, lines);
-        let event = room.gist(&room.event(JOIN));
+        let event = room.auth_fields(&room.event(JOIN));
         let mut auth = |key| room.state.get(&key).cloned();
         assert_eq!(sender_power(version, &event, &mut auth), expected, "{lines:?}");
     }
@@ -130,7 +132,7 @@ fn power_events_are_those_of_synapse() {
         (r#"@a:x member @a:x {"membership":"leave"}"#, false),
         (r#"@a:x member @b:x {"membership":"invite"}"#, false),
     ] {
-        assert_eq!(room.gist(&room.event(line)).is_power_event(), expected, "{line}");
+        assert_eq!(room.auth_fields(&room.event(line)).is_power_event(), expected, "{line}");
     }
 }
 
@@ -144,7 +146,7 @@ fn codes_names_and_sizes() {
     }
     assert_eq!(Rule::from_code(0), None);
     assert_eq!(Rule::JoinWhileBanned.to_string(), "rule 5.3.3: the sender is banned");
-    assert_eq!(size_of::<Option<Gist>>(), 24);
+    assert_eq!(size_of::<Option<AuthFields>>(), 24);
 
     let mut names = Names::default();
     assert_eq!(names.find("m.room.join_rules", ""), Some(Key::JOIN_RULES));
@@ -172,7 +174,7 @@ fn an_invite_s_keys_are_counted_and_its_signer_is_remembered() {
     let mut lines = Vec::from_iter(accepted);
     lines.truncate(1 + lines.iter().position(|line| line.contains("signed")).unwrap());
     let mut room = Room::with(version, &lines);
-    let unchecked = room.gist(&room.event(lines[lines.len() - 1]));
+    let unchecked = room.auth_fields(&room.event(lines[lines.len() - 1]));
     let checked = &room.state[&unchecked.key().unwrap()];
     let signer = checked.invite_signer().unwrap();
     assert!(lines[lines.len() - 2].contains(&roomstate_event::base64::encode(signer)));
@@ -183,7 +185,7 @@ fn an_invite_s_keys_are_counted_and_its_signer_is_remembered() {
     let [one, other] = ["A", "Q"].map(|last| format!(r#""public_key":"{}{last}""#, "A".repeat(42)));
     let line =
         format!(r#"@a:x third_party_invite u {{{one},"public_keys":[{{{one}}},{{{other}}}]}}"#);
-    assert_eq!(room.gist(&room.event(&line)).invite_keys_offered(), 2);
+    assert_eq!(room.auth_fields(&room.event(&line)).invite_keys_offered(), 2);
 }
 
 /// Each room of a file, once for each of its versions, with the abbreviations spelled out.
@@ -209,7 +211,7 @@ struct Room {
     version: RoomVersion,
     accepted: Vec<EventId>,
     names: Names,
-    state: HashMap<Key, Gist>,
+    state: HashMap<Key, AuthFields>,
     /// What the last check read.
     reads: Vec<Key>,
 }
@@ -229,25 +231,28 @@ impl Room {
     /// Also holds every event to what the crate promises of redacted copies and of reads.
     fn send(&mut self, line: &str) -> Result<(), Rule> {
         let pdu = self.event(line);
-        let gist = self.gist(&pdu);
+        let auth_fields = self.auth_fields(&pdu);
         if !pdu.needs_whole() {
-            assert_eq!(format!("{gist:?}"), format!("{:?}", self.gist(&pdu.redacted())));
+            assert_eq!(
+                format!("{auth_fields:?}"),
+                format!("{:?}", self.auth_fields(&pdu.redacted()))
+            );
         }
         self.reads.clear();
-        let verdict = check(self.version, &gist, &mut |key| {
-            assert!(gist.auth_keys().contains(&key) && !self.reads.contains(&key), "{line}");
+        let verdict = check(self.version, &auth_fields, &mut |key| {
+            assert!(auth_fields.auth_keys().contains(&key) && !self.reads.contains(&key), "{line}");
             self.reads.push(key);
             self.state.get(&key).cloned()
         });
         if verdict.is_ok() {
             self.accepted.push(pdu.id());
-            self.state.extend(gist.key().map(|key| (key, gist)));
+            self.state.extend(auth_fields.key().map(|key| (key, auth_fields)));
         }
         verdict
     }
 
-    fn gist(&mut self, pdu: &Pdu) -> Gist {
-        Gist::of(pdu, *self.accepted.first().unwrap_or(&pdu.id()), &mut self.names)
+    fn auth_fields(&mut self, pdu: &Pdu) -> AuthFields {
+        AuthFields::of(pdu, *self.accepted.first().unwrap_or(&pdu.id()), &mut self.names)
     }
 
     fn event(&self, line: &str) -> Pdu {

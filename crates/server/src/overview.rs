@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use roomstate_api::overview::{
-    Convicted, JoinOverview, KnownLoss, MembershipOverview, Overview, PeerOverview, RoomDetail,
+    Convicted, JoinOverview, KnownLoss, MembershipOverview, Overview, ReplicaOverview, RoomDetail,
     RoomOverview,
 };
 use roomstate_node::join::JoinStatus;
@@ -31,11 +31,12 @@ pub(crate) async fn overview(server: &Arc<Server>, only: Option<&str>) -> Overvi
         (standing.is_caught_up() && waiting == 0, std::cmp::Reverse(resolved))
     });
     let listed = rooms.iter().take(MOST_LISTED).map(|room| room_overview(server, room));
-    let peers = server.replicas().all().into_iter().map(|peer| PeerOverview {
-        failing: peer.is_failing(roomstate_federation::now(), &roomstate_protocol::Timers::DEFAULT),
+    let replicas = server.replicas().all().into_iter().map(|replica| ReplicaOverview {
+        failing: replica
+            .is_failing(roomstate_federation::now(), &roomstate_protocol::Timers::DEFAULT),
         configured: true,
-        round_trip_ms: peer.round_trip.as_millis() as u64,
-        name: peer.name.to_string(),
+        round_trip_ms: replica.round_trip.as_millis() as u64,
+        name: replica.name.to_string(),
     });
     let joins = server.joins.all().into_iter().map(|join| JoinOverview {
         room_id: join.room_id.to_string(),
@@ -60,7 +61,7 @@ pub(crate) async fn overview(server: &Arc<Server>, only: Option<&str>) -> Overvi
         rooms: join_all(listed).await,
         more_rooms: rooms.len().saturating_sub(MOST_LISTED),
         parked: server.intake().parked.overview(wanted, MOST_LISTED, MOST_NAMED),
-        peers: peers.collect(),
+        peers: replicas.collect(),
         joins,
         fraud: convicted(server).into_iter().rev().take(MOST_LISTED).collect(),
     }

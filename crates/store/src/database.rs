@@ -12,7 +12,7 @@ use crate::checksum::{self, damage, place_of_record, place_of_row};
 use crate::commit_count::CommitCount;
 use crate::files::{close_to_others, private_file, sync_folder_of};
 use crate::frozen::{Freezer, Frozen};
-use crate::tally::{self, Tally};
+use crate::tally::{self, RecordCounts};
 
 /// The exclusive lock keeps a second process out, and spares the shared-memory file. The heap limit
 /// is on all open files together, whose caches would otherwise add up to 2 MiB a room.
@@ -56,7 +56,7 @@ pub struct Database {
     connection: Connection,
     /// After the connection, so that it is closed later.
     freezer: Freezer,
-    tally: Tally,
+    tally: RecordCounts,
     /// Where each commit is also counted, for a database of the data folder.
     count: Option<CommitCount>,
     needs_scrub: bool,
@@ -94,7 +94,7 @@ impl Database {
         }
         // A killed process can leave a commit written but never synced. It is about to be served.
         connection.execute_batch(CHECKPOINT).map_err(to_io)?;
-        let (freezer, tally) = (Freezer::new(path), Tally::default());
+        let (freezer, tally) = (Freezer::new(path), RecordCounts::default());
         let mut database = Self {
             connection,
             freezer,
@@ -107,7 +107,7 @@ impl Database {
         let rows = tally::ROWS.iter().filter_map(|key| database.get(TALLY_TABLE, key).transpose());
         let bytes = rows.collect::<io::Result<Vec<_>>>()?.concat();
         if !bytes.is_empty() {
-            database.tally = Tally::from_bytes(&bytes)?;
+            database.tally = RecordCounts::from_bytes(&bytes)?;
         }
         // Store format 1 kept no sum.
         if database.tally.commits == 0 {
@@ -232,7 +232,8 @@ impl Database {
         Ok(true)
     }
 
-    /// Whether [`commit`](Self::commit) has something to do: writes to sync, or a failure to report.
+    /// Whether [`commit`](Self::commit) has something to do: writes to sync, or a failure to
+    /// report.
     pub fn needs_commit(&self) -> bool {
         self.dirty || self.failure.is_some()
     }
@@ -302,7 +303,7 @@ impl Database {
 
     /// Checks every row, and adds up the checksums.
     fn sum_rows(&mut self) -> io::Result<u64> {
-        let mut tally = Tally::default();
+        let mut tally = RecordCounts::default();
         self.each_stored_row(|table, key, stored| {
             tally.replace_row(&[], stored);
             checksum::unwrap(place_of_row(table, key), stored).map(drop)

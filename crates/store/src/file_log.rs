@@ -18,14 +18,14 @@ pub struct FileLog {
     flushed_bytes: u64,
     /// Whole records that follow those in the file.
     tail: Vec<u8>,
-    removed: Places,
+    removed: OffsetSet,
 }
 
 impl FileLog {
     /// An empty log in the system's folder for temporary files (`TMPDIR`).
     pub fn scratch() -> io::Result<Self> {
         let file = tempfile::tempfile()?;
-        Ok(Self { file, flushed_bytes: 0, tail: Vec::new(), removed: Places::default() })
+        Ok(Self { file, flushed_bytes: 0, tail: Vec::new(), removed: OffsetSet::default() })
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -88,11 +88,12 @@ impl Log for FileLog {
 }
 
 /// A set of places, as one bit for every four bytes of the file: no record is shorter. A room that
-/// arrives backwards removes a record for each event, and a hash set of those is three times larger.
+/// arrives backwards removes a record for each event, and a hash set of those is three times
+/// larger.
 #[derive(Debug, Default)]
-struct Places(Vec<u64>);
+struct OffsetSet(Vec<u64>);
 
-impl Places {
+impl OffsetSet {
     fn insert(&mut self, at: u64) {
         let (word, bit) = Self::locate(at);
         self.0.resize(self.0.len().max(word + 1), 0);

@@ -4,15 +4,15 @@ use std::io;
 
 use crate::checksum::damage;
 
-/// The keys of the tally's two rows, each with two of its numbers. Store format 1 has only the first
-/// row, which must keep its length: to version 0.1.0, any other is damage, and it would set
+/// The keys of the tally's two rows, each with two of its numbers. Store format 1 has only the
+/// first row, which must keep its length: to version 0.1.0, any other is damage, and it would set
 /// `server.db` aside before it had read the folder's format.
 pub(crate) const ROWS: [&[u8]; 2] = [b"", b"commits"];
 pub(crate) const ROW_BYTES: usize = 16;
 
 /// Stored with every commit, as little-endian numbers of 8 bytes in the order of the fields.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) struct Tally {
+pub(crate) struct RecordCounts {
     /// The records that were ever appended to the log.
     pub appended: u64,
     /// The records that are in the log.
@@ -23,7 +23,7 @@ pub(crate) struct Tally {
     pub row_sum: u64,
 }
 
-impl Tally {
+impl RecordCounts {
     pub fn to_bytes(self) -> Vec<u8> {
         [self.appended, self.remaining, self.commits, self.row_sum].map(u64::to_le_bytes).concat()
     }

@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use roomstate_event::{EventId, Pdu, RoomVersion, Template};
-use roomstate_rules::{Gist, Names};
+use roomstate_rules::{AuthFields, Names};
 use serde_json::{Value, json};
 
 const MEMBER: &str = "m.room.member";
@@ -290,7 +290,7 @@ impl Author {
         };
 
         let (draft, mut names) = (template.build(self.version).unwrap(), Names::default());
-        for key in Gist::of(&draft, create.unwrap_or(draft.id()), &mut names).auth_keys() {
+        for key in AuthFields::of(&draft, create.unwrap_or(draft.id()), &mut names).auth_keys() {
             let (event_type, state_key) = names.name(key);
             let cited = state.get(&(event_type.into(), state_key.into())).copied();
             template.auth_events.extend(cited.filter(|&id| Some(id) != derived_room_id));

@@ -37,11 +37,11 @@ pub struct HistoryCheck<'a> {
     /// The start of a frame whose end has not come.
     partial: Vec<u8>,
     digest: Sha256,
-    progress: Option<Progress>,
+    progress: Option<Begun>,
 }
 
 /// All that is known once the first frame has come.
-struct Progress {
+struct Begun {
     finding: Finding,
     events_left: u64,
     notes_left: u64,
@@ -126,7 +126,7 @@ impl<'a> HistoryCheck<'a> {
 
     fn frame(&mut self, frame: &[u8]) -> Result<(), Invalid> {
         let Some(progress) = &mut self.progress else {
-            let progress = self.progress.insert(Progress::new(frame)?);
+            let progress = self.progress.insert(Begun::new(frame)?);
             return self.trust.check_subject(&progress.finding);
         };
         let (input, keys) =
@@ -151,7 +151,7 @@ impl<'a> HistoryCheck<'a> {
     }
 }
 
-impl Progress {
+impl Begun {
     fn new(frame: &[u8]) -> Result<Self, DecodeError> {
         let input = &mut Decoder::new(frame);
         let progress = Self {

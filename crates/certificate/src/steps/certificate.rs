@@ -25,7 +25,7 @@ pub struct Plan {
     /// What is taken as true.
     pub anchors: Vec<Anchor>,
     /// The events whose records are opened first, in this order, to reach seals below the anchors.
-    pub trail: Vec<EventId>,
+    pub ancestor_path: Vec<EventId>,
     /// The events to which steps are taken.
     pub steps: Vec<Pdu>,
 }
@@ -225,7 +225,7 @@ impl Plan {
                 world.assume(parents, *roots);
             }
         }
-        self.trail.iter().try_for_each(|id| world.follow(id))?;
+        self.ancestor_path.iter().try_for_each(|id| world.follow(id))?;
         self.ancestors_first(room, at)?.into_iter().try_for_each(|pdu| world.step(pdu))?;
 
         let events: Vec<_> = at.events().iter().map(|id| world.number(id)).collect();

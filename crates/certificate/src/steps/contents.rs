@@ -94,7 +94,7 @@ pub(super) fn within_limits(
         (transcript.events.len().max(transcript.records.len()), MAX_EVENTS),
         (transcript.citers.len(), MAX_EVENTS),
         (transcript.citers.values().map(Vec::len).sum(), MAX_NAMED),
-        (plan.steps.len().max(plan.trail.len()), MAX_EVENTS),
+        (plan.steps.len().max(plan.ancestor_path.len()), MAX_EVENTS),
         (plan.anchors.len(), MAX_ANCHORS),
         (links, MAX_NAMED),
         (stapled.unwrap_or(0), MAX_STAPLED),
@@ -110,7 +110,7 @@ pub(super) fn decoder(bytes: &[u8], kind: Kind) -> Result<Decoder<'_>, Invalid> 
 impl Plan {
     fn write(&self, out: &mut Encoder) {
         out.list(&self.steps, Encoder::event);
-        out.ids(&self.trail);
+        out.ids(&self.ancestor_path);
         out.list(&self.anchors, |out, anchor| {
             anchor.claim.write(out);
             out.list(&anchor.signatures, |out, signature| signature.write(&mut out.out));
@@ -121,7 +121,7 @@ impl Plan {
         let mut links = 0;
         Ok(Self {
             steps: read_events(input, room)?,
-            trail: input.list(MAX_EVENTS, Decoder::id)?,
+            ancestor_path: input.list(MAX_EVENTS, Decoder::id)?,
             anchors: input.list(MAX_ANCHORS, |input| {
                 let claim = Claim::read(input)?;
                 links += claim.links().len();

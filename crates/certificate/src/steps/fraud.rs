@@ -19,7 +19,7 @@ pub struct Accusation {
     /// One or two statements that it signed.
     pub statements: Vec<Signed>,
     /// The events whose records are opened, in this order.
-    pub trail: Vec<EventId>,
+    pub ancestor_path: Vec<EventId>,
     /// The event whose step it got wrong, if that is the fault.
     pub step: Option<Pdu>,
 }
@@ -36,7 +36,7 @@ pub fn prove_fraud(
     };
     let plan = Plan {
         anchors: accusation.statements.into_iter().map(anchor).collect(),
-        trail: accusation.trail,
+        ancestor_path: accusation.ancestor_path,
         steps: accusation.step.iter().map(authorship::bare).collect(),
     };
     let mut recorder = Recorder { source, transcript: Transcript::default() };
@@ -75,7 +75,9 @@ pub fn check_fraud(proof: &[u8], keys: &Keys) -> Result<Conviction, Invalid> {
     let server = accused.ok_or(Invalid::NoFraud)?.clone();
     let (event, needed) = refute(&room, &plan, &mut transcript)?;
     transcript.check_all_read()?;
-    if (needed.trail.len(), needed.steps.len()) != (plan.trail.len(), plan.steps.len()) {
+    if (needed.ancestor_path.len(), needed.steps.len())
+        != (plan.ancestor_path.len(), plan.steps.len())
+    {
         return Err(Invalid::Surplus);
     }
     Ok(Conviction { server, event, statements })
@@ -105,8 +107,8 @@ fn run(world: &mut Partial, plan: &Plan, needed: &mut Plan) -> Result<(), Invali
     for &link in plan.anchors.iter().flat_map(|anchor| anchor.claim.links()) {
         world.learn(link)?;
     }
-    for id in &plan.trail {
-        needed.trail.push(*id);
+    for id in &plan.ancestor_path {
+        needed.ancestor_path.push(*id);
         world.follow(id)?;
     }
     for pdu in &plan.steps {

@@ -29,7 +29,8 @@ pub const MAX_BYTES: usize = 256 << 20;
 // hundred can be a merge of all that was opened. The prover meets these limits where the verifier
 // would, and then makes no certificate.
 
-/// How many events, records, lists of citers, steps or trail entries there may be, each.
+/// How many events, records, lists of citers, steps or entries of the ancestor path there may be,
+/// each.
 pub const MAX_EVENTS: usize = 1 << 19;
 /// How many events may be named, by anchors, records or leaves.
 pub const MAX_NAMED: usize = 1 << 20;

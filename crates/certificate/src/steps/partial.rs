@@ -8,7 +8,7 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{
     Edges, Event, Facts, Link, Record, Roots, apply, closure_path, resolve, step,
 };
-use roomstate_rules::{Gist, Key, Names};
+use roomstate_rules::{AuthFields, Key, Names};
 use roomstate_trie::{Hash, get};
 
 use super::reading::Tries;
@@ -28,7 +28,8 @@ pub(super) struct Partial<'a> {
     pub owners: HashMap<Roots, EventId>,
     /// What has been asked of [`Self::is_clear_of_settings`], with the answers.
     pub cleared: HashMap<Cited, bool>,
-    /// The events in the lists of citers behind those answers. No others descend from what is clear.
+    /// The events in the lists of citers behind those answers. No others descend from what is
+    /// clear.
     pub listed: HashSet<Event>,
     /// How much of [`MAX_INVITE_KEYS`](super::MAX_INVITE_KEYS) is used up.
     pub invite_keys: usize,
@@ -40,7 +41,7 @@ pub(super) struct Known {
     seal: Option<Hash>,
     /// The root of a closure in which to look for the seal, should it be needed.
     pub closure: Option<Hash>,
-    body: Option<(Gist, i64)>,
+    body: Option<(AuthFields, i64)>,
     sealed: Option<Sealed>,
     after: Option<Roots>,
 }
@@ -113,7 +114,7 @@ impl<'a> Partial<'a> {
 
     /// Takes the step to an event, which makes its seal known.
     pub fn step(&mut self, pdu: &Pdu) -> Result<(), Invalid> {
-        let (event, gist) = self.take_body(pdu)?;
+        let (event, auth_fields) = self.take_body(pdu)?;
         let create = self.room.create;
         let edges = Edges::of(pdu, create, |id| Ok::<_, Invalid>(self.number(id)))?;
         if let Some(claimed) = &self.events[event.index()].sealed
@@ -121,7 +122,7 @@ impl<'a> Partial<'a> {
         {
             return Err(Invalid::Contradiction(pdu.id()));
         }
-        let outcome = step(self, &gist, &edges)?;
+        let outcome = step(self, &auth_fields, &edges)?;
         let key = pdu.state_key().map(|state_key| (pdu.event_type(), state_key));
         let record = Record::of(pdu.id(), key, &edges, &outcome, |event| self.link(event))?;
         self.take_record(event, &record)
@@ -151,8 +152,8 @@ impl<'a> Partial<'a> {
         Ok(roots)
     }
 
-    /// An event's gist and timestamp. Its ID vouches for them.
-    pub fn body(&mut self, event: Event) -> Result<(Gist, i64), Invalid> {
+    /// An event's auth fields and timestamp. Its ID vouches for them.
+    pub fn body(&mut self, event: Event) -> Result<(AuthFields, i64), Invalid> {
         let Known { id, body, .. } = &self.events[event.index()];
         if let Some(body) = body {
             return Ok(body.clone());
@@ -220,12 +221,12 @@ impl<'a> Partial<'a> {
         Ok(*self.events[event.index()].after.insert(after))
     }
 
-    fn take_body(&mut self, pdu: &Pdu) -> Result<(Event, Gist), Invalid> {
+    fn take_body(&mut self, pdu: &Pdu) -> Result<(Event, AuthFields), Invalid> {
         self.room.check_copy(pdu)?;
-        let (event, gist) =
-            (self.number(&pdu.id()), Gist::of(pdu, self.room.create, &mut self.names));
-        self.events[event.index()].body = Some((gist.clone(), pdu.origin_server_ts()));
-        Ok((event, gist))
+        let (event, auth_fields) =
+            (self.number(&pdu.id()), AuthFields::of(pdu, self.room.create, &mut self.names));
+        self.events[event.index()].body = Some((auth_fields.clone(), pdu.origin_server_ts()));
+        Ok((event, auth_fields))
     }
 
     fn take_record(&mut self, event: Event, record: &Record) -> Result<(), Invalid> {

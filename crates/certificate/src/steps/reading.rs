@@ -5,7 +5,7 @@ use roomstate_event::{EventId, RoomVersion};
 use roomstate_resolve::{
     Change, ClosureLeaf, Event, Events, Facts, Link, Roots, World, closure_path, state_path,
 };
-use roomstate_rules::{Gist, Key};
+use roomstate_rules::{AuthFields, Key};
 use roomstate_trie::{Hash, Node, Nodes, Path, diff, get, update};
 
 use super::partial::Partial;
@@ -121,10 +121,10 @@ impl World for Partial<'_> {
         self.events[event.index()].id
     }
 
-    fn gist(&mut self, event: Event) -> Result<Gist, Invalid> {
-        let gist = self.body(event)?.0;
-        self.invite_keys += gist.invite_keys_offered();
-        if self.invite_keys <= MAX_INVITE_KEYS { Ok(gist) } else { Err(Invalid::TooCostly) }
+    fn auth_fields(&mut self, event: Event) -> Result<AuthFields, Invalid> {
+        let auth_fields = self.body(event)?.0;
+        self.invite_keys += auth_fields.invite_keys_offered();
+        if self.invite_keys <= MAX_INVITE_KEYS { Ok(auth_fields) } else { Err(Invalid::TooCostly) }
     }
 
     fn timestamp(&mut self, event: Event) -> Result<i64, Invalid> {

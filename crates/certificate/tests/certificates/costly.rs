@@ -65,7 +65,7 @@ impl Trap {
         steps.sort_by_key(Pdu::id);
         let claims = self.parents.map(|id| Claim::Seal(self.forgery.store.records[&id].link()));
         let anchors = claims.map(|claim| Anchor { claim, signatures: Vec::new() }).into();
-        let plan = Plan { anchors, trail: self.parents.into(), steps };
+        let plan = Plan { anchors, ancestor_path: self.parents.into(), steps };
         Draft { kind: Kind::Witnesses, finding, transcript: self.forgery.store.clone(), plan }
     }
 
@@ -143,9 +143,9 @@ fn there_is_a_limit_to_nodes_reads_and_names() {
         let prev = (first + 1..first + 20).map(made_up).chain([record.link()]).collect();
         record = Record { id: made_up(first).id, prev, ..record };
         draft.transcript.records.insert(record.id, record.clone());
-        draft.plan.trail.push(record.id);
+        draft.plan.ancestor_path.push(record.id);
     }
-    draft.plan.trail.reverse();
+    draft.plan.ancestor_path.reverse();
     draft.plan.anchors[0].claim = Claim::Seal(record.link());
     refused!(trap.script.fixture.check_steps(&draft), Invalid::TooCostly);
 }
@@ -156,14 +156,14 @@ fn what_is_too_long_to_decode_is_neither_made_nor_read() {
     let mut parents: Vec<_> = (0..MAX_HEADS).map(made_up).collect();
     parents.sort();
     let claim = Claim::Resolution { parents, roots: Roots::default() };
-    let [mut many_links, mut long_trail] = [(); 2].map(|()| trap.draft(Vec::new()));
+    let [mut many_links, mut long_path] = [(); 2].map(|()| trap.draft(Vec::new()));
     many_links
         .plan
         .anchors
         .extend(vec![Anchor { claim, signatures: Vec::new() }; MAX_NAMED / MAX_HEADS]);
-    long_trail.plan.trail.resize(MAX_EVENTS + 1, trap.parents[0]);
+    long_path.plan.ancestor_path.resize(MAX_EVENTS + 1, trap.parents[0]);
     let fixture = &trap.script.fixture;
-    for mut draft in [many_links, long_trail] {
+    for mut draft in [many_links, long_path] {
         refused!(fixture.check(&draft), Invalid::Malformed(_));
         let (room, at, source) = (&draft.finding.room, &draft.finding.at, &mut draft.transcript);
         refused!(

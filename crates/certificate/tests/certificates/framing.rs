@@ -126,7 +126,7 @@ fn a_fraud_proof_has_nothing_to_spare() {
         change(&mut case);
         check(fixture, &case)
     };
-    refused!(changed(&contradiction, &|it| it.plan.trail.push(id)), Invalid::Surplus);
+    refused!(changed(&contradiction, &|it| it.plan.ancestor_path.push(id)), Invalid::Surplus);
     refused!(
         changed(&contradiction, &|it| it.plan.steps = step.plan.steps.clone()),
         Invalid::Surplus

@@ -39,7 +39,7 @@ fn keys_offered_to(
 ) -> usize {
     let history = room.history();
     let cited = invite.auth_events().iter().filter_map(|id| history.find(id));
-    cited.map(|event| history.gist_at(event).invite_keys_offered()).sum()
+    cited.map(|event| history.auth_fields_at(event).invite_keys_offered()).sum()
 }
 
 #[test]
@@ -55,7 +55,7 @@ fn an_invite_keeps_its_signer_across_a_restart_and_is_judged_by_it() {
 
         let mut room = Room::restore(script.fixture.room.into_log()).unwrap();
         let history = room.history();
-        let kept = history.gist_at(history.find(&invite).unwrap()).invite_signer();
+        let kept = history.auth_fields_at(history.find(&invite).unwrap()).invite_signer();
         assert_eq!(kept.map(base64::encode), Some(signer.verifying_key().to_string()));
         let merged = room.state_after(&[reissue, invite]).unwrap();
         assert_eq!(room.get(merged, MEMBER, "@0:b.test"), survives.then_some(invite));

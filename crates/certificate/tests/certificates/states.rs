@@ -96,7 +96,7 @@ impl Scene<'_> {
             claim: Claim::Seal(from.store.records[id].link()),
         };
         let anchors = anchored.iter().map(|id| anchor(&seal(id), signers)).collect();
-        let plan = Plan { anchors, trail: Vec::new(), steps };
+        let plan = Plan { anchors, ancestor_path: Vec::new(), steps };
         let Fixture { keys, sender, .. } = &*self.fixture;
         Some(draft(&prove(Kind::Witnesses, &room, &at, plan, &mut from.store, keys, sender).ok()?))
     }

@@ -56,13 +56,14 @@ impl Stage {
         self.path("stock")
     }
 
-    /// Starts servers that are each other's peers and witnesses.
+    /// Starts servers that are each other's replicas and witnesses.
     pub fn start_residents(&self) -> Result<Vec<Resident>> {
         let names = (0..RESIDENTS).map(|_| free_name()).collect::<Result<Vec<_>>>()?;
         let start = |name: &String| {
             self.furnish(name)?;
             let others: Vec<_> = names.iter().filter(|other| *other != name).cloned().collect();
-            let settings = vec![format!("peers={}", others.join(",")), self.network.connect(name)?];
+            let settings =
+                vec![format!("replicas={}", others.join(",")), self.network.connect(name)?];
             self.start(name, &names, settings)
         };
         names.iter().map(start).collect()

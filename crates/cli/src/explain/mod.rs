@@ -10,7 +10,7 @@ use roomstate_explain::Question;
 
 use self::report::Report;
 use crate::output::{EventAnswer, Printer, Status};
-use crate::place::Place;
+use crate::place::PointArgs;
 use crate::resolve::report_if_unresolvable;
 use crate::source::{Access, Source};
 use crate::{NOT_YET_RESOLVABLE, REFUSED};
@@ -32,7 +32,7 @@ pub struct Args {
     #[arg(value_name = "EVENTS|URL")]
     source: String,
     #[command(flatten)]
-    place: Place,
+    place: PointArgs,
     /// Go into the entry of this type alone.
     #[arg(long = "type", value_name = "TYPE")]
     event_type: Option<String>,

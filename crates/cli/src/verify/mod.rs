@@ -22,7 +22,7 @@ use self::saved::SavedAnswer;
 use crate::entries::{EntryFiles, ProvenEntry};
 use crate::input::{MAX_THREADS, read_keys};
 use crate::output::{Found, Printable, Printer, tell};
-use crate::place::Place;
+use crate::place::PointArgs;
 use crate::{REFUSED, files};
 
 const EXAMPLES: &str = "\
@@ -45,7 +45,7 @@ pub struct Args {
     #[arg(long)]
     keys: PathBuf,
     #[command(flatten)]
-    place: Place,
+    place: PointArgs,
     /// Refuse an answer about any room but the one that this event began. The `history` basis
     /// needs it for an event that does not descend from the create event.
     #[arg(long, value_name = "EVENT_ID")]

@@ -56,7 +56,7 @@ impl Victim {
     /// Has a new user join elsewhere, and checks every answer until the member has followed.
     fn assert_follows(&self, user: &str) {
         let (host, path) = (&self.cast.honest[0], self.cast.path("state"));
-        let gist = |it: &Value| json!([it["heads"], it["state_hash"], it["entries"]]);
+        let summary = |it: &Value| json!([it["heads"], it["state_hash"], it["entries"]]);
         let join = json!({"user_id": host.user(user), "membership": "join"}).to_string();
         assert_eq!(host.post(&self.cast.path("membership"), &join).status, 200);
         eventually(|| {
@@ -64,8 +64,8 @@ impl Victim {
             let Some(heads) = answer["heads"].as_array() else { return false };
             let heads: Vec<_> = heads.iter().filter_map(Value::as_str).collect();
             let truth = host.get(&format!("{path}?heads={}", heads.join(","))).json;
-            assert_eq!(gist(&answer), gist(&truth));
-            answer["member"]["stale"] == false && gist(&answer) == gist(&host.get(&path).json)
+            assert_eq!(summary(&answer), summary(&truth));
+            answer["member"]["stale"] == false && summary(&answer) == summary(&host.get(&path).json)
         });
     }
 

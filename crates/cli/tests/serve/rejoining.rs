@@ -1,4 +1,5 @@
-//! How many events a join leaves, what a failed one says, and what becomes of one that no longer holds.
+//! How many events a join leaves, what a failed one says, and what becomes of one that no longer
+//! holds.
 
 use std::collections::HashSet;
 use std::future::pending;
@@ -322,7 +323,7 @@ fn a_fraud_proof_about_an_invented_room_is_not_kept() {
     let seal = |byte| Claim::Seal(Link { id: create, seal: Hash([byte; 32]) });
     let statements = [1, 2].map(|byte| Statement { create, claim: seal(byte) }.sign(key)).into();
     let (room, accusation) =
-        (invented.room_ref(), Accusation { statements, trail: Vec::new(), step: None });
+        (invented.room_ref(), Accusation { statements, ancestor_path: Vec::new(), step: None });
     let proof =
         prove_fraud(&room, accusation, &mut Forgery::of(&mut invented).unwrap().store).unwrap();
     let unused = Arc::new(Mutex::new(Some(proof.clone())));

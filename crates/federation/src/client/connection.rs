@@ -1,4 +1,4 @@
-//! One connection: TCP, TLS and the HTTP version that the peer chose, or else QUIC.
+//! One connection: TCP, TLS and the HTTP version that the remote server chose, or else QUIC.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,8 +20,8 @@ use crate::{HostPort, quic, tls};
 const PING_AFTER: Duration = Duration::from_secs(3);
 const PING_TIMEOUT: Duration = Duration::from_secs(7);
 /// TLS begins a round trip after TCP does, which is when QUIC is done. So unless QUIC is this late,
-/// the peer is spared a second handshake, at any distance. A busy peer is late too, and would be
-/// sunk by two handshakes for each caller.
+/// the remote server is spared a second handshake, at any distance. A busy remote server is late
+/// too, and would be sunk by two handshakes for each caller.
 const QUIC_HEAD_START: Duration = Duration::from_millis(250);
 /// Enough to fill 200 Mbit/s at a round trip of 230 ms, with several streams.
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -88,7 +88,7 @@ impl Connector {
             tokio::time::sleep(QUIC_HEAD_START).await;
             self.connect_tcp(endpoint, lane).await
         };
-        // UDP may be blocked, or the peer have no QUIC, so only TCP's failure counts.
+        // UDP may be blocked, or the remote server have no QUIC, so only TCP's failure counts.
         tokio::select! {
             biased;
             Some(connection) = self.connect_quic(endpoint) => Ok(connection),

@@ -25,7 +25,8 @@ use crate::{KeyDocument, MatrixError};
 /// How this server reaches others. The default is what the open internet needs.
 #[derive(Clone, Debug, Default)]
 pub struct ClientSettings {
-    /// Accept any TLS certificate. For trials: whoever controls the network can pose as a peer.
+    /// Accept any TLS certificate. For trials: whoever controls the network can pose as a remote
+    /// server.
     pub accept_self_signed: bool,
     /// Certificate authorities to trust besides the public ones, as PEM.
     pub ca_file: Option<PathBuf>,
@@ -39,11 +40,11 @@ pub struct ClientSettings {
     pub carrier: Option<Carrier>,
 }
 
-/// A shared [`Carry`].
-pub type Carrier = Arc<dyn Carry>;
+/// A shared [`RequestTransport`].
+pub type Carrier = Arc<dyn RequestTransport>;
 
 /// Takes signed requests to other servers, and brings back their responses.
-pub trait Carry: std::fmt::Debug + Send + Sync {
+pub trait RequestTransport: std::fmt::Debug + Send + Sync {
     /// The request's URI is only a path and a query. The client keeps the time.
     fn carry(
         &self,
@@ -52,7 +53,8 @@ pub trait Carry: std::fmt::Debug + Send + Sync {
     ) -> BoxFuture<'static, Result<hyper::Response<Body>, ClientError>>;
 }
 
-/// Each lane has its own connection to a peer, so that a join never waits behind a download.
+/// Each lane has its own connection to a remote server, so that a join never waits behind a
+/// download.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
     /// The first requests to a server, when a join waits for them. QUIC races TCP to connect.
@@ -81,10 +83,10 @@ pub enum ClientError {
     /// No connection could be made, or it broke.
     #[error("unreachable: {0}")]
     Unreachable(String),
-    /// The peer took too long.
+    /// The remote server took too long.
     #[error("timed out")]
     TimedOut,
-    /// The peer answered with an error.
+    /// The remote server answered with an error.
     #[error("{0}")]
     Refused(MatrixError),
     /// The response is too large, or is not what was asked for.
@@ -155,7 +157,8 @@ impl Client {
         Request::new(self.clone(), Method::PUT, server, path.into())
     }
 
-    /// Starts connecting in the background, so that a later request costs one round trip, not three.
+    /// Starts connecting in the background, so that a later request costs one round trip, not
+    /// three.
     pub fn preconnect(&self, server: &str, lane: Lane) {
         if self.0.carrier.is_some() {
             return;
@@ -173,8 +176,8 @@ impl Client {
         self.0.pool.connections()
     }
 
-    /// Sends our notary-signed key along with every request from now on. A peer that trusts the
-    /// same notary then saves the three round trips of fetching it.
+    /// Sends our notary-signed key along with every request from now on. A remote server that
+    /// trusts the same notary then saves the three round trips of fetching it.
     pub fn staple(&self, document: &KeyDocument) {
         *self.0.stapled.write() = HeaderValue::from_str(document.json()).ok();
     }

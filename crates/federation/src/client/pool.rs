@@ -16,13 +16,14 @@ use super::{ClientError, Lane};
 
 const MAX_SLOTS: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 const MAX_ENDPOINTS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
-/// HTTP/1.1 carries one request at a time, so such a peer gets several connections.
+/// HTTP/1.1 carries one request at a time, so such a remote server gets several connections.
 const MAX_KEPT_PER_SLOT: usize = 4;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// When further attempts begin beside one that hangs. It may have begun while the peer was cut off,
-/// and everybody who needs that peer waits for it.
+/// When further attempts begin beside one that hangs. It may have begun while the remote server was
+/// cut off, and everybody who needs that remote server waits for it.
 const HEDGES_MS: [u64; 4] = [1000, 2500, 4500, 7000];
-/// Shorter than the listener's, so that we seldom send on a connection as the peer closes it.
+/// Shorter than the listener's, so that we seldom send on a connection as the remote server closes
+/// it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const ENDPOINT_LIFETIME: Duration = Duration::from_secs(3600);
 

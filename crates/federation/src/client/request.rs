@@ -20,7 +20,8 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const DEFAULT_MAX_RESPONSE_BYTES: usize = 4 << 20;
 const MAX_ERROR_BYTES: usize = 16 << 10;
 
-/// A request being put together. It may reach the peer twice, so it must be safe to repeat.
+/// A request being put together. It may reach the remote server twice, so it must be safe to
+/// repeat.
 #[must_use]
 pub struct Request {
     client: Client,
@@ -152,7 +153,7 @@ impl Request {
                     pool.give_back(&self.server, self.lane, connection);
                     return Ok(response.map(Body::new));
                 }
-                // The peer may have closed an idle connection just as we used it.
+                // The remote server may have closed an idle connection just as we used it.
                 Err(_) if reused && may_retry => pool.forget(&self.server, self.lane),
                 Err(error) => return Err(error),
             }

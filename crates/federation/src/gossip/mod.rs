@@ -1,6 +1,6 @@
 //! One room's gossipsub mesh.
 //!
-//! Each room has a mesh and links of its own. In a shared mesh any peer could subscribe to any
+//! Each room has a mesh and links of its own. In a shared mesh any neighbour could subscribe to any
 //! topic; here the server decides link by link who may listen. Whom to dial, and when to dial
 //! again, is the caller's choice as well, since it knows who answers.
 
@@ -38,27 +38,27 @@ pub const MAX_MESSAGE_BYTES: usize = 128 << 10;
 const LARGE_MESSAGE_BYTES: usize = 8 << 10;
 const FRAMING_BYTES: usize = 1024;
 const MAX_INBOUND_LINKS: usize = 12;
-/// Messages that wait for one peer, and messages being validated. Gossip may forget: what is
+/// Messages that wait for one neighbour, and messages being validated. Gossip may forget: what is
 /// dropped here is found by comparing heads.
 const MAX_QUEUED: usize = 128;
 const TOPIC: &str = "events";
 
-/// A message from a peer, which is not passed on until it has been validated.
-pub struct Rumour {
+/// A message from a neighbour, which is not passed on until it has been validated.
+pub struct GossipMessage {
     /// The neighbour that passed it to us.
     pub from: String,
     /// What was published.
     pub data: Vec<u8>,
 }
 
-/// What to do with a [`Rumour`].
+/// What to do with a [`GossipMessage`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Validation {
     /// It is good: pass it on.
     Relay,
     /// We cannot tell, or have no use for it.
     Ignore,
-    /// No honest peer would have sent it: cut the link.
+    /// No honest neighbour would have sent it: cut the link.
     Reject,
 }
 
@@ -87,11 +87,11 @@ enum Command {
 }
 
 impl Gossip {
-    /// Starts a mesh without links. `path` is where its peers call [`Gossip::accept`].
+    /// Starts a mesh without links. `path` is where its neighbours call [`Gossip::accept`].
     pub fn start(
         client: Client,
         path: String,
-        validate: impl Fn(Rumour) -> BoxFuture<'static, Validation> + Send + 'static,
+        validate: impl Fn(GossipMessage) -> BoxFuture<'static, Validation> + Send + 'static,
     ) -> Self {
         let (commands, orders) = mpsc::channel(MAX_QUEUED);
         let (accepted, arrivals) = mpsc::channel(MAX_INBOUND_LINKS);
@@ -150,7 +150,7 @@ impl Gossip {
         self.permits.holders()
     }
 
-    /// Answers a peer's dial. The caller has checked that it may listen to this room.
+    /// Answers a neighbour's dial. The caller has checked that it may listen to this room.
     pub fn accept(&self, permit: Permit, upgrade: Option<OnUpgrade>) -> Response {
         let Some(upgrade) = upgrade else {
             return MatrixError::invalid_param("a link needs an HTTP/1.1 upgrade").into_response();
@@ -195,7 +195,7 @@ fn behaviour() -> gossipsub::Behaviour {
 struct Mesh {
     swarm: Swarm<gossipsub::Behaviour>,
     links: Links,
-    validate: Box<dyn Fn(Rumour) -> BoxFuture<'static, Validation> + Send>,
+    validate: Box<dyn Fn(GossipMessage) -> BoxFuture<'static, Validation> + Send>,
     validating: FuturesUnordered<BoxFuture<'static, (MessageId, PeerId, Validation)>>,
 }
 
@@ -243,7 +243,7 @@ impl Mesh {
             } => {
                 let server = server_at(endpoint.get_remote_address()).unwrap_or_default();
                 let inbound = endpoint.is_listener();
-                // A peer that dials again has given up on its earlier link.
+                // A neighbour that dials again has given up on its earlier link.
                 self.close(|link| link.peer == peer && link.inbound == inbound);
                 let mut links = self.links.lock();
                 if inbound && links.values().filter(|l| l.inbound).count() >= MAX_INBOUND_LINKS {
@@ -264,7 +264,7 @@ impl Mesh {
                 let Some(from) = from else {
                     return self.on_validated(&id, peer, Validation::Ignore);
                 };
-                let validation = (self.validate)(Rumour { from, data: message.data });
+                let validation = (self.validate)(GossipMessage { from, data: message.data });
                 self.validating.push(Box::pin(async move { (id, peer, validation.await) }));
             }
             _ => {}

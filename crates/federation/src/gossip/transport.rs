@@ -1,7 +1,8 @@
 //! libp2p over upgraded federation connections.
 //!
 //! TLS tells the dialler whom it reached, and the signed request tells the other side who
-//! dialled. So a peer's ID is simply the hash of its server name, and no further handshake runs.
+//! dialled. So a neighbour's ID is simply the hash of its server name, and no further handshake
+//! runs.
 
 use std::io;
 use std::pin::Pin;
@@ -52,7 +53,7 @@ pub(super) fn server_at(address: &Multiaddr) -> Option<String> {
 
 pub(super) struct Upgrades {
     pub client: Client,
-    /// Where peers accept links for this room.
+    /// Where neighbours accept links for this room.
     pub path: String,
     pub accepted: mpsc::Receiver<(Permit, Upgraded)>,
     pub permits: Permits,

@@ -57,7 +57,7 @@ impl Keyring {
 
     /// If documents are about to be refused for lack of room, the servers that had best be
     /// [forgotten](Self::forget): those that take most of it, and the newest among equals.
-    pub fn crowding(&self) -> Vec<String> {
+    pub fn evictable(&self) -> Vec<String> {
         let archive = self.0.archive.lock();
         if archive.spare_bytes <= archive.max_spare_bytes / 4 * 3 {
             return Vec::new();

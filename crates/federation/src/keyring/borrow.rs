@@ -16,9 +16,9 @@ use super::{KeyDocument, KeyName, Keyring, Source};
 
 /// Whom to ask for a key that cannot be had from its own server.
 #[derive(Clone, Debug, Default)]
-pub struct Lenders {
+pub struct KeySources {
     /// The word of any one of these is enough.
-    pub peers: Vec<String>,
+    pub replicas: Vec<String>,
     /// Of these, `threshold` must give the same keys.
     pub witnesses: Vec<String>,
     /// See `witnesses`.
@@ -29,7 +29,7 @@ pub struct Lenders {
 
 impl Keyring {
     /// Names those who stand in for notaries. Only the first call counts.
-    pub fn borrow_from(&self, lenders: Lenders) {
+    pub fn borrow_from(&self, lenders: KeySources) {
         self.0.lenders.get_or_init(|| lenders);
     }
 
@@ -58,8 +58,8 @@ impl Keyring {
         }
     }
 
-    async fn gather(&self, lenders: &Lenders, wanted: &[KeyName]) {
-        let names: HashSet<_> = lenders.peers.iter().chain(&lenders.witnesses).collect();
+    async fn gather(&self, lenders: &KeySources, wanted: &[KeyName]) {
+        let names: HashSet<_> = lenders.replicas.iter().chain(&lenders.witnesses).collect();
         let mut answers: FuturesUnordered<_> = names
             .into_iter()
             .filter(|name| *name != self.own_name())
@@ -75,7 +75,7 @@ impl Keyring {
                 let claim = (document.server().to_owned(), keys.collect::<Vec<_>>());
                 let supporters = support.entry(claim).or_default();
                 supporters.insert(lender);
-                if lenders.peers.contains(lender) {
+                if lenders.replicas.contains(lender) {
                     self.learn(&document, Source::Direct);
                 } else if supporters.len() >= lenders.threshold {
                     self.learn(&document, Source::Borrowed);

@@ -2,7 +2,7 @@
 //!
 //! A key comes from the operator, from its own server, or with the signature of one of our own
 //! notaries. Who *delivers* a notary-signed document does not matter, so such documents travel with
-//! requests and events. Without notaries, a vanished server's keys are [borrowed](Lenders).
+//! requests and events. Without notaries, a vanished server's keys are [borrowed](KeySources).
 //!
 //! These keys authenticate requests and witnesses, and the events of rooms that name no notaries.
 //! What a *room's* notaries have signed is kept with that room, and never comes here.
@@ -24,7 +24,7 @@ use roomstate_protocol::keys::{Appointment, KeyDocument, ListedKey};
 use tokio::sync::watch;
 
 use self::archive::{Archive, Filed, Put, Source};
-pub use self::borrow::Lenders;
+pub use self::borrow::KeySources;
 use self::fetch::Fetches;
 pub use self::notary::NotaryAnswer;
 use self::staple::Stapling;
@@ -44,7 +44,7 @@ pub struct Keyring(Arc<Inner>);
 struct Inner {
     client: Client,
     notaries: Vec<String>,
-    lenders: OnceLock<Lenders>,
+    lenders: OnceLock<KeySources>,
     keys: RwLock<Keys>,
     /// Those of `keys` that the operator has pinned or approved, and our own.
     pinned: RwLock<Keys>,

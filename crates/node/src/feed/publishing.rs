@@ -45,7 +45,7 @@ pub(super) struct Application {
 }
 
 /// One open feed.
-struct Outlet {
+struct OpenFeed {
     sender: Sender,
     held: Heads,
     out: mpsc::Sender<Pieces>,
@@ -72,7 +72,7 @@ struct Publishing {
     feeds: Feeds,
     room: RoomHandle,
     publisher: Publisher<Signature>,
-    outlets: HashMap<FeedId, Outlet>,
+    outlets: HashMap<FeedId, OpenFeed>,
     next_feed: u64,
     statements: VecDeque<(Heads, Arc<Statement>)>,
     work: FuturesUnordered<BoxFuture<'static, Done>>,
@@ -120,7 +120,7 @@ impl Publishing {
 
         let (id, (out, messages)) = (FeedId(self.next_feed), mpsc::channel(UNREAD_MESSAGES));
         self.next_feed += 1;
-        self.outlets.insert(id, Outlet { sender, held, out, is_packing: false });
+        self.outlets.insert(id, OpenFeed { sender, held, out, is_packing: false });
         self.tell(Input::Subscribed(id, subscriber));
         self.act();
         if self.outlets.contains_key(&id) && granted.send(messages).is_ok() {

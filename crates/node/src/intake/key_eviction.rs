@@ -17,13 +17,13 @@ pub async fn keep_evicting(rooms: Rooms, is_evidence: impl Fn(&str) -> bool) {
     let keyring = rooms.context().keys.keyring();
     let mut learnt = keyring.learnt();
     loop {
-        let crowding = keyring.crowding();
-        if crowding.is_empty() {
+        let evictable = keyring.evictable();
+        if evictable.is_empty() {
             let Ok(()) = learnt.changed().await else { return };
             continue;
         }
         sleep(Timers::DEFAULT.key_eviction).await;
-        if let Err(error) = evict(&rooms, crowding.into_iter().collect(), &is_evidence).await {
+        if let Err(error) = evict(&rooms, evictable.into_iter().collect(), &is_evidence).await {
             tracing::warn!(%error, "cannot make room for key documents yet");
         }
     }

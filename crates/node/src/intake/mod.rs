@@ -1,8 +1,8 @@
 //! How events get in, from the operator and from other servers alike.
 //!
 //! An event is *screened* (parsed, its signatures checked), and then either offered to its room's
-//! [door](Delivery) or, if its key or its room is still unknown, *parked*. Either way it is durable before the
-//! caller hears back.
+//! [door](Delivery) or, if its key or its room is still unknown, *parked*. Either way it is durable
+//! before the caller hears back.
 
 mod key_eviction;
 mod parked;
@@ -24,12 +24,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 pub use self::key_eviction::keep_evicting;
 pub use self::parked::Parked;
+pub(crate) use self::parked::ParkedEvent;
 pub use self::parked::ParkedOverview;
-pub(crate) use self::parked::Wanting;
 pub use self::redacted::Redacted;
 use self::screen::Screened;
 use crate::keys::Verified;
-use crate::rooms::{Claim, Rooms};
+use crate::rooms::{Entitlement, Rooms};
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Settings, Source, errors};
 
 /// About what it takes to parse a small event and check its signature, good or bad.
@@ -98,8 +98,8 @@ pub struct Intake {
     pub redacted: Redacted,
     /// Whether the server knows of every room that it held before its start.
     has_room_list: Box<dyn Fn() -> bool + Send + Sync>,
-    /// One permit for each live event that awaits screening. Taken before any work is spent on it, so that
-    /// under overload a refusal costs next to nothing.
+    /// One permit for each live event that awaits screening. Taken before any work is spent on it,
+    /// so that under overload a refusal costs next to nothing.
     live: Arc<Semaphore>,
     bulk: Arc<Semaphore>,
     screening: Semaphore,
@@ -268,13 +268,13 @@ async fn insert(
     delivery: impl Fn() -> Delivery,
     priority: Priority,
     screened: Vec<Screened>,
-) -> Result<(Outcomes, Vec<(usize, Wanting)>), JobError> {
+) -> Result<(Outcomes, Vec<(usize, ParkedEvent)>), JobError> {
     let (mut outcomes, mut wanting) = (Outcomes::new(), Vec::new());
     let mut by_room = BTreeMap::<String, (RoomHandle, Ready)>::new();
     for (index, screened) in screened.into_iter().enumerate() {
         outcomes.push(match screened {
             Screened::Refused(error) => Err(error),
-            Screened::Wanting(it) => {
+            Screened::ParkedEvent(it) => {
                 let id = it.event.id();
                 wanting.push((index, it));
                 Ok(Saved { id, inserted: None })

@@ -20,7 +20,7 @@ use sha2::{Digest, Sha256};
 use tokio::sync::Notify;
 use utoipa::ToSchema;
 
-use super::{Claim, Outcomes, Saved, Source};
+use super::{Entitlement, Outcomes, Saved, Source};
 use crate::JobError;
 use crate::keys::{MissingKey, RoomKeys};
 use crate::rooms::{Context, Rooms};
@@ -36,7 +36,7 @@ pub enum Awaits {
     Room(String),
 }
 
-pub struct Wanting {
+pub struct ParkedEvent {
     pub event: Pdu,
     pub awaits: Awaits,
 }
@@ -106,7 +106,7 @@ impl Parked {
                     split(stored).and_then(|(line, _)| serde_json::from_slice::<Entry>(line).ok());
                 if let (Ok(name), Some(entry)) = (name.try_into(), entry) {
                     if let Some(stranger) = &entry.stranger {
-                        context.allowance.charge(stranger, entry.bytes, Claim::Saved);
+                        context.allowance.charge(stranger, entry.bytes, Entitlement::Saved);
                     }
                     index.insert(name, entry);
                 }
@@ -124,11 +124,11 @@ impl Parked {
         &self,
         source: &Source,
         stranger: Option<Arc<str>>,
-        events: Vec<(Wanting, Bytes)>,
+        events: Vec<(ParkedEvent, Bytes)>,
     ) -> Result<Outcomes, JobError> {
         let outcomes = self.context.records.transact(|records| {
             let mut outcomes = Outcomes::new();
-            for (Wanting { event, awaits }, json) in events {
+            for (ParkedEvent { event, awaits }, json) in events {
                 let (name, id) = (Name::from(Sha256::digest(&json)), event.id());
                 let entry = Entry {
                     id,
@@ -164,7 +164,9 @@ impl Parked {
 
     fn charge(&self, index: &Index, entry: &Entry) -> bool {
         match &entry.stranger {
-            Some(stranger) => self.context.allowance.charge(stranger, entry.bytes, Claim::Unknown),
+            Some(stranger) => {
+                self.context.allowance.charge(stranger, entry.bytes, Entitlement::Unknown)
+            }
             None => {
                 index.trusted_bytes + entry.bytes <= self.context.settings.limits.parked_mib << 20
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roomstate_event::{EventError, Pdu, RoomVersion, json};
 use roomstate_room::HistoryError;
 
-use super::parked::{Awaits, Wanting};
+use super::parked::{Awaits, ParkedEvent};
 use super::{Incoming, Intake, Source};
 use crate::keys::{Unverified, Verified};
 use crate::{JobError, Priority, RoomHandle, Standing, errors};
@@ -15,7 +15,7 @@ const EVENTS_PER_THREAD: usize = 128;
 
 pub(super) enum Screened {
     Ready(RoomHandle, Verified),
-    Wanting(Wanting),
+    ParkedEvent(ParkedEvent),
     Refused(JobError),
 }
 
@@ -63,7 +63,7 @@ impl Intake {
     fn start_rooms(&self, source: &Source, candidates: &[Incoming]) -> Result<bool, JobError> {
         let mut opened = false;
         for candidate in candidates {
-            if let Screened::Wanting(Wanting { event, awaits: Awaits::Room(_) }) =
+            if let Screened::ParkedEvent(ParkedEvent { event, awaits: Awaits::Room(_) }) =
                 self.screen_one(source, candidate, Priority::Bulk)?
                 && crate::rooms::can_start_room(&event)
             {
@@ -116,13 +116,14 @@ impl Intake {
             (Ok(event), Some(room)) => return Ok(Screened::Ready(room, event)),
             (Ok(_), None) => Awaits::Room(event.room_id().into()),
             (Err(Unverified::Lacking(key)), _) => Awaits::Key(key),
-            // Somebody has built on an event that we asked for, so it may be under another key with that ID.
+            // Somebody has built on an event that we asked for, so it may be under another key with
+            // that ID.
             (Err(error), _) => match keys.key_wanted_by(&error) {
                 Some(key) if matches!(source, Source::Fetched(_)) => Awaits::Key(key),
                 _ => return Ok(Screened::Refused(error.into())),
             },
         };
-        Ok(Screened::Wanting(Wanting { event, awaits }))
+        Ok(Screened::ParkedEvent(ParkedEvent { event, awaits }))
     }
 
     /// Without its room, an event may be of version 10 or 11. For most events both give the same

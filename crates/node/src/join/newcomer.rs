@@ -56,7 +56,7 @@ pub(super) struct Passed {
 }
 
 /// What the requests and checks of one join share.
-struct Errand {
+struct JoinContext {
     parts: Parts,
     room_id: RoomId,
     user: String,
@@ -81,7 +81,7 @@ struct Evidence {
 }
 
 struct Driver {
-    errand: Arc<Errand>,
+    errand: Arc<JoinContext>,
     running: FuturesUnordered<BoxFuture<'static, Option<Input>>>,
     template_requests: BTreeMap<ServerName, CancellationToken>,
     /// Cancels the work whose outcome is of no use once stage 1 is over.
@@ -112,7 +112,7 @@ pub(super) async fn run(
         random: Random::seed_from_u64(rand::random()),
     };
     let (parts, room_id, user) = (parts.clone(), room_id.clone(), user.into());
-    let errand = Errand { parts, room_id, user, holders, stapled, evidence: Mutex::default() };
+    let errand = JoinContext { parts, room_id, user, holders, stapled, evidence: Mutex::default() };
     let mut driver = Driver {
         errand: Arc::new(errand),
         running: FuturesUnordered::new(),
@@ -215,12 +215,12 @@ impl Driver {
         })
         .await;
         let statements = std::mem::take(&mut self.errand.evidence.lock().statements);
-        let Errand { parts, room_id, .. } = &*self.errand;
+        let JoinContext { parts, room_id, .. } = &*self.errand;
         parts.disputes.settle_disagreements(room_id, &statements).await;
     }
 }
 
-impl Errand {
+impl JoinContext {
     async fn record(&self, joins: Vec<Pdu>) -> Result<(), JobError> {
         saved::set_signed_joins(&self.parts.records, &self.room_id, &self.user, joins).await
     }

@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use anyhow::{Context as _, Result};
 use roomstate_event::{Keys, SigningKey};
-use roomstate_federation::{Client, Keyring, Lenders, now_ms};
+use roomstate_federation::{Client, KeySources, Keyring, now_ms};
 use roomstate_protocol::keys::Appointment;
 use roomstate_store::Database;
 use roomstate_store::Folder;
@@ -70,13 +70,13 @@ pub(super) fn open_keyring(
 }
 
 /// Whoever names notaries has chosen whom to believe about keys, and borrows from nobody else.
-fn lenders(settings: &Settings, own_key_is_new: bool) -> Result<Lenders> {
+fn lenders(settings: &Settings, own_key_is_new: bool) -> Result<KeySources> {
     if !settings.federation.borrow_keys || !settings.federation.notaries.is_empty() {
-        return Ok(Lenders::default());
+        return Ok(KeySources::default());
     }
     let threshold = settings.witnesses.policy()?.map_or(1, |policy| policy.threshold());
-    let (peers, witnesses) = (settings.replicas.clone(), settings.witnesses.servers.clone());
-    Ok(Lenders { peers, witnesses, threshold, own_key_is_new })
+    let (replicas, witnesses) = (settings.replicas.clone(), settings.witnesses.servers.clone());
+    Ok(KeySources { replicas, witnesses, threshold, own_key_is_new })
 }
 
 /// Adds to the keys that have ever been pinned here, and returns them all. Where two disagree,

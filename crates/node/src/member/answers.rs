@@ -168,11 +168,11 @@ impl Member {
 
     fn certify(&self, kind: Kind, at: &At, (anchor, records): Way) -> Result<Proven, MemberError> {
         let seal = records.last().map(Record::seal);
-        let trail = records.iter().rev().skip(1).rev().map(|record| record.id).collect();
+        let ancestor_path = records.iter().rev().skip(1).rev().map(|record| record.id).collect();
         let mut source = Transcript::default();
         source.events.insert(self.create.id(), self.create.clone());
         source.records.extend(records.into_iter().map(|record| (record.id, record)));
-        let plan = Plan { anchors: vec![anchor], trail, steps: Vec::new() };
+        let plan = Plan { anchors: vec![anchor], ancestor_path, steps: Vec::new() };
         let (keys, key) = (Default::default(), self.services.client.signing_key());
         let certificate = steps::prove(kind, &self.room, at, plan, &mut source, &keys, key);
         Ok(Proven { seal, ..self.read_certificate(certificate.map_err(MemberError::unanswered)?)? })

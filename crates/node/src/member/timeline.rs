@@ -39,7 +39,7 @@ pub struct Cursor {
 }
 
 /// Some events of the timeline.
-pub struct Stretch {
+pub struct TimelinePage {
     pub events: Vec<SealedEvent>,
     pub next: Cursor,
     /// Whether events between the cursor that was given and these are missing.
@@ -63,7 +63,11 @@ impl Extent {
 
 impl Member {
     /// Up to `limit` events from a cursor on. Without a cursor, the newest.
-    pub async fn timeline(&self, from: Option<Cursor>, limit: u64) -> Result<Stretch, MemberError> {
+    pub async fn timeline(
+        &self,
+        from: Option<Cursor>,
+        limit: u64,
+    ) -> Result<TimelinePage, MemberError> {
         self.read(move |member, database, view| {
             let Extent { epoch, first, next } = view.progress.timeline;
             let wanted = match from {
@@ -76,7 +80,7 @@ impl Member {
                 events.extend(entry_at(member, database, position)?.map(|entry| entry.event));
             }
             let is_limited = wanted != Some(start) || events.len() as u64 != end - start;
-            Ok(Stretch { events, next: Cursor { epoch, position: end }, is_limited })
+            Ok(TimelinePage { events, next: Cursor { epoch, position: end }, is_limited })
         })
         .await
     }

@@ -63,8 +63,8 @@ impl Replicas {
         Err(JobError::overloaded(format!("too few replicas have saved a copy: {reason}")))
     }
 
-    /// The events, one a line. A first line that is an array has their key documents, by room. Where
-    /// those do not fit, the replica asks us for them.
+    /// The events, one a line. A first line that is an array has their key documents, by room.
+    /// Where those do not fit, the replica asks us for them.
     fn body_for(&self, events: &[Bytes]) -> Bytes {
         let (documents, lines) =
             (self.0.context.keys.documents_for_json(events), events.join(&b'\n'));
@@ -161,7 +161,7 @@ pub(super) fn routes() -> Router<Replicas> {
 }
 
 #[derive(Deserialize)]
-struct Terms {
+struct CopyQuery {
     /// There is one event, and we must have its ancestors too.
     #[serde(default)]
     with_past: bool,
@@ -170,7 +170,7 @@ struct Terms {
 /// Succeeds only if every event is durable here, and the sender could get it back.
 async fn save(
     State(replicas): State<Replicas>,
-    Query(Terms { with_past }): Query<Terms>,
+    Query(CopyQuery { with_past }): Query<CopyQuery>,
     request: Signed,
 ) -> Result<&'static str, MatrixError> {
     let mut lines = request.body.split(|byte| *byte == b'\n').peekable();

@@ -31,8 +31,8 @@ use tokio::sync::mpsc;
 pub use self::commits::{Commit, Commits};
 pub use self::context::Context;
 pub(crate) use self::door::Allowance;
-pub(crate) use self::door::Claim;
 pub use self::door::Delivery;
+pub(crate) use self::door::Entitlement;
 pub use self::door::Gaps;
 pub use self::door::keep_resuming;
 pub(crate) use self::freshness::{freshness_of, has_lost_its_place};
@@ -97,7 +97,8 @@ impl Rooms {
         rooms
     }
 
-    /// Runs a task for every room, present and future, until that room is [closed](RoomHandle::closed).
+    /// Runs a task for every room, present and future, until that room is
+    /// [closed](RoomHandle::closed).
     pub fn for_each_room<F>(&self, mut task: impl FnMut(RoomHandle) -> F + Send + 'static)
     where
         F: Future<Output = ()> + Send + 'static,
@@ -110,8 +111,9 @@ impl Rooms {
         });
     }
 
-    /// Closes a room, which ends its tasks and refuses its jobs, and deletes its files. It cannot be
-    /// [added](Self::add) again until it is [undeleted](roomstate_store::RoomFiles::undelete). It blocks.
+    /// Closes a room, which ends its tasks and refuses its jobs, and deletes its files. It cannot
+    /// be [added](Self::add) again until it is [undeleted](roomstate_store::RoomFiles::undelete).
+    /// It blocks.
     pub fn delete(&self, room_id: &str) -> Result<(), JobError> {
         let _adding = self.adding.lock();
         let room = self.registry.write().handles.remove(room_id);

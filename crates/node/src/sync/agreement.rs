@@ -20,7 +20,7 @@ const MAX_COMPARED: usize = 4;
 
 /// How another server stands with us in one room.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct PeerAgreement {
+pub struct ServerAgreement {
     /// Its name.
     pub name: String,
     /// In a word.
@@ -54,7 +54,7 @@ pub enum Agreement {
 
 impl Syncing {
     /// Asks our replicas, and some others that hold the room.
-    pub async fn agreements(&self, room: &RoomHandle) -> Vec<PeerAgreement> {
+    pub async fn agreements(&self, room: &RoomHandle) -> Vec<ServerAgreement> {
         let mut others = self.room(room).residents(MAX_ASKED);
         others.retain(|name| !self.context().settings.is_replica(name));
         let listed =
@@ -64,7 +64,7 @@ impl Syncing {
         let ask = async |name: String| {
             let remote = Remote { syncing: self, room, name: &name };
             let agreement = Agreement::Unknown;
-            let mut found = PeerAgreement {
+            let mut found = ServerAgreement {
                 name: name.clone(),
                 agreement,
                 resolved: None,
@@ -79,7 +79,7 @@ impl Syncing {
 }
 
 /// Fills in as much as it finds out.
-async fn compare(remote: Remote<'_>, found: &mut PeerAgreement) -> Result<(), ClientError> {
+async fn compare(remote: Remote<'_>, found: &mut ServerAgreement) -> Result<(), ClientError> {
     let theirs = remote.heads(None).await?;
     found.resolved = Some(theirs.log.length);
     let is_replica = theirs.shares_rejected;

@@ -1,4 +1,5 @@
-//! Keeping rooms up to date with other roomstate servers. `docs/federation.md` has the whole picture.
+//! Keeping rooms up to date with other roomstate servers. `docs/federation.md` has the whole
+//! picture.
 //!
 //! The decisions are those of [`roomstate_protocol::sync`]. This module carries them out.
 
@@ -28,7 +29,7 @@ pub use roomstate_protocol::sync::wire::{Heads, Tally};
 use roomstate_protocol::sync::{Meshes, Readers};
 use tokio::sync::{Notify, Semaphore, watch};
 
-pub use self::agreement::{Agreement, PeerAgreement};
+pub use self::agreement::{Agreement, ServerAgreement};
 pub use self::client::room_path;
 pub use self::missing::CONSIDERED;
 pub use self::missing::some_of;

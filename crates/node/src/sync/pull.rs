@@ -23,7 +23,8 @@ use crate::{Delivery, JobError, LiveRoom, Priority, Source};
 
 /// Enough to keep the line full at a round trip of 230 ms.
 const CHUNKS_IN_FLIGHT: usize = 8;
-/// A signature costs less in a larger batch, so a room in the background takes so many chunks as one.
+/// A signature costs less in a larger batch, so a room in the background takes so many chunks as
+/// one.
 const BACKGROUND_GROUP: usize = 4;
 const BACKGROUND_GROUPS_IN_FLIGHT: usize = 3;
 /// The number of unlisted ancestors that one step asks for by ID, one after the other. Those are
@@ -57,7 +58,7 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     let (cursor, events) = (driver.pull.cursor(), driver.pull.inserted());
     if events > NEARBY {
         let took_ms = now().since(began.time).as_millis() as u64;
-        tracing::info!(room = room.room_id(), peer = leader.name, events, took_ms, "pulled");
+        tracing::info!(room = room.room_id(), from = leader.name, events, took_ms, "pulled");
     }
     Report { cursor, round_trip, was_far_ahead: events > NEARBY, ..Report::new(request, outcome) }
 }
@@ -155,7 +156,7 @@ impl<'a> Driver<'a> {
     fn unhelpful(&self, reason: &str) -> Outcome {
         tracing::info!(
             room = self.sync.room.room_id(),
-            peer = self.leader.name,
+            from = self.leader.name,
             reason,
             "cannot pull"
         );
@@ -358,7 +359,8 @@ impl<'a> Driver<'a> {
         Ok(())
     }
 
-    /// After a loss, some messages may have come back redacted from a server that hides them from us.
+    /// After a loss, some messages may have come back redacted from a server that hides them from
+    /// us.
     async fn fetch_whole_copies(&self) -> Result<(), StepError> {
         if !self.request.is_after_loss {
             return Ok(());

@@ -12,7 +12,9 @@ use std::sync::Arc;
 use futures::FutureExt;
 use roomstate_event::codec::{Reader, Write};
 use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, RoomVersion};
-use roomstate_federation::{Gossip, KeyDocument, MAX_MESSAGE_BYTES, Rumour, Validation, now};
+use roomstate_federation::{
+    Gossip, GossipMessage, KeyDocument, MAX_MESSAGE_BYTES, Validation, now,
+};
 use roomstate_protocol::sync::chunk::{self, Packer};
 use tokio::time::{sleep, timeout};
 
@@ -154,7 +156,7 @@ fn start_mesh(syncing: Syncing, sync: Arc<RoomSync>) -> Gossip {
 async fn validate(
     syncing: Syncing,
     sync: Arc<RoomSync>,
-    Rumour { from, data }: Rumour,
+    GossipMessage { from, data }: GossipMessage,
 ) -> Result<Validation, JobError> {
     let room = sync.room.clone();
     let (version, room_id) = (room.version(), room.room_id().to_owned());
@@ -170,7 +172,8 @@ async fn validate(
     for outcome in syncing.host().submit(source, Priority::Live, events).await? {
         match outcome {
             Ok(saved) => ids.push(saved.id),
-            // A neighbour's room may let in what ours does not yet. A pull will bring it if it counts.
+            // A neighbour's room may let in what ours does not yet. A pull will bring it if it
+            // counts.
             Err(error) if error.retry_after().is_some() || error.is_forbidden() => {
                 sync.heard_from(&from, true);
                 return Err(error);

@@ -137,7 +137,7 @@ impl Disputes {
         self.keyring.obtain_one(&accused, &signed.signature.key_id).await;
         let keys = Arc::new(self.keys_of(&accused));
         signed.check(&keys).map_err(JobError::forbidden)?;
-        // This rations questions that reach far back, and waits for events that are on their way.
+        // This limits questions that reach far back, and waits for events that are on their way.
         if signed.statement.create == room.create().id()
             && self.witness.observe(room, signed.statement.claim.at()).await?.statement
                 == signed.statement

@@ -177,7 +177,7 @@ impl Witness {
     fn take_ancient_turn(&self) -> Result<Priority, JobError> {
         let (mut next, now) = (self.0.next_ancient.lock(), Instant::now());
         if now < *next {
-            let reason = "merges that reach so far back are rationed".into();
+            let reason = "merges that reach so far back are over their budget".into();
             return Err(JobError::Overloaded { reason, retry_after: *next - now });
         }
         *next = now + Timers::DEFAULT.rest_after_ancient_question;
@@ -198,7 +198,7 @@ fn try_to_observe_for_feed(
         return try_to_observe(room, at, priority);
     }
     if let Some(retry_after) = room.slot::<FeedMerges>().0.wait(began, &Timers::DEFAULT) {
-        let reason = "large merges for feeds are rationed".into();
+        let reason = "large merges for feeds are over their budget".into();
         return Err(JobError::Overloaded { reason, retry_after });
     }
     let outcome = try_to_observe(room, at, priority);

@@ -14,7 +14,8 @@ const LEAD: f64 = 2.0;
 pub struct Meshes {
     places: usize,
     holders: BTreeSet<RoomId>,
-    /// A count of each room's commits that fades with time, and when it was last brought up to date.
+    /// A count of each room's commits that fades with time, and when it was last brought up to
+    /// date.
     activity: BTreeMap<RoomId, (f64, Time)>,
 }
 
@@ -37,8 +38,8 @@ impl Meshes {
             self.holders.insert(room_id.clone());
             return None;
         }
-        let rivals = self.holders.iter().map(|it| (self.activity_of(now, it, timers), it));
-        let (least, quietest) = rivals.min_by(|(a, _), (b, _)| a.total_cmp(b))?;
+        let others = self.holders.iter().map(|it| (self.activity_of(now, it, timers), it));
+        let (least, quietest) = others.min_by(|(a, _), (b, _)| a.total_cmp(b))?;
         let quietest = (activity > LEAD * least).then(|| quietest.clone())?;
         self.holders.remove(&quietest);
         self.holders.insert(room_id.clone());

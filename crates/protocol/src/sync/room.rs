@@ -21,7 +21,8 @@ const ROOMS_AT_FULL_PACE: usize = 64;
 /// Among many contacts, each sync with one that is no partner takes a new connection. Once most of
 /// them have been asked, only one round in so many has such a sync.
 const EXPLORING_ROUNDS: u32 = 3;
-/// One round in so many tries a contact that was lost, and one tries a server from the room's state.
+/// One round in so many tries a contact that was lost, and one tries a server from the room's
+/// state.
 const SEARCHING_ROUNDS: u32 = 4;
 /// The number of contacts that share the fetching with a pull's leader.
 const HELPERS: usize = 3;
@@ -270,8 +271,8 @@ impl RoomSync {
     /// Syncs with the partner whose turn it is and with another contact. Now and then it also
     /// tries those that may be the far side of a partition.
     fn start_round(&mut self) {
-        let (now, crowding) = (self.now, self.rooms_held.div_ceil(ROOMS_AT_FULL_PACE).max(1));
-        let length: Duration = self.timers.sync_round * crowding as u32;
+        let (now, slowdown) = (self.now, self.rooms_held.div_ceil(ROOMS_AT_FULL_PACE).max(1));
+        let length: Duration = self.timers.sync_round * slowdown as u32;
         self.next_round = now.time + length.mul_f64(self.random.random_range(0.75..1.25));
         self.actions.push_back(Action::CheckNeighbours);
         if !self.depends_on_remotes() {

@@ -18,7 +18,7 @@ pub(super) struct Transfers {
     lease: Option<Lease>,
     /// The servers that are far ahead, each with the time since which it has waited.
     waiting: BTreeMap<ServerName, Time>,
-    last_turns: BTreeMap<ServerName, Turn>,
+    last_turns: BTreeMap<ServerName, LastTransfer>,
     /// Whether the last turn was somebody's chance to show that it is faster.
     was_trial: bool,
 }
@@ -31,7 +31,7 @@ struct Lease {
 }
 
 #[derive(Clone, Copy)]
-struct Turn {
+struct LastTransfer {
     ended: Time,
     events_per_minute: u64,
 }
@@ -75,7 +75,8 @@ impl Transfers {
     pub fn revoke(&mut self, now: Now) {
         let Some(Lease { holder, since, events, .. }) = self.lease.take() else { return };
         let millis = now.since(since).as_millis().max(1) as u64;
-        let turn = Turn { ended: now.time, events_per_minute: events as u64 * 60_000 / millis };
+        let turn =
+            LastTransfer { ended: now.time, events_per_minute: events as u64 * 60_000 / millis };
         self.last_turns.insert(holder, turn);
     }
 
@@ -136,8 +137,9 @@ impl Transfers {
 mod tests {
     use super::*;
 
-    /// The number of turns out of 100 that the honest server gets, when `hostile` names the rival
-    /// that claims to be ahead in each turn. Every turn takes 20 s, in which a rival trickles.
+    /// The number of turns out of 100 that the honest server gets, when `hostile` names the
+    /// competitor that claims to be ahead in each turn. Every turn takes 20 s, in which a
+    /// competitor trickles.
     fn honest_turns(hostile: impl Fn(usize) -> String) -> usize {
         let (mut transfers, mut now) = (Transfers::default(), Now::default());
         let mut turns = 0;

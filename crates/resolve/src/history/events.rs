@@ -6,7 +6,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use hashbrown::{HashMap, HashTable};
 use roomstate_event::EventId;
-use roomstate_rules::{Gist, Gists, Key, PackedGist};
+use roomstate_rules::{AuthFields, Key, PackedAuthFields, Patterns};
 
 use super::StateId;
 use crate::merge::SETTINGS;
@@ -19,7 +19,7 @@ pub struct EventTable {
     by_id: HashTable<Event>,
     hasher: RandomState,
     rows: Vec<Row>,
-    gists: Gists,
+    patterns: Patterns,
     /// The timestamp and height of each event whose row is too narrow for one of them.
     outsized: HashMap<Event, (i64, u32)>,
     /// For each event, its `prev_events` and then its `auth_events`.
@@ -32,7 +32,7 @@ pub struct EventTable {
 /// What is known of a new event, beside its edges.
 pub struct Arrival {
     pub id: EventId,
-    pub gist: Gist,
+    pub auth_fields: AuthFields,
     pub timestamp: i64,
     pub verdict: Verdict,
     pub facts: Facts,
@@ -43,7 +43,7 @@ pub struct Arrival {
 /// Half a cache line.
 #[derive(Clone, Debug)]
 pub struct Row {
-    pub gist: PackedGist,
+    pub auth_fields: PackedAuthFields,
     pub verdict: Verdict,
     pub after: StateId,
     edges_start: u32,
@@ -77,7 +77,7 @@ impl Row {
 
     /// Reads fields far enough apart to bring the whole row into the cache.
     pub fn touch(&self) -> u32 {
-        self.gist.sender.index() as u32 ^ self.edges_start ^ u32::from(self.marks)
+        self.auth_fields.sender.index() as u32 ^ self.edges_start ^ u32::from(self.marks)
     }
 
     /// Returns whether the mark is new.
@@ -119,8 +119,8 @@ impl EventTable {
     }
 
     #[inline]
-    pub fn gist(&self, event: Event) -> Gist {
-        self.gists.unpack(self.row(event).gist)
+    pub fn auth_fields(&self, event: Event) -> AuthFields {
+        self.patterns.unpack(self.row(event).auth_fields)
     }
 
     #[inline]
@@ -157,7 +157,7 @@ impl EventTable {
     #[inline(always)]
     pub fn facts(&self, event: Event) -> Facts {
         let row = self.row(event);
-        let is_power_levels = row.gist.key == Some(Key::POWER_LEVELS);
+        let is_power_levels = row.auth_fields.key == Some(Key::POWER_LEVELS);
         let mainline = is_power_levels.then(|| self.mainlines.get(&event).copied()).flatten();
         let (depth, skip) = mainline.unwrap_or_default();
         let height = match row.height {
@@ -181,7 +181,7 @@ impl EventTable {
     }
 
     pub fn push(&mut self, arrival: Arrival, edges: &Edges) -> Event {
-        let Arrival { id, gist, timestamp, verdict, facts, before } = arrival;
+        let Arrival { id, auth_fields, timestamp, verdict, facts, before } = arrival;
         let event = Event::from_index(self.len());
         if verdict.is_ok() {
             self.cover(&edges.prev);
@@ -198,7 +198,7 @@ impl EventTable {
         }
         let levels = edges.auth.iter().position(|&cited| Some(cited) == facts.power_levels);
         self.rows.push(Row {
-            gist: self.gists.pack(gist),
+            auth_fields: self.patterns.pack(auth_fields),
             verdict,
             after: before,
             edges_start: self.edges.len() as u32,
@@ -239,7 +239,7 @@ impl EventTable {
 
     fn derive_hints(&mut self, event: Event) {
         let row = self.row(event);
-        let (Some(key), Ok(())) = (row.gist.key, row.verdict) else { return };
+        let (Some(key), Ok(())) = (row.auth_fields.key, row.verdict) else { return };
         if SETTINGS.contains(&key) {
             let mut pending = vec![event];
             while let Some(event) = pending.pop() {
@@ -249,7 +249,7 @@ impl EventTable {
             }
             return;
         }
-        let involves_others = |cited: &Row| match cited.gist.key {
+        let involves_others = |cited: &Row| match cited.auth_fields.key {
             Some(other) if other != key => !SETTINGS.contains(&other),
             _ => cited.marks & INVOLVES_OTHERS != 0,
         };
@@ -290,14 +290,15 @@ mod tests {
         let message = Template { room_id, sender, event_type, content, ..Template::default() };
         let message = message.build(RoomVersion::V11).unwrap();
         let (id, mut table) = (message.id(), EventTable::default());
-        let gist = Gist::of(&message, id, &mut Names::default());
+        let auth_fields = AuthFields::of(&message, id, &mut Names::default());
         for timestamp in [0, -1, (1 << 48) - 1, 1 << 48, i64::MIN, i64::MAX] {
             for height in [0, 65_534, 65_535, 65_536, u32::MAX] {
                 let auth: crate::Events = (0..table.len().min(8)).map(Event::from_index).collect();
                 let facts =
                     Facts { height, power_levels: auth.last().copied(), ..Facts::default() };
-                let (gist, before) = (gist.clone(), StateId::EMPTY);
-                let arrival = Arrival { id, gist, timestamp, verdict: Ok(()), facts, before };
+                let (auth_fields, before) = (auth_fields.clone(), StateId::EMPTY);
+                let arrival =
+                    Arrival { id, auth_fields, timestamp, verdict: Ok(()), facts, before };
                 let event = table.push(arrival, &Edges { auth, ..Edges::default() });
                 assert_eq!((table.timestamp(event), table.facts(event)), (timestamp, facts));
             }

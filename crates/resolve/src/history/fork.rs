@@ -29,7 +29,7 @@ pub enum Past {
 }
 
 impl Fork {
-    /// Copies all of `history`. The two share their events' gists, so whatever a gist remembers
+    /// Copies all of `history`. The two share their events' auth fields, so whatever those remember
     /// must hold in both.
     pub fn of(history: &History) -> Self {
         Self(History {
@@ -47,7 +47,8 @@ impl Fork {
     pub fn add(&mut self, pdu: &Pdu, auth: Events, past: Past) -> Result<Event, HistoryError> {
         let history = &mut self.0;
         history.check_size()?;
-        let (gist, mut edges) = (history.gist_of(pdu), Edges { prev: Events::new(), auth });
+        let (auth_fields, mut edges) =
+            (history.auth_fields_of(pdu), Edges { prev: Events::new(), auth });
         history.tidy();
         let Ok(before) = match past {
             Past::Parents(prev) => {
@@ -57,13 +58,13 @@ impl Fork {
             Past::Given(entries) => Ok(Some(make_state(history, &entries))),
             Past::Unknown => Ok(None),
         };
-        let Ok(verdict) = verdict(history, &gist, &edges.auth, before, &mut ());
-        let Ok(facts) = derive_facts(history, &gist, verdict, &edges.auth);
+        let Ok(verdict) = verdict(history, &auth_fields, &edges.auth, before, &mut ());
+        let Ok(facts) = derive_facts(history, &auth_fields, verdict, &edges.auth);
         if let Some(before) = before {
-            return Ok(history.push(pdu, gist, &edges, Outcome { before, verdict, facts }));
+            return Ok(history.push(pdu, auth_fields, &edges, Outcome { before, verdict, facts }));
         }
         let (id, timestamp, before) = (pdu.id(), pdu.origin_server_ts(), StateId::EMPTY);
-        let arrival = Arrival { id, gist, timestamp, verdict, facts, before };
+        let arrival = Arrival { id, auth_fields, timestamp, verdict, facts, before };
         let event = history.events.push(arrival, &edges);
         history.events.index();
         Ok(event)

@@ -25,10 +25,11 @@ impl Hosted {
     pub fn add(&mut self, pdu: &Pdu, auth: Events) -> Result<Event, HistoryError> {
         let history = &mut self.0;
         history.check_size()?;
-        let (gist, edges) = (history.gist_of(pdu), Edges { prev: Events::new(), auth });
-        let Ok(facts) = derive_facts(history, &gist, Ok(()), &edges.auth);
+        let (auth_fields, edges) =
+            (history.auth_fields_of(pdu), Edges { prev: Events::new(), auth });
+        let Ok(facts) = derive_facts(history, &auth_fields, Ok(()), &edges.auth);
         let (id, timestamp, before) = (pdu.id(), pdu.origin_server_ts(), StateId::EMPTY);
-        let arrival = Arrival { id, gist, timestamp, verdict: Ok(()), facts, before };
+        let arrival = Arrival { id, auth_fields, timestamp, verdict: Ok(()), facts, before };
         let event = history.events.push(arrival, &edges);
         history.events.index();
         Ok(event)

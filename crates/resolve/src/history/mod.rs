@@ -1,7 +1,7 @@
 //! The [`World`] that holds a whole room: every event, and the state at each.
 //!
-//! No step here hashes anything. A server commits to these states in Merkle tries of its own, and the
-//! verifier of a whole history needs no tries at all.
+//! No step here hashes anything. A server commits to these states in Merkle tries of its own, and
+//! the verifier of a whole history needs no tries at all.
 
 mod arrays;
 mod detached;
@@ -19,7 +19,7 @@ mod states;
 use std::ops::RangeInclusive;
 
 use roomstate_event::{EventId, Pdu, RoomVersion};
-use roomstate_rules::{Gist, Key, Names};
+use roomstate_rules::{AuthFields, Key, Names};
 
 use self::arrays::Arrays;
 pub use self::detached::{Detached, Resolution};
@@ -137,17 +137,23 @@ impl History {
     /// Takes the [`step`] to a new event, whose parents are `edges`.
     pub fn add(&mut self, pdu: &Pdu, edges: &Edges) -> Result<Event, HistoryError> {
         self.admit(pdu)?;
-        let gist = self.gist_of(pdu);
+        let auth_fields = self.auth_fields_of(pdu);
         self.tidy();
-        let Ok(outcome) = step(self, &gist, edges);
-        Ok(self.push(pdu, gist, edges, outcome))
+        let Ok(outcome) = step(self, &auth_fields, edges);
+        Ok(self.push(pdu, auth_fields, edges, outcome))
     }
 
-    fn push(&mut self, pdu: &Pdu, gist: Gist, edges: &Edges, outcome: Outcome<Snapshot>) -> Event {
+    fn push(
+        &mut self,
+        pdu: &Pdu,
+        auth_fields: AuthFields,
+        edges: &Edges,
+        outcome: Outcome<Snapshot>,
+    ) -> Event {
         let Outcome { before, verdict, facts } = outcome;
-        let key = gist.key().filter(|_| verdict.is_ok());
+        let key = auth_fields.key().filter(|_| verdict.is_ok());
         let (id, timestamp) = (pdu.id(), pdu.origin_server_ts());
-        let arrival = Arrival { id, gist, timestamp, verdict, facts, before: before.id };
+        let arrival = Arrival { id, auth_fields, timestamp, verdict, facts, before: before.id };
         let event = self.events.push(arrival, edges);
         self.events.index();
         self.states.claim(before.id, event);
@@ -164,20 +170,31 @@ impl History {
 
     /// Looks at what the rules need of an event that may never be added. Its names are forgotten
     /// afterwards, or anybody could fill memory by asking for join templates.
-    pub fn with_gist<T>(&mut self, pdu: &Pdu, look: impl FnOnce(&Self, &Gist) -> T) -> T {
-        self.with_gists(&[pdu], |history, gists| look(history, &gists[0]))
+    pub fn with_auth_fields<T>(
+        &mut self,
+        pdu: &Pdu,
+        look: impl FnOnce(&Self, &AuthFields) -> T,
+    ) -> T {
+        self.with_auth_fields_of_all(&[pdu], |history, all_auth_fields| {
+            look(history, &all_auth_fields[0])
+        })
     }
 
-    /// Like [`with_gist`](Self::with_gist), for several events that may name each other.
-    pub fn with_gists<T>(&mut self, pdus: &[&Pdu], look: impl FnOnce(&Self, &[Gist]) -> T) -> T {
+    /// Like [`with_auth_fields`](Self::with_auth_fields), for several events that may name each
+    /// other.
+    pub fn with_auth_fields_of_all<T>(
+        &mut self,
+        pdus: &[&Pdu],
+        look: impl FnOnce(&Self, &[AuthFields]) -> T,
+    ) -> T {
         let mark = self.names.mark();
-        // The gist that is kept of a third-party invite spares all its signature checks.
-        let gist = |pdu: &&Pdu| match self.find(&pdu.id()) {
-            Some(event) => self.gist_at(event),
-            None => self.gist_of(pdu),
+        // The auth fields that are kept of a third-party invite spare all its signature checks.
+        let auth_fields = |pdu: &&Pdu| match self.find(&pdu.id()) {
+            Some(event) => self.auth_fields_at(event),
+            None => self.auth_fields_of(pdu),
         };
-        let gists: Vec<_> = pdus.iter().map(gist).collect();
-        let seen = look(self, &gists);
+        let all_auth_fields: Vec<_> = pdus.iter().map(auth_fields).collect();
+        let seen = look(self, &all_auth_fields);
         self.names.rewind(mark);
         seen
     }
@@ -186,14 +203,14 @@ impl History {
     pub fn check_against_auth_events(&mut self, pdu: &Pdu) -> Option<crate::Verdict> {
         let auth = Edges::auth_of(pdu, self.create, |id| self.find(id).ok_or(())).ok()?;
         let mark = self.names.mark();
-        let gist = self.gist_of(pdu);
-        let Ok(verdict) = crate::step::verdict(self, &gist, &auth, None, &mut ());
+        let auth_fields = self.auth_fields_of(pdu);
+        let Ok(verdict) = crate::step::verdict(self, &auth_fields, &auth, None, &mut ());
         self.names.rewind(mark);
         Some(verdict)
     }
 
-    fn gist_of(&mut self, pdu: &Pdu) -> Gist {
-        Gist::of(pdu, self.create, &mut self.names)
+    fn auth_fields_of(&mut self, pdu: &Pdu) -> AuthFields {
+        AuthFields::of(pdu, self.create, &mut self.names)
     }
 
     /// Whether a state is ready to read.
@@ -285,20 +302,20 @@ impl History {
 
     /// What the rules need of an event.
     #[inline]
-    pub fn gist_at(&self, event: Event) -> Gist {
-        self.events.gist(event)
+    pub fn auth_fields_at(&self, event: Event) -> AuthFields {
+        self.events.auth_fields(event)
     }
 
     /// The state entry that an event sets, if it is a state event.
     #[inline]
     pub fn key_at(&self, event: Event) -> Option<Key> {
-        self.events.row(event).gist.key
+        self.events.row(event).auth_fields.key
     }
 
     /// Who sent an event.
     #[inline]
     pub fn sender_at(&self, event: Event) -> Key {
-        self.events.row(event).gist.sender
+        self.events.row(event).auth_fields.sender
     }
 
     /// An event's `origin_server_ts`.
@@ -336,8 +353,8 @@ impl History {
         })
     }
 
-    /// Whether `event` is an entry of `state`. That costs the distance between the two, and does not
-    /// make the state ready to read.
+    /// Whether `event` is an entry of `state`. That costs the distance between the two, and does
+    /// not make the state ready to read.
     pub fn holds(&self, state: StateId, event: Event) -> bool {
         let since = self.lineage(state).take_while(|&at| at >= self.after(event));
         let mut changes = since.flat_map(|at| self.states.changes(at));

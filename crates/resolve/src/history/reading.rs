@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use roomstate_event::{EventId, RoomVersion};
-use roomstate_rules::{Gist, Key};
+use roomstate_rules::{AuthFields, Key};
 use smallvec::SmallVec;
 
 use super::{Change, History, Snapshot, StateId};
@@ -81,8 +81,8 @@ impl World for History {
     }
 
     #[inline]
-    fn gist(&mut self, event: Event) -> Result<Gist, Infallible> {
-        Ok(self.gist_at(event))
+    fn auth_fields(&mut self, event: Event) -> Result<AuthFields, Infallible> {
+        Ok(self.auth_fields_at(event))
     }
 
     #[inline]

@@ -2,7 +2,7 @@
 
 use hashbrown::HashMap;
 use roomstate_event::Pdu;
-use roomstate_rules::Gist;
+use roomstate_rules::AuthFields;
 
 use super::events::Arrival;
 use super::{Change, History, HistoryError, Moment, StateId};
@@ -45,7 +45,7 @@ impl History {
             base: earlier_owner(at).map(|event| Moment { event, after: self.before(event) != at }),
             changes,
             replaced: self.replaced(event),
-            invite_signer: self.gist_at(event).invite_signer(),
+            invite_signer: self.auth_fields_at(event).invite_signer(),
         }
     }
 
@@ -66,11 +66,11 @@ impl History {
         self.admit(pdu)?;
         let is_about_sender =
             pdu.event_type() == "m.room.member" && pdu.state_key() == Some(pdu.sender());
-        let gist = match self.key_of([saved.replaced, None]).filter(|_| is_about_sender) {
-            Some(sender) => Gist::with_sender(pdu, sender, self.create, &mut self.names),
-            None => self.gist_of(pdu),
+        let auth_fields = match self.key_of([saved.replaced, None]).filter(|_| is_about_sender) {
+            Some(sender) => AuthFields::with_sender(pdu, sender, self.create, &mut self.names),
+            None => self.auth_fields_of(pdu),
         };
-        saved.invite_signer.inspect(|&signer| gist.restore_invite_signer(signer));
+        saved.invite_signer.inspect(|&signer| auth_fields.restore_invite_signer(signer));
         let mut before = match saved.base {
             Some(Moment { event, after: true }) => self.after(event),
             Some(Moment { event, after: false }) => self.before(event),
@@ -80,10 +80,10 @@ impl History {
             before = self.states.add(before, saved.changes);
         }
         let (id, timestamp, verdict) = (pdu.id(), pdu.origin_server_ts(), saved.verdict);
-        let changes_state = gist.key().is_some() && verdict.is_ok();
-        let Ok(facts) = derive_facts(self, &gist, verdict, &edges.auth);
+        let changes_state = auth_fields.key().is_some() && verdict.is_ok();
+        let Ok(facts) = derive_facts(self, &auth_fields, verdict, &edges.auth);
         let event =
-            self.events.push(Arrival { id, gist, timestamp, verdict, facts, before }, edges);
+            self.events.push(Arrival { id, auth_fields, timestamp, verdict, facts, before }, edges);
         self.states.claim(before, event);
         if changes_state {
             self.events.set_after(event, self.states.add_after(before, saved.replaced, event));

@@ -294,8 +294,8 @@ impl Conflict {
         event: Event,
         enters: bool,
     ) -> Result<Option<Key>, W::Error> {
-        let gist = world.gist(event)?;
-        let Some(key) = gist.key() else { return Ok(None) };
+        let auth_fields = world.auth_fields(event)?;
+        let Some(key) = auth_fields.key() else { return Ok(None) };
         let writers = &mut self.keys.entry(key).or_default().writers;
         if !enters {
             self.size -= 1;
@@ -305,11 +305,13 @@ impl Conflict {
         }
         self.size += 1;
         writers.push(event);
-        if gist.is_power_event() {
+        if auth_fields.is_power_event() {
             self.power_events.insert(event);
             return Ok(Some(key));
         }
-        for read in gist.auth_keys().into_iter().filter(|k| *k != key && !SETTINGS.contains(k)) {
+        for read in
+            auth_fields.auth_keys().into_iter().filter(|k| *k != key && !SETTINGS.contains(k))
+        {
             self.reads.entry(key).or_default().insert(read);
             self.read_by.entry(read).or_default().insert(key);
         }

@@ -1,4 +1,5 @@
-//! The first phase: power events and their conflicted ancestors, in reverse topological power order.
+//! The first phase: power events and their conflicted ancestors, in reverse topological power
+//! order.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -62,7 +63,7 @@ impl PowerPhase {
         keys: &[Key],
     ) -> Result<bool, W::Error> {
         for (_, event) in moved {
-            if self.events_read.contains(event) || world.gist(*event)?.is_power_event() {
+            if self.events_read.contains(event) || world.auth_fields(*event)?.is_power_event() {
                 return Ok(true);
             }
         }
@@ -169,7 +170,8 @@ fn sort<W: World>(
 }
 
 fn power_of_sender<W: World>(world: &mut W, event: Event) -> Result<i64, W::Error> {
-    let (version, gist, auth) = (world.version(), world.gist(event)?, world.auth_events(event)?);
+    let (version, auth_fields, auth) =
+        (world.version(), world.auth_fields(event)?, world.auth_events(event)?);
     let lookup = |world: &mut W, key| find(world, &auth, key);
-    consult(world, lookup, |mut auth| sender_power(version, &gist, &mut auth))
+    consult(world, lookup, |mut auth| sender_power(version, &auth_fields, &mut auth))
 }

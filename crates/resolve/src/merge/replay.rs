@@ -43,8 +43,8 @@ pub fn replay<W: World>(
         if at % EXPECTED == 0 {
             world.expect(order[at..].iter().copied().take(EXPECTED), true);
         }
-        let (gist, auth) = (world.gist(event)?, world.auth_events(event)?);
-        let verdict = judge(world, &gist, tracer, |world, key| {
+        let (auth_fields, auth) = (world.auth_fields(event)?, world.auth_events(event)?);
+        let verdict = judge(world, &auth_fields, tracer, |world, key| {
             let so_far = match written.get(&key) {
                 Some(&entry) => Some(entry),
                 None => start(world, key)?,
@@ -53,7 +53,7 @@ pub fn replay<W: World>(
             Ok(Read { key, entry, in_auth_events: so_far.is_none() })
         })?;
         if verdict.is_ok() {
-            written.extend(gist.key().map(|key| (key, event)));
+            written.extend(auth_fields.key().map(|key| (key, event)));
         }
     }
     Ok(written)

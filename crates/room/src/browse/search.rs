@@ -50,7 +50,7 @@ impl Search {
         let (word, bit) = (&mut self.met[key.index() / 64], 1 << (key.index() % 64));
         let is_first = std::mem::replace(word, *word | bit) & bit == 0;
         let Some(event) = new.filter(|_| is_first) else { return };
-        let membership = history.gist_at(event).membership();
+        let membership = history.auth_fields_at(event).membership();
         let passes = match self.filter {
             Filter::All => true,
             Filter::Settings => membership.is_none(),

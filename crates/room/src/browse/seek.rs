@@ -57,7 +57,7 @@ impl Landmark {
         match self {
             Self::Rejected => history.verdict(event).is_err(),
             Self::Merge => history.prev_of(event).len() > 1,
-            Self::Power => history.gist_at(event).is_power_event(),
+            Self::Power => history.auth_fields_at(event).is_power_event(),
         }
     }
 }

@@ -27,7 +27,7 @@ use crate::RoomError;
 use crate::commitments::Commitments;
 use crate::entry::{self, Entry};
 use crate::log::Log;
-use crate::places::Places;
+use crate::places::RecordOffsets;
 use crate::servers::Servers;
 
 /// A room. It trusts its caller to have checked every event's signatures.
@@ -45,7 +45,7 @@ pub(crate) struct Dag {
     pub history: History,
     /// By event.
     pub seals: Vec<Hash>,
-    pub places: Places,
+    pub places: RecordOffsets,
     /// The resolved events of which only a redacted copy has come, though they are not erased.
     pub redacted: BTreeSet<Event>,
     pub redactions: Redactions,
@@ -125,8 +125,8 @@ impl<L: Log> Room<L> {
         self.dag.history.set_reuse(reuse);
     }
 
-    /// The events and states as the resolver numbers them, for looking into its work. Reading an old
-    /// state takes `&mut`; events must come in through [`Self::insert`] alone.
+    /// The events and states as the resolver numbers them, for looking into its work. Reading an
+    /// old state takes `&mut`; events must come in through [`Self::insert`] alone.
     pub fn history(&mut self) -> &mut History {
         &mut self.dag.history
     }
@@ -219,7 +219,7 @@ impl Dag {
         Self {
             history: History::new(create),
             seals: Vec::new(),
-            places: Places::default(),
+            places: RecordOffsets::default(),
             redacted: BTreeSet::new(),
             redactions: Redactions::default(),
             commitments: Commitments::default(),

@@ -188,7 +188,7 @@ impl<L: Log> Room<L> {
 
     /// The membership that the event at a position gives its target.
     pub fn membership_at(&self, position: usize) -> Option<Membership> {
-        self.dag.history.gist_at(Event::from_index(position)).membership()
+        self.dag.history.auth_fields_at(Event::from_index(position)).membership()
     }
 
     /// The position of the entry that the event at a position replaced, in the state before it.
@@ -410,8 +410,8 @@ impl<L: Log> Room<L> {
     pub fn auth_events_for(&mut self, state: StateId, pdu: &Pdu) -> Vec<EventId> {
         let (state, history) = (self.snapshot(state), &mut self.dag.history);
         let implied = pdu.version().room_id_is_create_id().then_some(Key::CREATE);
-        history.with_gist(pdu, |history, gist| {
-            let keys = gist.auth_keys().into_iter().filter(|&key| Some(key) != implied);
+        history.with_auth_fields(pdu, |history, auth_fields| {
+            let keys = auth_fields.auth_keys().into_iter().filter(|&key| Some(key) != implied);
             keys.filter_map(|key| history.get(state, key)).map(|event| history.id(event)).collect()
         })
     }
@@ -425,9 +425,10 @@ impl<L: Log> Room<L> {
     /// Whether the rules would allow `pdu` after `state`.
     pub fn check_against(&mut self, state: StateId, pdu: &Pdu) -> Verdict {
         let (state, history) = (self.snapshot(state), &mut self.dag.history);
-        history.with_gist(pdu, |history, gist| {
-            let mut lookup = |key| history.get(state, key).map(|event| history.gist_at(event));
-            check(history.version(), gist, &mut lookup)
+        history.with_auth_fields(pdu, |history, auth_fields| {
+            let mut lookup =
+                |key| history.get(state, key).map(|event| history.auth_fields_at(event));
+            check(history.version(), auth_fields, &mut lookup)
         })
     }
 
@@ -439,5 +440,6 @@ impl<L: Log> Room<L> {
 
 fn joins(history: &History, state: Snapshot, users: &[Key]) -> impl Iterator<Item = Event> {
     let memberships = users.iter().filter_map(move |&user| history.get(state, user));
-    memberships.filter(|&event| history.gist_at(event).membership() == Some(Membership::Join))
+    memberships
+        .filter(|&event| history.auth_fields_at(event).membership() == Some(Membership::Join))
 }

@@ -40,7 +40,7 @@ impl<L: Log> Room<L> {
         history.visit_differing_entries(states, |key, [old, new]| {
             let is_new = new.is_some_and(|new| !is_merged[0](new.index()));
             let lost = old.filter(|&old| is_merged[1](old.index()) && !descends(history, new, old));
-            let membership = |event: Option<Event>| history.gist_at(event?).membership();
+            let membership = |event: Option<Event>| history.auth_fields_at(event?).membership();
             change.is_more_than_joins |= membership(new) != Some(Membership::Join);
             let lifts_ban =
                 membership(lost) == Some(Membership::Ban) && membership(new) != membership(lost);
@@ -49,7 +49,8 @@ impl<L: Log> Room<L> {
                 _ => _ = news.insert(key, old),
             }
             if let (Some(join), Some(Membership::Join)) = (lost, membership(lost)) {
-                let remover = new.filter(|&it| is_new && history.gist_at(it).is_power_event());
+                let remover =
+                    new.filter(|&it| is_new && history.auth_fields_at(it).is_power_event());
                 let is_gone = membership(new) != Some(Membership::Join);
                 change.removed.extend(is_gone.then(|| (join.index(), remover.map(Event::index))));
             }
@@ -79,13 +80,13 @@ fn is_overruled(
     news: &HashMap<Key, Option<Event>>,
     event: Event,
 ) -> bool {
-    let gist = history.gist_at(event);
+    let auth_fields = history.auth_fields_at(event);
     let passes = |undone: &HashMap<Key, Option<Event>>| {
         let mut lookup = |key| {
             let entry = undone.get(&key).copied().unwrap_or_else(|| history.get(state, key));
-            entry.map(|entry| history.gist_at(entry))
+            entry.map(|entry| history.auth_fields_at(entry))
         };
-        check(history.version(), &gist, &mut lookup).is_ok()
+        check(history.version(), &auth_fields, &mut lookup).is_ok()
     };
     !passes(&HashMap::new()) && passes(news)
 }

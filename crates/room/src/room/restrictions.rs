@@ -6,7 +6,7 @@
 use hashbrown::HashMap;
 use roomstate_event::Pdu;
 use roomstate_resolve::{Event, History, Snapshot, StateId, Verdict, World, power_order};
-use roomstate_rules::{Gist, Key, Membership, check};
+use roomstate_rules::{AuthFields, Key, Membership, check};
 
 use crate::{Log, Room};
 
@@ -67,17 +67,22 @@ impl<L: Log> Room<L> {
         let Ok(order) = power_order(history, candidates, |cited| !is_merged(cited.index()));
         let mut replayed = Restrictions::default();
         for event in order.into_iter().filter(|&it| effect(history, it) == Effect::Restricts) {
-            let gist = history.gist_at(event);
+            let auth_fields = history.auth_fields_at(event);
             let mut lookup = |key| {
-                let entry = replayed.entry(history, state, key).map(|it| history.gist_at(it));
-                let is_banned = entry.as_ref().and_then(Gist::membership) == Some(Membership::Ban);
-                if key != gist.sender() || is_banned {
+                let entry =
+                    replayed.entry(history, state, key).map(|it| history.auth_fields_at(it));
+                let is_banned =
+                    entry.as_ref().and_then(AuthFields::membership) == Some(Membership::Ban);
+                if key != auth_fields.sender() || is_banned {
                     return entry;
                 }
                 let mut cited = history.auth_of(event).iter();
-                cited.find(|&&it| history.key_at(it) == Some(key)).map(|&it| history.gist_at(it))
+                cited
+                    .find(|&&it| history.key_at(it) == Some(key))
+                    .map(|&it| history.auth_fields_at(it))
             };
-            if let (Ok(()), Some(key)) = (check(history.version(), &gist, &mut lookup), gist.key())
+            if let (Ok(()), Some(key)) =
+                (check(history.version(), &auth_fields, &mut lookup), auth_fields.key())
             {
                 replayed.entries.insert(key, event);
                 replayed.passed.push(event.index());
@@ -103,7 +108,8 @@ impl<L: Log> Room<L> {
         let users = dag.servers.users(dag.history.names()).get(server).into_iter().flatten();
         let unrestricted = users.filter(|user| !restrictions.entries.contains_key(*user));
         let mut entries = unrestricted.filter_map(|&user| dag.history.get(state, user));
-        entries.any(|event| dag.history.gist_at(event).membership() == Some(Membership::Join))
+        entries
+            .any(|event| dag.history.auth_fields_at(event).membership() == Some(Membership::Join))
     }
 
     /// Whether the rules allow `pdu` both in `state` and with the restrictions replayed over it.
@@ -117,13 +123,18 @@ impl<L: Log> Room<L> {
         pdu: &Pdu,
     ) -> Verdict {
         let (state, history) = (self.snapshot(state), &mut self.dag.history);
-        history.with_gists(&Vec::from_iter(behind.iter().chain([pdu])), |history, gists| {
-            check_last(history, gists, |key| history.get(state, key))?;
-            match restrictions.passed.is_empty() {
-                true => Ok(()),
-                false => check_last(history, gists, |key| restrictions.entry(history, state, key)),
-            }
-        })
+        history.with_auth_fields_of_all(
+            &Vec::from_iter(behind.iter().chain([pdu])),
+            |history, all_auth_fields| {
+                check_last(history, all_auth_fields, |key| history.get(state, key))?;
+                match restrictions.passed.is_empty() {
+                    true => Ok(()),
+                    false => check_last(history, all_auth_fields, |key| {
+                        restrictions.entry(history, state, key)
+                    }),
+                }
+            },
+        )
     }
 }
 
@@ -132,23 +143,28 @@ fn effect(history: &History, event: Event) -> Effect {
         return Effect::Rejected;
     }
     let Some(key) = history.key_at(event) else { return Effect::Message };
-    let gist = history.gist_at(event);
-    match gist.membership() {
+    let auth_fields = history.auth_fields_at(event);
+    match auth_fields.membership() {
         Some(Membership::Join) => Effect::Joins,
-        _ if gist.is_power_event() && key != Key::CREATE => Effect::Restricts,
+        _ if auth_fields.is_power_event() && key != Key::CREATE => Effect::Restricts,
         None if history.names().name(key) == (SERVER_ACL, "") => Effect::Restricts,
         _ => Effect::SetsState,
     }
 }
 
 /// The verdict on the last of `events`, when each before it that passes is added to the state.
-fn check_last(history: &History, events: &[Gist], entry: impl Fn(Key) -> Option<Event>) -> Verdict {
-    let (mut added, mut verdict) = (Vec::<&Gist>::new(), Ok(()));
+fn check_last(
+    history: &History,
+    events: &[AuthFields],
+    entry: impl Fn(Key) -> Option<Event>,
+) -> Verdict {
+    let (mut added, mut verdict) = (Vec::<&AuthFields>::new(), Ok(()));
     for event in events {
-        let mut lookup = |key| match added.iter().rfind(|gist| gist.key() == Some(key)) {
-            Some(&gist) => Some(gist.clone()),
-            None => entry(key).map(|it| history.gist_at(it)),
-        };
+        let mut lookup =
+            |key| match added.iter().rfind(|auth_fields| auth_fields.key() == Some(key)) {
+                Some(&auth_fields) => Some(auth_fields.clone()),
+                None => entry(key).map(|it| history.auth_fields_at(it)),
+            };
         verdict = check(history.version(), event, &mut lookup);
         added.extend(verdict.is_ok().then_some(event));
     }

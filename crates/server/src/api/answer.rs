@@ -37,7 +37,8 @@ pub(super) struct Resolved {
     /// The rule that rejects it.
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<String>,
-    /// Present if a notary of the room has signed the event's key, and our own sources contradict it.
+    /// Present if a notary of the room has signed the event's key, and our own sources contradict
+    /// it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(required = false)]
     key_contradicted: bool,
@@ -86,7 +87,7 @@ pub(super) struct NotYetResolvable {
 
 #[derive(Default, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Wishes {
+pub(super) struct AnswerQuery {
     /// Events whose seals the client holds, separated by commas. The inline certificate is then on
     /// the `checkpoint` basis, from those. If they are more than a few thousand events or one large
     /// merge away, the request is refused with 422, and the error has the `history` link.
@@ -135,7 +136,7 @@ impl Resolved {
     pub fn of_member(
         proven: Proven,
         member: Option<MemberStatus>,
-        wishes: &Wishes,
+        wishes: &AnswerQuery,
     ) -> Result<Self, MatrixError> {
         if wishes.since.is_some() {
             return Err(MatrixError::invalid_param(
@@ -177,7 +178,7 @@ impl Resolved {
         mut self,
         server: &Arc<Server>,
         room: &RoomHandle,
-        wishes: Wishes,
+        wishes: AnswerQuery,
     ) -> Result<Self, MatrixError> {
         let since = wishes.since.as_deref().map(parse_event_ids).transpose()?;
         if wishes.inline == Some(false) {

@@ -18,7 +18,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::Error;
 use super::place::{parked_in, parse_event_id};
 use crate::Server;
-use crate::assumed::{Claim, Listed};
+use crate::assumed::{Listed, Proposed};
 
 /// Enough for the IDs of a million entries.
 const MAX_CLAIM_BYTES: usize = 64 << 20;
@@ -76,7 +76,8 @@ pub(super) struct Gaps {
     assume_at: Vec<EventId>,
 }
 
-/// A state that is right only if the assumptions are. It has no seal and no certificate, and may change.
+/// A state that is right only if the assumptions are. It has no seal and no certificate, and may
+/// change.
 #[derive(ToSchema)]
 #[expect(dead_code, reason = "it describes what `labelled` sends")]
 pub(super) struct AssumedAnswer {
@@ -101,7 +102,7 @@ pub(super) struct AssumedAnswer {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Wishes {
+pub(super) struct AssumedQuery {
     /// The state before this event. By default, the current state.
     at: Option<String>,
     /// `true` lists the entries.
@@ -177,9 +178,9 @@ pub(super) async fn make(
     let Assume { from, state, event } =
         serde_json::from_slice(&body).map_err(MatrixError::bad_json)?;
     let claim = match (from, state, event) {
-        (Some(holder), None, None) => Claim::From(holder),
-        (None, Some(state), None) => Claim::State(state),
-        (None, None, Some(event)) => Claim::Copy(event.get().into()),
+        (Some(holder), None, None) => Proposed::From(holder),
+        (None, Some(state), None) => Proposed::State(state),
+        (None, None, Some(event)) => Proposed::Copy(event.get().into()),
         _ => return Err(MatrixError::bad_json("give one of `from`, `state` and `event`")),
     };
     Ok(Json(Assumption::new(
@@ -212,7 +213,7 @@ pub(super) async fn withdraw(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/assumed",
-    params(("room_id" = String, Path), Wishes),
+    params(("room_id" = String, Path), AssumedQuery),
     responses(
         (status = 409, body = AssumedAnswer),
         (status = 404, description = "No assumption gives a state there", body = Error)
@@ -221,7 +222,7 @@ pub(super) async fn withdraw(
 pub(super) async fn state(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
-    Query(Wishes { at, with_state }): Query<Wishes>,
+    Query(AssumedQuery { at, with_state }): Query<AssumedQuery>,
 ) -> Result<(), MatrixError> {
     let at = at.as_deref().map(parse_event_id).transpose()?;
     let room = server.room(&room_id)?;
@@ -251,7 +252,8 @@ pub(super) async fn state(
     })
 }
 
-/// Turns "not yet resolvable" into the assumed answer, if there is one. It still says what is missing.
+/// Turns "not yet resolvable" into the assumed answer, if there is one. It still says what is
+/// missing.
 pub(super) async fn instead_of(
     waiting: MatrixError,
     server: &Server,

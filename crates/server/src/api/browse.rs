@@ -35,7 +35,7 @@ pub(super) struct Focus {
     position: Option<usize>,
     /// Moves from there to the nearest older event of this kind, or to any that waits.
     #[param(inline)]
-    seek: Option<Sought>,
+    seek: Option<SeekTarget>,
     /// `true` seeks a newer one instead.
     newer: Option<bool>,
     /// How many resolved events, from 1 to 200. The default is 50.
@@ -44,7 +44,7 @@ pub(super) struct Focus {
 
 #[derive(Clone, Copy, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-enum Sought {
+enum SeekTarget {
     Rejected,
     Merge,
     Power,
@@ -101,7 +101,7 @@ struct Outline {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Terms {
+pub(super) struct SearchQuery {
     /// What the type or the state key must contain. Case matters.
     text: Option<String>,
     /// Only the users with this membership, or with "settings" only what is no membership.
@@ -149,7 +149,7 @@ pub(super) async fn graph(
     Path(room_id): Path<String>,
     Query(focus): Query<Focus>,
 ) -> Result<Json<Graph>, MatrixError> {
-    let (visit, limit) = (Visit::begin(server.room(&room_id)?).await?, bounded(focus.limit));
+    let (visit, limit) = (RoomReader::begin(server.room(&room_id)?).await?, bounded(focus.limit));
     let at = focus.find(&visit).await?;
     let begin = move |room: &mut LiveRoom| {
         Vicinity::of(room, at, limit)?.ok_or_else(|| room.unknown_event())
@@ -169,17 +169,17 @@ pub(super) async fn graph(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/search",
-    params(("room_id" = String, Path), Place, Terms),
+    params(("room_id" = String, Path), Place, SearchQuery),
     responses((status = 200, body = Matches), (status = 404, body = Error), (status = 409, body = NotYetResolvable))
 )]
 pub(super) async fn search(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
     Query(place): Query<Place>,
-    Query(terms): Query<Terms>,
+    Query(terms): Query<SearchQuery>,
 ) -> Result<Json<Matches>, MatrixError> {
     let Located { room, at, present, .. } = place.resolve(&server, &room_id).await?;
-    let visit = Visit::begin(room).await?;
+    let visit = RoomReader::begin(room).await?;
     let state = visit.run(move |room| Ok(room.state_at(&at)?));
     let filter = terms.only.map(Filter::from).unwrap_or_default();
     let (skip, limit) = (terms.skip.unwrap_or(0), bounded(terms.limit));
@@ -200,12 +200,12 @@ fn bounded(limit: Option<usize>) -> usize {
 }
 
 /// Jobs that pass positions from one to the next.
-struct Visit {
+struct RoomReader {
     room: RoomHandle,
     incarnation: u64,
 }
 
-impl Visit {
+impl RoomReader {
     async fn begin(room: RoomHandle) -> Result<Self, MatrixError> {
         let incarnation = room.run(Priority::Bulk, |room| Ok(room.incarnation())).await?;
         Ok(Self { room, incarnation })
@@ -234,7 +234,7 @@ impl Visit {
 }
 
 impl Focus {
-    async fn find(self, visit: &Visit) -> Result<EventId, MatrixError> {
+    async fn find(self, visit: &RoomReader) -> Result<EventId, MatrixError> {
         let at = self.at.as_deref().map(parse_event_id).transpose()?;
         let start = move |room: &mut LiveRoom| {
             let given = self.position.unwrap_or(usize::MAX).min(room.len() - 1);
@@ -245,12 +245,12 @@ impl Focus {
         let none = || MatrixError::not_found("there is no such event in that direction");
         let landmark = match self.seek {
             None => return Ok(id),
-            Some(Sought::Waiting) => {
+            Some(SeekTarget::Waiting) => {
                 return waiting.ok_or_else(|| MatrixError::not_found("no event waits"));
             }
-            Some(Sought::Rejected) => Landmark::Rejected,
-            Some(Sought::Merge) => Landmark::Merge,
-            Some(Sought::Power) => Landmark::Power,
+            Some(SeekTarget::Rejected) => Landmark::Rejected,
+            Some(SeekTarget::Merge) => Landmark::Merge,
+            Some(SeekTarget::Power) => Landmark::Power,
         };
         let seek = if self.newer == Some(true) { Seek::after } else { Seek::before };
         let found = visit.scan(seek(position, landmark)).await?.found.ok_or_else(none)?;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
-use super::answer::{NotYetResolvable, Resolved, Wishes, padded_base64};
+use super::answer::{AnswerQuery, NotYetResolvable, Resolved, padded_base64};
 use super::place::Place;
 use super::{Error, raw_json};
 use crate::Server;
@@ -82,7 +82,7 @@ pub(super) struct Page {
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/entry",
-    params(("room_id" = String, Path), EntryName, Place, Wishes),
+    params(("room_id" = String, Path), EntryName, Place, AnswerQuery),
     responses((status = 200, body = Entry), (status = 404, body = Error), (status = 409, body = NotYetResolvable))
 )]
 pub(super) async fn one(
@@ -90,7 +90,7 @@ pub(super) async fn one(
     Path(room_id): Path<String>,
     Query(EntryName { r#type, state_key }): Query<EntryName>,
     Query(place): Query<Place>,
-    Query(wishes): Query<Wishes>,
+    Query(wishes): Query<AnswerQuery>,
 ) -> Result<Json<Entry>, MatrixError> {
     let state_key = state_key.unwrap_or_default();
     if let Some(member) = server.members.in_charge(&room_id) {
@@ -142,7 +142,7 @@ pub(super) async fn page(
     let from =
         wishes.from.as_deref().unwrap_or_default().parse().map_err(MatrixError::invalid_param)?;
     if let Some(member) = server.members.in_charge(&room_id) {
-        let (defaults, choose) = (Wishes::default(), |entries| usual_range(entries, from));
+        let (defaults, choose) = (AnswerQuery::default(), |entries| usual_range(entries, from));
         let (answer, range, chunk) =
             super::member::chunk(&member, &place, &defaults, choose).await?;
         let same_state = answer.link(&room_id, "entries");

@@ -4,14 +4,14 @@ use roomstate_certificate::chunk::Range;
 use roomstate_federation::MatrixError;
 use roomstate_node::member::{Chunk, Member, Proven};
 
-use super::answer::{Resolved, Wishes};
+use super::answer::{AnswerQuery, Resolved};
 use super::place::Place;
 
 /// The state at a place.
 pub(super) async fn state(
     member: &Member,
     place: &Place,
-    wishes: &Wishes,
+    wishes: &AnswerQuery,
 ) -> Result<Resolved, MatrixError> {
     let (proven, is_present) = (prove(member, place).await?, place.is_present());
     Resolved::of_member(proven, is_present.then(|| member.status()), wishes)
@@ -22,7 +22,7 @@ pub(super) async fn state(
 pub(super) async fn chunk(
     member: &Member,
     place: &Place,
-    wishes: &Wishes,
+    wishes: &AnswerQuery,
     choose: impl FnOnce(u64) -> Range,
 ) -> Result<(Resolved, Range, Chunk), MatrixError> {
     let proven = prove(member, place).await?;

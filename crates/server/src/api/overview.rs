@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use roomstate_api::overview::Overview;
 use roomstate_federation::MatrixError;
-use roomstate_node::sync::PeerAgreement;
+use roomstate_node::sync::ServerAgreement;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -20,7 +20,7 @@ pub(super) struct Only {
     room_id: Option<String>,
 }
 
-/// Rooms, heads, what events wait for, peers, joins and fraud proofs
+/// Rooms, heads, what events wait for, replicas, joins and fraud proofs
 #[utoipa::path(get, path = "/_roomstate/v1/status", params(Only), responses((status = 200, body = Overview)))]
 pub(super) async fn overview(
     State(server): State<Arc<Server>>,
@@ -36,11 +36,11 @@ pub(super) async fn overview(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/peers",
     params(("room_id" = String, Path)),
-    responses((status = 200, body = Vec<PeerAgreement>), (status = 404, body = Error))
+    responses((status = 200, body = Vec<ServerAgreement>), (status = 404, body = Error))
 )]
 pub(super) async fn peers(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
-) -> Result<Json<Vec<PeerAgreement>>, MatrixError> {
+) -> Result<Json<Vec<ServerAgreement>>, MatrixError> {
     Ok(Json(server.sync().agreements(&server.room(&room_id)?).await))
 }

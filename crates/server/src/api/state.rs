@@ -15,7 +15,7 @@ use roomstate_node::{LiveRoom, Priority, errors};
 use roomstate_room::Answer;
 use roomstate_room::assumed::Subject;
 
-use super::answer::{NotYetResolvable, Resolved, Wishes, not_yet_resolvable};
+use super::answer::{AnswerQuery, NotYetResolvable, Resolved, not_yet_resolvable};
 use super::place::{Located, Place, parse_event_id};
 use super::{Error, assumed};
 use crate::Server;
@@ -32,7 +32,7 @@ const MAX_HEADS_BYTES: usize = 64 << 20;
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/state",
-    params(("room_id" = String, Path), Place, Wishes),
+    params(("room_id" = String, Path), Place, AnswerQuery),
     responses(
         (status = 200, body = Resolved),
         (status = 404, body = Error),
@@ -44,7 +44,7 @@ pub(super) async fn current(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
     Query(place): Query<Place>,
-    Query(wishes): Query<Wishes>,
+    Query(wishes): Query<AnswerQuery>,
 ) -> Result<Json<Resolved>, MatrixError> {
     if let Some(member) = server.members.in_charge(&room_id) {
         return super::member::state(&member, &place, &wishes).await.map(Json);
@@ -62,7 +62,7 @@ pub(super) async fn current(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/state/{event_id}",
-    params(("room_id" = String, Path), ("event_id" = String, Path), Wishes),
+    params(("room_id" = String, Path), ("event_id" = String, Path), AnswerQuery),
     responses(
         (status = 200, body = Resolved),
         (status = 404, body = Error),
@@ -72,7 +72,7 @@ pub(super) async fn current(
 pub(super) async fn at_event(
     State(server): State<Arc<Server>>,
     Path((room_id, event_id)): Path<(String, String)>,
-    Query(wishes): Query<Wishes>,
+    Query(wishes): Query<AnswerQuery>,
 ) -> Result<Json<Resolved>, MatrixError> {
     if let Some(member) = server.members.in_charge(&room_id) {
         let place = Place { at: Some(event_id), ..Place::default() };
@@ -192,7 +192,8 @@ async fn explain_wait(
 
 /// A certificate on the `history` basis
 ///
-/// Every ancestor, packed and streamed. `roomstate verify` needs only the keys of the events' senders.
+/// Every ancestor, packed and streamed. `roomstate verify` needs only the keys of the events'
+/// senders.
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/history",

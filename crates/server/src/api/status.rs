@@ -33,8 +33,8 @@ pub(super) async fn ready(State(server): State<Arc<Server>>) -> Result<String, M
             .iter()
             .fold("OK".into(), |text, it| text + "\nknown loss: " + &it.detail));
     }
-    let (peers, keys) = (server.replicas().awaited(), server.keys().missing(None));
-    let reason = match (peers.is_empty(), keys.is_empty()) {
+    let (replicas, keys) = (server.replicas().awaited(), server.keys().missing(None));
+    let reason = match (replicas.is_empty(), keys.is_empty()) {
         (_, false) => "signing keys cannot be found: `roomstate status` says how to approve them",
         (false, _) => "this disk has lost something, and some replicas have yet to hand it back",
         _ if losses.iter().any(|loss| !loss.recovered) => {
@@ -45,7 +45,7 @@ pub(super) async fn ready(State(server): State<Arc<Server>>) -> Result<String, M
     let losses = json!(Vec::from_iter(losses.into_iter().map(KnownLoss::from)));
     Err(errors::unavailable(reason)
         .with("losses", losses)
-        .with("awaited_peers", peers)
+        .with("awaited_peers", replicas)
         .with("missing_keys", json!(keys)))
 }
 
@@ -58,9 +58,9 @@ pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoRespo
     metrics.resolved_events.set(rooms.iter().map(|room| room.resolved as i64).sum());
     metrics.waiting_events.set(rooms.iter().map(|room| room.waiting as i64).sum());
     metrics.parked_events.set(server.intake().parked.count() as i64);
-    metrics.peers.set(server.replicas().all().len() as i64);
+    metrics.replicas.set(server.replicas().all().len() as i64);
     metrics.convicted_servers.set(server.witnessing.convictions().all().len() as i64);
-    metrics.awaited_peers.set(server.replicas().awaited().len() as i64);
+    metrics.awaited_replicas.set(server.replicas().awaited().len() as i64);
     let cut_off = server.rooms().into_iter().filter(|room| room.keys().has_no_notary_in_reach());
     metrics.rooms_without_notary_in_reach.set(cut_off.count() as i64);
     metrics.missing_keys.set(server.keys().missing(None).len() as i64);

@@ -36,7 +36,7 @@ pub(super) struct Wanted {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Patience {
+pub(super) struct TimeoutQuery {
     /// How many milliseconds to wait for an event if there is none yet, up to 55,000.
     #[serde(default, alias = "timeout_ms")]
     timeout: u64,
@@ -79,7 +79,7 @@ struct TimelineEvent {
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/timeline",
-    params(("room_id" = String, Path), Wanted, Patience),
+    params(("room_id" = String, Path), Wanted, TimeoutQuery),
     responses(
         (status = 200, description = "The events, oldest first", body = Events),
         (status = 404, description = "This server is not in that room", body = Error)
@@ -89,7 +89,7 @@ pub(super) async fn follow(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<String>,
     Query(wanted): Query<Wanted>,
-    Query(Patience { timeout }): Query<Patience>,
+    Query(TimeoutQuery { timeout }): Query<TimeoutQuery>,
 ) -> Result<Json<Events>, MatrixError> {
     let deadline = Instant::now() + LONGEST_WAIT.min(Duration::from_millis(timeout));
     let mut from = wanted.token()?;

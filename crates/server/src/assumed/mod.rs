@@ -44,7 +44,7 @@ pub(crate) struct Listed {
 }
 
 /// What the operator says should be assumed.
-pub(crate) enum Claim {
+pub(crate) enum Proposed {
     State(Vec<EventId>),
     /// The event as JSON.
     Copy(String),
@@ -66,23 +66,23 @@ pub(crate) async fn assume(
     matrix: &Matrix,
     room: &RoomHandle,
     subject: Subject,
-    claim: Claim,
+    claim: Proposed,
 ) -> Result<Listed, MatrixError> {
     let check = move |room: &mut LiveRoom| Ok(subject.is_superseded(room));
     if room.run(Priority::Live, check).await? {
         return Err(MatrixError::invalid_param(format!("there is no need to assume {subject}")));
     }
-    let from = if let Claim::From(name) = &claim { Some(name.clone()) } else { None };
+    let from = if let Proposed::From(name) = &claim { Some(name.clone()) } else { None };
     let assumption = match (subject, claim) {
-        (Subject::State(at), Claim::State(state)) => Assumption::State { at, state },
-        (Subject::State(at), Claim::From(holder)) => {
+        (Subject::State(at), Proposed::State(state)) => Assumption::State { at, state },
+        (Subject::State(at), Proposed::From(holder)) => {
             Assumption::State { at, state: Holder::new(matrix, room, &holder)?.state(at).await? }
         }
-        (Subject::Copy(id), Claim::Copy(json)) => {
+        (Subject::Copy(id), Proposed::Copy(json)) => {
             let event = Pdu::parse(json.as_bytes(), room.version());
             admit_copy(room, id, event.map_err(MatrixError::bad_json)?).await?
         }
-        (Subject::Copy(id), Claim::From(holder)) => {
+        (Subject::Copy(id), Proposed::From(holder)) => {
             admit_copy(room, id, Holder::new(matrix, room, &holder)?.copy(id).await?).await?
         }
         _ => {

@@ -21,7 +21,7 @@ pub struct EventsFile {
 
 /// Where a line is.
 #[derive(Clone, Copy)]
-pub struct Place {
+pub struct LineLocation {
     /// From 1.
     pub number: u64,
     /// How much of the file ends with it.
@@ -61,11 +61,11 @@ impl EventsFile {
         &mut self,
         threads: NonZeroUsize,
         prepare: impl Fn(&[u8]) -> T + Sync,
-        mut consume: impl FnMut(Place, T) -> Result<(), E>,
+        mut consume: impl FnMut(LineLocation, T) -> Result<(), E>,
     ) -> Result<(), E> {
         self.file.rewind()?;
         let input = BufReader::with_capacity(CHUNK_BYTES, (&self.file).take(self.bytes));
-        let mut reader = ChunkReader { input, place: Place { number: 0, bytes_read: 0 } };
+        let mut reader = ChunkReader { input, place: LineLocation { number: 0, bytes_read: 0 } };
         let chunks = std::iter::from_fn(|| reader.next_chunk().transpose());
         let prepare_chunk = |chunk: io::Result<Chunk>| Ok::<_, io::Error>(chunk?.map(&prepare));
         map_in_order(chunks, threads, prepare_chunk, |lines| {
@@ -76,13 +76,13 @@ impl EventsFile {
 
 struct ChunkReader<R> {
     input: R,
-    place: Place,
+    place: LineLocation,
 }
 
 /// Some lines, one after another, and where each ends in `text`.
 struct Chunk {
     text: Vec<u8>,
-    lines: Vec<(Place, usize)>,
+    lines: Vec<(LineLocation, usize)>,
 }
 
 impl<R: BufRead> ChunkReader<R> {
@@ -111,9 +111,9 @@ impl<R: BufRead> ChunkReader<R> {
 }
 
 impl Chunk {
-    fn map<T>(self, prepare: impl Fn(&[u8]) -> T) -> Vec<(Place, T)> {
+    fn map<T>(self, prepare: impl Fn(&[u8]) -> T) -> Vec<(LineLocation, T)> {
         let mut start = 0;
-        let prepare = |&(place, end): &(Place, usize)| {
+        let prepare = |&(place, end): &(LineLocation, usize)| {
             (place, prepare(&self.text[std::mem::replace(&mut start, end)..end]))
         };
         self.lines.iter().map(prepare).collect()

@@ -33,7 +33,7 @@ type Seen = BTreeSet<u64>;
 
 /// What the first pass learns of one room ID.
 #[derive(Default)]
-struct Claim {
+struct RoomSurvey {
     events: u64,
     creates: BTreeMap<EventId, Candidate>,
     unsupported: Option<(u64, EventError)>,
@@ -45,7 +45,7 @@ struct Candidate {
 }
 
 /// What the first pass takes from one line.
-struct Glance {
+struct LineSummary {
     room_id: String,
     /// The same for all copies of an event.
     fingerprint: u64,
@@ -61,7 +61,7 @@ impl Import<'_> {
         observer: &mut dyn Observer,
     ) -> Result<Subject, ImportError> {
         let claims = self.claims(file, observer)?;
-        let rank = |(room_id, claim): &(String, Claim)| {
+        let rank = |(room_id, claim): &(String, RoomSurvey)| {
             let asked_for = self.create.is_some_and(|create| {
                 claim.creates.contains_key(&create) || *room_id == create.to_room_id()
             });
@@ -97,10 +97,10 @@ impl Import<'_> {
         &self,
         file: &mut EventsFile,
         observer: &mut dyn Observer,
-    ) -> Result<HashMap<String, Claim>, ImportError> {
-        let (mut claims, mut seen) = (HashMap::<String, Claim>::new(), Seen::new());
+    ) -> Result<HashMap<String, RoomSurvey>, ImportError> {
+        let (mut claims, mut seen) = (HashMap::<String, RoomSurvey>::new(), Seen::new());
         let hasher = RandomState::new();
-        let glance = |line: &[u8]| Glance::at(line, self.keys, &hasher);
+        let glance = |line: &[u8]| LineSummary::at(line, self.keys, &hasher);
         file.for_each_line(self.threads, glance, |place, glance| {
             observer.progress(Stage::FindingRoom, place.bytes_read);
             let Some(glance) = glance else { return Ok(()) };
@@ -158,7 +158,7 @@ fn most_cited(creates: BTreeMap<EventId, Candidate>, citations: HashMap<EventId,
     Create::Among(tied.map(|(&id, _)| id).collect())
 }
 
-impl Glance {
+impl LineSummary {
     fn at(line: &[u8], keys: &Keys, hasher: &RandomState) -> Option<Self> {
         let event = json::canonical_with_any_numbers(line).ok()?;
         let (mut room_id, mut hashes, mut is_create) = (None, None, false);

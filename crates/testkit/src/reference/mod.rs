@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use roomstate_event::{EventId, Pdu, RoomVersion};
-use roomstate_rules::{AuthEvent, Gist, Key, Names, Rule, check, check_auth_events};
+use roomstate_rules::{AuthEvent, AuthFields, Key, Names, Rule, check, check_auth_events};
 
 /// A room's state: `(type, state_key)` to event ID.
 pub type StateMap = BTreeMap<(String, String), EventId>;
@@ -72,7 +72,7 @@ type State = BTreeMap<Key, EventId>;
 
 #[derive(Clone)]
 struct Event {
-    gist: Gist,
+    auth_fields: AuthFields,
     /// With the create event, also where version 12 only implies it.
     auth_events: Vec<EventId>,
     origin_server_ts: i64,
@@ -101,21 +101,21 @@ impl Reference {
     /// Adds an event whose `prev_events` and `auth_events` are all here, and gives its verdict.
     pub fn insert(&mut self, pdu: &Pdu) -> Result<(), Rule> {
         let create = *self.create.get_or_insert(pdu.id());
-        let gist = Gist::of(pdu, create, &mut self.names);
+        let auth_fields = AuthFields::of(pdu, create, &mut self.names);
         let mut auth_events = pdu.auth_events().to_vec();
         if self.version.room_id_is_create_id() && pdu.id() != create {
             auth_events.push(create);
         }
 
         let before = self.resolve_after(pdu.prev_events());
-        let verdict = self.authorise(&gist, &auth_events, &before);
+        let verdict = self.authorise(&auth_fields, &auth_events, &before);
         let mut after = before.clone();
-        if let (Ok(()), Some(key)) = (verdict, gist.key()) {
+        if let (Ok(()), Some(key)) = (verdict, auth_fields.key()) {
             Arc::make_mut(&mut after).insert(key, pdu.id());
         }
 
         let origin_server_ts = pdu.origin_server_ts();
-        let event = Event { gist, auth_events, origin_server_ts, verdict, before, after };
+        let event = Event { auth_fields, auth_events, origin_server_ts, verdict, before, after };
         self.events.insert(pdu.id(), event);
         verdict
     }
@@ -163,25 +163,33 @@ impl Reference {
         Arc::new(self.resolve_states(&states))
     }
 
-    fn authorise(&self, gist: &Gist, auth_events: &[EventId], before: &State) -> Result<(), Rule> {
+    fn authorise(
+        &self,
+        auth_fields: &AuthFields,
+        auth_events: &[EventId],
+        before: &State,
+    ) -> Result<(), Rule> {
         let cited = auth_events.iter().map(|id| &self.events[id]);
         let cited: Vec<AuthEvent> = cited
-            .map(|event| AuthEvent { key: event.gist.key(), accepted: event.verdict.is_ok() })
+            .map(|event| AuthEvent {
+                key: event.auth_fields.key(),
+                accepted: event.verdict.is_ok(),
+            })
             .collect();
-        check_auth_events(self.version, gist, &cited)?;
-        check(self.version, gist, &mut self.reader(&self.state_of(auth_events)))?;
+        check_auth_events(self.version, auth_fields, &cited)?;
+        check(self.version, auth_fields, &mut self.reader(&self.state_of(auth_events)))?;
         if self.variant == Variant::NoStateCheck {
             return Ok(());
         }
-        check(self.version, gist, &mut self.reader(before))
+        check(self.version, auth_fields, &mut self.reader(before))
     }
 
     fn state_of(&self, ids: &[EventId]) -> State {
-        ids.iter().filter_map(|id| Some((self.events[id].gist.key()?, *id))).collect()
+        ids.iter().filter_map(|id| Some((self.events[id].auth_fields.key()?, *id))).collect()
     }
 
-    fn reader(&self, state: &State) -> impl FnMut(Key) -> Option<Gist> {
-        |key| state.get(&key).map(|id| self.events[id].gist.clone())
+    fn reader(&self, state: &State) -> impl FnMut(Key) -> Option<AuthFields> {
+        |key| state.get(&key).map(|id| self.events[id].auth_fields.clone())
     }
 
     fn spelled_out(&self, state: &State) -> StateMap {

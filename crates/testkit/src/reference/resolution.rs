@@ -64,7 +64,7 @@ impl Reference {
     /// The power events in `full`, and those of their ancestors that Synapse reaches without
     /// leaving `full`.
     fn power_events_and_ancestors(&self, full: &EventSet) -> EventSet {
-        let power_events = full.iter().filter(|id| self.events[id].gist.is_power_event());
+        let power_events = full.iter().filter(|id| self.events[id].auth_fields.is_power_event());
         match self.variant {
             Variant::AllPowerAncestors => &self.with_ancestors(power_events, |_| true) & full,
             _ => self.with_ancestors(power_events, |id| full.contains(id)),
@@ -93,7 +93,7 @@ impl Reference {
             return 0;
         }
         let cited = self.state_of(self.auth_events(id));
-        sender_power(self.version, &self.events[id].gist, &mut self.reader(&cited))
+        sender_power(self.version, &self.events[id].auth_fields, &mut self.reader(&cited))
     }
 
     /// By the newest mainline event that each descends from. Those with none come first.
@@ -110,7 +110,8 @@ impl Reference {
 
     /// `start`, the power levels that it cites, those that they cite, and so on.
     fn power_level_chain(&self, start: Option<EventId>) -> impl Iterator<Item = EventId> {
-        let is_power_levels = |id: &EventId| self.events[id].gist.key() == Some(Key::POWER_LEVELS);
+        let is_power_levels =
+            |id: &EventId| self.events[id].auth_fields.key() == Some(Key::POWER_LEVELS);
         std::iter::successors(start, move |id| {
             self.auth_events(id).iter().copied().find(is_power_levels)
         })
@@ -131,11 +132,11 @@ impl Reference {
     /// Only accepted events get here: states hold no others, and accepted events cite no others.
     fn iterative_auth_checks(&self, order: &[EventId], state: &mut State) {
         for id in order {
-            let gist = &self.events[id].gist;
+            let auth_fields = &self.events[id].auth_fields;
             let mut auth = self.state_of(self.auth_events(id));
-            auth.extend(gist.auth_keys().iter().filter_map(|key| state.get_key_value(key)));
-            if check(self.version, gist, &mut self.reader(&auth)).is_ok() {
-                state.extend(gist.key().map(|key| (key, *id)));
+            auth.extend(auth_fields.auth_keys().iter().filter_map(|key| state.get_key_value(key)));
+            if check(self.version, auth_fields, &mut self.reader(&auth)).is_ok() {
+                state.extend(auth_fields.key().map(|key| (key, *id)));
             }
         }
     }

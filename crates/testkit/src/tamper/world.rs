@@ -63,7 +63,7 @@ impl World {
         };
         let plan = Plan {
             anchors: parents.map(anchor).collect(),
-            trail: Vec::new(),
+            ancestor_path: Vec::new(),
             steps: vec![step.clone()],
         };
         let (at, source) = (At::Event(step.id()), &mut forgery.store);

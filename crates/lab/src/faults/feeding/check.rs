@@ -26,7 +26,7 @@ pub struct Minutes {
     /// Each member's current states, in order, with the time at which they were asked for.
     pub states: Vec<(usize, Micros, Present)>,
     /// Each member's timeline, in order.
-    pub timelines: Vec<(usize, Stretch)>,
+    pub timelines: Vec<(usize, TimelinePage)>,
 }
 
 /// A member's answer about the current state.
@@ -47,7 +47,7 @@ struct Standing {
 
 /// A member's answer about its timeline.
 #[derive(Deserialize)]
-pub struct Stretch {
+pub struct TimelinePage {
     pub events: Vec<Shown>,
     pub next: String,
     limited: bool,
@@ -151,7 +151,8 @@ fn timeline_is_right(
     shown
 }
 
-/// Nobody who talks is banned, and nothing is redacted. So every acknowledged event must come whole.
+/// Nobody who talks is banned, and nothing is redacted. So every acknowledged event must come
+/// whole.
 fn timeline_is_whole(
     shown: &HashMap<EventId, bool>,
     minutes: &Minutes,

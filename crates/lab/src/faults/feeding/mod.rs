@@ -1,7 +1,8 @@
 //! The feeding scenario: members follow a room and talk in it, and their first feeder is hostile.
 //!
-//! Meanwhile servers are killed, paused, slowed down and cut off, and users are banned. Then `check`
-//! holds what the members have said against the promises about members in `docs/promises.md`.
+//! Meanwhile servers are killed, paused, slowed down and cut off, and users are banned. Then
+//! `check` holds what the members have said against the promises about members in
+//! `docs/promises.md`.
 
 mod check;
 
@@ -22,7 +23,7 @@ use serde_json::json;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use self::check::{Minutes, Present, Stretch};
+use self::check::{Minutes, Present, TimelinePage};
 use super::cast::{Cast, Servers, THRESHOLD, others};
 use super::check::{Findings, Promise};
 use super::clients::{Clients, Wanted};
@@ -214,7 +215,7 @@ impl Story {
     async fn read_on(&self, member: usize) -> Option<Vec<EventId>> {
         let from = self.tokens.lock().get(&member).map(|token| format!("&from={token}"));
         let rest = format!("timeline?all=true&limit=500{}", from.unwrap_or_default());
-        let stretch: Stretch = self.get(member, &rest).await?;
+        let stretch: TimelinePage = self.get(member, &rest).await?;
         let ids = stretch.events.iter().map(|event| event.event_id).collect();
         self.tokens.lock().insert(member, stretch.next.clone());
         self.minutes.lock().timelines.push((member, stretch));

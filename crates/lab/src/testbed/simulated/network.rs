@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rand::random_range;
-use roomstate_federation::{Carry, ClientError};
+use roomstate_federation::{ClientError, RequestTransport};
 use roomstate_server::Routers;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -193,7 +193,7 @@ fn body_of(pieces: UnboundedReceiver<Piece>) -> Body {
     }))
 }
 
-impl Carry for Line {
+impl RequestTransport for Line {
     fn carry(
         &self,
         server: &str,

@@ -6,12 +6,13 @@ use parking_lot::Mutex;
 
 use crate::settings::Limits;
 
-/// What a server that is in the room may leave whatever the others have taken. The largest event fits.
+/// What a server that is in the room may leave whatever the others have taken. The largest event
+/// fits.
 const RESERVED_BYTES: usize = 128 << 10;
 
 /// How good a remote server's claim to that space is.
 #[derive(Clone, Copy)]
-pub enum Claim {
+pub enum Entitlement {
     /// Nothing is known of it.
     Unknown,
     /// It is in the room or on its way in, so fake servers must not be able to shut it out.
@@ -43,14 +44,14 @@ impl Allowance {
     }
 
     /// Takes from a remote server's allowance, if its claim goes that far.
-    pub fn charge(&self, server: &str, bytes: usize, claim: Claim) -> bool {
+    pub fn charge(&self, server: &str, bytes: usize, claim: Entitlement) -> bool {
         let mut used = self.used.lock();
         let own = used.by_server.get(server).copied().unwrap_or(0) + bytes;
         let is_left = used.together + bytes <= self.bytes_together;
         let fits = match claim {
-            Claim::Unknown => own <= self.bytes_each && is_left,
-            Claim::Member => own <= self.bytes_each && (is_left || own <= RESERVED_BYTES),
-            Claim::Saved => true,
+            Entitlement::Unknown => own <= self.bytes_each && is_left,
+            Entitlement::Member => own <= self.bytes_each && (is_left || own <= RESERVED_BYTES),
+            Entitlement::Saved => true,
         };
         if fits {
             used.by_server.insert(server.into(), own);

@@ -15,7 +15,7 @@ use roomstate_room::{Inserted, Room};
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
-use super::{Claim, TIMERS};
+use super::{Entitlement, TIMERS};
 use crate::rooms::Context;
 use crate::{JobError, LiveRoom};
 
@@ -60,7 +60,7 @@ impl Ledger {
         let (mut entries, expiry) = (BTreeMap::new(), now().time + TIMERS.unacknowledged_waiting);
         for (id, entry) in stored.into_iter().map(|(id, it)| (EventId::from_bytes(id), it)) {
             if room.is_waiting(&id) {
-                context.allowance.charge(&entry.sender.name, entry.bytes, Claim::Saved);
+                context.allowance.charge(&entry.sender.name, entry.bytes, Entitlement::Saved);
                 entries.insert(id, (entry, expiry));
             }
         }
@@ -83,8 +83,8 @@ impl Ledger {
         self.expiring().map(|(_, expiry)| expiry).min()
     }
 
-    /// Forgets the events that have expired by `until`, for one slice of time. One that another waits
-    /// for gets a new term, and goes after that other.
+    /// Forgets the events that have expired by `until`, for one slice of time. One that another
+    /// waits for gets a new term, and goes after that other.
     pub fn expire(&mut self, room: &mut Room<Database>, until: Time) -> Result<(), JobError> {
         let began = now().time;
         let expired = self.expiring().filter(|(_, expiry)| *expiry <= until).map(|(id, _)| id);
@@ -141,7 +141,7 @@ pub(super) fn insert_waiting(
     room: &mut LiveRoom,
     event: &Pdu,
     entry: Entry,
-    claim: Claim,
+    claim: Entitlement,
 ) -> Result<Inserted, JobError> {
     let (id, context) = (event.id(), room.context.clone());
     if room.is_waiting(&id) {

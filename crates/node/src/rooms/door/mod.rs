@@ -26,7 +26,7 @@ use roomstate_room::{Inserted, Room};
 use roomstate_store::Database;
 
 pub(crate) use self::allowance::Allowance;
-pub(crate) use self::allowance::Claim;
+pub(crate) use self::allowance::Entitlement;
 use self::dropped::Dropped;
 pub use self::ledger::Gaps;
 use self::ledger::{Entry, Ledger};
@@ -344,10 +344,10 @@ impl Delivery {
             });
         }
         let claim = match role {
-            _ if self.kind == Kind::Parked => Claim::Saved,
+            _ if self.kind == Kind::Parked => Entitlement::Saved,
             _ if self.kind == Kind::Handshake => return Err(Refusal::AncestorsMissing.into()),
-            Role::Undecided if !room.has_heard_of(&entry.sender.name) => Claim::Unknown,
-            _ => Claim::Member,
+            Role::Undecided if !room.has_heard_of(&entry.sender.name) => Entitlement::Unknown,
+            _ => Entitlement::Member,
         };
         ledger::insert_waiting(room, event, entry, claim)
     }

@@ -38,7 +38,7 @@ pub enum Access {
 
 /// What the room's history-visibility events say, as far as its log has been searched for them.
 #[derive(Default)]
-pub(super) struct Secrecy {
+pub(super) struct VisibilityHistory {
     searched: usize,
     ever_hidden: bool,
 }
@@ -184,7 +184,8 @@ impl Present<'_> {
     }
 
     /// The copy of an event that a server gets, if it may read it. A message from while it was not
-    /// in the room is redacted, if the room's history visibility says so. State is needed to resolve.
+    /// in the room is redacted, if the room's history visibility says so. State is needed to
+    /// resolve.
     pub fn event_for(&mut self, server: &str, id: &EventId) -> Result<Option<Pdu>, JobError> {
         if !self.may_read(server, id)? {
             return Ok(None);

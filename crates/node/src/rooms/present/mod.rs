@@ -54,7 +54,7 @@ pub(super) struct PresentMemory {
     stored: Option<(Time, usize)>,
     /// How often a new view has differed from the last in more than joins.
     revisions: u64,
-    secrecy: access::Secrecy,
+    secrecy: access::VisibilityHistory,
     readers: removal::Readers,
 }
 
@@ -93,7 +93,7 @@ impl PresentMemory {
             view: view.flatten(),
             stored: None,
             revisions: 0,
-            secrecy: access::Secrecy::default(),
+            secrecy: access::VisibilityHistory::default(),
             readers: removal::Readers::default(),
         }
     }

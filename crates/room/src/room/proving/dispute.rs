@@ -20,7 +20,7 @@ use crate::{Log, Room, RoomError};
 /// In how many rounds the accused may leave questions open. Any other round makes progress.
 const MAX_STALLS: usize = 16;
 /// A longer way from a right seal to a wrong one is cut short by asking about points on it.
-const MAX_TRAIL: usize = 32;
+const MAX_ANCESTOR_PATH: usize = 32;
 
 /// One side of a dispute. The other only has to sign [`Testimony`] for the events that it is asked.
 #[derive(Debug)]
@@ -135,9 +135,11 @@ impl Dispute {
         let lie = lies.into_iter().min_by_key(rank).unwrap_or(oldest);
         let questions = match vouched.distance(lie.event).map(|_| vouched.way_to(lie.event)) {
             None => vouched.questions(history, lie.event),
-            Some(way) if way.len() <= MAX_TRAIL => return self.contradiction(room, lie, &way),
+            Some(way) if way.len() <= MAX_ANCESTOR_PATH => {
+                return self.contradiction(room, lie, &way);
+            }
             Some(way) => {
-                let stride = way.len().div_ceil(Self::MAX_QUESTIONS).max(MAX_TRAIL / 2);
+                let stride = way.len().div_ceil(Self::MAX_QUESTIONS).max(MAX_ANCESTOR_PATH / 2);
                 way.into_iter().step_by(stride).skip(1).collect()
             }
         };
@@ -161,9 +163,15 @@ impl Dispute {
     ) -> Result<Move, RoomError> {
         let vouching = self.right.iter().find(|(event, _)| *event == way[0]);
         let statements = vouching.map(|(_, signed)| signed.clone()).into_iter().collect();
-        let trail = way[..way.len() - 1].iter().map(|&event| room.dag.history.id(event)).collect();
+        let ancestor_path =
+            way[..way.len() - 1].iter().map(|&event| room.dag.history.id(event)).collect();
         let record = lie.evidence.record.clone().filter(|_| lie.in_record);
-        accuse(room, &lie.evidence.signed, record, Accusation { statements, trail, step: None })
+        accuse(
+            room,
+            &lie.evidence.signed,
+            record,
+            Accusation { statements, ancestor_path, step: None },
+        )
     }
 }
 
@@ -198,7 +206,7 @@ impl Evidence {
             return Ok(Move::Agree);
         }
         let step = self.record.as_ref().map(|record| room.event(&record.id)).transpose()?.flatten();
-        let accusation = Accusation { statements: Vec::new(), trail: Vec::new(), step };
+        let accusation = Accusation { statements: Vec::new(), ancestor_path: Vec::new(), step };
         accuse(room, &self.signed, self.record.clone(), accusation)
     }
 }
@@ -242,7 +250,7 @@ fn accuse<L: Log>(
     mut accusation: Accusation,
 ) -> Result<Move, RoomError> {
     accusation.statements.insert(0, wrong.clone());
-    accusation.trail.splice(..0, record.iter().map(|record| record.id));
+    accusation.ancestor_path.splice(..0, record.iter().map(|record| record.id));
     let room_ref = room.room_ref();
     let mut oracle = Oracle::new(room);
     oracle.disputed = record;

@@ -16,14 +16,14 @@ pub struct Oracle<'a, L> {
     /// A record to give instead of the room's own: the one that an accused server signed.
     pub disputed: Option<Record>,
     /// The nodes that may be asked for next. A room does not index its nodes by hash.
-    places: HashMap<Hash, Place>,
+    places: HashMap<Hash, NodeAddress>,
     follows_records: bool,
     search: Search,
     failure: Option<RoomError>,
 }
 
 #[derive(Clone, Copy)]
-struct Place {
+struct NodeAddress {
     state: StateId,
     trie: Trie,
     path: Path,
@@ -73,7 +73,7 @@ impl<'a, L: Log> Oracle<'a, L> {
 
     fn note_roots(&mut self, state: StateId, roots: &Roots) {
         for (hash, trie) in [(roots.state, Trie::State), (roots.closure, Trie::Closure)] {
-            self.places.insert(hash, Place { state, trie, path: Path::default(), depth: 0 });
+            self.places.insert(hash, NodeAddress { state, trie, path: Path::default(), depth: 0 });
         }
     }
 
@@ -124,7 +124,7 @@ impl<L: Log> Source for Oracle<'_, L> {
                 for (hash, path) in
                     hashes.into_iter().zip([place.path, place.path.turned_right(place.depth)])
                 {
-                    self.places.insert(hash, Place { path, depth: place.depth + 1, ..place });
+                    self.places.insert(hash, NodeAddress { path, depth: place.depth + 1, ..place });
                 }
                 Node::Branch(hashes)
             }

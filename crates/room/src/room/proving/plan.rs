@@ -57,8 +57,8 @@ struct Route {
     /// The targets and their ancestors that are not anchors or ancestors of anchors.
     steps: Vec<Event>,
     /// The records that lead from anchors to what those steps read.
-    trail: BTreeSet<Event>,
-    /// The anchors in which trails start.
+    ancestor_path: BTreeSet<Event>,
+    /// The anchors in which ancestor paths start.
     anchors: HashSet<Event>,
     /// For each ancestor of an anchor that was met, the newest child through which it was.
     covered: HashMap<Event, Option<Event>>,
@@ -90,11 +90,11 @@ impl Route {
                 budget.spend_on_merge(history, &parents)?;
                 route.step(history, event);
             }
-            if route.steps.len() + route.trail.len() > MAX_EVENTS {
+            if route.steps.len() + route.ancestor_path.len() > MAX_EVENTS {
                 return Err(RoomError::TooFar);
             }
         }
-        budget.spend(route.trail.len() * Budget::RECORD).map(|()| route)
+        budget.spend(route.ancestor_path.len() * Budget::RECORD).map(|()| route)
     }
 
     fn step(&mut self, history: &mut History, event: Event) {
@@ -125,7 +125,7 @@ impl Route {
 
     fn follow_to(&mut self, mut event: Event) {
         while let Some(child) = self.covered[&event] {
-            if !self.trail.insert(child) {
+            if !self.ancestor_path.insert(child) {
                 return;
             }
             event = child;
@@ -170,9 +170,10 @@ impl<L: Log> Room<L> {
                 .filter_map(|link| history.find(&link.id))
                 .any(|event| route.anchors.contains(&event))
         });
-        let trail = route.trail.iter().rev().map(|&event| history.id(event)).collect();
+        let ancestor_path =
+            route.ancestor_path.iter().rev().map(|&event| history.id(event)).collect();
         let steps =
             route.steps.into_iter().map(|event| self.read_pdu(event)).collect::<Result<_, _>>()?;
-        Ok(Plan { anchors, trail, steps })
+        Ok(Plan { anchors, ancestor_path, steps })
     }
 }

@@ -14,9 +14,9 @@ use crate::{Key, Names, Rule};
 
 /// All that the rules need of one event, in 24 bytes. Cheap to clone.
 ///
-/// A whole copy and a redacted copy have the same gist, unless [`Pdu::needs_whole`].
+/// A whole copy and a redacted copy have the same auth fields, unless [`Pdu::needs_whole`].
 #[derive(Clone, Debug)]
-pub struct Gist(Repr);
+pub struct AuthFields(Repr);
 
 /// A user's standing in a room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,17 +33,17 @@ pub enum Membership {
     Ban,
 }
 
-impl Gist {
+impl AuthFields {
     /// Reads `pdu`, an event of the room that `create` began. Whatever is malformed in its content
     /// is noted, and rejects the event when it is checked.
-    pub fn of(pdu: &Pdu, create: EventId, names: &mut Names) -> Gist {
+    pub fn of(pdu: &Pdu, create: EventId, names: &mut Names) -> AuthFields {
         let sender = names.user(pdu.sender());
-        Gist::with_sender(pdu, sender, create, names)
+        AuthFields::with_sender(pdu, sender, create, names)
     }
 
-    /// The same as [`Gist::of`], for a caller who knows the sender's key. That spares a search
-    /// among all the room's users.
-    pub fn with_sender(pdu: &Pdu, sender: Key, create: EventId, names: &mut Names) -> Gist {
+    /// The same as [`AuthFields::of`], for a caller who knows the sender's key. That spares a
+    /// search among all the room's users.
+    pub fn with_sender(pdu: &Pdu, sender: Key, create: EventId, names: &mut Names) -> AuthFields {
         let event_type = names.symbol(pdu.event_type());
         let key = pdu.state_key().map(|state_key| {
             let own_membership = event_type == Symbol::MEMBER && state_key == pdu.sender();
@@ -53,9 +53,9 @@ impl Gist {
         let mut facts = Facts { key, sender, server, event_type, via: None, kind: Kind::Other };
 
         match facts.read_content(pdu, create, names) {
-            Ok(None) => Gist(Repr::Plain(facts)),
-            Ok(Some(detail)) => Gist(Repr::Detailed(Arc::new((facts, detail)))),
-            Err(rule) => Gist(Repr::Plain(Facts { kind: Kind::Flawed(rule), ..facts })),
+            Ok(None) => AuthFields(Repr::Plain(facts)),
+            Ok(Some(detail)) => AuthFields(Repr::Detailed(Arc::new((facts, detail)))),
+            Err(rule) => AuthFields(Repr::Plain(Facts { kind: Kind::Flawed(rule), ..facts })),
         }
     }
 
@@ -116,18 +116,18 @@ impl Gist {
         keys
     }
 
-    /// All that a plain gist holds beside its key and sender.
+    /// All that plain auth fields hold beside the key and the sender.
     pub(crate) fn pattern(&self) -> Option<(Symbol, Symbol, Option<Key>, Kind)> {
         let Repr::Plain(facts) = &self.0 else { return None };
         let Facts { key: _, sender: _, server, event_type, via, kind } = *facts;
         Some((server, event_type, via, kind))
     }
 
-    /// A gist of the same [pattern](Self::pattern). One that has none stays as it is.
+    /// Auth fields of the same [pattern](Self::pattern). Those that have none stay as they are.
     #[inline]
-    pub(crate) fn with_names(&self, key: Option<Key>, sender: Key) -> Gist {
+    pub(crate) fn with_names(&self, key: Option<Key>, sender: Key) -> AuthFields {
         match &self.0 {
-            Repr::Plain(facts) => Gist(Repr::Plain(Facts { key, sender, ..*facts })),
+            Repr::Plain(facts) => AuthFields(Repr::Plain(Facts { key, sender, ..*facts })),
             Repr::Detailed(_) => self.clone(),
         }
     }
