@@ -97,3 +97,7 @@ In a second run, on the final code and at a load of 130, one test of Synapse's R
   control caught that: the lie did not work without the module either. The test now demands that the join itself fails.
 - **Timing 200 events in one Synapse and then in the other** gave 19.3 against 11.8 processor seconds, in run A, for events that never reach the
   module. The two now take turns every ten events.
+- **That a worker had missed a censoring.** The test with workers failed in 3 of 12 runs, with no eviction after 100 forks. In each of those, the event's row in
+  `event_json` was untouched, although the redaction was marked as censored. The test had Synapse look for redactions every 200 ms, and with no retention period. If
+  the main process looks before the worker's news of the redaction has cleared its event cache, it takes the redaction for a forbidden one, and never looks again. So there
+  was nothing to miss. The test now lets Synapse look once it sees the event as redacted, checks that the row was overwritten, and demands an eviction in both processes.

@@ -10,7 +10,6 @@ Prints one line of JSON: for "stock" and "module", lists of milliseconds and pro
 import json
 import os
 import select
-import socket
 import subprocess
 import sys
 import threading
@@ -27,6 +26,8 @@ from signedjson.sign import sign_json
 from synapse.events import make_event_from_dict
 
 PATIENCE_S = 900
+# The lab has reserved these. One that the system hands out could go to a connection meanwhile.
+PORTS = json.loads(os.environ["ROOMSTATE_PORTS"])
 # Of the settings that were tried, these are the kindest to Synapse's own resolver:
 # see journal/synapse-module.md.
 PLANNER = {
@@ -134,17 +135,13 @@ class Synapse:
         return used
 
     def is_busy(self) -> bool:
-        query = (
-            f"SELECT 1 FROM pg_stat_activity WHERE datname = '{self.database}' AND state != 'idle'"
-        )
-        return bool(postgres.run("postgres", query + " AND backend_type = 'client backend'"))
+        return any(state != "idle" for _, state in postgres.synapse_connections(self.database))
 
     def cpu_seconds(self) -> float:
         """Of the process and of its connections to PostgreSQL."""
-        query = f"SELECT pid FROM pg_stat_activity WHERE datname = '{self.database}'"
-        backends = postgres.run("postgres", query + " AND backend_type = 'client backend'")
+        backends = [process for process, _ in postgres.synapse_connections(self.database)]
         ticks = 0
-        for (process,) in [(self.process.pid,), *backends]:
+        for process in [self.process.pid, *backends]:
             fields = Path(f"/proc/{process}/stat").read_text().rsplit(") ", 1)[1].split()
             ticks += int(fields[11]) + int(fields[12])
         return ticks / os.sysconf("SC_CLK_TCK")
@@ -153,10 +150,10 @@ class Synapse:
         query = "SELECT md5(string_agg(event_id, '' ORDER BY event_id)) FROM current_state_events"
         return postgres.run(self.database, query)[0][0]
 
-    def newest_event(self):
+    def forward_extremities(self) -> list:
         query = "SELECT json FROM event_json JOIN event_forward_extremities USING (event_id)"
-        ((text,),) = postgres.run(self.database, query)
-        return make_event_from_dict(json.loads(text), VERSION)
+        rows = postgres.run(self.database, query + " ORDER BY event_id")
+        return [make_event_from_dict(json.loads(text), VERSION) for (text,) in rows]
 
 
 def listener(port: int, *names: str) -> dict:
@@ -179,8 +176,7 @@ def start(app: str, stem: Path, config: dict, port: int) -> subprocess.Popen:
 
 
 def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+    return PORTS.pop()
 
 
 def call(port: int, path: str, method="GET", body=None, headers=None) -> str:
@@ -240,7 +236,8 @@ def main(template: str, seed: str, rounds: str, folder: str):
             both.append(Synapse(name, template, Path(folder), modules=modules))
             stack.callback(both[-1].close)
         wrong_states = 0
-        for figure, events in steps(LargeRoom(int(seed)), both[0].newest_event(), int(rounds)):
+        (head,) = both[0].forward_extremities()
+        for figure, events in steps(LargeRoom(int(seed)), head, int(rounds)):
             for synapse in both:
                 if figure == "upheaval":
                     # A room that closes keeps the user directory busy with each of its members.

@@ -2,8 +2,8 @@
 
     module_workers.py TEMPLATE SEED FOLDER
 
-The main process resolves the state before each event, and the worker the current state. The worker
-must drop its copy of the room when the main process censors an event that the rules read.
+The main process resolves the state before each event, and the worker the current state. Both must
+drop their copy of the room when the main process censors an event that the rules read.
 """
 
 import json
@@ -14,18 +14,28 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
+import postgres
 from large_room import LargeRoom
-from module_speed import Synapse, free_port, listener, metric, start, steps
+from module_speed import PATIENCE_S, Synapse, free_port, listener, metric, start, steps
 
 
 class Censor:
-    """A module that looks for events to censor at once, where Synapse would wait five minutes."""
+    """A module that censors an event as soon as it is redacted, where Synapse waits five minutes.
 
-    def __init__(self, _config, api):
-        api.looping_background_call(api._hs.get_datastores().main._censor_redactions, 200)
+    Synapse looks at each redaction only once. If the main process has not yet heard of it from the
+    worker by then, it takes the redaction for a forbidden one, and never censors the event.
+    """
+
+    def __init__(self, config, api):
+        self._store, self._event_id = api._hs.get_datastores().main, config["event_id"]
+        api.looping_background_call(self._censor_if_redacted, 10)
+
+    async def _censor_if_redacted(self):
+        if (await self._store.get_event(self._event_id)).internal_metadata.is_redacted():
+            await self._store._censor_redactions()
 
 
-def start_both(stack: ExitStack, template: str, folder: Path) -> tuple[Synapse, int]:
+def start_both(stack: ExitStack, template: str, folder: Path, censored: str) -> tuple[Synapse, int]:
     """Returns the main process, and the port of the worker."""
     redis, main, worker = free_port(), free_port(), free_port()
     command = ["redis-server", "--bind", "127.0.0.1", "--port", str(redis), "--save", ""]
@@ -45,7 +55,7 @@ def start_both(stack: ExitStack, template: str, folder: Path) -> tuple[Synapse, 
         redaction_retention_period=0,
         modules=[
             {"module": "roomstate_synapse.Roomstate", "config": {"mode": "on", "cross_check": 1}},
-            {"module": "module_workers.Censor"},
+            {"module": "module_workers.Censor", "config": {"event_id": censored}},
         ],
     )
     stack.callback(synapse.close)
@@ -58,35 +68,53 @@ def start_both(stack: ExitStack, template: str, folder: Path) -> tuple[Synapse, 
     return synapse, worker
 
 
+def wait_until_censored(synapse: Synapse, event_id: str):
+    """Returns once Synapse has overwritten the event in its database."""
+    query = f"SELECT xmin::text FROM event_json WHERE event_id = '{event_id}'"
+    written = "SELECT xmin::text FROM redactions WHERE have_censored"
+    deadline = time.monotonic() + PATIENCE_S
+    while not (transaction := postgres.run(synapse.database, written)):
+        if time.monotonic() > deadline:
+            sys.exit("Synapse has not looked at the redaction")
+        time.sleep(0.05)
+    if postgres.run(synapse.database, query) != transaction:
+        sys.exit("Synapse has passed over the redaction, so the module had nothing to notice")
+
+
+def count(port: int) -> dict[str, int]:
+    labels = {"checked": "", "disagreements": "", "fallbacks": "", "evictions": "censored"}
+    return {name: int(metric(port, f"roomstate_{name}_total", it)) for name, it in labels.items()}
+
+
 def main(template: str, seed: str, folder: str):
+    room = LargeRoom(int(seed))
     with ExitStack() as stack:
-        synapse, worker = start_both(stack, template, Path(folder))
-        room = LargeRoom(int(seed))
-        # The last step closes the room, and leaves it forked.
-        for _, events in list(steps(room, synapse.newest_event(), 1))[:-1]:
+        synapse, worker = start_both(stack, template, Path(folder), room.levels.event_id)
+        for _, events in steps(room, *synapse.forward_extremities(), 1):
             for event in events:
                 synapse.take(event)
 
         redacts = {"redacts": room.levels.event_id}
-        head = room.by_admin("m.room.redaction", None, redacts, [synapse.newest_event()])
-        synapse.take(head)
+        redaction = room.by_admin("m.room.redaction", None, redacts, synapse.forward_extremities())
+        synapse.take(redaction)
+        wait_until_censored(synapse, room.levels.event_id)
+        # A process looks at what has been censored when it next resolves the room. The worker does
+        # that for a fork, and the main process for the event that merges it.
+        head = redaction
         for attempt in range(100):
-            synapse.take(room.join(f"late{attempt}", [head]))
-            if metric(worker, "roomstate_evictions_total", "censored"):
+            sides = [room.by_admin("side", side, {"attempt": attempt}, [head]) for side in "ab"]
+            head = room.by_admin("m.room.message", None, {"body": "merged"}, sides)
+            for event in (*sides, head):
+                synapse.take(event)
+            if all(count(port)["evictions"] for port in (synapse.port, worker)):
                 break
-            time.sleep(0.2)
 
-        names = ("checked", "disagreements", "fallbacks", "evictions")
-        report = {
-            process: {name: int(metric(port, f"roomstate_{name}_total")) for name in names}
-            for process, port in (("main", synapse.port), ("worker", worker))
-        }
+        report = {"main": count(synapse.port), "worker": count(worker)}
     print(json.dumps(report))
-    is_right = all(
-        it["checked"] and not it["disagreements"] and not it["fallbacks"] for it in report.values()
-    )
-    if not (is_right and report["worker"]["evictions"]):
-        sys.exit(f"the module has failed with workers: {report}")
+    for counts in report.values():
+        is_right = counts["checked"] and not counts["disagreements"] and not counts["fallbacks"]
+        if not (is_right and counts["evictions"]):
+            sys.exit(f"the module has failed with workers: {report}")
 
 
 if __name__ == "__main__":

@@ -40,4 +40,11 @@ def create(database: str, template: str = "template0", **settings):
 
 def synapse_settings(database: str) -> dict:
     """The `database` section of Synapse's settings."""
-    return {"name": "psycopg2", "args": arguments(database) | {"cp_min": 1, "cp_max": 5}}
+    pool = {"cp_min": 1, "cp_max": 5, "application_name": "synapse"}
+    return {"name": "psycopg2", "args": arguments(database) | pool}
+
+
+def synapse_connections(database: str) -> list[tuple[int, str]]:
+    """The process and the state of each. Unlike the connections of `run`, these stay open."""
+    query = "SELECT pid, state FROM pg_stat_activity WHERE application_name = 'synapse'"
+    return run("postgres", query + f" AND datname = '{database}'")

@@ -1,12 +1,14 @@
 //! Forks and a partition in a large room, in Synapse processes with and without the module.
 
 use std::collections::BTreeMap;
+use std::process::Command;
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::{Bench, Report, output_of};
+use crate::loopback::free_port;
 
 /// By name, milliseconds for each event or processor seconds for each step.
 type Samples = BTreeMap<String, Vec<f64>>;
@@ -25,7 +27,7 @@ struct Timings {
 pub(super) fn run(bench: &Bench, report: &mut Report) -> Result<()> {
     let seed = fill(bench, "large", bench.args.members)?;
     let (rounds, folder) = (bench.args.rounds.to_string(), bench.folder.display().to_string());
-    let script = bench.script("module_speed.py", &["large".into(), seed, rounds, folder]);
+    let script = with_ports(bench.script("module_speed.py", &["large", &seed, &rounds, &folder]))?;
     let timings: Timings = output_of(script)?.pop().context("no timings")?;
     for (prefix, samples) in [("", timings.module), ("stock_", timings.stock)] {
         let mut cpu_s = 0.0;
@@ -55,9 +57,16 @@ pub(super) fn run(bench: &Bench, report: &mut Report) -> Result<()> {
 /// The same room in a Synapse that has a worker to store its events. The script checks itself.
 pub(super) fn with_workers(bench: &Bench, report: &mut Report) -> Result<()> {
     let (seed, folder) = (fill(bench, "shared", 200)?, bench.folder.display().to_string());
-    let script = bench.script("module_workers.py", &["shared".into(), seed, folder]);
+    let script = with_ports(bench.script("module_workers.py", &["shared", &seed, &folder]))?;
     report.note("workers", output_of::<Value>(script)?.pop());
     Ok(())
+}
+
+/// Reserves as many ports for a script as Synapse with a worker and Redis needs.
+fn with_ports(mut script: Command) -> Result<Command> {
+    let ports = (0..4).map(|_| free_port()).collect::<Result<Vec<_>>>()?;
+    script.env("ROOMSTATE_PORTS", Value::from(ports).to_string());
+    Ok(script)
 }
 
 /// Makes a database with a room of this size, and returns the room's seed.
