@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use roomstate_event::{EventId, RoomVersion};
 use roomstate_room::assumed::Assumptions;
-use roomstate_room::{Answer, Room};
+use roomstate_room::{Answer, Position, Room};
 use roomstate_store::FileLog;
 use roomstate_store::import::Imported;
 use serde::Serialize;
@@ -125,11 +125,11 @@ fn all_events(imported: &Imported<FileLog>, mut asked: Vec<EventId>) -> Vec<Even
 /// The resolved events by their height in the graph, then by ID.
 fn ancestors_first(room: &Room<FileLog>) -> Vec<EventId> {
     let mut heights: Vec<(u32, u32)> = Vec::with_capacity(room.len());
-    for position in 0..room.len() {
-        let height = room.parents_at(position).map(|parent| heights[parent].0 + 1).max();
-        heights.push((height.unwrap_or(0), position as u32));
+    for position in room.all_positions() {
+        let height = room.parents_at(position).map(|parent| heights[parent.index()].0 + 1).max();
+        heights.push((height.unwrap_or(0), position.index() as u32));
     }
-    let id = |position: u32| room.id_at(position as usize);
+    let id = |position: u32| room.id_at(Position::new(position as usize));
     heights.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| id(a.1).cmp(&id(b.1))));
     heights.into_iter().map(|(_, position)| id(position)).collect()
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roomstate_event::EventId;
 use roomstate_resolve::{self as resolve, Event, Rank, World, trace_verdict};
-use roomstate_room::{Log, Room};
+use roomstate_room::{Log, Position, Room};
 use roomstate_rules::{Key, sender_power};
 
 use crate::contest::{Fate, Selection, Shown};
@@ -238,16 +238,16 @@ impl<'a, L: Log> ExplanationWriter<'a, L> {
     fn summaries(self) -> Result<BTreeMap<EventId, EventSummary>, ExplainError> {
         let (room, mut summaries) = (self.room, BTreeMap::new());
         for event in self.named {
-            let (pdu, history) = (room.event_at(event.index())?, room.history());
+            let (pdu, history) = (room.event_at(Position::of(event))?, room.history());
             let replaced = history.replaced(event);
             let levels = replaced.filter(|&it| history.key_at(it) == Some(Key::POWER_LEVELS));
-            let levels = levels.map(|it| room.event_at(it.index())).transpose()?;
+            let levels = levels.map(|it| room.event_at(Position::of(it))).transpose()?;
             let summary = EventSummary {
                 event_type: pdu.event_type().into(),
                 state_key: pdu.state_key().map(Into::into),
                 sender: pdu.sender().into(),
                 origin_server_ts: pdu.origin_server_ts(),
-                accepted: room.verdict_at(event.index()).is_ok(),
+                accepted: room.verdict_at(Position::of(event)).is_ok(),
                 summary: summarise(&pdu, levels.as_ref()),
             };
             summaries.insert(pdu.id(), summary);

@@ -4,7 +4,7 @@
 //! its events without a child in the page, has every event of the page, and agrees on them all.
 
 use roomstate_event::EventId;
-use roomstate_room::{Log, Room};
+use roomstate_room::{Log, Position, Room};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -24,12 +24,13 @@ impl SealPage {
     pub fn of(room: &Room<impl Log>, positions: std::ops::Range<usize>, only_tips: bool) -> Self {
         let first = positions.start.min(room.len());
         let positions = first..positions.end.clamp(first, room.len().min(first + Self::EVENTS));
+        let (first, positions) = (Position::new(first), positions.map(Position::new));
         let mut is_listed = vec![true; positions.len()];
         if only_tips {
             let parents = positions.clone().flat_map(|position| room.parents_at(position));
-            parents.filter_map(|it| it.checked_sub(first)).for_each(|it| is_listed[it] = false);
+            parents.filter_map(|it| it.since(first)).for_each(|it| is_listed[it] = false);
         }
-        let listed = positions.filter(|position| is_listed[position - first]);
+        let listed = positions.filter(|&position| is_listed[position - first]);
         Self { seals: listed.map(|it| (room.id_at(it), room.seal_at(it).to_string())).collect() }
     }
 }

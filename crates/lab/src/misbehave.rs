@@ -23,6 +23,7 @@ use roomstate_node::{LiveRoom, Priority};
 use roomstate_protocol::feed::wire::{Delivery, Message, Messages, Receipt};
 use roomstate_protocol::join::{Welcome, first_entries};
 use roomstate_protocol::witness::{Question, WitnessReply, write_testimonies};
+use roomstate_room::Position;
 use roomstate_server::{AppState, Server, Settings};
 use roomstate_testkit::liar::Liar;
 use serde::{Deserialize, Serialize};
@@ -233,7 +234,7 @@ impl Rogue {
                     Conduct::Forge => (room.len() / 2).max(FIRST_EVENTS).min(room.len() - 1),
                     _ => room.len() - 1,
                 };
-                let first = self.args.lie_at.unwrap_or_else(|| room.id_at(position));
+                let first = self.args.lie_at.unwrap_or_else(|| room.id_at(Position::new(position)));
                 none.insert(Liar::new(room, &first)?)
             }
         };

@@ -10,6 +10,7 @@ use roomstate_event::{EventId, RoomId, ServerName, server_of};
 use roomstate_node::rooms::Rooms;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::admission::Sender;
+use roomstate_room::Position;
 
 #[derive(Default)]
 pub(super) struct EventFinder {
@@ -22,7 +23,7 @@ pub(super) struct EventFinder {
 #[derive(Default)]
 struct Readers {
     incarnation: u64,
-    events: usize,
+    end: Position,
     servers: HashSet<ServerName>,
     everybody: bool,
 }
@@ -63,29 +64,33 @@ impl EventFinder {
 
     /// A failure is not reported, since it would tell the asker of a room that is not its own.
     async fn update_readers(&self, room: &RoomHandle) {
-        let known = self.readers.lock().get(room.room_id()).map(|it| (it.incarnation, it.events));
+        let known = self.readers.lock().get(room.room_id()).map(|it| (it.incarnation, it.end));
         let (incarnation, events) = known.unwrap_or_default();
-        if events == room.summary().resolved {
+        if events.index() == room.summary().resolved {
             return;
         }
         let read = move |room: &mut LiveRoom| {
-            readers_since(room, if incarnation == room.incarnation() { events } else { 0 })
+            readers_since(
+                room,
+                if incarnation == room.incarnation() { events } else { Position::FIRST },
+            )
         };
         let Ok(new) = room.run(Priority::Bulk, read).await else { return };
         let mut readers = self.readers.lock();
         let readers = readers.entry(room.room_id().into()).or_default();
-        (readers.incarnation, readers.events) = (new.incarnation, new.events);
+        (readers.incarnation, readers.end) = (new.incarnation, new.end);
         readers.servers.extend(new.servers);
         readers.everybody |= new.everybody;
     }
 }
 
-fn readers_since(room: &mut LiveRoom, start: usize) -> Result<Readers, JobError> {
+fn readers_since(room: &mut LiveRoom, start: Position) -> Result<Readers, JobError> {
     let mut everybody = false;
     for position in room.positions_of("m.room.history_visibility", "", start) {
         everybody |= room.event_at(position)?.content().contains("world_readable");
     }
-    let origins = (start..room.len()).filter_map(|position| server_of(room.sender_at(position)));
+    let origins =
+        start.until(room.end()).filter_map(|position| server_of(room.sender_at(position)));
     let servers = HashSet::<_>::from_iter(origins).into_iter().map(ServerName::from).collect();
-    Ok(Readers { incarnation: room.incarnation(), events: room.len(), servers, everybody })
+    Ok(Readers { incarnation: room.incarnation(), end: room.end(), servers, everybody })
 }

@@ -54,7 +54,7 @@ fn enrol(
         let joins = room.joins_of(present, &name);
         let first = joins.iter().filter_map(|id| room.position(id)).min();
         let Some(first) = first.filter(|_| enrolled.len() < places) else { continue };
-        let after = room.id_at(first.max(room.len().saturating_sub(LOOK_BACK)));
+        let after = room.id_at(first.max(room.end().back(LOOK_BACK)));
         store_follower(room, &name, Follower { share: Share::OwnEvents, after })?;
         enrolled.push(name);
     }
@@ -217,7 +217,7 @@ pub(super) async fn keep_watching(matrix: Matrix, room: RoomHandle) {
                 if matrix.is_follower(&room, &from.name) =>
             {
                 let enrol = move |room: &mut LiveRoom| {
-                    let positions = positions.start..positions.end.min(room.len());
+                    let positions = positions.start.until(positions.end.min(room.end()));
                     let origins = positions.filter_map(|at| server_of(room.sender_at(at)));
                     let origins =
                         BTreeSet::from_iter(origins).into_iter().map(Into::into).collect();

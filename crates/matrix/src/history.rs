@@ -7,6 +7,7 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_federation::MatrixError;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::admission::Sender;
+use roomstate_room::Position;
 use ruma::UInt;
 use ruma::api::federation::backfill::get_backfill::v1 as get_backfill;
 use ruma::api::federation::event::get_event::v1 as get_event;
@@ -69,9 +70,9 @@ fn walk_back(
     from: &[EventId],
     known: &HashSet<EventId>,
     limit: UInt,
-) -> Result<Vec<usize>, JobError> {
+) -> Result<Vec<Position>, JobError> {
     let limit = usize::try_from(limit).unwrap_or(usize::MAX).min(MAX_EVENTS);
-    let positions = |room: &LiveRoom, ids: &[EventId]| -> Vec<usize> {
+    let positions = |room: &LiveRoom, ids: &[EventId]| -> Vec<Position> {
         ids.iter().filter(|id| !known.contains(id)).filter_map(|id| room.position(id)).collect()
     };
     let (mut frontier, mut found) = (BTreeSet::from_iter(positions(room, from)), Vec::new());
@@ -90,7 +91,7 @@ async fn copies(
     room: &RoomHandle,
     reader: Sender,
     priority: Priority,
-    choose: impl FnOnce(&mut LiveRoom) -> Result<Vec<usize>, JobError> + Send + 'static,
+    choose: impl FnOnce(&mut LiveRoom) -> Result<Vec<Position>, JobError> + Send + 'static,
 ) -> Result<Vec<Box<RawValue>>, MatrixError> {
     let name = reader.name.clone();
     let read = move |room: &mut LiveRoom| {

@@ -11,6 +11,7 @@ use roomstate_event::{EventId, base64, server_of};
 use roomstate_federation::ClientError;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::Timers;
+use roomstate_room::Position;
 use ruma::api::federation::transactions::send_transaction_message::v1 as send;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -205,9 +206,8 @@ fn next(
             store_follower(room, name, follower)?;
         }
     }
-    let start =
-        room.position(&follower.after).map_or(room.len().saturating_sub(MAX_SCANNED), |at| at + 1);
-    if start == room.len() {
+    let start = room.position(&follower.after).map_or(room.end().back(MAX_SCANNED), |at| at + 1);
+    if start == room.end() {
         return if room.present().is_in_room(name)? {
             Ok(Next::Wait(follower.share))
         } else {
@@ -228,13 +228,13 @@ fn batch(
     room: &mut LiveRoom,
     name: &str,
     share: Share,
-    start: usize,
+    start: Position,
 ) -> Result<(Vec<Box<RawValue>>, EventId), JobError> {
     let (context, present) = (room.context.clone(), room.present().state()?);
     let is_allowed = room.present().check_acl(name).is_ok();
     let is_joined = room.has_joined_member(present, name);
     let (mut pdus, mut last) = (Vec::new(), start);
-    for position in (start..room.len()).take(MAX_SCANNED) {
+    for position in start.until(room.end()).take(MAX_SCANNED) {
         last = position;
         let origin = server_of(room.sender_at(position)).unwrap_or_default().to_owned();
         let roster = roster(room)?;

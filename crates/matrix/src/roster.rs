@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use roomstate_event::EventId;
 use roomstate_node::{JobError, LiveRoom};
+use roomstate_room::Position;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -34,7 +35,7 @@ pub(super) struct Follower {
 pub(super) struct Roster {
     pub followers: BTreeMap<String, Follower>,
     /// By position, the newest events that other servers have handed to us.
-    pub taken: BTreeMap<usize, EventId>,
+    pub taken: BTreeMap<Position, EventId>,
     /// Servers that were taken for followers, and have turned out to run roomstate.
     pub mistaken: HashSet<String>,
     pub lists_read: HashMap<u32, Instant>,

@@ -11,6 +11,7 @@ use roomstate_certificate::{Hash, Link};
 use roomstate_event::{EventId, base64};
 use roomstate_federation::MatrixError;
 use roomstate_protocol::sync::wire;
+use roomstate_room::Position;
 
 use crate::member::{Cursor, Ending, Member};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
@@ -134,22 +135,22 @@ fn after_event(
 ) -> Result<Batch, JobError> {
     room.require_caught_up()?;
     let wanted = after.and_then(|(id, _)| room.position(&id)).map(|position| position + 1);
-    let start = wanted.unwrap_or(room.len().saturating_sub(limit));
-    let end = room.len().min(start + limit);
+    let start = wanted.unwrap_or(room.end().back(limit));
+    let end = room.end().min(start + limit);
     // A goodbye is shown because of the leave after it, so the events up to the present are judged.
     let (age, judged_to) =
-        if room.len() - start <= RECENT { (Age::New, room.len()) } else { (Age::Old, end) };
-    let mut events = judge(room, start..judged_to, age)?;
+        if room.end() - start <= RECENT { (Age::New, room.end()) } else { (Age::Old, end) };
+    let mut events = judge(room, start.until(judged_to), age)?;
     events.truncate(end - start);
-    let next = Some(Token::After(room.id_at(end - 1), fingerprint(room, end)));
+    let next = Some(Token::After(room.id_at(end.back(1)), fingerprint(room, end)));
     let is_limited = after.map(|(_, print)| print) != wanted.map(|end| fingerprint(room, end));
     Ok(Batch { events, next, is_limited })
 }
 
-/// The fingerprint of the first `length` events of the log.
-fn fingerprint(room: &LiveRoom, length: usize) -> u32 {
-    let last = length.saturating_sub(FINGERPRINTED)..length;
-    wire::digest(length as u32, last.map(|position| room.id_at(position)))
+/// The fingerprint of the log up to `end`.
+fn fingerprint(room: &LiveRoom, end: Position) -> u32 {
+    let last = end.back(FINGERPRINTED).until(end);
+    wire::digest(end.index() as u32, last.map(|position| room.id_at(position)))
 }
 
 /// The events that a client of the former member has yet to get.
@@ -171,8 +172,8 @@ fn handed_over(
             Token::Member(Cursor { position: handover.first + (start + limit) as u64, ..from })
         }
         true => {
-            let length = room.position(&handover.newest).map_or(0, |position| position + 1);
-            Token::After(handover.newest, fingerprint(room, length))
+            let length = room.position(&handover.newest).map_or(0, |position| position.index() + 1);
+            Token::After(handover.newest, fingerprint(room, Position::new(length)))
         }
     };
     let events = judge(room, positions, Age::Old)?;
@@ -201,7 +202,7 @@ fn scroll_back(
 
 fn judge(
     room: &mut LiveRoom,
-    positions: impl IntoIterator<Item = usize>,
+    positions: impl IntoIterator<Item = Position>,
     age: Age,
 ) -> Result<Vec<SealedEvent>, JobError> {
     let events: Result<Vec<_>, _> = positions.into_iter().map(|it| room.event_at(it)).collect();

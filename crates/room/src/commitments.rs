@@ -276,7 +276,7 @@ mod tests {
         event.auth_events = room.auth_events_for(state, &event.build(RoomVersion::V11).unwrap());
         let event = event.build(RoomVersion::V11).unwrap();
         room.insert(&event).unwrap();
-        assert_eq!(room.verdict_at(room.len() - 1), Ok(()));
+        assert_eq!(room.verdict_at(room.end().back(1)), Ok(()));
         event
     }
 

@@ -11,6 +11,7 @@ mod entry;
 mod error;
 mod log;
 mod places;
+mod position;
 mod room;
 mod servers;
 
@@ -18,6 +19,7 @@ pub use alone::{auth_keys_of, check_with};
 pub use entry::Reach;
 pub use error::RoomError;
 pub use log::{Log, MemoryLog};
+pub use position::Position;
 pub use room::proving::{Budget, Dispute, HistoryProver, Move};
 pub use room::queries::{Answer, Resolved};
 pub use room::redactions::is_kept_whole;

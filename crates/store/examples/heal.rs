@@ -14,7 +14,7 @@ use std::{env, thread};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, Template};
-use roomstate_room::Room;
+use roomstate_room::{Position, Room};
 use roomstate_store::Database;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
@@ -77,7 +77,7 @@ fn main() -> Result<()> {
         "{total:.1?} in all; p50 {p50:.1?}, p90 {p90:.1?}, most {most:.1?}; {slow} over 50 ms"
     );
     println!("after the heal: {}", memory()?);
-    println!("last seal: {}", room.record(&room.id_at(room.len() - 1))?.link().seal);
+    println!("last seal: {}", room.record(&room.id_at(room.end().back(1)))?.link().seal);
     Ok(())
 }
 
@@ -85,7 +85,7 @@ impl Heal {
     fn begin(database: &str, files: [&String; 2], seed: u64) -> Result<Self> {
         let start = Instant::now();
         let mut room = Room::restore(Database::open(database.as_ref())?)?;
-        room.state_hash(room.state_before(&room.id_at(room.len() - 1))?);
+        room.state_hash(room.state_before(&room.id_at(room.end().back(1)))?);
         println!("restored in {:.2?}: {}", start.elapsed(), memory()?);
         let start = Instant::now();
         let (mut sent, mut backlogs) = (Vec::<Sent>::new(), [Vec::new(), Vec::new()]);
@@ -126,7 +126,7 @@ impl Heal {
         }
         // One in ten is a user that the room knows.
         let user = match random.random_ratio(1, 10) {
-            true => room.sender_at(random.random_range(0..room.len())).to_owned(),
+            true => room.sender_at(Position::new(random.random_range(0..room.len()))).to_owned(),
             false => format!("@user{now}:server{server}.example"),
         };
         let start = Instant::now();

@@ -36,7 +36,7 @@ impl Forgery {
         wanted: impl Fn(&EventId) -> bool,
     ) -> Result<Self> {
         let mut forgery = Self::default();
-        for position in 0..room.len() {
+        for position in room.all_positions() {
             let pdu = room.event_at(position)?.unsigned_copy();
             let id = pdu.id();
             if wanted(&id) {

@@ -18,7 +18,7 @@ use roomstate_certificate::{
 use roomstate_event::codec::Write;
 use roomstate_event::{EventId, Keys, Pdu, SigningKey};
 use roomstate_resolve::RULE_SET;
-use roomstate_room::{Dispute, Log, Move, Room, StateId};
+use roomstate_room::{Dispute, Log, Move, Position, Room, StateId};
 
 use crate::forgery::Forgery;
 
@@ -32,7 +32,7 @@ pub struct Liar {
     /// The wrong seals.
     seals: HashMap<EventId, Hash>,
     /// The first position in the room that has not been looked at.
-    next: usize,
+    next: Position,
 }
 
 impl Liar {
@@ -119,7 +119,7 @@ impl Liar {
         let signatures =
             colluders.iter().map(|key| statement.clone().sign(key).signature).collect();
         let mut transcript = Transcript::default();
-        let create = room.event_at(0)?.unsigned_copy();
+        let create = room.event_at(Position::FIRST)?.unsigned_copy();
         let create = if create.needs_whole() { create } else { create.redacted() };
         transcript.events.insert(create.id(), create);
         if let At::Event(id) = at {
@@ -157,13 +157,15 @@ impl Liar {
         sender: &SigningKey,
     ) -> Result<Vec<u8>> {
         let mut is_ancestor = vec![false; room.len()];
-        for position in at.events().iter().filter_map(|id| room.position(id)).chain([0]) {
-            is_ancestor[position] = true;
+        for position in
+            at.events().iter().filter_map(|id| room.position(id)).chain([Position::FIRST])
+        {
+            is_ancestor[position.index()] = true;
         }
         let mut positions = Vec::new();
-        for position in (0..room.len()).rev() {
-            if is_ancestor[position] {
-                room.parents_at(position).for_each(|parent| is_ancestor[parent] = true);
+        for position in room.all_positions().rev() {
+            if is_ancestor[position.index()] {
+                room.parents_at(position).for_each(|parent| is_ancestor[parent.index()] = true);
                 positions.push(position);
             }
         }
@@ -181,7 +183,7 @@ impl Liar {
 
     /// Works out the wrong seals of the events that have come since the last call.
     fn catch_up(&mut self, room: &mut Room<impl Log>) -> Result<()> {
-        for position in std::mem::replace(&mut self.next, room.len())..room.len() {
+        for position in std::mem::replace(&mut self.next, room.end()).until(room.end()) {
             if room.parents_at(position).any(|parent| self.seals.contains_key(&room.id_at(parent)))
             {
                 let id = room.id_at(position);

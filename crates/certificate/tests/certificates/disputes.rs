@@ -109,7 +109,7 @@ fn a_lie_in_any_field_of_any_record_is_found_where_it_is() {
 #[test]
 fn a_false_seal_in_a_skip_pointer_does_not_shield_the_record() {
     at_every_event(3, |fixture, _, id| {
-        let earlier = fixture.room.position(&id).unwrap();
+        let earlier = fixture.room.position(&id).unwrap().index();
         if fixture.pdus[earlier].prev_events().len() < 2 {
             return;
         }
@@ -283,7 +283,7 @@ fn only_the_accuseds_testimony_on_a_question_is_heard() {
     let statement = liar.statement(&mut fixture.room, &at).unwrap().sign(&key);
     let trial = dispute(&mut fixture.room, statement, &fixture.keys, |room, asked| {
         let mut answers = Vec::new();
-        for id in (0..room.len()).map(|position| room.id_at(position)).collect::<Vec<_>>() {
+        for id in room.all_positions().map(|position| room.id_at(position)).collect::<Vec<_>>() {
             let record = Record { height: 99, ..room.record(&id)? };
             let true_signature = Testimony::new(first, room.record(&id)?, &key);
             answers.push(Testimony::new(first, record.clone(), &signing_key(SENDER)));

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use roomstate_event::{EventId, Pdu, RoomVersion};
+use roomstate_room::Position;
 use roomstate_room::browse::{Filter, Scan, Search, Vicinity};
 use roomstate_testkit::hostile;
 use serde_json::{Value, json};
@@ -71,8 +72,9 @@ fn pages_filters_and_landmarks_leave_nothing_out() {
     check("text=%40", &|_, key| key.contains('@'));
     check("text=power", &|kind, _| kind.contains("power"));
 
-    let rejected = (0..room.len()).filter(|&it| room.verdict_at(it).is_err());
-    let rejected: BTreeSet<_> = rejected.map(|it| room.id_at(it).to_string()).collect();
+    let rejected = (0..room.len()).filter(|&it| room.verdict_at(Position::new(it)).is_err());
+    let rejected: BTreeSet<_> =
+        rejected.map(|it| room.id_at(Position::new(it)).to_string()).collect();
     let (mut found, mut from) = (BTreeSet::new(), pdus[0].id().to_string());
     while let Some(at) =
         ask(format!("graph?at={from}&seek=rejected&newer=true")).json["at"].as_str()

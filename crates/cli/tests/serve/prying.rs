@@ -10,6 +10,7 @@ use roomstate_certificate::steps::Draft;
 use roomstate_event::EventId;
 use roomstate_federation::{ClientError, Request, escape};
 use roomstate_protocol::feed::wire::{Message, Messages, Update};
+use roomstate_room::Position;
 use serde_json::{Value, json};
 
 use crate::federating::{metric, through};
@@ -101,7 +102,8 @@ fn neither_a_stranger_nor_a_banned_server_reads_by_the_endpoints_for_members() {
 fn no_odd_request_of_a_member_makes_a_resident_panic() {
     let scene = Scene::new(1);
     let (player, last) = (scene.add_player(), scene.say(0));
-    let (create, unknown) = (scene.sketch(0).room.id_at(0), EventId::from_bytes([7; 32]));
+    let (create, unknown) =
+        (scene.sketch(0).room.id_at(Position::FIRST), EventId::from_bytes([7; 32]));
     let lists = [vec![], vec![create], vec![last; 64], vec![last, create]];
     let mut requests = Vec::new();
     for (one, other) in lists.iter().flat_map(|one| lists.iter().map(move |it| (one, it))) {
@@ -117,7 +119,8 @@ fn no_odd_request_of_a_member_makes_a_resident_panic() {
         }
     }
     let create_json: Value =
-        serde_json::from_str(&scene.sketch(0).room.event_at(0).unwrap().to_json()).unwrap();
+        serde_json::from_str(&scene.sketch(0).room.event_at(Position::FIRST).unwrap().to_json())
+            .unwrap();
     for events in [json!([]), json!([null]), json!([{}]), json!([create_json])] {
         requests.push(("deliver", json!({"events": events})));
     }
@@ -194,7 +197,7 @@ fn a_stranger_pays_for_the_signatures_in_its_deliveries() {
     sketch.messages(&player, last, 1);
     scene.set_membership(0, &player.user, "ban");
     restart_with(&mut scene.residents[0], "limits.sender_cpu_percent=1");
-    let event = sketch.room.event_at(sketch.room.len() - 1).unwrap().to_json();
+    let event = sketch.room.event_at(Position::new(sketch.room.len() - 1)).unwrap().to_json();
     let body = json!({"events": vec![serde_json::from_str::<Value>(&event).unwrap(); 64]});
     let deliver = || player.server.ask(request(&scene, &player.server, "deliver", &body));
     eventually(|| deliver().is_err_and(|error| error.starts_with("429")));

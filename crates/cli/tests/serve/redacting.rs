@@ -3,7 +3,7 @@
 use std::fs;
 
 use roomstate_event::{EventId, Keys, Pdu, RoomVersion, Template};
-use roomstate_room::{MemoryLog, Room};
+use roomstate_room::{MemoryLog, Position, Room};
 use serde_json::{Value, json};
 
 use crate::damage::paths_in;
@@ -69,7 +69,7 @@ impl Scene {
         let event = template.build(version).unwrap();
         let event = event.clone().sign(&key(event.origin()));
         self.room.insert(&event).unwrap();
-        assert_eq!(self.room.verdict_at(self.room.len() - 1), Ok(()));
+        assert_eq!(self.room.verdict_at(Position::new(self.room.len() - 1)), Ok(()));
         self.events.push(event.clone());
         event
     }

@@ -6,7 +6,7 @@ use axum::Router;
 use roomstate_event::{EventId, Pdu, RoomVersion, Template};
 use roomstate_federation::{Keyring, escape, now_ms};
 use roomstate_lab::loopback::Network;
-use roomstate_room::{MemoryLog, Room};
+use roomstate_room::{MemoryLog, Position, Room};
 use serde_json::{Value, json};
 
 use crate::federating::{import, through};
@@ -232,9 +232,9 @@ impl Sketch {
         template.auth_events = self.room.auth_events_for(state, &template.build(version).unwrap());
         let event = template.build(version).unwrap().sign(player.server.client.signing_key());
         self.room.insert(&event).unwrap();
-        assert_eq!(self.room.verdict_at(self.room.len() - 1), Ok(()));
+        assert_eq!(self.room.verdict_at(Position::new(self.room.len() - 1)), Ok(()));
         self.unsent.push(event);
-        self.room.id_at(self.room.len() - 1)
+        self.room.id_at(Position::new(self.room.len() - 1))
     }
 
     pub fn set_membership(

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use roomstate_certificate::{At, Claim, Signed, Testimony, check_fraud};
 use roomstate_event::{EventId, Keys, SigningKey};
-use roomstate_room::{Log, Move, Room};
+use roomstate_room::{Log, Move, Position, Room};
 use roomstate_testkit::liar::{Liar, dispute};
 
 use super::harbor::Harbor;
@@ -43,7 +43,7 @@ pub fn run(harbor: &Harbor, seed: u64, report: &mut Report) -> Result<()> {
     let places: Vec<_> = [0, room.len() - 1].into_iter().chain(heal).chain(random).collect();
     let (mut consistent, mut two_faced) = (Vec::new(), Vec::new());
     for position in places {
-        let first = room.id_at(position);
+        let first = room.id_at(Position::new(position));
         let mut liar = Liar::new(&mut room, &first)?;
         consistent.push(try_liar(&mut room, &mut liar, &key, &keys, |_| true)?);
         two_faced.push(try_liar(&mut room, &mut liar, &key, &keys, |_| rng.random_bool(0.5))?);

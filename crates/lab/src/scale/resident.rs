@@ -97,7 +97,7 @@ impl Resident {
             parents.choose(now.time, room);
             self.chosen_at = now.time;
         }
-        self.recent_parents.note_length(self.log.len(), now, self.timers);
+        self.recent_parents.note_end(self.log.end(), now, self.timers);
         if self.recent_parents.is_snapshot_due(now, self.timers) {
             let (chosen, restrictions) = self.present(now, events);
             self.recent_parents.take_snapshot(chosen, &restrictions, now);
@@ -116,8 +116,11 @@ impl Resident {
     fn present(&mut self, now: Now, events: &Events) -> (Vec<Position>, Vec<Position>) {
         let room = &mut Room(events, &self.log);
         let chosen = self.parents.choose_shared(now.time, room).to_vec();
-        let end = self.parents.last_restricting().map_or(0, |last| last + 1);
-        let new = (self.recent_parents.first_new()..end)
+        let end = self.parents.last_restricting().map_or(Position::FIRST, |last| last + 1);
+        let new = self
+            .recent_parents
+            .first_new()
+            .until(end)
             .filter(|&position| room.effect(position) == Effect::Restricts);
         (chosen, new.chain(self.parents.unmerged_restricting().iter().copied()).collect())
     }

@@ -119,8 +119,12 @@ impl Log {
         self.events.len()
     }
 
+    pub fn end(&self) -> Position {
+        Position::new(self.len())
+    }
+
     pub fn at(&self, position: Position) -> EventIndex {
-        self.events[position] as usize
+        self.events[position.index()] as usize
     }
 
     pub fn newest(&self) -> Option<EventIndex> {
@@ -128,7 +132,7 @@ impl Log {
     }
 
     pub fn position(&self, index: EventIndex) -> Option<Position> {
-        self.positions.get(index).filter(|it| **it != ABSENT).map(|&it| it as usize)
+        self.positions.get(index).filter(|it| **it != ABSENT).map(|&it| Position::new(it as usize))
     }
 
     pub fn has(&self, index: EventIndex) -> bool {
@@ -142,11 +146,11 @@ impl Log {
     /// Adds an event whose parents are here.
     pub fn push(&mut self, events: &Events, index: EventIndex) {
         for &parent in &events.get(index).parents {
-            self.extremities.remove(&(self.positions[parent] as usize));
+            self.extremities.remove(&Position::new(self.positions[parent] as usize));
         }
         self.positions.resize(self.positions.len().max(index + 1), ABSENT);
         self.positions[index] = self.len() as u32;
-        self.extremities.insert(self.len());
+        self.extremities.insert(self.end());
         self.events.push(index as u32);
     }
 }
@@ -158,8 +162,8 @@ impl Room<'_> {
 }
 
 impl Graph for Room<'_> {
-    fn events(&self) -> usize {
-        self.1.len()
+    fn end(&self) -> Position {
+        self.1.end()
     }
 
     fn forward_extremities(&self) -> Vec<Position> {
@@ -167,7 +171,10 @@ impl Graph for Room<'_> {
     }
 
     fn prev_events(&self, event: Position) -> impl Iterator<Item = Position> {
-        self.event(event).parents.iter().map(|&parent| self.1.positions[parent] as usize)
+        self.event(event)
+            .parents
+            .iter()
+            .map(|&parent| Position::new(self.1.positions[parent] as usize))
     }
 
     fn effect(&self, event: Position) -> Effect {
@@ -192,7 +199,7 @@ impl Graph for Room<'_> {
 }
 
 impl Dag for Room<'_> {
-    fn prev_events(&self, position: usize) -> impl Iterator<Item = usize> {
+    fn prev_events(&self, position: Position) -> impl Iterator<Item = Position> {
         Graph::prev_events(self, position)
     }
 }

@@ -10,6 +10,7 @@ use roomstate_protocol::readiness::Outcome;
 use roomstate_protocol::sync::pull::{Answer, Ending, Fetched, NEARBY, Pull, Step};
 use roomstate_protocol::sync::wire::{Heads, MAX_HEADS, SHARED_CONTACTS, Tally};
 use roomstate_protocol::sync::{Action, Input, Report, Request, chunk};
+use roomstate_room::Position;
 
 use super::costs;
 use super::gossip::Gossip;
@@ -164,7 +165,7 @@ impl Syncing {
     async fn list(&self, leader: Server, part: Range<usize>, step: usize) -> Option<Vec<usize>> {
         let list = || {
             let log = &self.world.room(leader).log;
-            part.step_by(step).map(|position| log.at(position)).collect()
+            part.step_by(step).map(|position| log.at(Position::new(position))).collect()
         };
         self.ask(leader, list).await
     }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use roomstate_event::{EventId, Pdu};
-use roomstate_room::{Answer, Room};
+use roomstate_room::{Answer, Position, Room};
 use roomstate_store::FileLog;
 use roomstate_testkit::generate::stream;
 
@@ -42,7 +42,7 @@ impl Oracle {
         }
         let mut descent = Descent::new(&preamble);
         for position in first..room.len() {
-            descent.add(&room.event_at(position)?);
+            descent.add(&room.event_at(Position::new(position))?);
         }
         Ok(Self { room, descent })
     }

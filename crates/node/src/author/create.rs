@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template, json};
 use roomstate_federation::now;
+use roomstate_room::Position;
 use serde_json::{Map, Value, json};
 
 use super::retries::{self, Transaction};
@@ -134,12 +135,15 @@ fn first_events(
     drafts: Vec<Draft>,
     key: &SigningKey,
 ) -> Result<Vec<Pdu>, JobError> {
-    let mut events = vec![room.event_at(0)?];
+    let mut events = vec![room.event_at(Position::FIRST)?];
     for draft in drafts {
-        let made =
-            room.positions_of(&draft.event_type, draft.state_key.as_deref().unwrap_or(""), 0);
+        let made = room.positions_of(
+            &draft.event_type,
+            draft.state_key.as_deref().unwrap_or(""),
+            Position::FIRST,
+        );
         let is_ours =
-            |&at: &usize| room.sender_at(at) == draft.sender && room.verdict_at(at).is_ok();
+            |&at: &Position| room.sender_at(at) == draft.sender && room.verdict_at(at).is_ok();
         events.push(match made.into_iter().find(is_ours) {
             Some(position) => room.event_at(position)?,
             None => {

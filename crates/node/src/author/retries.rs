@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use roomstate_event::{EventError, EventId, Pdu, server_of};
 use roomstate_federation::now;
 use roomstate_protocol::{Time, Timers};
+use roomstate_room::Position;
 use serde::Serialize;
 use sha2::{Digest as _, Sha256};
 
@@ -103,14 +104,14 @@ pub(super) fn note(
     Ok(())
 }
 
-/// The number of the room's events that have been searched for transactions in this run.
+/// The events before this position have been searched for transactions in this run.
 #[derive(Default)]
-struct Searched(usize);
+struct Searched(Position);
 
 /// Lists the transactions of our recent events, which may have come from another disk.
 fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
     let oldest_ms = now().unix_ms - Timers::DEFAULT.transaction_search.as_millis() as i64;
-    for position in room.slot::<Searched>().0.0..room.len() {
+    for position in room.slot::<Searched>().0.0.until(room.end()) {
         if room.timestamp_at(position) >= oldest_ms
             && server_of(room.sender_at(position)) == Some(&room.context.settings.name)
         {
@@ -118,7 +119,7 @@ fn list_returned_events(room: &mut LiveRoom) -> Result<(), JobError> {
             note(room, Transaction::of(&event), event.id())?;
         }
     }
-    room.slot::<Searched>().0.0 = room.len();
+    room.slot::<Searched>().0.0 = room.end();
     Ok(())
 }
 

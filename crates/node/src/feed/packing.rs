@@ -5,7 +5,7 @@ use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Kind};
 use roomstate_event::{EventId, Keys, Pdu, SigningKey};
 use roomstate_protocol::feed::wire::{MAX_HEADS, MAX_STEPS_BYTES, PageRequest, Update};
-use roomstate_room::{Budget, RoomError};
+use roomstate_room::{Budget, Position, RoomError};
 
 use crate::{JobError, LiveRoom};
 
@@ -111,7 +111,7 @@ pub(super) fn page(
 fn copies_for(
     room: &mut LiveRoom,
     reader: &str,
-    positions: Vec<usize>,
+    positions: Vec<Position>,
     age: Age,
 ) -> Result<Vec<Pdu>, JobError> {
     let (mut events, mut bytes) = (Vec::new(), 0);

@@ -156,7 +156,7 @@ fn take_over(
     let mut positions = BTreeSet::from_iter(between(&room.heads(), heads));
     positions.extend(gap.iter().flat_map(|gap| between(&ids_of(&gap.from.seals), &gap.held)));
     let lacking = positions.into_iter().map(|position| room.id_at(position)).collect();
-    Ok(Some((lacking, room.id_at(room.len() - 1))))
+    Ok(Some((lacking, room.id_at(room.end().back(1)))))
 }
 
 fn end_timeline(

@@ -15,7 +15,7 @@ use roomstate_event::codec::{DecodeError, Reader, Write};
 use roomstate_event::{EventId, Keys, server_of};
 use roomstate_federation::{Client, ClientError, Keyring, Lane, MatrixError, Signed, escape, now};
 use roomstate_protocol::{Time, Timers};
-use roomstate_room::{Log, Room};
+use roomstate_room::{Log, Position, Room};
 use roomstate_store::Database;
 
 use crate::keys::RoomKeys;
@@ -43,7 +43,7 @@ pub(super) struct Notes {
 /// Who made a room's events. It is brought up to date when it is read.
 #[derive(Default)]
 struct Origins {
-    counted: usize,
+    counted: Position,
     by_server: HashMap<String, Origin>,
     own_positions: Vec<u32>,
     gathered_at: Option<Time>,
@@ -103,7 +103,11 @@ impl Notes {
         room.require_caught_up()?;
         let (key, (origins, room)) = (self.client.signing_key(), room.slot::<Origins>());
         origins.count(room, key.server(), room.len());
-        let events = origins.own_positions.iter().map(|&at| room.id_at(at as usize)).collect();
+        let events = origins
+            .own_positions
+            .iter()
+            .map(|&at| room.id_at(Position::new(at as usize)))
+            .collect();
         Ok(OriginNote::new(room.create_id(), events, key))
     }
 
@@ -137,18 +141,18 @@ impl FromRef<Notes> for Keyring {
 impl Origins {
     /// Counts up to so many more events. Says whether that was all.
     fn count(&mut self, room: &Room<Database>, own_name: &str, at_most: usize) -> bool {
-        let end = room.len().min(self.counted + at_most);
-        for position in std::mem::replace(&mut self.counted, end)..end {
+        let end = room.end().min(self.counted + at_most);
+        for position in std::mem::replace(&mut self.counted, end).until(end) {
             let server = server_of(room.sender_at(position)).unwrap_or_default();
             if server == own_name {
-                self.own_positions.push(position as u32);
+                self.own_positions.push(position.index() as u32);
             } else if let Some(origin) = self.by_server.get_mut(server) {
                 origin.events += 1;
             } else {
                 self.by_server.insert(server.into(), Origin { events: 1, events_when_asked: 0 });
             }
         }
-        end == room.len()
+        end == room.end()
     }
 
     /// The servers whose fresh notes would save the most, each with the longest note to take.
@@ -190,7 +194,7 @@ fn pack(room: &Room<impl Log>, OriginNote { events, signature }: &OriginNote) ->
     out.extend_from_slice(&signature.bytes);
     for id in events {
         let position = room.position(id);
-        out.put_varint(position.map_or(0, |position| position as u64 + 1));
+        out.put_varint(position.map_or(0, |position| position.index() as u64 + 1));
         if position.is_none() {
             out.extend_from_slice(id.as_bytes());
         }
@@ -205,7 +209,7 @@ fn unpack(room: &Room<impl Log>, bytes: &[u8]) -> Result<OriginNote, DecodeError
     while !input.is_empty() {
         events.push(match (input.varint()? as usize).checked_sub(1) {
             None => EventId::from_bytes(input.array()?),
-            Some(position) if position < room.len() => room.id_at(position),
+            Some(position) if position < room.len() => room.id_at(Position::new(position)),
             Some(_) => return Err(DecodeError("the room has lost an event of this note")),
         });
     }

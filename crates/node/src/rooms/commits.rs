@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use roomstate_room::Position;
 use tokio::sync::watch;
 
 use super::Source;
@@ -19,24 +20,31 @@ pub struct Commit {
     /// The [incarnation](super::LiveRoom::incarnation) of the room in which the positions hold.
     pub incarnation: u64,
     /// The events' positions. The range is never empty.
-    pub positions: Range<usize>,
+    pub positions: Range<Position>,
     /// Whose delivery made these events resolve. Some of them may have come earlier, and waited.
     /// It is `None` for events that were read from disk or had been postponed, and for those that
     /// a listener is very late for.
     pub source: Option<Source>,
 }
 
-/// A listener to one room's commits. It hears of every position once and in order, from 0 on, and
-/// starts from 0 again whenever the room has been read from disk again.
+impl Commit {
+    /// The events' positions, one by one.
+    pub fn events(&self) -> impl ExactSizeIterator<Item = Position> + use<> {
+        self.positions.start.until(self.positions.end)
+    }
+}
+
+/// A listener to one room's commits. It hears of every position once and in order, from the first on, and
+/// starts again whenever the room has been read from disk again.
 pub struct Commits {
     log: watch::Receiver<CommitLog>,
     incarnation: u64,
-    position: usize,
+    position: Position,
 }
 
 impl Commits {
     pub(super) fn new(log: watch::Receiver<CommitLog>) -> Self {
-        Self { log, incarnation: 0, position: 0 }
+        Self { log, incarnation: 0, position: Position::FIRST }
     }
 
     /// Waits for the next events. It is cancel safe, and returns `None` once the room is gone.
@@ -53,7 +61,7 @@ impl Commits {
     pub fn try_next(&mut self) -> Option<Commit> {
         let log = self.log.borrow_and_update();
         if std::mem::replace(&mut self.incarnation, log.incarnation) != log.incarnation {
-            self.position = 0;
+            self.position = Position::FIRST;
         }
         let commit = log.commit_at(self.position)?;
         self.position = commit.positions.end;
@@ -65,8 +73,8 @@ impl Commits {
 #[derive(Default)]
 pub(super) struct CommitLog {
     incarnation: u64,
-    length: usize,
-    deliveries: VecDeque<(Range<usize>, Source)>,
+    end: Position,
+    deliveries: VecDeque<(Range<Position>, Source)>,
 }
 
 impl CommitLog {
@@ -74,23 +82,23 @@ impl CommitLog {
     pub fn extend(
         &mut self,
         incarnation: u64,
-        length: usize,
-        deliveries: Vec<(Range<usize>, Source)>,
+        end: Position,
+        deliveries: Vec<(Range<Position>, Source)>,
     ) -> bool {
         if incarnation != self.incarnation {
             *self = Self { incarnation, ..Self::default() };
         }
         self.deliveries.extend(deliveries);
         self.deliveries.drain(..self.deliveries.len().saturating_sub(SOURCES_KEPT));
-        std::mem::replace(&mut self.length, length) != length
+        std::mem::replace(&mut self.end, end) != end
     }
 
-    fn commit_at(&self, start: usize) -> Option<Commit> {
+    fn commit_at(&self, start: Position) -> Option<Commit> {
         let next = self.deliveries.partition_point(|(positions, _)| positions.end <= start);
         let (end, source) = match self.deliveries.get(next) {
             Some((positions, _)) if positions.start > start => (positions.start, None),
             Some((positions, source)) => (positions.end, Some(source.clone())),
-            None => (self.length, None),
+            None => (self.end, None),
         };
         (start < end).then_some(Commit {
             incarnation: self.incarnation,
@@ -105,7 +113,8 @@ mod tests {
     use super::*;
 
     fn drain(commits: &mut Commits) -> Vec<(Range<usize>, Option<Source>)> {
-        std::iter::from_fn(|| commits.try_next()).map(|it| (it.positions, it.source)).collect()
+        let plain = |it: Commit| (it.positions.start.index()..it.positions.end.index(), it.source);
+        std::iter::from_fn(|| commits.try_next()).map(plain).collect()
     }
 
     #[test]
@@ -113,7 +122,7 @@ mod tests {
         let (log, receiver) = watch::channel(CommitLog::default());
         let mut commits = Commits::new(receiver);
         let length = 3 * SOURCES_KEPT;
-        for position in 0..length {
+        for position in (0..length).map(Position::new) {
             let delivery = (position..position + 1, Source::Operator);
             log.send_if_modified(|log| log.extend(7, position + 1, vec![delivery]));
         }
@@ -126,12 +135,13 @@ mod tests {
     fn a_listener_starts_again_when_the_room_is_read_again() {
         let (log, receiver) = watch::channel(CommitLog::default());
         let mut commits = Commits::new(receiver);
-        log.send_if_modified(|log| log.extend(7, 9, vec![(5..8, Source::Operator)]));
+        let [start, end] = [5, 8].map(Position::new);
+        log.send_if_modified(|log| log.extend(7, end + 1, vec![(start..end, Source::Operator)]));
         assert_eq!(
             drain(&mut commits),
             [(0..5, None), (5..8, Some(Source::Operator)), (8..9, None)]
         );
-        log.send_if_modified(|log| log.extend(8, 4, vec![]));
+        log.send_if_modified(|log| log.extend(8, Position::new(4), vec![]));
         assert_eq!(drain(&mut commits), [(0..4, None)]);
     }
 }

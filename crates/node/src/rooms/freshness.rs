@@ -4,7 +4,7 @@ use roomstate_certificate::Freshness;
 use roomstate_federation::now;
 use roomstate_protocol::Timers;
 use roomstate_protocol::witness::{Dag, RecentParents, present};
-use roomstate_room::Room;
+use roomstate_room::{Position, Room};
 use roomstate_store::Database;
 
 use super::{LiveRoom, Present};
@@ -13,15 +13,15 @@ use crate::JobError;
 struct Positions<'a>(&'a Room<Database>);
 
 impl Dag for Positions<'_> {
-    fn prev_events(&self, position: usize) -> impl Iterator<Item = usize> {
+    fn prev_events(&self, position: Position) -> impl Iterator<Item = Position> {
         self.0.prev_events_at(position)
     }
 }
 
 /// Notes when a room's newest events came, and from time to time its parents.
 pub(super) fn note_arrivals(room: &mut LiveRoom) {
-    let (now, length) = (now(), room.len());
-    recent_parents(room).note_length(length, now, &Timers::DEFAULT);
+    let (now, end) = (now(), room.end());
+    recent_parents(room).note_end(end, now, &Timers::DEFAULT);
     if recent_parents(room).is_snapshot_due(now, &Timers::DEFAULT)
         && let Ok(own) = OwnView::of(room)
     {
@@ -30,7 +30,7 @@ pub(super) fn note_arrivals(room: &mut LiveRoom) {
 }
 
 /// How fresh the events at these positions are, as the heads of the room.
-pub(crate) fn freshness_of(room: &mut LiveRoom, heads: &[usize]) -> Result<Freshness, JobError> {
+pub(crate) fn freshness_of(room: &mut LiveRoom, heads: &[Position]) -> Result<Freshness, JobError> {
     note_arrivals(room);
     let own = OwnView::of(room)?;
     if has_lost_its_place(room)? {
@@ -48,9 +48,9 @@ fn recent_parents(room: &mut LiveRoom) -> &mut RecentParents {
 
 /// The present, as this server sees it.
 struct OwnView {
-    parents: Vec<usize>,
+    parents: Vec<Position>,
     /// The restrictions in force that are not merged, or that came after the last snapshot.
-    restrictions: Vec<usize>,
+    restrictions: Vec<Position>,
 }
 
 impl OwnView {
@@ -58,7 +58,7 @@ impl OwnView {
         room.require_caught_up()?;
         let (parents, unmerged) = (room.present().parents()?, room.present().restrictions()?);
         let state = room.state_after(&parents)?;
-        let new = recent_parents(room).first_new()..room.len();
+        let new = recent_parents(room).first_new().until(room.end());
         let mut restrictions = room.positions(&unmerged);
         restrictions.extend(new.filter(|&it| room.is_restriction_in(state, it)));
         Ok(Self { parents: room.positions(&parents), restrictions })

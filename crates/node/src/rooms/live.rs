@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use roomstate_event::{EventId, Pdu};
 use roomstate_protocol::Timers;
-use roomstate_room::{Room, StateId};
+use roomstate_room::{Position, Room, StateId};
 use roomstate_store::Database;
 
 use super::door::Door;
@@ -26,7 +26,7 @@ pub struct LiveRoom {
     present: PresentMemory,
     incarnation: u64,
     /// Who delivered the events that have resolved since the last commit.
-    pub(super) deliveries: Vec<(Range<usize>, Source)>,
+    pub(super) deliveries: Vec<(Range<Position>, Source)>,
     /// How long the last commit took.
     pub(super) commit_time: Duration,
     slots: Slots,
@@ -78,8 +78,8 @@ impl LiveRoom {
     }
 
     /// Records who delivered the events that have resolved from position `first` on.
-    pub(super) fn note_delivery(&mut self, first: usize, source: &Source) {
-        let end = self.len();
+    pub(super) fn note_delivery(&mut self, first: Position, source: &Source) {
+        let end = self.end();
         match self.deliveries.last_mut() {
             _ if first == end => {}
             Some((last, same)) if last.end == first && same == source => last.end = end,
@@ -161,7 +161,7 @@ impl LiveRoom {
     }
 
     /// The positions of those of the events that have resolved.
-    pub(super) fn positions(&self, ids: &[EventId]) -> Vec<usize> {
+    pub(super) fn positions(&self, ids: &[EventId]) -> Vec<Position> {
         ids.iter().filter_map(|id| self.position(id)).collect()
     }
 

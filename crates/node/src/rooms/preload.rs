@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use roomstate_event::Keys;
-use roomstate_room::Room;
+use roomstate_room::{Position, Room};
 use roomstate_store::{Database, Store};
 
 use super::can_start_room;
@@ -23,7 +23,7 @@ pub fn preload(
     let store = Store::open(data, None, |_| ())?;
     store.room_files.add_built(|database| {
         let mut room = build(database)?;
-        let create = room.event_at(0)?;
+        let create = room.event_at(Position::FIRST)?;
         ensure!(can_start_room(&create), "the rules reject the room's create event");
         store.records.transact(|records| keys::pin(records, keys))?;
         Ok((create, room.into_log()))

@@ -5,7 +5,7 @@
 
 use roomstate_event::{EventId, Pdu, json};
 use roomstate_protocol::Timers;
-use roomstate_room::{Reach, Room};
+use roomstate_room::{Position, Reach, Room};
 use roomstate_store::Database;
 
 use super::{LiveRoom, Priority, RoomHandle};
@@ -47,10 +47,10 @@ pub(super) fn judge_new(room: &mut LiveRoom) -> Result<(), JobError> {
 fn reach_of(
     room: &mut Room<Database>,
     redaction: &Pdu,
-    position: usize,
+    position: Position,
     in_force: &[EventId],
 ) -> Result<Reach, JobError> {
-    let (sender, create) = (redaction.sender(), room.event_at(0)?);
+    let (sender, create) = (redaction.sender(), room.event_at(Position::FIRST)?);
     let cited_levels = cited(room, position, (POWER_LEVELS, ""));
     let levels = cited_levels.map(|position| room.event_at(position)).transpose()?;
     let mut reach = reach_under(levels.as_ref(), &create, sender);
@@ -59,7 +59,7 @@ fn reach_of(
     for newest in in_force {
         let is_relevant = |key: &(&str, &str)| [(MEMBER, sender), (POWER_LEVELS, "")].contains(key);
         let Some(key) = room.key_at(newest).filter(is_relevant) else { continue };
-        let replaced = |&event: &usize| cited(room, event, key);
+        let replaced = |&event: &Position| cited(room, event, key);
         let then = std::iter::successors(Some(newest), replaced).find(|&it| it < position);
         let Some(then) = then else { continue };
         let built_on = std::iter::successors(replaced(&position), replaced);
@@ -77,7 +77,7 @@ fn reach_of(
 }
 
 /// The position of the auth event with this type and state key that an event cites.
-fn cited(room: &Room<Database>, position: usize, key: (&str, &str)) -> Option<usize> {
+fn cited(room: &Room<Database>, position: Position, key: (&str, &str)) -> Option<Position> {
     room.auth_events_at(position).find(|&cited| room.key_at(cited) == Some(key))
 }
 

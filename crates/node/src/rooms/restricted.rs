@@ -7,6 +7,7 @@ use axum::http::StatusCode;
 use roomstate_event::{Pdu, SigningKey, json, server_of};
 use roomstate_federation::MatrixError;
 use roomstate_protocol::join::AUTHORISER;
+use roomstate_room::Position;
 use serde_json::{Map, Value};
 
 use super::{Rooms, creators, membership_in};
@@ -121,7 +122,7 @@ fn allowed_rooms(room: &mut LiveRoom) -> Result<Option<Vec<String>>, JobError> {
 /// Our joined users that have a power level of their own, and some that have the default.
 fn likely_authorisers(room: &mut LiveRoom) -> Result<Vec<String>, JobError> {
     let (present, own_name) = (room.present().state()?, room.context.settings.name.clone());
-    let mut named = creators(&room.event_at(0)?);
+    let mut named = creators(&room.event_at(Position::FIRST)?);
     if let Some(levels) = room.setting(present, "m.room.power_levels")? {
         let users = json::get(levels.content(), "users").into_iter().flat_map(json::members);
         let mut users: Vec<_> = users.collect();

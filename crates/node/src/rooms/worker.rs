@@ -108,7 +108,7 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
     shared.summary.send_if_modified(|old| std::mem::replace(old, summary) != summary);
     shared.door_due.send_if_modified(|due| std::mem::replace(due, room.door.due) != *due);
     let deliveries = std::mem::take(&mut room.deliveries);
-    shared.commits.send_if_modified(|log| log.extend(room.incarnation(), room.len(), deliveries));
+    shared.commits.send_if_modified(|log| log.extend(room.incarnation(), room.end(), deliveries));
     replies.into_iter().for_each(|reply| reply());
     super::freshness::note_arrivals(room);
     Ok(())

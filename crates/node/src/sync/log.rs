@@ -3,6 +3,7 @@
 use roomstate_event::EventId;
 use roomstate_protocol::sync::Withheld;
 use roomstate_protocol::sync::wire::{self, Tally};
+use roomstate_room::Position;
 
 use crate::{Access, JobError, LiveRoom};
 
@@ -23,9 +24,9 @@ impl Default for Index {
 
 fn index(room: &mut LiveRoom) -> &Index {
     let (Index { tally, withheld }, events) = room.slot::<Index>();
-    let new = tally.length..events.len();
+    let new = Position::new(tally.length).until(events.end());
     tally.digest = wire::digest(tally.digest, new.clone().map(|position| events.id_at(position)));
-    tally.length = new.end;
+    tally.length = events.len();
     for position in new {
         withheld.push(position, events.verdict_at(position).is_ok(), |it| events.parents_at(it));
     }
@@ -39,7 +40,8 @@ pub(super) fn tally(room: &mut LiveRoom) -> Tally {
 /// The newest event that another server would get from us.
 pub(super) fn newest(room: &mut LiveRoom, is_replica: bool) -> Option<EventId> {
     let Index { tally, withheld } = index(room);
-    let position = (0..tally.length).rfind(|it| is_replica || !withheld.contains(*it));
+    let position =
+        (0..tally.length).map(Position::new).rfind(|it| is_replica || !withheld.contains(*it));
     position.map(|position| room.id_at(position))
 }
 
@@ -76,13 +78,13 @@ impl<'a> Reader<'a> {
         let last = tips.iter().filter_map(|tip| self.room.position(tip)).max();
         // It is another log, in which a cursor must not outlast the removal.
         let epoch = wire::digest(tally.epoch, tips.iter().copied());
-        Tally { epoch, length: last.map_or(0, |last| last + 1), digest: 0 }
+        Tally { epoch, length: last.map_or(0, |last| last.index() + 1), digest: 0 }
     }
 
     /// The IDs at those of the positions that it is told of.
     pub fn list(
         &mut self,
-        positions: impl Iterator<Item = usize>,
+        positions: impl Iterator<Item = Position>,
     ) -> Result<Vec<EventId>, JobError> {
         positions.filter_map(|position| self.id_at(position).transpose()).collect()
     }
@@ -90,7 +92,7 @@ impl<'a> Reader<'a> {
     /// One ID for each position. Where it is not told of that one, the last sample stands in.
     pub fn sample(
         &mut self,
-        positions: impl Iterator<Item = usize>,
+        positions: impl Iterator<Item = Position>,
     ) -> Result<Vec<EventId>, JobError> {
         let mut last = self.room.create_id();
         let sample = |position| {
@@ -100,7 +102,7 @@ impl<'a> Reader<'a> {
         positions.map(sample).collect()
     }
 
-    fn id_at(&mut self, position: usize) -> Result<Option<EventId>, JobError> {
+    fn id_at(&mut self, position: Position) -> Result<Option<EventId>, JobError> {
         let id = self.room.id_at(position);
         let is_shown = match self.removed_by {
             Some(_) => self.room.present().may_read(self.name, &id)?,

@@ -60,7 +60,7 @@ pub(super) async fn offer_own_events(
             && room.present().is_public()?;
         let mut theirs = HashSet::<_>::from_iter(heads.iter().filter_map(|id| room.position(id)));
         let mut lacking = Vec::new();
-        for position in (0..room.len()).rev().take(if is_mirror { WINDOW } else { 0 }) {
+        for position in room.all_positions().rev().take(if is_mirror { WINDOW } else { 0 }) {
             let origin = roomstate_event::server_of(room.sender_at(position));
             if theirs.remove(&position) {
                 theirs.extend(room.parents_at(position));

@@ -13,6 +13,7 @@ use roomstate_protocol::sync::chunk::{MAX_EVENTS, Packer};
 use roomstate_protocol::sync::wire::{
     self, Heads, MAX_HEADS, MAX_LISTED_IDS, SHARED_CONTACTS, pack_ids, unpack_ids,
 };
+use roomstate_room::Position;
 use serde::Deserialize;
 
 use super::client::priority;
@@ -84,9 +85,11 @@ async fn read<T: Send + 'static>(
 }
 
 /// Whoever reads from far back is becoming a resident, and must not hold up a heal.
-fn upload_priority(room: &RoomHandle, items: usize, first_position: usize) -> Priority {
+fn upload_priority(room: &RoomHandle, items: usize, first_position: Position) -> Priority {
     match priority(items) {
-        Priority::Backlog if first_position.saturating_add(RECENT) < room.summary().resolved => {
+        Priority::Backlog
+            if first_position.index().saturating_add(RECENT) < room.summary().resolved =>
+        {
             Priority::Bulk
         }
         priority => priority,
@@ -195,13 +198,20 @@ async fn serve_log(
     let (room, step) = (syncing.held(&room_id, &request.origin)?, step.get());
     let items = to.saturating_sub(from).div_ceil(step);
     // Samples span the whole log, whoever asks for them.
-    let priority = if step == 1 { upload_priority(&room, items, from) } else { priority(items) };
+    let priority = if step == 1 {
+        upload_priority(&room, items, Position::new(from))
+    } else {
+        priority(items)
+    };
     if priority == Priority::Bulk {
         read(&room, &request, Priority::Live, |_| Ok(())).await?;
         syncing.admit_to_history(&request.origin)?;
     }
     let list = move |mut reader: Reader| {
-        let positions = (from..to.min(reader.tally().length)).step_by(step).take(MAX_LISTED_IDS);
+        let positions = (from..to.min(reader.tally().length))
+            .step_by(step)
+            .take(MAX_LISTED_IDS)
+            .map(Position::new);
         if step == 1 { reader.list(positions) } else { reader.sample(positions) }
     };
     Ok(pack_ids(read(&room, &request, priority, list).await?))
@@ -220,7 +230,7 @@ async fn serve_packed(
     if let (Priority::Backlog, Some(&first)) = (priority, ids.first()) {
         let position =
             read(&room, &request, Priority::Live, move |it| Ok(it.room.position(&first))).await?;
-        priority = upload_priority(&room, ids.len(), position.unwrap_or(0));
+        priority = upload_priority(&room, ids.len(), position.unwrap_or_default());
     }
     let places = match priority {
         Priority::Backlog => Some(&syncing.backlogs),

@@ -16,6 +16,7 @@ use roomstate_federation::{
     Gossip, GossipMessage, KeyDocument, MAX_MESSAGE_BYTES, Validation, now,
 };
 use roomstate_protocol::sync::chunk::{self, Packer};
+use roomstate_room::Position;
 use tokio::time::{sleep, timeout};
 
 use super::room::RoomSync;
@@ -45,11 +46,11 @@ pub(super) async fn keep_publishing(syncing: Syncing, sync: Arc<RoomSync>) {
         take_mesh_if_busy(&syncing, &sync);
         let batch = std::iter::once(first).chain(std::iter::from_fn(|| commits.try_next()));
         let batch = batch.filter(|commit| commit.source.as_ref().is_some_and(is_new));
-        let positions = Vec::from_iter(batch.map(|commit| commit.positions));
-        if positions.is_empty() {
+        let batch = Vec::from_iter(batch);
+        if batch.is_empty() {
             continue;
         }
-        let is_import = positions.iter().any(|positions| positions.len() > MAX_BURST);
+        let is_import = batch.iter().any(|commit| commit.events().len() > MAX_BURST);
         let Some(mesh) = sync.mesh().filter(|it| !is_import && !it.neighbours().is_empty()) else {
             sync.tell_partners();
             continue;
@@ -57,8 +58,9 @@ pub(super) async fn keep_publishing(syncing: Syncing, sync: Arc<RoomSync>) {
         let (keys, links) = (sync.room.keys().clone(), mesh.clone());
         let pack = move |room: &mut LiveRoom| {
             expel_unwelcome(room, &links);
-            let is_accepted = |at: &usize| *at < room.len() && room.verdict_at(*at).is_ok();
-            let accepted = positions.into_iter().flatten().filter(is_accepted).collect();
+            let is_accepted = |at: &Position| *at < room.end() && room.verdict_at(*at).is_ok();
+            let accepted =
+                batch.iter().flat_map(|commit| commit.events()).filter(is_accepted).collect();
             write_messages(room, &keys, accepted)
         };
         let messages = sync.room.run_admitted(Priority::Live, 1, pack).await;
@@ -90,7 +92,7 @@ pub(super) fn expel_unwelcome(room: &mut LiveRoom, mesh: &Gossip) {
 fn write_messages(
     room: &mut LiveRoom,
     keys: &RoomKeys,
-    positions: Vec<usize>,
+    positions: Vec<Position>,
 ) -> Result<Vec<Vec<u8>>, JobError> {
     let per_message = if positions.len() <= MAX_SINGLY { 1 } else { usize::MAX };
     let (mut positions, mut messages) = (positions.into_iter().peekable(), Vec::new());

@@ -11,7 +11,7 @@ use roomstate_federation::{ClientAddress, now, now_ms};
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::witness::{FeedMerges, MAX_QUESTION_HEADS, WitnessReply};
 use roomstate_protocol::{Backoff, Timers};
-use roomstate_room::{Budget, RoomError};
+use roomstate_room::{Budget, Position, RoomError};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -212,7 +212,7 @@ fn try_to_observe(room: &mut LiveRoom, at: &At, priority: Priority) -> Result<Ou
     let Some(positions) = positions else { return Ok(Outcome::Unresolved) };
     // A new event on an ancient parent has a new position, and costs just as much.
     let is_ancient = matches!(at, At::Heads(_))
-        && (positions.iter().any(|position| position + ANCIENT_EVENTS < room.len())
+        && (positions.iter().any(|&position| position + ANCIENT_EVENTS < room.end())
             || room.is_costly(at.events())?);
     if is_ancient && priority != Priority::Bulk {
         return Ok(Outcome::Ancient);
@@ -226,13 +226,13 @@ fn try_to_observe(room: &mut LiveRoom, at: &At, priority: Priority) -> Result<Ou
 
 /// How many of the newest events are neither at `positions` nor ancestors of those. The far side
 /// of a partition that has only just healed does not count.
-fn count_behind(room: &mut LiveRoom, positions: &[usize]) -> usize {
+fn count_behind(room: &mut LiveRoom, positions: &[Position]) -> usize {
     let in_use = room.present().events_in_use();
     let window = in_use.saturating_sub(BEHIND_WINDOW)..in_use;
-    let first = window.start;
-    let mut is_ancestor = vec![false; room.len() - first];
-    let mark = |is_ancestor: &mut [bool], position: usize| {
-        position.checked_sub(first).inspect(|&index| is_ancestor[index] = true);
+    let first = Position::new(window.start);
+    let mut is_ancestor = vec![false; room.end() - first];
+    let mark = |is_ancestor: &mut [bool], position: Position| {
+        position.since(first).inspect(|&index| is_ancestor[index] = true);
     };
     positions.iter().for_each(|&position| mark(&mut is_ancestor, position));
     for index in (0..is_ancestor.len()).rev() {

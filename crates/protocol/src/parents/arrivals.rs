@@ -21,15 +21,15 @@ pub(super) struct Arrivals {
 }
 
 impl Arrivals {
-    pub fn new(now: Time, events: usize) -> Self {
-        Self { settled: events, settled_at: now, batches: VecDeque::new() }
+    pub fn new(now: Time, end: Position) -> Self {
+        Self { settled: end, settled_at: now, batches: VecDeque::new() }
     }
 
-    /// Says that the room has grown to this many events.
-    pub fn note(&mut self, now: Time, events: usize) {
+    /// Says that the room has grown up to `end`.
+    pub fn note(&mut self, now: Time, end: Position) {
         match self.batches.back_mut() {
-            Some((end, at)) if now.since(*at) < GRAIN => *end = events,
-            _ => self.batches.push_back((events, now)),
+            Some((last, at)) if now.since(*at) < GRAIN => *last = end,
+            _ => self.batches.push_back((end, now)),
         }
     }
 

@@ -57,8 +57,8 @@ impl Comparison {
                 tips.push(event);
             }
         }
-        let newest = tips.iter().copied().max().unwrap_or(0);
-        let floor = parents.iter().copied().min().unwrap_or(newest).saturating_sub(WINDOW);
+        let newest = tips.iter().copied().max().unwrap_or_default();
+        let floor = parents.iter().copied().min().unwrap_or(newest).back(WINDOW);
         let mut this = Self { tips, descendants: Vec::new(), groups: Vec::new(), parents: 0 };
         this.parents = this.set_of(parents);
         let mut walk = Walk { newest, all: this.set_of(&this.tips), below: Vec::new(), open: 0 };
@@ -175,10 +175,10 @@ impl Comparison {
         floor: Position,
         settled: Position,
     ) {
-        const EMPTY: Group = Group { events: 0, oldest: Position::MAX, is_binding: false };
+        const EMPTY: Group = Group { events: 0, oldest: Position::FIRST, is_binding: false };
         // Neighbours are mostly below the same tips, so a group is looked up once for all of them.
         let (mut groups, mut last) = (BTreeMap::new(), (0, EMPTY));
-        for event in (floor..=walk.newest).rev() {
+        for event in floor.until(walk.newest + 1).rev() {
             if walk.open == 0 {
                 break;
             }
@@ -246,19 +246,20 @@ mod tests {
     #[test]
     fn an_event_beyond_the_window_is_lagging() {
         let mut room = Model::default();
-        let newest = room.chain(&[0], WINDOW + 5000);
-        let [old, new] = [room.chain(&[7], 1), room.chain(&[newest], 1)];
-        let comparison = Comparison::new(&room, &[newest], &[7, old, new], 0);
+        let newest = room.chain(&[Position::FIRST], WINDOW + 5000);
+        let early = Position::new(7);
+        let [old, new] = [room.chain(&[early], 1), room.chain(&[newest], 1)];
+        let comparison = Comparison::new(&room, &[newest], &[early, old, new], Position::FIRST);
         let branch = |event| comparison.branch(comparison.set_of(&[event]), comparison.parents);
-        assert_eq!([7, old, new].map(branch), [Branch::Lagging, Branch::Lagging, Branch::Near]);
+        assert_eq!([early, old, new].map(branch), [Branch::Lagging, Branch::Lagging, Branch::Near]);
     }
 
     #[test]
     fn a_descendant_takes_the_slots_of_its_ancestors_and_frees_one_for_an_earlier_candidate() {
         let mut room = Model::default();
-        let [a, b, c, d] = [(); 4].map(|()| room.chain(&[0], 1));
+        let [a, b, c, d] = [(); 4].map(|()| room.chain(&[Position::FIRST], 1));
         let merge = room.chain(&[a, b], 1);
-        let comparison = Comparison::new(&room, &[a, b], &[c, d, merge], 0);
+        let comparison = Comparison::new(&room, &[a, b], &[c, d, merge], Position::FIRST);
         let fill = |order: &[_]| comparison.events(comparison.fill(comparison.parents, order, 2));
         assert_eq!(fill(&[c, d]), [a, b]);
         assert_eq!(fill(&[c, merge, d]), [c, merge]);

@@ -129,7 +129,7 @@ impl Deferred {
     ) -> Option<Time> {
         let has_restriction = !restrictions.is_empty();
         let restrictions = restrictions.iter().map(|&event| (event, (Reason::Lagging, event)));
-        let (mut oldest, mut newest, mut has_other_side) = (None, 0, false);
+        let (mut oldest, mut newest, mut has_other_side) = (None, Position::FIRST, false);
         for (tip, (reason, first)) in self.mergeable_with_details(now).chain(restrictions) {
             (oldest, newest) = (Some(first.min(oldest.unwrap_or(first))), newest.max(tip));
             has_other_side |= reason == Reason::OtherSide;

@@ -1,15 +1,11 @@
 //! What choosing parents needs to know of a room.
 
-pub use roomstate_room::Effect;
-
-/// An event's place in this server's log. Ancestors come first, and otherwise the order is that of
-/// arrival. Other servers have other positions.
-pub type Position = usize;
+pub use roomstate_room::{Effect, Position};
 
 /// A room's resolved events. A server implements this on its room, and a simulation on a model.
 pub trait Graph {
-    /// How many events there are.
-    fn events(&self) -> usize;
+    /// The position that the next event will get.
+    fn end(&self) -> Position;
 
     /// The accepted events that have no accepted descendant, oldest first.
     fn forward_extremities(&self) -> Vec<Position>;
@@ -46,6 +42,7 @@ pub struct Ancestors(Vec<u64>);
 impl Ancestors {
     /// Whether the event is in the set.
     pub fn contains(&self, event: Position) -> bool {
+        let event = event.index();
         self.0.get(event / 64).is_some_and(|word| word >> (event % 64) & 1 == 1)
     }
 
@@ -55,12 +52,12 @@ impl Ancestors {
         tips: &[Position],
         parents_of: impl Fn(Position) -> I,
     ) -> usize {
-        let words = tips.iter().map(|tip| tip / 64 + 1).fold(self.0.len(), usize::max);
+        let words = tips.iter().map(|tip| tip.index() / 64 + 1).fold(self.0.len(), usize::max);
         self.0.resize(words, 0);
         let (mut unvisited, mut added) = (Vec::new(), 0);
         let mut mark = |event: Position, unvisited: &mut Vec<Position>| {
             if !self.contains(event) {
-                self.0[event / 64] |= 1 << (event % 64);
+                self.0[event.index() / 64] |= 1 << (event.index() % 64);
                 unvisited.push(event);
                 added += 1;
             }
@@ -74,13 +71,14 @@ impl Ancestors {
 
     /// The positions below `end` that are not in the set, in order.
     pub fn others(&self, end: Position) -> impl DoubleEndedIterator<Item = Position> {
-        let with_gaps = (0..end.div_ceil(64)).filter(|&word| self.0.get(word) != Some(&u64::MAX));
-        let positions = with_gaps.flat_map(|word| 64 * word..64 * (word + 1));
+        let with_gaps =
+            (0..end.index().div_ceil(64)).filter(|&word| self.0.get(word) != Some(&u64::MAX));
+        let positions = with_gaps.flat_map(|word| 64 * word..64 * (word + 1)).map(Position::new);
         positions.filter(move |&event| event < end && !self.contains(event))
     }
 
     /// Removes every event from `start` on, and perhaps a few before it.
     pub(super) fn truncate(&mut self, start: Position) {
-        self.0.truncate(start / 64);
+        self.0.truncate(start.index() / 64);
     }
 }

@@ -50,8 +50,8 @@ pub struct Parents {
     /// The chosen parents and their ancestors.
     merged: Ancestors,
     last_choice: Option<Choice>,
-    /// How many of the room's events have been looked at.
-    observed: usize,
+    /// The events before this position have been looked at.
+    observed: Position,
     /// How many of those were state events other than joins.
     changes: u64,
     /// The events that could be restrictions, and are not merged.
@@ -67,7 +67,7 @@ pub struct Parents {
 #[derive(Debug)]
 struct Choice {
     at: Time,
-    events: usize,
+    end: Position,
     changes: u64,
     was_amid_backlog: bool,
     /// Whether a forward extremity found no slot.
@@ -91,7 +91,7 @@ impl Parents {
         let mut merged = Ancestors::default();
         merged.add(&stored, |event| room.prev_events(event));
         let restricts = |&event: &Position| room.effect(event) == Effect::Restricts;
-        let restricting = merged.others(room.events()).filter(restricts).collect();
+        let restricting = merged.others(room.end()).filter(restricts).collect();
         let is_own = |&event: &Position| server_of(room.sender(event)) == Some(own_name);
         Self {
             timers,
@@ -99,12 +99,12 @@ impl Parents {
             chosen: stored,
             merged,
             last_choice: None,
-            observed: room.events(),
+            observed: room.end(),
             changes: 0,
             restricting,
             last_restricting: None,
             last_own: room.forward_extremities().into_iter().rfind(is_own),
-            arrivals: Arrivals::new(now, room.events()),
+            arrivals: Arrivals::new(now, room.end()),
             deferred: Deferred::new(timers, random),
             templates: Templates::default(),
         }
@@ -113,11 +113,11 @@ impl Parents {
     /// Takes note of the events that have arrived. All methods that take the room do this first.
     pub fn observe(&mut self, now: Time, room: &impl Graph) {
         self.arrivals.settle(now, self.timers.settling);
-        if self.observed == room.events() {
+        if self.observed == room.end() {
             return;
         }
-        self.arrivals.note(now, room.events());
-        for event in std::mem::replace(&mut self.observed, room.events())..room.events() {
+        self.arrivals.note(now, room.end());
+        for event in std::mem::replace(&mut self.observed, room.end()).until(room.end()) {
             let effect = room.effect(event);
             self.changes += u64::from(matches!(effect, Effect::Restricts | Effect::SetsState));
             if effect == Effect::Restricts {
@@ -140,11 +140,8 @@ impl Parents {
     /// Chooses the parents anew, if anything has arrived since the last choice.
     pub fn choose(&mut self, now: Time, room: &mut impl Graph) -> &[Position] {
         self.observe(now, room);
-        let circumstances = (room.events(), self.deferred.is_amid_backlog(now));
-        if self
-            .last_choice
-            .as_ref()
-            .is_none_or(|it| (it.events, it.was_amid_backlog) != circumstances)
+        let circumstances = (room.end(), self.deferred.is_amid_backlog(now));
+        if self.last_choice.as_ref().is_none_or(|it| (it.end, it.was_amid_backlog) != circumstances)
         {
             self.choose_anew(now, room);
         }
@@ -233,7 +230,7 @@ impl Parents {
         }
         self.last_choice = Some(Choice {
             at: now,
-            events: room.events(),
+            end: room.end(),
             changes: self.changes,
             was_amid_backlog: amid_backlog,
             is_crowded,
@@ -246,7 +243,7 @@ impl Parents {
     fn waiting(&self, room: &impl Graph, extremities: &[Position]) -> Vec<Position> {
         let hidden = self.deferred.because(Reason::Costly).flat_map(|it| room.prev_events(it));
         let hidden =
-            hidden.filter(|&it| it + NEAR > room.events() && room.effect(it) != Effect::Rejected);
+            hidden.filter(|&it| it + NEAR > room.end() && room.effect(it) != Effect::Rejected);
         let mut waiting: Vec<_> = extremities.iter().copied().chain(hidden).collect();
         waiting.retain(|&event| !self.merged.contains(event) && !self.deferred.contains(event));
         waiting.sort_unstable();

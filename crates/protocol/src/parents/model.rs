@@ -17,7 +17,7 @@ pub struct ModelEvent {
     pub timestamp: i64,
 }
 
-/// A graph of events that begins with a create event at position 0.
+/// A graph of events that begins with a create event at the first position.
 #[derive(Clone, Debug)]
 pub struct Model {
     events: Vec<ModelEvent>,
@@ -37,7 +37,7 @@ impl ModelEvent {
 impl Default for Model {
     fn default() -> Self {
         let events = vec![ModelEvent::message(&[])];
-        Self { events, extremities: BTreeSet::from([0]), ancient: BTreeSet::new() }
+        Self { events, extremities: BTreeSet::from([Position::FIRST]), ancient: BTreeSet::new() }
     }
 }
 
@@ -45,9 +45,9 @@ impl Model {
     /// Adds an accepted event, and returns its position.
     pub fn push(&mut self, event: ModelEvent) -> Position {
         event.parents.iter().for_each(|parent| _ = self.extremities.remove(parent));
-        self.extremities.insert(self.events.len());
+        self.extremities.insert(self.end());
         self.events.push(event);
-        self.events.len() - 1
+        self.end().back(1)
     }
 
     /// Adds `length` messages in a line on top of `parents`, and returns the last.
@@ -58,8 +58,8 @@ impl Model {
 }
 
 impl Graph for Model {
-    fn events(&self) -> usize {
-        self.events.len()
+    fn end(&self) -> Position {
+        Position::new(self.events.len())
     }
 
     fn forward_extremities(&self) -> Vec<Position> {
@@ -67,19 +67,19 @@ impl Graph for Model {
     }
 
     fn prev_events(&self, event: Position) -> impl Iterator<Item = Position> {
-        self.events[event].parents.iter().copied()
+        self.events[event.index()].parents.iter().copied()
     }
 
     fn effect(&self, event: Position) -> Effect {
-        self.events[event].effect
+        self.events[event.index()].effect
     }
 
     fn sender(&self, event: Position) -> &str {
-        &self.events[event].sender
+        &self.events[event.index()].sender
     }
 
     fn timestamp(&self, event: Position) -> i64 {
-        self.events[event].timestamp
+        self.events[event.index()].timestamp
     }
 
     fn is_ancient(&mut self, event: Position) -> bool {

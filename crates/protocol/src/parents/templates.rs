@@ -53,8 +53,8 @@ pub(super) struct Templates {
 #[derive(Debug)]
 struct PreHeal {
     parents: Vec<Position>,
-    /// How many events the room had then.
-    events: usize,
+    /// Where the room's log ended then.
+    end: Position,
     /// When the backlog began, or an earlier restriction arrived that the parents lack.
     since: Time,
     /// When part of the backlog last arrived.
@@ -74,8 +74,8 @@ impl Templates {
 impl PreHeal {
     /// Whether the backlog has forked from our branch long ago. Otherwise it was we who were behind.
     fn is_heal(&self, room: &impl Graph) -> bool {
-        let first = self.events..room.events().min(self.events + FIRST_OF_BACKLOG);
-        first.flat_map(|event| room.prev_events(event)).any(|parent| parent + NEAR < self.events)
+        let first = self.end.until(room.end().min(self.end + FIRST_OF_BACKLOG));
+        first.flat_map(|event| room.prev_events(event)).any(|parent| parent + NEAR < self.end)
     }
 }
 
@@ -123,7 +123,7 @@ impl Parents {
 
     /// About how many events templates are built on.
     pub fn events_in_use(&self, now: Time, room: &impl Graph) -> usize {
-        self.pre_heal(now, room).map_or(room.events(), |pre_heal| pre_heal.events)
+        self.pre_heal(now, room).map_or(room.end(), |pre_heal| pre_heal.end).index()
     }
 
     /// Remembers the propagated extremities, unless a heal has done so lately. Otherwise one
@@ -140,7 +140,7 @@ impl Parents {
             self.restrictions(room).into_iter().map(|it| self.arrivals.of(it)).min();
         self.templates.pre_heal = self.propagated(now, room).map(|parents| PreHeal {
             parents,
-            events: room.events(),
+            end: room.end(),
             since: waiting_since.unwrap_or(now.time),
             backlog_at: now.time,
         });
@@ -192,7 +192,7 @@ impl Parents {
         shared: &[Position],
     ) -> Option<Vec<Position>> {
         self.last_choice.as_ref().filter(|_| shared.len() == MAX_PREV_EVENTS)?;
-        let known = self.last_choice.as_ref()?.events;
+        let known = self.last_choice.as_ref()?.end;
         let mut left_over = self.waiting(room, &room.forward_extremities());
         let dealt = &mut self.templates.dealt;
         dealt.retain(|_, at| now.since(*at) < self.timers.dealt_extremity);
@@ -251,10 +251,12 @@ mod tests {
     fn events_that_are_still_spreading_give_way_to_their_newest_other_ancestors() {
         let mut room = Model::default();
         for parents in [&[0][..], &[1], &[0], &[2, 3], &[1], &[4, 5], &[3]] {
-            room.chain(parents, 1);
+            room.chain(&Vec::from_iter(parents.iter().copied().map(Position::new)), 1);
         }
         let without = |left_out: &[usize]| {
-            extremities_without(&room, vec![6, 7], |it| left_out.contains(&it))
+            let tips = [6, 7].map(Position::new).into();
+            let kept = extremities_without(&room, tips, |it| left_out.contains(&it.index()));
+            Vec::from_iter(kept.into_iter().map(Position::index))
         };
         assert_eq!(without(&[]), [7, 6]);
         assert_eq!(without(&[6]), [7, 5, 4]);

@@ -11,6 +11,8 @@ use crate::Now;
 
 const TIMERS: &Timers = &Timers::DEFAULT;
 const WIDE: Joiner = Joiner::Verifying { is_wide: true };
+/// The last of the events that every test begins with.
+const TIP: Position = Position::new(99);
 const HONEST: &str = "@mod:honest.example";
 const OWN: &str = "@user:own.example";
 /// Events and templates must descend from a ban within this time.
@@ -27,11 +29,11 @@ impl Server {
     /// It holds a line of 100 events, and has chosen the last.
     fn new(seed: u64) -> Self {
         let (mut room, now) = (Model::default(), Now { time: Time::ZERO, unix_ms: 1_000_000 });
-        room.chain(&[0], 99);
+        room.chain(&[Position::FIRST], 99);
         let random = Random::seed_from_u64(seed);
         let parents = Parents::new(now.time, &room, Vec::new(), "own.example", TIMERS, random);
         let mut server = Self { room, parents, now };
-        assert_eq!(server.choose(), [99]);
+        assert_eq!(server.choose(), [TIP]);
         server
     }
 
@@ -96,11 +98,11 @@ impl Server {
 
     /// Two sides of 5,000 and 6,000 events. Ours has settled, and the other has just been pulled.
     fn heal(&mut self) -> [Position; 2] {
-        let ours = self.room.chain(&[99], 5000);
+        let ours = self.room.chain(&[TIP], 5000);
         self.choose();
         self.wait(TIMERS.settling);
         self.parents.expect_backlog(self.now, &mut self.room);
-        let half = self.room.chain(&[99], 3000);
+        let half = self.room.chain(&[TIP], 3000);
         assert_eq!(self.all_parents(), [[ours]; 4], "half a backlog is not merged");
         let theirs = self.room.chain(&[half], 3000);
         self.parents.note_backlog(self.now.time, false);
@@ -111,18 +113,18 @@ impl Server {
 #[test]
 fn near_forks_are_all_chosen() {
     let mut server = Server::new(1);
-    let [a, b] = [3, 200].map(|length| server.room.chain(&[90], length));
-    assert_eq!(server.choose(), [99, a, b]);
-    assert_eq!(server.all_parents(), [[99, a, b]; 4]);
+    let [a, b] = [3, 200].map(|length| server.room.chain(&[Position::new(90)], length));
+    assert_eq!(server.choose(), [TIP, a, b]);
+    assert_eq!(server.all_parents(), [[TIP, a, b]; 4]);
 }
 
 #[test]
 fn a_heavier_fork_never_displaces_a_ban_and_is_merged_instead() {
     for (length, restarts) in [(1100, false), (1100, true), (33_000, false), (33_000, true)] {
         let mut server = Server::new(1);
-        let ban = server.push(&[99], HONEST, Effect::Restricts);
+        let ban = server.push(&[TIP], HONEST, Effect::Restricts);
         server.choose();
-        let fork = server.room.chain(&[99], length);
+        let fork = server.room.chain(&[TIP], length);
         if restarts {
             server.restart();
         }
@@ -136,13 +138,13 @@ fn a_heavier_fork_never_displaces_a_ban_and_is_merged_instead() {
 fn the_heaviest_branch_leads_only_while_what_it_lacks_is_recent() {
     let chosen_after = |pause: Duration, restarts: bool| {
         let mut server = Server::new(1);
-        let message = server.room.chain(&[99], 1);
+        let message = server.room.chain(&[TIP], 1);
         server.choose();
         server.wait(pause);
         if restarts {
             server.restart();
         }
-        let fork = server.room.chain(&[99], 2000);
+        let fork = server.room.chain(&[TIP], 2000);
         [[message], [fork]].iter().position(|it| *it == *server.choose())
     };
     assert_eq!(chosen_after(TIMERS.settling / 2, false), Some(1));
@@ -153,22 +155,22 @@ fn the_heaviest_branch_leads_only_while_what_it_lacks_is_recent() {
 #[test]
 fn nothing_settles_while_the_room_catches_up() {
     let mut server = Server::new(1);
-    server.room.chain(&[99], 1);
+    server.room.chain(&[TIP], 1);
     server.choose();
     server.wait(2 * TIMERS.settling);
     server.parents.note_catching_up(server.now.time);
-    let main = server.room.chain(&[99], 2000);
+    let main = server.room.chain(&[TIP], 2000);
     assert_eq!(server.choose(), [main]);
 }
 
 #[test]
 fn a_ban_among_siblings_is_in_all_parents_even_when_every_chosen_slot_has_settled() {
     let mut server = Server::new(1);
-    server.siblings(99, 100);
+    server.siblings(TIP, 100);
     assert_eq!(server.choose().len(), MAX_CHOSEN);
     server.wait(TIMERS.settling);
-    let ban = server.push(&[99], HONEST, Effect::Restricts);
-    server.siblings(99, 100);
+    let ban = server.push(&[TIP], HONEST, Effect::Restricts);
+    server.siblings(TIP, 100);
     for _ in 0..50 {
         server.assert_all_descend_from(ban);
     }
@@ -179,17 +181,17 @@ fn a_ban_among_siblings_is_in_all_parents_even_when_every_chosen_slot_has_settle
 #[test]
 fn free_slots_go_to_restrictions_by_sender_then_to_our_own_event_then_to_origins_in_turn() {
     let mut server = Server::new(1);
-    server.siblings(99, 50);
-    let ban = server.push(&[99], HONEST, Effect::Restricts);
-    let own = server.push(&[99], OWN, Effect::Message);
-    let other = server.push(&[99], "@user:other.example", Effect::Message);
-    server.siblings(99, 50);
+    server.siblings(TIP, 50);
+    let ban = server.push(&[TIP], HONEST, Effect::Restricts);
+    let own = server.push(&[TIP], OWN, Effect::Message);
+    let other = server.push(&[TIP], "@user:other.example", Effect::Message);
+    server.siblings(TIP, 50);
     let chosen = server.choose();
     assert!([ban, own, other].iter().all(|it| chosen.contains(it)), "{chosen:?}");
 
     let mut server = Server::new(1);
-    let ban = server.push(&[99], HONEST, Effect::Restricts);
-    (0..100).for_each(|_| _ = server.push(&[99], "@mod:hostile.example", Effect::Restricts));
+    let ban = server.push(&[TIP], HONEST, Effect::Restricts);
+    (0..100).for_each(|_| _ = server.push(&[TIP], "@mod:hostile.example", Effect::Restricts));
     assert!(server.choose().contains(&ban));
 }
 
@@ -257,9 +259,9 @@ fn members_and_newcomers_alone_merge_a_heal_within_seconds_of_the_backlog() {
 fn no_backlog_and_no_growing_branch_keeps_a_far_ban_out_for_30_seconds() {
     for seed in 0..20 {
         let mut server = Server::new(seed);
-        server.room.chain(&[99], 5000);
+        server.room.chain(&[TIP], 5000);
         server.choose();
-        let ban = server.push(&[99], HONEST, Effect::Restricts);
+        let ban = server.push(&[TIP], HONEST, Effect::Restricts);
         let (mut far, step) = (ban, Duration::from_millis(500));
         for round in 0..59 {
             far = server.room.chain(&[far], 1);
@@ -278,9 +280,9 @@ fn no_backlog_and_no_growing_branch_keeps_a_far_ban_out_for_30_seconds() {
 fn one_template_merges_a_lagging_branch_but_all_do_if_it_has_a_ban() {
     for (effect, merging) in [(Effect::Message, 1), (Effect::Restricts, 5)] {
         let mut server = Server::new(1);
-        server.room.chain(&[99], 5000);
+        server.room.chain(&[TIP], 5000);
         server.choose();
-        let lagging = server.push(&[99], HONEST, effect);
+        let lagging = server.push(&[TIP], HONEST, effect);
         server.wait(*TIMERS.merge_quiet_period.end());
         let templates = (0..5).map(|_| server.for_template(Joiner::Trusting));
         assert_eq!(templates.filter(|parents| parents.contains(&lagging)).count(), merging);
@@ -290,9 +292,9 @@ fn one_template_merges_a_lagging_branch_but_all_do_if_it_has_a_ban() {
 #[test]
 fn an_ancient_branch_waits_for_minutes_but_a_restriction_on_it_does_not() {
     let mut server = Server::new(1);
-    let main = server.room.chain(&[99], 5000);
+    let main = server.room.chain(&[TIP], 5000);
     let [message, ban] =
-        [Effect::Message, Effect::Restricts].map(|it| server.push(&[5], HONEST, it));
+        [Effect::Message, Effect::Restricts].map(|it| server.push(&[Position::new(5)], HONEST, it));
     server.room.ancient.extend([message, ban]);
     assert_eq!(server.for_event(), [main]);
     server.wait(*TIMERS.merge_quiet_period.end());
@@ -304,8 +306,8 @@ fn an_ancient_branch_waits_for_minutes_but_a_restriction_on_it_does_not() {
 #[test]
 fn a_merge_that_is_held_back_does_not_hide_its_recent_parents() {
     let mut server = Server::new(1);
-    let recent = server.room.chain(&[99], 1);
-    let merge = server.room.chain(&[recent, 5], 1);
+    let recent = server.room.chain(&[TIP], 1);
+    let merge = server.room.chain(&[recent, Position::new(5)], 1);
     server.parents.hold_back(server.now.time, merge);
     server.wait(PROMISE);
     assert_eq!(server.all_parents(), [[recent]; 4]);
@@ -314,17 +316,17 @@ fn a_merge_that_is_held_back_does_not_hide_its_recent_parents() {
 #[test]
 fn a_merge_that_is_held_back_does_not_bring_a_rejected_parent_into_the_choice() {
     let mut server = Server::new(1);
-    let rejected = server.push(&[99], HONEST, Effect::Rejected);
-    let merge = server.room.chain(&[rejected, 5], 1);
+    let rejected = server.push(&[TIP], HONEST, Effect::Rejected);
+    let merge = server.room.chain(&[rejected, Position::new(5)], 1);
     server.parents.hold_back(server.now.time, merge);
-    assert_eq!(server.all_parents(), [[99]; 4]);
+    assert_eq!(server.all_parents(), [[TIP]; 4]);
 }
 
 #[test]
 fn a_wide_room_s_templates_leave_out_the_last_second_but_not_a_ban() {
     let mut server = Server::new(1);
-    let message = server.push(&[99], HONEST, Effect::Message);
-    assert_eq!(server.for_template(WIDE), [99]);
+    let message = server.push(&[TIP], HONEST, Effect::Message);
+    assert_eq!(server.for_template(WIDE), [TIP]);
     assert_eq!(server.for_template(Joiner::Verifying { is_wide: false }), [message]);
     let ban = server.push(&[message], HONEST, Effect::Restricts);
     let last = server.push(&[ban], HONEST, Effect::Message);
@@ -335,7 +337,7 @@ fn a_wide_room_s_templates_leave_out_the_last_second_but_not_a_ban() {
 
 #[test]
 fn templates_stay_the_same_for_a_whole_step_and_then_move_on() {
-    let (mut server, mut events) = (Server::new(1), vec![99]);
+    let (mut server, mut events) = (Server::new(1), vec![TIP]);
     let tick = TIMERS.propagation_step / 5;
     let mut templates = Vec::new();
     for _ in 0..60 {
@@ -351,7 +353,7 @@ fn templates_stay_the_same_for_a_whole_step_and_then_move_on() {
 fn of_too_many_propagated_extremities_a_template_takes_the_oldest_and_the_newest() {
     let (mut server, mut joins) = (Server::new(1), Vec::new());
     for _ in 0..30 {
-        joins.push(server.push(&[99], HONEST, Effect::Joins));
+        joins.push(server.push(&[TIP], HONEST, Effect::Joins));
         server.wait(Duration::from_millis(1));
     }
     server.wait(2 * TIMERS.propagation);
@@ -361,7 +363,7 @@ fn of_too_many_propagated_extremities_a_template_takes_the_oldest_and_the_newest
 #[test]
 fn templates_that_are_made_together_merge_all_that_a_burst_of_joins_has_left() {
     let mut server = Server::new(1);
-    server.siblings(99, 200);
+    server.siblings(TIP, 200);
     let templates: Vec<_> = (0..12).map(|_| server.for_template(Joiner::Trusting)).collect();
     templates.iter().for_each(|parents| _ = server.room.chain(parents, 1));
     assert_eq!(server.room.forward_extremities().len(), templates.len());
@@ -371,14 +373,15 @@ fn templates_that_are_made_together_merge_all_that_a_burst_of_joins_has_left() {
 fn whatever_arrives_no_choice_drops_a_restriction_or_a_settled_event() {
     for seed in 0..40 {
         let (mut server, mut random) = (Server::new(seed), Random::seed_from_u64(seed));
-        let mut arrived = vec![None; server.room.events()];
+        let mut arrived = vec![None; server.room.end().index()];
         for _ in 0..60 {
             let before = server.parents.merged().clone();
-            let (events, extremities) = (server.room.events(), server.room.forward_extremities());
+            let (events, extremities) =
+                (server.room.end().index(), server.room.forward_extremities());
             let mut parents: Vec<_> =
                 extremities.choose_multiple(&mut random, 3).copied().collect();
             parents.truncate(random.random_range(0..4));
-            parents.push(random.random_range(0..events));
+            parents.push(Position::new(random.random_range(0..events)));
             match random.random_range(0..8) {
                 0 => _ = server.room.chain(&parents, 1500),
                 1 => _ = server.siblings(parents[0], 40),
@@ -389,17 +392,20 @@ fn whatever_arrives_no_choice_drops_a_restriction_or_a_settled_event() {
                 }
                 _ => _ = server.room.chain(&parents, 1),
             }
-            arrived.resize(server.room.events(), Some(server.now.time));
+            arrived.resize(server.room.end().index(), Some(server.now.time));
 
             let (chosen, for_event) = (server.choose(), server.for_event());
             assert!((1..=MAX_CHOSEN).contains(&chosen.len()) && for_event.len() <= MAX_PREV_EVENTS);
             let (merged, extended) = (server.ancestors(&chosen), server.ancestors(&for_event));
-            for (event, arrived) in arrived.iter().enumerate() {
+            for (event, arrived) in Position::FIRST.until(server.room.end()).zip(&arrived) {
                 let is_binding = server.room.effect(event) == Effect::Restricts
                     || arrived.is_none_or(|at| server.now.since(at) >= TIMERS.settling);
                 assert_eq!(merged.contains(event), server.parents.merged().contains(event));
                 let is_kept = merged.contains(event) && extended.contains(event);
-                assert!(is_kept || !is_binding || !before.contains(event), "seed {seed}: {event}");
+                assert!(
+                    is_kept || !is_binding || !before.contains(event),
+                    "seed {seed}: {event:?}"
+                );
             }
             server.wait(Duration::from_secs(random.random_range(0..8)));
         }

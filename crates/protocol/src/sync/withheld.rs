@@ -5,15 +5,21 @@
 
 use std::collections::BTreeSet;
 
+use roomstate_room::Position;
+
 /// The positions of the rejected events in a log that no accepted event descends from.
 #[derive(Default)]
-pub struct Withheld(BTreeSet<usize>);
+pub struct Withheld(BTreeSet<Position>);
 
 impl Withheld {
     /// Takes in the log's next event. `parents_of` gives an event's `prev_events` and `auth_events`.
-    pub fn push<P>(&mut self, position: usize, is_accepted: bool, parents_of: impl Fn(usize) -> P)
-    where
-        P: IntoIterator<Item = usize>,
+    pub fn push<P>(
+        &mut self,
+        position: Position,
+        is_accepted: bool,
+        parents_of: impl Fn(Position) -> P,
+    ) where
+        P: IntoIterator<Item = Position>,
     {
         if !is_accepted {
             self.0.insert(position);
@@ -28,7 +34,7 @@ impl Withheld {
     }
 
     /// Whether the event at a position is withheld.
-    pub fn contains(&self, position: usize) -> bool {
+    pub fn contains(&self, position: Position) -> bool {
         self.0.contains(&position)
     }
 }
@@ -47,11 +53,14 @@ mod tests {
             (true, &[0]),
             (true, &[2, 4]),
         ];
+        let parents_of = |it: Position| log[it.index()].1.iter().copied().map(Position::new);
         let mut withheld = Withheld::default();
         let mut after_each = Vec::new();
         for (position, (is_accepted, _)) in log.iter().enumerate() {
-            withheld.push(position, *is_accepted, |it| log[it].1.to_vec());
-            after_each.push(Vec::from_iter((0..log.len()).filter(|it| withheld.contains(*it))));
+            withheld.push(Position::new(position), *is_accepted, parents_of);
+            after_each.push(Vec::from_iter(
+                (0..log.len()).filter(|it| withheld.contains(Position::new(*it))),
+            ));
         }
         assert_eq!(after_each[4..], [vec![1, 2, 3], vec![3]]);
     }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use roomstate_certificate::Freshness;
+use roomstate_room::Position;
 
 use crate::{Now, Time, Timers};
 
@@ -20,37 +21,40 @@ const MAX_ARRIVALS: usize = 1024;
 /// A room's resolved events, named by their positions. An ancestor always has a lower position.
 pub trait Dag {
     /// The positions of an event's `prev_events`.
-    fn prev_events(&self, position: usize) -> impl Iterator<Item = usize>;
+    fn prev_events(&self, position: Position) -> impl Iterator<Item = Position>;
 }
 
 /// When a room's events came, and which parents it would have given a new event meanwhile.
 #[derive(Debug, Default)]
 pub struct RecentParents {
-    /// The number of events that have been noted.
-    length: usize,
+    /// The events before this position have been noted.
+    end: Position,
     /// The first position of each group of events that came together, and its time.
-    arrivals: VecDeque<(usize, u64)>,
+    arrivals: VecDeque<(Position, u64)>,
     /// The oldest first.
     snapshots: Vec<Snapshot>,
     /// The restrictions that have been in force, each with the number of the last snapshot at which
     /// it was new or not yet merged. The parents of later snapshots descend from it.
-    restrictions: BTreeMap<usize, u64>,
+    restrictions: BTreeMap<Position, u64>,
 }
 
 #[derive(Debug)]
 struct Snapshot {
     number: u64,
     taken_at: Time,
-    length: usize,
-    parents: Vec<usize>,
+    end: Position,
+    parents: Vec<Position>,
 }
 
 impl RecentParents {
-    /// Notes that the room now has `length` events. When the events of the first call came is
+    /// Notes that the room now ends at `end`. When the events of the first call came is
     /// not known, since they were read from disk.
-    pub fn note_length(&mut self, length: usize, now: Now, timers: &Timers) {
-        let (first, unix_ms) = (std::mem::replace(&mut self.length, length), present(now, timers));
-        if first > 0 && length > first && self.arrivals.back().is_none_or(|it| it.1 != unix_ms) {
+    pub fn note_end(&mut self, end: Position, now: Now, timers: &Timers) {
+        let (first, unix_ms) = (std::mem::replace(&mut self.end, end), present(now, timers));
+        if first > Position::FIRST
+            && end > first
+            && self.arrivals.back().is_none_or(|it| it.1 != unix_ms)
+        {
             self.arrivals.push_back((first, unix_ms));
         }
         if self.arrivals.len() > MAX_ARRIVALS {
@@ -61,20 +65,20 @@ impl RecentParents {
     /// Whether events have come since the last snapshot, and that is old enough for another.
     pub fn is_snapshot_due(&self, now: Now, timers: &Timers) -> bool {
         self.snapshots.last().is_none_or(|last| {
-            last.length < self.length && now.since(last.taken_at) >= timers.parents_snapshot
+            last.end < self.end && now.since(last.taken_at) >= timers.parents_snapshot
         })
     }
 
     /// The position of the first event that came after the last snapshot.
-    pub fn first_new(&self) -> usize {
-        self.snapshots.last().map_or(self.length, |last| last.length)
+    pub fn first_new(&self) -> Position {
+        self.snapshots.last().map_or(self.end, |last| last.end)
     }
 
     /// Records the present `parents`. `restrictions` are those in force that are no ancestors of
     /// the parents, or whose positions are [`first_new`](Self::first_new) or later.
-    pub fn take_snapshot(&mut self, parents: Vec<usize>, restrictions: &[usize], now: Now) {
+    pub fn take_snapshot(&mut self, parents: Vec<Position>, restrictions: &[Position], now: Now) {
         let number = self.snapshots.last().map_or(0, |last| last.number + 1);
-        self.snapshots.push(Snapshot { number, taken_at: now.time, length: self.length, parents });
+        self.snapshots.push(Snapshot { number, taken_at: now.time, end: self.end, parents });
         self.snapshots.retain(|it| {
             it.number == 0 || (number - it.number) >> it.number.trailing_zeros() < DENSE_SNAPSHOTS
         });
@@ -86,19 +90,19 @@ impl RecentParents {
     pub fn freshness(
         &self,
         dag: &impl Dag,
-        heads: &[usize],
-        (parents, restrictions): (&[usize], &[usize]),
+        heads: &[Position],
+        (parents, restrictions): (&[Position], &[Position]),
         present_ms: u64,
     ) -> Freshness {
         let mut asked = Ancestry::of(dag, heads);
         let mut snapshots = self.snapshots.iter().rev();
-        let mut next = (self.length, parents);
+        let mut next = (self.end, parents);
         let base = loop {
             let Some(snapshot) = snapshots.next() else { break None };
             if asked.has_all(&snapshot.parents) {
                 break Some(snapshot);
             }
-            next = (snapshot.length, &snapshot.parents);
+            next = (snapshot.end, &snapshot.parents);
         };
         let is_complete = asked.has_all(parents);
         if base.is_none() && !is_complete {
@@ -109,14 +113,14 @@ impl RecentParents {
             None => present_ms,
             Some(base) => {
                 let mut own = Ancestry::of(dag, next.1);
-                let has_time = self.received_ms(next.0.saturating_sub(1)) > 0;
-                let mut new = (base.length..next.0).take_while(|_| has_time);
+                let has_time = self.received_ms(next.0.back(1)) > 0;
+                let mut new = base.end.until(next.0).take_while(|_| has_time);
                 // If nothing new is lacking, an older branch was merged after the snapshot.
                 let lacking = new.find(|&it| !asked.has(it) && own.has(it));
-                self.received_ms(lacking.unwrap_or(base.length))
+                self.received_ms(lacking.unwrap_or(base.end))
             }
         };
-        let since_base = |(position, number): (&usize, &u64)| {
+        let since_base = |(position, number): (&Position, &u64)| {
             base.is_some_and(|base| *number >= base.number).then_some(*position)
         };
         let recent = self.restrictions.iter().filter_map(since_base);
@@ -126,7 +130,7 @@ impl RecentParents {
     }
 
     /// When the event at a position came, or zero if that is no longer known.
-    fn received_ms(&self, position: usize) -> u64 {
+    fn received_ms(&self, position: Position) -> u64 {
         let later = self.arrivals.partition_point(|&(first, _)| first <= position);
         later.checked_sub(1).map_or(0, |index| self.arrivals[index].1)
     }
@@ -141,17 +145,17 @@ pub fn present(now: Now, timers: &Timers) -> u64 {
 /// Some events and their ancestors, which are walked only as far back as somebody asks.
 struct Ancestry<'a, D> {
     dag: &'a D,
-    unvisited: BTreeSet<usize>,
+    unvisited: BTreeSet<Position>,
     /// In descending order.
-    visited: Vec<usize>,
+    visited: Vec<Position>,
 }
 
 impl<'a, D: Dag> Ancestry<'a, D> {
-    fn of(dag: &'a D, heads: &[usize]) -> Self {
+    fn of(dag: &'a D, heads: &[Position]) -> Self {
         Self { dag, unvisited: heads.iter().copied().collect(), visited: Vec::new() }
     }
 
-    fn has(&mut self, position: usize) -> bool {
+    fn has(&mut self, position: Position) -> bool {
         while !self.unvisited.contains(&position)
             && let Some(newest) = self.unvisited.last().copied().filter(|it| *it > position)
         {
@@ -163,7 +167,7 @@ impl<'a, D: Dag> Ancestry<'a, D> {
             || self.visited.binary_search_by(|it| position.cmp(it)).is_ok()
     }
 
-    fn has_all(&mut self, positions: &[usize]) -> bool {
+    fn has_all(&mut self, positions: &[Position]) -> bool {
         positions.iter().all(|&position| self.has(position))
     }
 }
@@ -186,10 +190,14 @@ mod tests {
     }
 
     impl Dag for Witness {
-        fn prev_events(&self, position: usize) -> impl Iterator<Item = usize> {
+        fn prev_events(&self, position: Position) -> impl Iterator<Item = Position> {
             self.reads.set(self.reads.get() + 1);
-            self.events[position].iter().copied()
+            self.events[position.index()].iter().copied().map(Position::new)
         }
+    }
+
+    fn positions(indices: &[usize]) -> Vec<Position> {
+        indices.iter().copied().map(Position::new).collect()
     }
 
     impl Witness {
@@ -209,15 +217,19 @@ mod tests {
             restrictions.extend(is_restriction.then_some(self.events.len()));
             self.events.push(prev_events);
             self.now += Duration::from_secs(1);
-            self.recent.note_length(self.events.len(), self.now, &Timers::DEFAULT);
+            self.recent.note_end(Position::new(self.events.len()), self.now, &Timers::DEFAULT);
             assert!(self.recent.is_snapshot_due(self.now, &Timers::DEFAULT));
-            self.recent.take_snapshot(self.parents.clone(), &restrictions, self.now);
+            self.recent.take_snapshot(
+                positions(&self.parents),
+                &positions(&restrictions),
+                self.now,
+            );
         }
 
         /// The two times in seconds, with 999,999 for the present.
         fn times(&self, heads: &[usize]) -> (u64, u64) {
-            let own = (&self.parents[..], &self.unmerged[..]);
-            let times = self.recent.freshness(self, heads, own, 999_999_000);
+            let own = (&positions(&self.parents)[..], &positions(&self.unmerged)[..]);
+            let times = self.recent.freshness(self, &positions(heads), own, 999_999_000);
             (times.complete_until_ms / 1000, times.restrictions_until_ms / 1000)
         }
     }

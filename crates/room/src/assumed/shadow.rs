@@ -14,7 +14,7 @@ use roomstate_resolve::{Edges, Event, Fork, Past, Snapshot, StateId, World};
 use super::hashing::Hasher;
 use super::{Assumed, Assumption, Flaw, Made, Place, Standing, Subject, copy_of, holds};
 use crate::room::waiting::MOST_NAMED;
-use crate::{Log, Room, RoomError};
+use crate::{Log, Position, Room, RoomError};
 
 #[derive(Debug)]
 pub struct Shadow {
@@ -82,7 +82,7 @@ impl Shadow {
             return Ok(false);
         }
         for position in resolved..room.len() {
-            let pdu = room.event_at(position)?;
+            let pdu = room.event_at(Position::new(position))?;
             let (None, Ok(edges)) = (self.fork.find(&pdu.id()), self.fork.find_edges(&pdu)) else {
                 return Ok(false);
             };

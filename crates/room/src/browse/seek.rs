@@ -5,7 +5,7 @@ use std::ops::Range;
 use roomstate_resolve::{Event, History};
 
 use super::Scan;
-use crate::{Log, Room};
+use crate::{Log, Position, Room};
 
 /// A kind of event that is worth a look.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,18 +25,23 @@ pub struct Seek {
     positions: Range<usize>,
     backwards: bool,
     /// Its position, once the scan is finished.
-    pub found: Option<usize>,
+    pub found: Option<Position>,
 }
 
 impl Seek {
     /// The nearest one below a position.
-    pub fn before(position: usize, landmark: Landmark) -> Self {
-        Self { landmark, positions: 0..position, backwards: true, found: None }
+    pub fn before(position: Position, landmark: Landmark) -> Self {
+        Self { landmark, positions: 0..position.index(), backwards: true, found: None }
     }
 
     /// The nearest one above a position.
-    pub fn after(position: usize, landmark: Landmark) -> Self {
-        Self { landmark, positions: position + 1..usize::MAX, backwards: false, found: None }
+    pub fn after(position: Position, landmark: Landmark) -> Self {
+        Self {
+            landmark,
+            positions: position.index() + 1..usize::MAX,
+            backwards: false,
+            found: None,
+        }
     }
 }
 
@@ -45,8 +50,8 @@ impl Scan for Seek {
         self.positions.end = self.positions.end.min(room.len());
         let is_it = |at: &usize| self.landmark.is(&room.dag.history, Event::from_index(*at));
         self.found = match self.backwards {
-            true => self.positions.by_ref().rev().take(budget).find(is_it),
-            false => self.positions.by_ref().take(budget).find(is_it),
+            true => self.positions.by_ref().rev().take(budget).find(is_it).map(Position::new),
+            false => self.positions.by_ref().take(budget).find(is_it).map(Position::new),
         };
         self.found.is_some() || self.positions.is_empty()
     }

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use roomstate_event::{EventId, Pdu};
-use roomstate_resolve::{Event, History};
+use roomstate_resolve::History;
 
 use super::Scan;
-use crate::{Log, Room, RoomError};
+use crate::{Log, Position, Room, RoomError};
 
 /// The first finds the forks of the ancestors, and the second the other sides of later merges.
 const SWEEPS: u8 = 2;
@@ -21,12 +21,12 @@ const WAITING_SAMPLE: usize = 128;
 pub struct Vicinity {
     limit: usize,
     /// By position.
-    near: BTreeMap<usize, Near>,
+    near: BTreeMap<Position, Near>,
     /// Nothing so far away is taken any more.
     radius: usize,
     sweeps_left: u8,
     /// The next position of the sweep, if one is under way.
-    cursor: Option<usize>,
+    cursor: Option<Position>,
     waiting: Vec<Pdu>,
 }
 
@@ -42,7 +42,7 @@ pub struct Spot {
     /// The event.
     pub pdu: Pdu,
     /// Where it is, unless it waits.
-    pub position: Option<usize>,
+    pub position: Option<Position>,
     /// How many resolved events have it among their `prev_events`, near or not.
     pub children: usize,
 }
@@ -109,7 +109,7 @@ impl Vicinity {
         Ok(())
     }
 
-    fn offer(&mut self, position: usize, distance: usize) {
+    fn offer(&mut self, position: Position, distance: usize) {
         if distance < self.radius {
             let near = self.near.entry(position).or_insert(Near { distance, children: 0 });
             near.distance = near.distance.min(distance);
@@ -130,10 +130,10 @@ impl Vicinity {
     }
 
     fn add_ancestors(&mut self, history: &History) {
-        let mut below = usize::MAX;
+        let mut below = Position::new(usize::MAX);
         while let Some((&position, &near)) = self.near.range(..below).next_back() {
-            for parent in history.prev_of(Event::from_index(position)) {
-                self.offer(parent.index(), near.distance + 1);
+            for &parent in history.prev_of(position.event()) {
+                self.offer(Position::of(parent), near.distance + 1);
             }
             below = position;
         }
@@ -146,14 +146,14 @@ impl Scan for Vicinity {
         let start = self.cursor.take().unwrap_or_else(|| {
             self.add_ancestors(history);
             self.near.values_mut().for_each(|near| near.children = 0);
-            self.near.keys().next().copied().unwrap_or(room.len())
+            self.near.keys().next().copied().unwrap_or(room.end())
         });
-        let end = room.len().min(start + budget);
+        let end = room.end().min(start + budget);
         let mut newest = self.near.keys().next_back().copied().unwrap_or_default();
-        for position in start..end {
-            for parent in history.prev_of(Event::from_index(position)) {
-                if parent.index() <= newest
-                    && let Some(near) = self.near.get_mut(&parent.index())
+        for position in start.until(end) {
+            for &parent in history.prev_of(position.event()) {
+                if Position::of(parent) <= newest
+                    && let Some(near) = self.near.get_mut(&Position::of(parent))
                 {
                     near.children += 1;
                     let distance = near.distance + 1;
@@ -162,7 +162,7 @@ impl Scan for Vicinity {
                 }
             }
         }
-        match end < room.len() {
+        match end < room.end() {
             true => self.cursor = Some(end),
             false => self.sweeps_left -= 1,
         }

@@ -5,7 +5,7 @@ use roomstate_resolve::{Detached, Event, History, Resolution, Snapshot, StateId,
 use roomstate_rules::{Key, Membership, check};
 use roomstate_trie::Hash;
 
-use crate::{Log, Room, RoomError};
+use crate::{Log, Position, Room, RoomError};
 
 /// What is known of an event.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,6 +58,16 @@ impl<L: Log> Room<L> {
         self.dag.history.len()
     }
 
+    /// The position that the next resolved event will get.
+    pub fn end(&self) -> Position {
+        Position::new(self.len())
+    }
+
+    /// The positions of all resolved events, in order.
+    pub fn all_positions(&self) -> impl DoubleEndedIterator<Item = Position> + use<L> {
+        Position::FIRST.until(self.end())
+    }
+
     /// The summed sizes of the conflicts resolved since the room was opened. Its work follows this.
     pub fn conflicts_met(&self) -> u64 {
         self.dag.history.conflicts_met()
@@ -104,8 +114,8 @@ impl<L: Log> Room<L> {
     }
 
     /// The positions of the [heads](Self::heads), oldest first.
-    pub fn head_positions(&self) -> impl Iterator<Item = usize> {
-        self.dag.history.heads().map(Event::index)
+    pub fn head_positions(&self) -> impl Iterator<Item = Position> {
+        self.dag.history.heads().map(Position::of)
     }
 
     /// The verdict and state hash at an event, or why there are none yet.
@@ -137,83 +147,88 @@ impl<L: Log> Room<L> {
     }
 
     /// The position of a resolved event.
-    pub fn position(&self, id: &EventId) -> Option<usize> {
-        self.dag.history.find(id).map(Event::index)
+    pub fn position(&self, id: &EventId) -> Option<Position> {
+        self.dag.history.find(id).map(Position::of)
     }
 
-    /// The ID at a position below [`Self::len`].
-    pub fn id_at(&self, position: usize) -> EventId {
-        self.dag.history.id(Event::from_index(position))
+    /// The ID at a position below [`Self::end`].
+    pub fn id_at(&self, position: Position) -> EventId {
+        self.dag.history.id(position.event())
     }
 
-    /// The event at a position below [`Self::len`].
-    pub fn event_at(&mut self, position: usize) -> Result<Pdu, RoomError> {
-        self.read_pdu(Event::from_index(position))
+    /// The event at a position below [`Self::end`].
+    pub fn event_at(&mut self, position: Position) -> Result<Pdu, RoomError> {
+        self.read_pdu(position.event())
     }
 
-    /// The sender of the event at a position below [`Self::len`].
-    pub fn sender_at(&self, position: usize) -> &str {
+    /// The sender of the event at a position below [`Self::end`].
+    pub fn sender_at(&self, position: Position) -> &str {
         let history = &self.dag.history;
-        history.names().name(history.sender_at(Event::from_index(position))).1
+        history.names().name(history.sender_at(position.event())).1
     }
 
     /// The positions, from `start` on, of the events with this type and state key.
-    pub fn positions_of(&self, event_type: &str, state_key: &str, start: usize) -> Vec<usize> {
+    pub fn positions_of(
+        &self,
+        event_type: &str,
+        state_key: &str,
+        start: Position,
+    ) -> Vec<Position> {
         let history = &self.dag.history;
         let Some(key) = history.names().find(event_type, state_key) else { return Vec::new() };
-        let has_key = |&at: &usize| history.key_at(Event::from_index(at)) == Some(key);
-        (start..history.len()).filter(has_key).collect()
+        let has_key = |at: &Position| history.key_at(at.event()) == Some(key);
+        start.until(self.end()).filter(has_key).collect()
     }
 
-    /// The seal of the event at a position below [`Self::len`].
-    pub fn seal_at(&self, position: usize) -> Hash {
-        self.dag.seals[position]
+    /// The seal of the event at a position below [`Self::end`].
+    pub fn seal_at(&self, position: Position) -> Hash {
+        self.dag.seals[position.index()]
     }
 
     /// Whether the event at a position has a state key.
-    pub fn is_state_at(&self, position: usize) -> bool {
-        self.dag.history.key_at(Event::from_index(position)).is_some()
+    pub fn is_state_at(&self, position: Position) -> bool {
+        self.dag.history.key_at(position.event()).is_some()
     }
 
     /// The type and state key of the event at a position, if it is a state event.
-    pub fn key_at(&self, position: usize) -> Option<(&str, &str)> {
+    pub fn key_at(&self, position: Position) -> Option<(&str, &str)> {
         let history = &self.dag.history;
-        history.key_at(Event::from_index(position)).map(|key| history.names().name(key))
+        history.key_at(position.event()).map(|key| history.names().name(key))
     }
 
     /// The positions of the `auth_events` of the event at a position.
-    pub fn auth_events_at(&self, position: usize) -> impl Iterator<Item = usize> {
-        self.dag.history.edges(Event::from_index(position)).auth.into_iter().map(Event::index)
+    pub fn auth_events_at(&self, position: Position) -> impl Iterator<Item = Position> {
+        self.dag.history.edges(position.event()).auth.into_iter().map(Position::of)
     }
 
     /// The membership that the event at a position gives its target.
-    pub fn membership_at(&self, position: usize) -> Option<Membership> {
-        self.dag.history.auth_fields_at(Event::from_index(position)).membership()
+    pub fn membership_at(&self, position: Position) -> Option<Membership> {
+        self.dag.history.auth_fields_at(position.event()).membership()
     }
 
     /// The position of the entry that the event at a position replaced, in the state before it.
-    pub fn replaced_at(&self, position: usize) -> Option<usize> {
-        self.dag.history.replaced_by(Event::from_index(position)).map(Event::index)
+    pub fn replaced_at(&self, position: Position) -> Option<Position> {
+        self.dag.history.replaced_by(position.event()).map(Position::of)
     }
 
-    /// The verdict of the event at a position below [`Self::len`].
-    pub fn verdict_at(&self, position: usize) -> Verdict {
-        self.dag.history.verdict(Event::from_index(position))
+    /// The verdict of the event at a position below [`Self::end`].
+    pub fn verdict_at(&self, position: Position) -> Verdict {
+        self.dag.history.verdict(position.event())
     }
 
     /// The `origin_server_ts` of the event at a position.
-    pub fn timestamp_at(&self, position: usize) -> i64 {
-        self.dag.history.timestamp_of(Event::from_index(position))
+    pub fn timestamp_at(&self, position: Position) -> i64 {
+        self.dag.history.timestamp_of(position.event())
     }
 
     /// The positions of the `prev_events` and `auth_events` of the event at a position.
-    pub fn parents_at(&self, position: usize) -> impl Iterator<Item = usize> {
-        self.dag.history.parents(Event::from_index(position)).map(Event::index)
+    pub fn parents_at(&self, position: Position) -> impl Iterator<Item = Position> {
+        self.dag.history.parents(position.event()).map(Position::of)
     }
 
     /// The positions of the `prev_events` alone.
-    pub fn prev_events_at(&self, position: usize) -> impl Iterator<Item = usize> {
-        self.dag.history.prev_of(Event::from_index(position)).iter().map(|event| event.index())
+    pub fn prev_events_at(&self, position: Position) -> impl Iterator<Item = Position> {
+        self.dag.history.prev_of(position.event()).iter().map(|&event| Position::of(event))
     }
 
     pub(crate) fn all_resolved(&self, ids: &[EventId]) -> Result<Vec<Event>, RoomError> {
@@ -310,8 +325,8 @@ impl<L: Log> Room<L> {
 
     /// Whether the event at a position is a ban, a kick, an ACL, a join rule or power levels, and
     /// is an entry of `state`.
-    pub fn is_restriction_in(&mut self, state: StateId, position: usize) -> bool {
-        let (event, history) = (Event::from_index(position), &self.dag.history);
+    pub fn is_restriction_in(&mut self, state: StateId, position: Position) -> bool {
+        let (event, history) = (position.event(), &self.dag.history);
         let Some(key) = history.key_at(event) else { return false };
         self.effect_at(position) == crate::Effect::Restricts && {
             let state = self.snapshot(state);
@@ -384,10 +399,10 @@ impl<L: Log> Room<L> {
     }
 
     /// The positions of the membership events of the users of `server`, whatever their membership.
-    pub fn memberships_of(&mut self, state: StateId, server: &str) -> Vec<usize> {
+    pub fn memberships_of(&mut self, state: StateId, server: &str) -> Vec<Position> {
         let (state, dag) = (self.snapshot(state), &mut self.dag);
         let users = dag.servers.users(dag.history.names()).get(server).into_iter().flatten();
-        users.filter_map(|&user| dag.history.get(state, user)).map(Event::index).collect()
+        users.filter_map(|&user| dag.history.get(state, user)).map(Position::of).collect()
     }
 
     /// Whether any event names a user of `server`.

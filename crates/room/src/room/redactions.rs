@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::Dag;
 use crate::entry::{self, Judgement, Reach};
-use crate::{Log, Room, RoomError};
+use crate::{Log, Position, Room, RoomError};
 
 #[derive(Debug, Default)]
 pub(crate) struct Redactions {
@@ -26,14 +26,14 @@ pub(crate) struct Redactions {
 
 impl<L: Log> Room<L> {
     /// The position of the first accepted redaction that has not been [judged](Self::judge).
-    pub fn unjudged_redaction(&self) -> Option<usize> {
-        self.dag.redactions.unjudged.first().map(|event| event.index())
+    pub fn unjudged_redaction(&self) -> Option<Position> {
+        self.dag.redactions.unjudged.first().map(|&event| Position::of(event))
     }
 
     /// Settles for good how far the redaction at a position reaches. If its target is within reach,
     /// that is erased now, or else when it arrives.
-    pub fn judge(&mut self, position: usize, reach: Reach) -> Result<(), RoomError> {
-        let redaction = Event::from_index(position);
+    pub fn judge(&mut self, position: Position, reach: Reach) -> Result<(), RoomError> {
+        let redaction = position.event();
         let Some(target) = self.read_pdu(redaction)?.redacts() else {
             self.dag.redactions.unjudged.remove(&redaction);
             return Ok(());
@@ -71,8 +71,8 @@ impl<L: Log> Room<L> {
 
     /// Whether an obeyed redaction reaches the event at a position. Unlike
     /// [`is_erased`](Self::is_erased), it holds for the events that are kept whole too.
-    pub fn is_redacted_at(&self, position: usize) -> bool {
-        let origin = self.dag.origin_of(Event::from_index(position));
+    pub fn is_redacted_at(&self, position: Position) -> bool {
+        let origin = self.dag.origin_of(position.event());
         self.dag.is_within_reach(&self.id_at(position), origin)
     }
 

@@ -9,16 +9,16 @@ use hashbrown::HashMap;
 use roomstate_resolve::{Event, History, Snapshot, StateId, World};
 use roomstate_rules::{Key, Membership, check};
 
-use crate::{Log, Room};
+use crate::{Log, Position, Room};
 
 /// The losses between two states. Events are given by their positions.
 #[derive(Debug, Default)]
 pub struct StateChange {
     /// The entries that a state reset has undone.
-    pub reset: Vec<usize>,
+    pub reset: Vec<Position>,
     /// The joins that are gone although no descendant of theirs has replaced them, each with the
     /// ban or kick from another branch that has taken its place, if one has.
-    pub removed: Vec<(usize, Option<usize>)>,
+    pub removed: Vec<(Position, Option<Position>)>,
     /// Whether the later state has any entry changed to something other than a join.
     pub is_more_than_joins: bool,
 }
@@ -29,7 +29,7 @@ impl<L: Log> Room<L> {
     pub fn losses(
         &mut self,
         states: [StateId; 2],
-        is_merged: [&dyn Fn(usize) -> bool; 2],
+        is_merged: [&dyn Fn(Position) -> bool; 2],
     ) -> StateChange {
         let history = &mut self.dag.history;
         history.tidy();
@@ -38,8 +38,9 @@ impl<L: Log> Room<L> {
         // The keys that have news, with the entries that they had before.
         let mut news = HashMap::new();
         history.visit_differing_entries(states, |key, [old, new]| {
-            let is_new = new.is_some_and(|new| !is_merged[0](new.index()));
-            let lost = old.filter(|&old| is_merged[1](old.index()) && !descends(history, new, old));
+            let is_new = new.is_some_and(|new| !is_merged[0](Position::of(new)));
+            let lost =
+                old.filter(|&old| is_merged[1](Position::of(old)) && !descends(history, new, old));
             let membership = |event: Option<Event>| history.auth_fields_at(event?).membership();
             change.is_more_than_joins |= membership(new) != Some(Membership::Join);
             let lifts_ban =
@@ -52,7 +53,9 @@ impl<L: Log> Room<L> {
                 let remover =
                     new.filter(|&it| is_new && history.auth_fields_at(it).is_power_event());
                 let is_gone = membership(new) != Some(Membership::Join);
-                change.removed.extend(is_gone.then(|| (join.index(), remover.map(Event::index))));
+                change
+                    .removed
+                    .extend(is_gone.then(|| (Position::of(join), remover.map(Position::of))));
             }
         });
         // Oldest first, since what rests on an overruled entry is overruled too.
@@ -60,7 +63,7 @@ impl<L: Log> Room<L> {
         for (lost, key) in backwards {
             match is_overruled(history, states[1], &news, lost) {
                 true => _ = news.insert(key, Some(lost)),
-                false => change.reset.push(lost.index()),
+                false => change.reset.push(Position::of(lost)),
             }
         }
         change

@@ -8,7 +8,7 @@ use roomstate_event::Pdu;
 use roomstate_resolve::{Event, History, Snapshot, StateId, Verdict, World, power_order};
 use roomstate_rules::{AuthFields, Key, Membership, check};
 
-use crate::{Log, Room};
+use crate::{Log, Position, Room};
 
 /// The type of the state event that lists the servers which may take part.
 pub const SERVER_ACL: &str = "m.room.server_acl";
@@ -31,14 +31,14 @@ pub enum Effect {
 /// The outcome of replaying unmerged events over a state.
 #[derive(Debug, Default)]
 pub struct Restrictions {
-    passed: Vec<usize>,
+    passed: Vec<Position>,
     /// Where the replayed state differs from the one that it started from.
     entries: HashMap<Key, Event>,
 }
 
 impl Restrictions {
     /// The positions of the events that passed, in the order of the replay.
-    pub fn events(&self) -> &[usize] {
+    pub fn events(&self) -> &[Position] {
         &self.passed
     }
 
@@ -49,8 +49,8 @@ impl Restrictions {
 
 impl<L: Log> Room<L> {
     /// What the event at a position does to the state.
-    pub fn effect_at(&self, position: usize) -> Effect {
-        effect(&self.dag.history, Event::from_index(position))
+    pub fn effect_at(&self, position: Position) -> Effect {
+        effect(&self.dag.history, position.event())
     }
 
     /// Replays the events at the positions `candidates` over `state`, in Matrix's power order.
@@ -59,12 +59,12 @@ impl<L: Log> Room<L> {
     pub fn replay(
         &mut self,
         state: StateId,
-        candidates: &[usize],
-        is_merged: impl Fn(usize) -> bool,
+        candidates: &[Position],
+        is_merged: impl Fn(Position) -> bool,
     ) -> Restrictions {
         let (state, history) = (self.snapshot(state), &mut self.dag.history);
-        let candidates = candidates.iter().map(|&position| Event::from_index(position));
-        let Ok(order) = power_order(history, candidates, |cited| !is_merged(cited.index()));
+        let candidates = candidates.iter().map(|&position| position.event());
+        let Ok(order) = power_order(history, candidates, |cited| !is_merged(Position::of(cited)));
         let mut replayed = Restrictions::default();
         for event in order.into_iter().filter(|&it| effect(history, it) == Effect::Restricts) {
             let auth_fields = history.auth_fields_at(event);
@@ -85,16 +85,20 @@ impl<L: Log> Room<L> {
                 (check(history.version(), &auth_fields, &mut lookup), auth_fields.key())
             {
                 replayed.entries.insert(key, event);
-                replayed.passed.push(event.index());
+                replayed.passed.push(Position::of(event));
             }
         }
         replayed
     }
 
     /// The position of the restriction that has taken the place of the state event at `position`.
-    pub fn restricted_by(&self, restrictions: &Restrictions, position: usize) -> Option<usize> {
-        let key = self.dag.history.key_at(Event::from_index(position))?;
-        restrictions.entries.get(&key).map(|event| event.index())
+    pub fn restricted_by(
+        &self,
+        restrictions: &Restrictions,
+        position: Position,
+    ) -> Option<Position> {
+        let key = self.dag.history.key_at(position.event())?;
+        restrictions.entries.get(&key).map(|&event| Position::of(event))
     }
 
     /// Whether a user of `server` is joined in `state`, and no restriction has removed that user.

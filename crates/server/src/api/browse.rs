@@ -10,8 +10,8 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_federation::MatrixError;
 use roomstate_node::keys::RoomKeys;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
-use roomstate_room::Membership;
 use roomstate_room::browse::{Filter, Landmark, Scan, Search, Seek, Spot, Vicinity};
+use roomstate_room::{Membership, Position};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
@@ -238,8 +238,8 @@ impl Focus {
         let at = self.at.as_deref().map(parse_event_id).transpose()?;
         let start = move |room: &mut LiveRoom| {
             let given = self.position.unwrap_or(usize::MAX).min(room.len() - 1);
-            let id = at.unwrap_or_else(|| room.id_at(given));
-            Ok((id, room.position(&id).unwrap_or(room.len()), room.waiting().next()))
+            let id = at.unwrap_or_else(|| room.id_at(Position::new(given)));
+            Ok((id, room.position(&id).unwrap_or(room.end()), room.waiting().next()))
         };
         let (id, position, waiting) = visit.run(start).await?;
         let none = || MatrixError::not_found("there is no such event in that direction");
@@ -271,7 +271,7 @@ impl Node {
                 None => "not_yet_resolvable",
             },
             reason: verdict.and_then(Result::err).map(|rule| rule.to_string()),
-            position: *position,
+            position: position.map(Position::index),
             prev_events: pdu.prev_events().to_vec(),
             children: *children,
             missing: missing.copied().collect(),

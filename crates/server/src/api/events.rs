@@ -10,6 +10,7 @@ use axum::response::IntoResponse;
 use roomstate_event::EventId;
 use roomstate_federation::MatrixError;
 use roomstate_node::Priority;
+use roomstate_room::Position;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -150,7 +151,7 @@ pub(super) async fn export(
         async move {
             let job = room.run_admitted(Priority::Bulk, 1, move |room| {
                 room.require_incarnation(incarnation)?;
-                let positions = first..length.min(first + EXPORTED_PER_JOB);
+                let positions = (first..length.min(first + EXPORTED_PER_JOB)).map(Position::new);
                 Ok(positions.map(|at| room.event_at(at)).collect::<Result<Vec<_>, _>>()?)
             });
             job.await.map(|events| {

@@ -192,7 +192,10 @@ impl Target {
     /// One that is signed, and one that is not and has a note on some events beyond it too.
     fn add_histories(&mut self, room: &mut Room<MemoryLog>, pdus: &[Pdu]) -> Result<()> {
         let (origin, end) = (pdus[0].origin(), room.position(&self.truth.at.events()[0]));
-        let noted = pdus.iter().take(end.unwrap_or(0) + 4).filter(|pdu| pdu.origin() == origin);
+        let noted = pdus
+            .iter()
+            .take(end.unwrap_or_default().index() + 4)
+            .filter(|pdu| pdu.origin() == origin);
         let note =
             OriginNote::new(room.create_id(), noted.map(Pdu::id).collect(), &signing_key(origin));
         for (note, sender) in [(None, Some(self.sender.clone())), (Some(note), None)] {

@@ -14,7 +14,7 @@ use clap::ValueEnum;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use roomstate_certificate::At;
-use roomstate_room::Room;
+use roomstate_room::{Position, Room};
 use roomstate_store::FileLog;
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
@@ -48,7 +48,8 @@ pub fn run(harbor: &Harbor, seed: u64, only: &[Visitors], report: &mut Report) -
     let events = oracle.len();
     let parents_of =
         |position| At::heads(oracle.prev_events_at(position).map(|parent| oracle.id_at(parent)));
-    let questions: Vec<_> = (1..events).rev().take(QUESTIONS).map(parents_of).collect();
+    let questions: Vec<_> =
+        (1..events).map(Position::new).rev().take(QUESTIONS).map(parents_of).collect();
     for &visitors in if only.is_empty() { Visitors::value_variants() } else { only } {
         let servers = match visitors {
             Visitors::Copied => Vec::from(scene.start_pair(folder.path())?),

@@ -11,7 +11,7 @@ use roomstate_certificate::steps::Draft;
 use roomstate_event::{EventId, SigningKey};
 use roomstate_federation::{ClientError, Response, escape};
 use roomstate_protocol::feed::wire::{Message, Messages, Subscription, Update};
-use roomstate_room::{Log, Room};
+use roomstate_room::{Log, Position, Room};
 use tokio::runtime::Runtime;
 
 use super::scene::Scene;
@@ -68,7 +68,8 @@ impl Audience {
 
     /// Whether every update is true, and every subscriber has got each of the `wanted` events.
     pub fn is_served(&self, oracle: &mut Room<impl Log>, wanted: &[EventId]) -> Result<bool> {
-        let (heard, create, mut events) = (self.heard.lock(), oracle.event_at(0)?, HashMap::new());
+        let (heard, create, mut events) =
+            (self.heard.lock(), oracle.event_at(Position::FIRST)?, HashMap::new());
         for (hash, update) in &heard.updates {
             let finding = Draft::from_bytes(&update.certificate)?.0.finding;
             if oracle.finding(&finding.at)? != finding {

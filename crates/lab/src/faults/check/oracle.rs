@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result};
 use roomstate_event::{EventId, Pdu};
-use roomstate_room::{Answer, MemoryLog, Room};
+use roomstate_room::{Answer, MemoryLog, Position, Room};
 
 use crate::faults::record::Place;
 
@@ -64,14 +64,15 @@ impl Oracle {
     }
 
     pub fn is_accepted(&self, event: &EventId) -> bool {
-        self.position(event).is_some_and(|position| self.room.verdict_at(position).is_ok())
+        self.room.position(event).is_some_and(|position| self.room.verdict_at(position).is_ok())
     }
 
     /// Whether any event cites this one.
     pub fn has_children(&self, event: &EventId) -> bool {
         let Some(position) = self.position(event) else { return false };
-        (position..self.room.len())
-            .any(|later| self.room.parents_at(later).any(|it| it == position))
+        (position..self.room.len()).any(|later| {
+            self.room.parents_at(Position::new(later)).any(|it| it == Position::new(position))
+        })
     }
 
     pub fn heads(&self) -> Place {
@@ -82,7 +83,7 @@ impl Oracle {
 
     /// Where an event is in an order that has ancestors first.
     pub fn position(&self, event: &EventId) -> Option<usize> {
-        self.room.position(event)
+        self.room.position(event).map(Position::index)
     }
 
     pub fn knows_all(&self, events: &[EventId]) -> bool {
@@ -91,15 +92,15 @@ impl Oracle {
 
     /// An event's `prev_events` and `auth_events`.
     pub fn parents(&self, event: &EventId) -> Vec<EventId> {
-        let parents = self.position(event).into_iter().flat_map(|it| self.room.parents_at(it));
+        let parents = self.room.position(event).into_iter().flat_map(|it| self.room.parents_at(it));
         parents.map(|parent| self.room.id_at(parent)).collect()
     }
 
     /// For each position, the greatest of `value` over that event and its ancestors.
     pub fn greatest_below(&self, value: impl Fn(&EventId) -> u64) -> Vec<u64> {
         let mut greatest = Vec::with_capacity(self.room.len());
-        for position in 0..self.room.len() {
-            let parents = self.room.parents_at(position).map(|parent| greatest[parent]);
+        for position in self.room.all_positions() {
+            let parents = self.room.parents_at(position).map(|parent| greatest[parent.index()]);
             greatest.push(parents.fold(value(&self.room.id_at(position)), u64::max));
         }
         greatest
@@ -124,7 +125,7 @@ impl Oracle {
             events.iter().filter_map(|event| self.position(event)).collect();
         while let Some(position) = stack.pop() {
             if position >= lowest && !std::mem::replace(&mut past[position], true) {
-                stack.extend(self.room.parents_at(position));
+                stack.extend(self.room.parents_at(Position::new(position)).map(Position::index));
             }
         }
         past

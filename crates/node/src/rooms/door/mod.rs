@@ -128,7 +128,7 @@ impl Delivery {
         room: &mut LiveRoom,
         event: Verified,
     ) -> Result<Result<Inserted, JobError>, JobError> {
-        let (began, first) = (now().time, room.len());
+        let (began, first) = (now().time, room.end());
         let outcome = match self.admit_metered(room, event) {
             Err(error @ JobError::Storage(_)) => return Err(error),
             outcome => outcome,

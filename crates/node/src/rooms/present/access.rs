@@ -39,7 +39,7 @@ pub enum Access {
 /// What the room's history-visibility events say, as far as its log has been searched for them.
 #[derive(Default)]
 pub(super) struct VisibilityHistory {
-    searched: usize,
+    searched: Position,
     ever_hidden: bool,
 }
 
@@ -227,7 +227,7 @@ impl Present<'_> {
         for position in self.room.positions_of(VISIBILITY, "", secrecy.searched) {
             secrecy.ever_hidden |= hides(&visibility_in(Some(self.room.event_at(position)?)));
         }
-        secrecy.searched = self.room.len();
+        secrecy.searched = self.room.end();
         Ok(secrecy.ever_hidden)
     }
 }
@@ -285,7 +285,7 @@ fn unmerged_joins(view: &View, room: &mut Room<Database>, server: &str) -> Vec<P
         replaced.extend(room.replaced_at(event));
         room.effect_at(event) == Effect::Joins && !replaced.contains(&event)
     };
-    view.merged.others(room.len()).rev().filter(is_join_in_force).take(MAX_JOINS_TRIED).collect()
+    view.merged.others(room.end()).rev().filter(is_join_in_force).take(MAX_JOINS_TRIED).collect()
 }
 
 fn visibility(room: &mut Room<Database>, state: StateId) -> Result<String, JobError> {

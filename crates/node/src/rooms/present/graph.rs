@@ -53,8 +53,8 @@ impl RoomGraph<'_> {
 }
 
 impl Graph for RoomGraph<'_> {
-    fn events(&self) -> usize {
-        self.room.len()
+    fn end(&self) -> Position {
+        self.room.end()
     }
 
     fn forward_extremities(&self) -> Vec<Position> {

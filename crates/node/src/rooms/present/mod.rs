@@ -51,7 +51,7 @@ pub(super) struct PresentMemory {
     last_replay: LastReplay,
     view: Option<View>,
     /// When the parents were last stored, and how many events the room had then.
-    stored: Option<(Time, usize)>,
+    stored: Option<(Time, Position)>,
     /// How often a new view has differed from the last in more than joins.
     revisions: u64,
     secrecy: access::VisibilityHistory,
@@ -215,7 +215,7 @@ impl Present<'_> {
         parents.observe(now, &graph);
         let is_amid_backlog = parents.is_amid_backlog(now);
         let is_urgent =
-            parents.last_restricting() >= stored.map(|(_, events)| events) && !is_amid_backlog;
+            parents.last_restricting() >= stored.map(|(_, end)| end) && !is_amid_backlog;
         let is_cheap = !(parents.is_busy() || parents.has_deferred() || is_amid_backlog);
         let is_due = stored.is_none_or(|(at, _)| now.since(at) >= TIMERS.idle_choice);
         if is_caught_up && (is_urgent || is_cheap || is_due) {
@@ -228,7 +228,7 @@ impl Present<'_> {
     }
 
     fn store_parents(&mut self) -> Result<(), JobError> {
-        self.memory.stored = Some((now().time, self.room.len()));
+        self.memory.stored = Some((now().time, self.room.end()));
         let parents = self.ids(self.memory.parents.chosen());
         write(self.room, TABLE, PARENTS_KEY, &parents)
     }

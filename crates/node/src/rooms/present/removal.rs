@@ -69,7 +69,7 @@ impl Present<'_> {
         let by_merge: Vec<EventId> = read(room, REMOVED_TABLE, server)?;
         let mut tips: Vec<_> = by_merge.iter().filter_map(|id| room.position(id)).collect();
         // Whatever became of its users after the ACL does not let it read on.
-        let end = first_acl.unwrap_or(Position::MAX);
+        let end = first_acl.unwrap_or(room.end());
         tips.retain(|&tip| tip < end);
         for entry in room.memberships_of(view.state, server) {
             let restriction = room.restricted_by(&view.restrictions, entry).filter(|&it| it < end);

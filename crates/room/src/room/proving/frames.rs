@@ -6,7 +6,7 @@ use roomstate_certificate::steps::Source;
 use roomstate_event::{EventId, Pdu};
 
 use super::oracle::Oracle;
-use crate::{Log, Room, RoomError};
+use crate::{Log, Position, Room, RoomError};
 
 /// How an event was reached by [`Room::events_between`]. Being held wins over being wanted.
 const WANTED: u8 = 1;
@@ -24,18 +24,18 @@ impl<L: Log> Room<L> {
         held: &[EventId],
         limit: usize,
         window: usize,
-    ) -> Vec<usize> {
+    ) -> Vec<Position> {
         let positions =
             |ids: &[EventId]| Vec::from_iter(ids.iter().filter_map(|id| self.position(id)));
         let (from, held) = (positions(from), positions(held));
-        let newest = from.iter().chain(&held).copied().max().unwrap_or(0);
+        let newest = from.iter().chain(&held).copied().max().unwrap_or(Position::FIRST);
         let mut walk = Walk { newest, window, marks: Vec::new(), wanted: 0 };
         held.into_iter().for_each(|position| walk.mark(position, HELD));
         from.into_iter().for_each(|position| walk.mark(position, WANTED));
 
         let (mut found, mut distance) = (Vec::new(), 0);
         while walk.wanted > 0 && found.len() < limit {
-            let (position, mark) = (newest - distance, walk.marks[distance]);
+            let (position, mark) = (newest.back(distance), walk.marks[distance]);
             if mark == WANTED {
                 found.push(position);
                 walk.wanted -= 1;
@@ -87,7 +87,7 @@ impl<L: Log> Room<L> {
         age: Age,
         work: impl FnOnce(Context, &mut dyn Source) -> Result<T, Invalid>,
     ) -> Result<T, RoomError> {
-        let (create, roots) = (self.event_at(0)?, self.roots_after(heads)?);
+        let (create, roots) = (self.event_at(Position::FIRST)?, self.roots_after(heads)?);
         let (state, mut oracle) = (self.state_after(heads)?, Oracle::new(self));
         oracle.read_only_from(state, &roots);
         let outcome = work(Context { create: &create, state_hash: roots.state, age }, &mut oracle);
@@ -97,7 +97,7 @@ impl<L: Log> Room<L> {
 
 /// Marks on the events near the newest, by their distance from it.
 struct Walk {
-    newest: usize,
+    newest: Position,
     window: usize,
     marks: Vec<u8>,
     /// How many events are marked as wanted, and have yet to be visited.
@@ -105,7 +105,7 @@ struct Walk {
 }
 
 impl Walk {
-    fn mark(&mut self, position: usize, mark: u8) {
+    fn mark(&mut self, position: Position, mark: u8) {
         let distance = self.newest - position;
         if distance >= self.window {
             return;

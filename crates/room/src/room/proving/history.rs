@@ -5,7 +5,7 @@ use roomstate_certificate::{At, OriginNote, Signature};
 use roomstate_event::{EventId, Keys, SigningKey, server_of};
 use roomstate_resolve::{Event, History};
 
-use crate::{Log, Room, RoomError};
+use crate::{Log, Position, Room, RoomError};
 
 /// About how many bytes each piece has.
 const PIECE_BYTES: usize = 64 << 10;
@@ -71,10 +71,10 @@ impl HistoryProver {
         while self.writer.ready() < PIECE_BYTES {
             if let Some(&position) = self.positions.get(self.next) {
                 if position != NO_ANCESTOR {
-                    let pdu = room.event_at(self.next)?;
+                    let pdu = room.event_at(Position::new(self.next))?;
                     let distances = room
-                        .parents_at(self.next)
-                        .map(|parent| (position - self.positions[parent]) as usize);
+                        .parents_at(Position::new(self.next))
+                        .map(|parent| (position - self.positions[parent.index()]) as usize);
                     self.writer.event(&pdu, distances, keys, self.noted[self.next]);
                 }
                 self.next += 1;

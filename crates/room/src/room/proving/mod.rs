@@ -27,7 +27,7 @@ use self::oracle::Oracle;
 use self::packed::Packed;
 pub(crate) use self::packed::PackedRanges;
 use crate::commitments::Trie;
-use crate::{Log, Room, RoomError};
+use crate::{Log, Position, Room, RoomError};
 
 impl<L: Log> Room<L> {
     /// The room, as certificates name it.
@@ -114,7 +114,8 @@ impl<L: Log> Room<L> {
         if let Ok(Node::Leaf(leaf)) = trie.open(node, proof.0.len())
             && !range.contains(&trie.path(leaf))
         {
-            let outsider = Contents::Outsider(trie.path(leaf), self.id_at(leaf as usize));
+            let outsider =
+                Contents::Outsider(trie.path(leaf), self.id_at(Position::new(leaf as usize)));
             return Ok(Some(chunk::write(&proof, outsider)));
         }
         let hash = trie.hash(node);
@@ -165,7 +166,8 @@ impl<L: Log> Room<L> {
         }
         let (mut at_hand, mut places) = (Vec::new(), HashMap::new());
         if let Some(Packed { leaves, bytes, .. }) = earlier {
-            let ids = Vec::from_iter(leaves.iter().map(|&leaf| self.id_at(leaf as usize)));
+            let ids =
+                Vec::from_iter(leaves.iter().map(|&leaf| self.id_at(Position::new(leaf as usize))));
             at_hand
                 .extend(chunk::unpack_own(&bytes, &self.room_ref(), &ids)?.into_iter().map(Some));
             places.extend(leaves.iter().copied().zip(0..));
@@ -173,7 +175,7 @@ impl<L: Log> Room<L> {
         let (mut events, mut content_bytes) = (Vec::with_capacity(leaves.len()), 0);
         for leaf in leaves {
             let kept = places.get(leaf).and_then(|&place: &usize| at_hand[place].take());
-            let pdu = kept.map_or_else(|| self.event_at(*leaf as usize), Ok)?;
+            let pdu = kept.map_or_else(|| self.event_at(Position::new(*leaf as usize)), Ok)?;
             content_bytes += pdu.content().len();
             events.push(pdu);
             if content_bytes > chunk::MAX_BYTES {
