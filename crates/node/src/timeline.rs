@@ -3,6 +3,7 @@
 //! A client holds a token, and need not know which of the two its server is. A member's token
 //! stays good when the member becomes a resident.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::str::FromStr;
 
@@ -206,17 +207,19 @@ fn judge(
     age: Age,
 ) -> Result<Vec<SealedEvent>, JobError> {
     let events: Result<Vec<_>, _> = positions.into_iter().map(|it| room.event_at(it)).collect();
+    let (events, mut unmerged) = (events?, HashSet::new());
+    for message in events.iter().filter(|it| age == Age::New && it.state_key().is_none()) {
+        unmerged.extend((!room.present().has_merged(&message.id())?).then(|| message.id()));
+    }
     let parents = room.present().parents()?;
-    let mut events = room.judge_frame(&parents, &events?, age)?;
-    // A ban that is not merged yet hides events too, unless they came before it.
-    for event in events.iter_mut().filter(|event| event.is_shown && age == Age::New) {
-        let is_message = event.pdu.state_key().is_none();
-        if is_message
-            && !room.present().restrictions()?.is_empty()
-            && !room.present().has_merged(&event.pdu.id())?
-        {
-            event.is_shown = room.present().check(&event.pdu).is_ok();
-        }
+    let mut events = room.judge_frame(&parents, &events, age)?;
+    // The state of the parents may lack the sender's join, and it may lack a ban. The present has both.
+    for event in events.iter_mut().filter(|it| unmerged.contains(&it.pdu.id())) {
+        event.is_shown = event.record.accepted
+            && match room.present().check(&event.pdu) {
+                Err(JobError::Forbidden(_)) => false,
+                outcome => outcome.map(|()| true)?,
+            };
     }
     Ok(events)
 }

@@ -41,5 +41,6 @@ mod strangers;
 #[path = "../support/mod.rs"]
 mod support;
 mod syncing;
+mod unmerged;
 mod verifying;
 mod waiting;

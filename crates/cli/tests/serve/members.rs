@@ -96,7 +96,7 @@ impl Harbor {
     }
 
     pub fn reader(&self) -> Reader {
-        Reader { path: room_path(&self.room, "timeline"), next: None, events: Vec::new() }
+        Reader::new(&self.room)
     }
 
     /// Waits until the members and all residents report one state after the same heads.
@@ -141,6 +141,10 @@ pub fn assert_verifies(member: &Node, witnesses: &[&String], answer: &Value) {
 }
 
 impl Reader {
+    pub fn new(room_id: &str) -> Self {
+        Self { path: room_path(room_id, "timeline"), next: None, events: Vec::new() }
+    }
+
     /// Follows the timeline until it has shown this event.
     #[track_caller]
     pub fn until(&mut self, node: &Node, id: &str) {
