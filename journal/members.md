@@ -32,7 +32,7 @@ feed. Two honest feeders choose different parents during a partition, so a membe
 merged. Taking any signed heads is wrong too, because a hostile feeder could replay heads from before a ban.
 
 So a member takes heads that descend from its own, or whose witnesses' times are at least as fresh. The times of a statement say how long
-its heads have lacked anything, and anything of the kinds that restrict. `Recency::after_move` is that rule. A test replays true old
+its heads have lacked anything, and anything of the kinds that restrict. `Recency::try_move` is that rule. A test replays true old
 updates to a member that has just restarted, which is when it knows least about time.
 
 ## A resident's word counts for nothing
@@ -46,7 +46,8 @@ That was not enough. A black-box check with cuts and lost disks lost 17 of 11,79
 Cut off from its witnesses, a member followed by steps. Its events then cited events that only the feeder had, and left the outbox as soon as a
 step brought them back. Keeping them in the outbox alone would not have helped, since their parents went with the feeder's disk. Refusing to send
 without witnesses would have, but then steps would be good for reading only. So an event now cites the last heads that the witnesses signed.
-The cost is a branch that grows older during an outage, and at most 64 events until it ends.
+The cost is a branch that grows older during an outage, and at most 64 events until it ends. Steps have since been
+[removed](sealed-and-step-frames.md#why-steps-went-and-what-that-costs), so a member has no other heads.
 
 ## The copy of the whole state checks itself
 
@@ -62,7 +63,7 @@ state would let no client page through a busy room, whose state changes every se
 
 ## Wrong guesses
 
-- We expected `GET …/state` on a member that is not stale always to have the basis `witnesses`. Under load a step frame often arrives
-  before the signatures do, so the basis is `checkpoint` for a moment. Two tests found that.
+- We expected `GET …/state` on a member that is not stale always to have the basis `witnesses`. Under load a step frame often arrived
+  before the signatures did, so the basis was `checkpoint` for a moment. Two tests found that.
 - A second `POST …/join` without `until` first kept the earlier request's `until`. A client that had asked for `verified` and then for the
   default never became a resident of a small room. Both requests now share one default.

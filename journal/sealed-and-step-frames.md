@@ -1,11 +1,10 @@
 # Sealed frames alone, or step frames too
 
-A member gets new events in sealed frames, which its witnesses must sign. While they do not, its feeder can send step frames, which
+A member gets new events in sealed frames, which its witnesses must sign. While they do not, its feeder could send step frames, which
 the member checks by running the rules itself. That costs traffic, and buys independence from the witnesses.
 
-**On this benchmark's traffic, step frames gained nothing.** With a small budget, the work of 128 steps and 256 KiB for each update, they
-made no difference. With one that fits Harborline's rate they were worse than none. The small budget stays, for rooms with few forks.
-In a busy room a member has in effect sealed frames alone, and waits for its witnesses.
+**We built both, and removed step frames.** With a small budget, the work of 128 steps and 256 KiB for each update, they made no
+difference on this benchmark's traffic. With one that fits Harborline's rate they were worse than none. `af81690` is the last commit that has them.
 
 ## What was compared
 
@@ -43,11 +42,21 @@ costs it, which is the likely cause. `1b9b3a6` went back to the small budget, an
 We had expected small steps to work at 2 events a second. They delivered nothing there either, **and we do not know why**. One update that
 is over the budget is enough, since each later one starts from the same heads and is larger still.
 
-## Why steps stay
+## Why steps went, and what that costs
 
-Small steps cost no measurable bytes or time. In the small rooms of the tests and of the simulation they do arrive, and there they keep a
-member from becoming read-only after 30 seconds without witnesses. Against that stands their share of the bugs, such as the first one
-below. The figures alone would justify removing them, and that is the next step unless they can be made to work on this traffic.
+We first kept small steps, since they cost no measurable bytes or time, and did arrive in the small rooms of the tests. But they let a member
+hold heads that only its feeder had, and that had more than its share of the bugs:
+
+- A black-box check lost 17 of 11,794 acknowledged events, which cited such heads and went with the feeder's disk.
+- In five of 10,080 simulated seeds a newcomer named heads that were on no resident in the end.
+- A member could give up a ban that it had got by steps, and its answers changed their basis from one moment to the next.
+
+Each was patched with a further state: two sets of heads, two stages in the outbox, and a check for events whose parents had vanished.
+All of those went with the steps. A member's heads are now always on `threshold` witnesses' disks.
+
+**The cost falls on quiet rooms without forks.** There a member that was short of witnesses went on receiving, and could send for as long
+as the outage lasted. Now it receives nothing until they are back, and is read-only after 30 seconds, as it always was in a busy room.
+Rooms of under 20,000 entries make residents by default, and those need no witnesses.
 
 We had expected about 4,600 bytes an event from stateless steps, as in a room without forks. Here most events merge several branches,
 and each merge opens both tries. Epochs, in which a member keeps what it has opened, came to about 2,000 bytes in a prototype. They were

@@ -302,8 +302,6 @@ timers! {
     feed_idle_round: Duration = millis(2500),
     /// It asks other witnesses in place of those that have not signed this long into a round.
     feed_hedge: Duration = millis(450),
-    /// It sends steps to the members that still lack signatures this long into a round.
-    feed_steps: Duration = millis(950),
     /// It leaves a witness that has failed to sign alone for these pauses.
     feed_witness_retry: RangeInclusive<Duration> = secs(1)..=secs(4),
     /// It sends something this often, so that its members can tell silence from a quiet room.

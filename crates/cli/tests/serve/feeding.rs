@@ -72,9 +72,8 @@ impl Victim {
     fn assert_finds_an_honest_feeder(&self) {
         self.assert_follows("late");
         self.assert_follows("later");
-        // Steps may bring the heads before the witnesses have signed them.
-        eventually(|| self.state()["basis"] == "witnesses");
         let answer = self.state();
+        assert_eq!(answer["basis"], "witnesses");
         assert_verifies(&self.node, &witnesses(&self.cast), &answer);
         eventually(|| {
             let feeder = &self.state()["member"]["feeder"];

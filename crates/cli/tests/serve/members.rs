@@ -148,7 +148,11 @@ impl Reader {
     /// Follows the timeline until it has shown this event.
     #[track_caller]
     pub fn until(&mut self, node: &Node, id: &str) {
+        let has_shown = |events: &[Value]| events.iter().any(|event| event["event_id"] == id);
         eventually(|| {
+            if has_shown(&self.events) {
+                return true;
+            }
             let from = self.next.as_ref().map_or(String::new(), |next| format!("&from={next}"));
             let reply = node.get(&format!("{}?limit=500&timeout=1000{from}", self.path));
             if reply.status == 200 {
@@ -156,7 +160,7 @@ impl Reader {
                 self.events.extend(reply.json["events"].as_array().unwrap().iter().cloned());
                 self.next = reply.json["next"].as_str().map(Into::into);
             }
-            self.events.iter().any(|event| event["event_id"] == id)
+            has_shown(&self.events)
         });
     }
 
@@ -365,47 +369,41 @@ fn a_member_outlives_its_feeders_and_is_read_only_without_any() {
 }
 
 #[test]
-fn without_its_witnesses_a_member_follows_by_steps_and_says_that_it_is_stale() {
+fn without_its_witnesses_a_member_says_that_it_is_stale_and_sends_only_what_cannot_undo_a_ban() {
     let mut harbor = Harbor::new(4, "12");
     let (member, mut reader) = (harbor.member(), harbor.reader());
-    reader.until(&member, &harbor.alice_says("sealed"));
+    let sealed = harbor.alice_says("sealed");
+    reader.until(&member, &sealed);
     harbor.residents[1].kill();
     eventually(|| harbor.standing(&member)["stale"] == true);
 
-    reader.until(&member, &harbor.say(&harbor.residents[3], "bot", "stepped"));
     let own = harbor.say(&member, "new", "mine");
-    reader.until(&member, &own);
-    let (ours, theirs) = (
-        harbor.get(&member, "state"),
-        harbor.get(&harbor.residents[0], &format!("state?heads={own}")),
-    );
-    assert_eq!(
-        (&ours["basis"], &ours["state_hash"]),
-        (&json!("checkpoint"), &theirs["state_hash"])
-    );
+    harbor.reader().until(&harbor.residents[3], &own);
+    let unsigned = harbor.say(&harbor.residents[3], "bot", "unsigned");
+    let ours = harbor.get(&member, "state");
+    let theirs = harbor.get(&harbor.residents[0], &format!("state?heads={sealed}"));
+    assert_eq!((&ours["heads"], &ours["state_hash"]), (&theirs["heads"], &theirs["state_hash"]));
+    harbor.assert_verifies(&member, &ours);
     assert_eq!(ours["member"]["stale"], true);
     let join = json!({"user_id": member.user("second"), "membership": "join"});
     member.in_room(&harbor.room, "membership", join).assert_error(503, "M_UNKNOWN");
 
     harbor.residents[1].start();
-    eventually(|| harbor.get(&member, "state")["basis"] == "witnesses");
+    reader.until(&member, &unsigned);
+    assert_eq!(reader.bodies(), ["sealed", "mine", "unsigned"]);
     eventually(|| harbor.standing(&member)["stale"] == false);
 }
 
 #[test]
-fn what_a_member_sends_while_it_follows_by_steps_outlives_its_feeder() {
+fn what_a_member_sends_while_cut_off_from_its_witnesses_outlives_its_feeder() {
     let mut harbor = Harbor::new(3, "12");
     let (member, mut reader) = (harbor.member(), harbor.reader());
     reader.until(&member, &harbor.alice_says("sealed"));
     harbor.until_all_agree(&[&member]);
     eventually(|| harbor.standing(&member)["feeder"] == harbor.residents[0].name);
     harbor.network.split([harbor.residents[0].name.as_str(), member.name.as_str()]);
-    reader.until(&member, &harbor.alice_says("only on the feeder's disk"));
-    let sent = ["first", "second"].map(|body| {
-        let id = harbor.say(&member, "new", body);
-        reader.until(&member, &id);
-        id
-    });
+    harbor.alice_says("only on the feeder's disk");
+    let sent = ["first", "second"].map(|body| harbor.say(&member, "new", body));
 
     harbor.residents[0].kill();
     harbor.network.split([]);

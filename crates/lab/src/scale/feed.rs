@@ -91,10 +91,6 @@ impl Feeds {
                 world.network.charge(server, costs::PROOF);
                 members.into_iter().for_each(|(id, signed)| self.send_sealed(server, id, signed));
             }
-            SendSteps(_, ids) => {
-                world.network.charge(server, costs::PROOF);
-                ids.into_iter().for_each(|id| self.send(server, id, heard()));
-            }
             Heartbeat => {
                 feeder.outlets.borrow().keys().for_each(|id| self.send(server, *id, heard()))
             }

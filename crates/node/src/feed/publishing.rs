@@ -21,7 +21,7 @@ use roomstate_protocol::{Random, Timers};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Feeds;
-use super::packing::{Basis, Packer};
+use super::packing::Packer;
 use crate::witness::Inquiry;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
@@ -133,11 +133,7 @@ impl Publishing {
             match action {
                 Action::ChooseHeads => self.choose_heads(),
                 Action::Ask(round, witness, heads) => self.ask(round, witness, &heads),
-                Action::SendSealed(heads, members) => self.pack(&heads, Basis::Witnesses, members),
-                Action::SendSteps(heads, members) => {
-                    let members = members.into_iter().map(|id| (id, Vec::new())).collect();
-                    self.pack(&heads, Basis::Steps, members);
-                }
+                Action::SendSealed(heads, members) => self.pack(&heads, members),
                 Action::Heartbeat => {
                     let mut ids = Vec::from_iter(self.outlets.keys().copied());
                     ids.sort_unstable();
@@ -173,7 +169,7 @@ impl Publishing {
     }
 
     /// Members that hold the same heads share one job, and mostly one update.
-    fn pack(&mut self, heads: &Heads, basis: Basis, members: Vec<(FeedId, Vec<Signature>)>) {
+    fn pack(&mut self, heads: &Heads, members: Vec<(FeedId, Vec<Signature>)>) {
         let mut groups = BTreeMap::<Heads, Vec<_>>::new();
         for (id, signatures) in members {
             if let Some(outlet) = self.outlets.get_mut(&id).filter(|outlet| !outlet.is_packing) {
@@ -186,10 +182,9 @@ impl Publishing {
             let (room, heads) = (self.room.clone(), heads.clone());
             let key = self.feeds.client.signing_key().clone();
             let readers = Vec::from_iter(group.iter().map(|(.., sender)| sender.clone()));
-            let event_keys = room.keys().event_keys();
             let job = move |room: &mut LiveRoom| {
-                let packer = Packer { key: &key, event_keys: &event_keys, reader: "", held: &held };
-                pack_at_shared_cost(room, packer, &readers, &heads, basis)
+                let packer = Packer { key: &key, reader: "", held: &held };
+                pack_at_shared_cost(room, packer, &readers, &heads)
             };
             self.work.push(Box::pin(async move {
                 let packed = room
@@ -260,13 +255,12 @@ fn pack_at_shared_cost(
     packer: Packer,
     readers: &[Sender],
     heads: &Heads,
-    basis: Basis,
 ) -> Result<Vec<Packed>, JobError> {
     if readers.iter().all(|reader| room.context.check_budget(reader).is_err()) {
         return Ok(Vec::new());
     }
     let began = now().time;
-    let packed = pack_for_each(room, packer, readers, heads, basis);
+    let packed = pack_for_each(room, packer, readers, heads);
     let sizes = packed.iter().flatten().map(|packed| match packed {
         Packed::Update(update, _) => update.len(),
         Packed::Nothing | Packed::Refused => 0,
@@ -286,7 +280,6 @@ fn pack_for_each(
     packer: Packer,
     readers: &[Sender],
     heads: &Heads,
-    basis: Basis,
 ) -> Result<Vec<Packed>, JobError> {
     let (mut all, mut shared) = (Vec::new(), None);
     let is_shared = !room.present().was_ever_hidden()?;
@@ -297,10 +290,8 @@ fn pack_for_each(
             all.push(Packed::clone(packed));
         } else {
             let packer = Packer { reader: &reader.name, ..packer };
-            let packed =
-                packer.update(room, heads, basis)?.map_or(Packed::Nothing, |(update, heads)| {
-                    Packed::Update(update.to_bytes().into(), heads.into())
-                });
+            let update = packer.update(room, heads)?.to_bytes();
+            let packed = Packed::Update(update.into(), heads.clone());
             shared = is_shared.then(|| packed.clone());
             all.push(packed);
         }

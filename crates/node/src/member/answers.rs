@@ -74,7 +74,7 @@ impl Member {
                 let record = self.fetch_event(&anchor).await?.record;
                 self.certify(Kind::Witnesses, at, (anchor, vec![record]))
             }
-            // It came as a step or in a page, so its seal is proven, but only to this server.
+            // It came in a page, so its seal is proven, but only to this server.
             (Err(_), Some(record)) => {
                 let anchor = Anchor { claim: Claim::Seal(record.link()), signatures: Vec::new() };
                 self.certify(Kind::Checkpoint, at, (anchor, vec![record]))

@@ -11,8 +11,7 @@ use rand::SeedableRng;
 use roomstate_certificate::frame::{self, Age as FrameAge, Frame};
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{
-    At, Checkpoint, Invalid, Kind, Link, Signed, Statement, StatementSignature, Trust, Verified,
-    verify,
+    At, Invalid, Kind, Link, Signed, Statement, StatementSignature, Trust, Verified, verify,
 };
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, ServerName, base64};
@@ -29,7 +28,6 @@ use roomstate_store::Database;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use super::progress::ids_of;
 use super::residents::Miss;
 use super::{Inner, Member, TIMERS, View, paging, timeline};
 
@@ -43,8 +41,8 @@ struct Checked {
     verified: Verified,
     /// The certificate of the heads, which needs nothing beside it.
     certificate: Vec<u8>,
-    /// The age of the heads, if the witnesses have signed them.
-    age: Option<Age>,
+    /// The age of the heads, by the witnesses' signatures.
+    age: Age,
     frame: Frame,
 }
 
@@ -144,18 +142,17 @@ async fn follow(
     feeder: ServerName,
     news: &mpsc::UnboundedSender<Input>,
 ) -> Outcome {
-    let held = member.view.borrow().progress.heads.clone();
     let witnesses = member.policy.witnesses().iter().take(MAX_WITNESSES);
     let subscription = Subscription {
         join: member.join(),
-        held: ids_of(&held.seals),
+        held: member.view.borrow().progress.head_ids(),
         witnesses: witnesses.map(|name| name.as_str().into()).collect(),
         threshold: member.policy.threshold(),
     };
     let request = member.post(&feeder, "feed", &subscription).lane(Lane::Interactive);
     let (reason, referrals) = match request.max_response_bytes(usize::MAX).send().await {
         Ok(response) => {
-            let ended = read_feed(member, &feeder, response, held, news).await;
+            let ended = read_feed(member, &feeder, response, news).await;
             (ended.map_or_else(|Miss(reason)| reason, |()| "it has ended".into()), Vec::new())
         }
         Err(ClientError::Refused(error)) => {
@@ -171,7 +168,6 @@ async fn read_feed(
     member: &Member,
     feeder: &ServerName,
     mut response: roomstate_federation::Response,
-    mut held: Checkpoint,
     news: &mpsc::UnboundedSender<Input>,
 ) -> Result<(), Miss> {
     let mut messages = Messages::default();
@@ -182,16 +178,15 @@ async fn read_feed(
         messages.push(&bytes);
         while let Some(message) = messages.pop()? {
             let Message::Update(signatures, update) = message else { continue };
-            let (checked, took) = check(member, feeder, signatures, update, &held).await?;
+            let (checked, took) = check(member, feeder, signatures, update).await?;
             rest += took * REST_AFTER_WORK;
-            held.seals.clone_from(&checked.verified.seals);
             let finding = &checked.verified.finding;
             member.prepare_for_redactions(&finding.at, finding.state_hash, &checked.frame).await?;
             let age = checked.age;
             let is_taken = member
                 .write(|member, database, view| take(member, database, view, checked))
                 .await?;
-            if let Some(age) = age.filter(|_| is_taken) {
+            if is_taken {
                 let _ = news.send(Input::Proven(feeder.clone(), age.complete));
             }
         }
@@ -206,21 +201,17 @@ async fn check(
     feeder: &ServerName,
     signatures: Vec<StatementSignature>,
     update: Update,
-    held: &Checkpoint,
 ) -> Result<(Checked, Duration), Miss> {
-    let (draft, _) = Draft::from_bytes(&update.certificate)?;
     let keyring = member.services.context.keys.keyring();
     keyring.get_acquainted(feeder).await;
     for signature in signatures.iter().filter(|it| member.policy.witnesses().contains(&it.server)) {
         keyring.obtain_one(&signature.server, &signature.key_id).await;
     }
-    let lacking = member.keys.unknown_keys(draft.plan.steps.iter().collect());
-    member.keys.seek(lacking, Some(feeder)).await;
 
-    let (member, feeder, held) = (member.clone(), feeder.clone(), held.clone());
+    let (member, feeder) = (member.clone(), feeder.clone());
     let checking = crate::blocking::spawn(move || {
         let began = now().time;
-        let checked = member.check_update(&feeder, signatures, update, draft, &held)?;
+        let checked = member.check_update(&feeder, signatures, update)?;
         Ok((checked, now().since(began)))
     });
     checking.await?
@@ -232,21 +223,19 @@ impl Inner {
         feeder: &ServerName,
         mut signatures: Vec<StatementSignature>,
         update: Update,
-        mut draft: Draft,
-        held: &Checkpoint,
     ) -> Result<Checked, Invalid> {
-        let is_sealed = draft.kind == Kind::Witnesses;
+        let (mut draft, _) = Draft::from_bytes(&update.certificate)?;
         let at = draft.finding.at.clone();
         let is_anchored_at_heads = matches!(&draft.plan.anchors[..], [it] if it.claim.at() == at);
         let is_well_formed = matches!(&at, At::Heads(heads) if heads.len() <= MAX_HEADS)
-            && (!is_sealed || is_anchored_at_heads && draft.plan.steps.is_empty());
+            && draft.kind == Kind::Witnesses
+            && is_anchored_at_heads
+            && draft.plan.steps.is_empty();
         if !is_well_formed {
             return Err(DecodeError("the certificate is not about the heads of a feed").into());
         }
         let (create, keys) = (self.create.id(), self.services.context.keys.keyring().keys());
-        let statement =
-            draft.plan.anchors.first().map(|it| Statement { create, claim: it.claim.clone() });
-        let statement = statement.ok_or(Invalid::NotInCheckpoint)?;
+        let statement = Statement { create, claim: draft.plan.anchors[0].claim.clone() };
         // Each witness has one signature here, so the ones that count are the ones whose times do.
         let mut signers = HashSet::new();
         signatures.retain(|signature| signers.insert(signature.server.clone()));
@@ -257,14 +246,12 @@ impl Inner {
         };
         let statements = Vec::from_iter(signatures.iter().map(sign));
 
-        let (convictions, event_keys) = (self.services.convictions.all(), self.keys.event_keys());
+        let convictions = self.services.convictions.all();
         let trust = Trust {
             create: Some(create),
             policy: Some(&self.policy),
-            checkpoint: Some(held),
             statements: &statements,
             convictions: &convictions,
-            event_keys: Some(&event_keys),
             ..Trust::new(&at, &keys)
         };
         let verified = verify(&update.certificate, trust)?;
@@ -277,14 +264,13 @@ impl Inner {
 
         let roomstate_certificate::Basis::Witnesses { witnesses, threshold } = &verified.basis
         else {
-            let certificate = draft.sign(self.services.client.signing_key());
-            return Ok(Checked { verified, certificate, age: None, frame });
+            return Err(DecodeError("the witnesses have not signed the heads").into());
         };
         signatures.retain(|signature| witnesses.contains(&signature.server));
         let age = self.services.witnesses.clocks().age(&signatures, *threshold, now());
         draft.plan.anchors[0].signatures = signatures;
         let certificate = draft.sign(self.services.client.signing_key());
-        Ok(Checked { verified, certificate, age: Some(age), frame })
+        Ok(Checked { verified, certificate, age, frame })
     }
 
     fn others(&self, mut names: Vec<ServerName>) -> Vec<ServerName> {
@@ -318,19 +304,14 @@ fn take(
     let depth = heads.map(|event| event.pdu.depth()).fold(view.progress.depth, u64::max);
     let blank = events.iter().filter(|event| event.is_shown && !event.pdu.is_whole());
     let blank = Vec::from_iter(blank.map(|event| event.record.link()));
-    let anchor = age.is_some().then_some(&certificate[..]);
-    let mut lacking = timeline::append(member, database, view, events, anchor)?;
+    let mut lacking = timeline::append(member, database, view, events, Some(&certificate))?;
     lacking.extend(timeline::unknown_among(member, database, seals.iter().copied())?);
     lacking.retain(|link: &Link| !held.contains(&link.id));
     for link in blank {
         let entry = timeline::entry_of(member, database, &link.id)?;
         lacking.extend(entry.filter(|(_, entry)| entry.is_blank()).map(|_| link));
     }
-    view.note_move(how, |id| below.contains(id));
-    if age.is_some() {
-        view.confirm(member, database, |event| event.is_under_heads)?;
-        view.progress.sealed_heads = finding.at.events().into();
-    }
+    view.confirm(member, database, |id| below.contains(id))?;
     view.progress.widen_gap(lacking, held);
 
     let progress = &mut view.progress;

@@ -45,7 +45,6 @@ pub(crate) use self::timeline::Cursor;
 use self::whole_state::WholeState;
 pub(crate) use self::whole_state::remove_whole_state;
 use crate::author::retries::Refusals;
-use crate::keys::RoomKeys;
 use crate::rooms::Context;
 use crate::witness::{Convictions, WitnessClient};
 
@@ -100,7 +99,6 @@ pub struct Inner {
     policy: Policy,
     create: Pdu,
     room: RoomRef,
-    keys: RoomKeys,
     tables: Tables,
     view: watch::Sender<View>,
     /// Held from reading the view, through the transaction, until the new view is published.
@@ -139,7 +137,7 @@ pub struct MemberStatus {
     pub age_ms: Option<u64>,
     /// Whether it may lack recent events.
     pub stale: bool,
-    /// Whether it can send nothing, because no resident is feeding it.
+    /// Whether it can send nothing, because no resident has proven any heads lately.
     pub read_only: bool,
     /// Whether its witnesses have said that it is no longer in the room.
     pub removed: bool,
@@ -196,7 +194,7 @@ impl Members {
             progress.timeline = earlier.erase().await?;
         }
         let Beginning { create, join, age, power_levels, sender, .. } = beginning;
-        let recency = age.map(|age| Recency::proven(now().time, Some(age))).unwrap_or_default();
+        let recency = age.map(|age| Recency::proven(now().time, age)).unwrap_or_default();
         let outbox = vec![Outgoing::saved(join.clone(), sender.clone())];
         let member =
             Member::new(self.services.clone(), policy, create, View { progress, recency, outbox });
@@ -254,7 +252,6 @@ impl std::ops::Deref for Member {
 impl Member {
     fn new(services: Arc<Services>, policy: Policy, create: Pdu, view: View) -> Self {
         Self(Arc::new(Inner {
-            keys: services.context.keys.room(&create),
             closed: services.context.stop.child_token(),
             contacts: Mutex::new(residents::Contacts::new(view.progress.residents.clone())),
             room: RoomRef::of(&create),
@@ -322,7 +319,10 @@ impl Member {
         let residents = contacts.residents.len();
         let warnings = [
             (removed, "This server is no longer in the room."),
-            (!removed && read_only, "No resident is feeding this server, so it is read-only."),
+            (
+                !removed && read_only,
+                "This server is read-only until a resident and its witnesses are in reach.",
+            ),
             (!removed && stale, "The witnesses have not confirmed this server's view lately."),
             (residents < ENOUGH_RESIDENTS, "This server knows fewer than three residents."),
         ];

@@ -43,9 +43,6 @@ pub(super) struct Progress {
     pub join: EventId,
     /// The heads with their seals. At first they are the join's parents.
     pub heads: Checkpoint,
-    /// The last heads that the witnesses have signed, which this server's events cite.
-    #[serde(default)]
-    pub sealed_heads: Vec<EventId>,
     /// The hash of the state after the heads, and how many entries it has.
     pub state_hash: String,
     pub entries: u64,
@@ -123,7 +120,6 @@ impl Progress {
             heads: Checkpoint { create: create.id(), seals: parents.clone() },
             state_hash: beginning.state_hash.to_string(),
             entries: beginning.entries,
-            sealed_heads: Vec::new(),
             certificate: None,
             power_levels: power_levels.as_ref().map(Pdu::id),
             depth: join.depth(),
@@ -151,15 +147,14 @@ impl Progress {
 
     /// A quiet room brings a fresher certificate for the same heads, which is not worth an fsync.
     pub fn differs_on_disk_from(&self, other: &Self) -> bool {
-        self.sealed_heads != other.sealed_heads
-            || (&self.heads, self.timeline, &self.gap, &self.ending, self.certificate.is_some())
-                != (
-                    &other.heads,
-                    other.timeline,
-                    &other.gap,
-                    &other.ending,
-                    other.certificate.is_some(),
-                )
+        (&self.heads, self.timeline, &self.gap, &self.ending, self.certificate.is_some())
+            != (
+                &other.heads,
+                other.timeline,
+                &other.gap,
+                &other.ending,
+                other.certificate.is_some(),
+            )
     }
 }
 

@@ -3,10 +3,9 @@
 use std::io;
 
 use rand::SeedableRng;
-use roomstate_certificate::At;
+use roomstate_certificate::{At, Link};
 use roomstate_event::{EventId, Pdu, ServerName, Template};
 use roomstate_federation::{now, now_ms};
-use roomstate_protocol::feed::Move;
 use roomstate_protocol::feed::wire::{Delivery, MAX_DELIVERED, Receipt};
 use roomstate_protocol::{Backoff, Random};
 use roomstate_room::{auth_keys_of, check_with};
@@ -14,6 +13,7 @@ use roomstate_store::Database;
 use serde_json::value::RawValue;
 use tokio::time::{sleep, timeout};
 
+use super::paging::Wanted;
 use super::progress::{OUTBOX, TRANSACTIONS};
 use super::residents::Miss;
 use super::{Inner, Member, MemberError, TIMERS, View};
@@ -35,13 +35,11 @@ pub(super) struct Outgoing {
     pub pdu: Pdu,
     /// The residents that have said in this run that they have saved it.
     saved_by: Vec<ServerName>,
-    /// Whether steps have brought it. It is then under the heads, but only the feeder may have it.
-    pub is_under_heads: bool,
 }
 
 impl Outgoing {
     pub fn new(pdu: Pdu) -> Self {
-        Self { pdu, saved_by: Vec::new(), is_under_heads: false }
+        Self { pdu, saved_by: Vec::new() }
     }
 
     pub fn saved(pdu: Pdu, by: ServerName) -> Self {
@@ -56,17 +54,9 @@ impl Outgoing {
 }
 
 impl View {
-    /// Notes which events of the outbox the heads lead to after a move. `is_below` finds the newest.
-    pub(super) fn note_move(&mut self, how: Move, is_below: impl Fn(&EventId) -> bool) {
-        let last = self.outbox.iter().rposition(|event| is_below(&event.pdu.id()));
-        for (index, event) in self.outbox.iter_mut().enumerate() {
-            event.is_under_heads = Some(index) <= last || event.is_under_heads && how != Move::Jump;
-        }
-    }
-
     /// Our events that the heads do not lead to, ancestors first.
     pub(super) fn beyond_heads(&self) -> impl DoubleEndedIterator<Item = &Pdu> {
-        self.outbox.iter().filter(|event| !event.is_under_heads).map(|event| &event.pdu)
+        self.outbox.iter().map(|event| &event.pdu)
     }
 
     /// Takes the events that the witnesses have out of the outbox, with the earlier ones that they cite.
@@ -74,9 +64,9 @@ impl View {
         &mut self,
         member: &Inner,
         database: &mut Database,
-        is_signed: impl Fn(&Outgoing) -> bool,
+        is_signed: impl Fn(&EventId) -> bool,
     ) -> io::Result<()> {
-        let last = self.outbox.iter().rposition(is_signed);
+        let last = self.outbox.iter().rposition(|event| is_signed(&event.pdu.id()));
         let confirmed = self.outbox.drain(..last.map_or(0, |last| last + 1));
         Vec::from_iter(confirmed).iter().try_for_each(|event| forget(member, database, event))
     }
@@ -181,12 +171,10 @@ impl Member {
         template.auth_events = check_with(&sketch, &self.create, &entries)
             .map_err(|rule| MemberError::Forbidden(rule.to_string()))?;
 
-        // Heads that came as steps may be on the feeder's disk alone, and would take our event
-        // along if that were lost. Until the witnesses have signed any, the join is in the outbox.
+        // Until the feed has brought any heads, the join is in the outbox, and is cited alone.
         let (progress, own_last) = (&view.progress, view.outbox.last().map(|event| &event.pdu));
         template.prev_events.extend(own_last.map(Pdu::id));
-        template.prev_events.extend(&progress.sealed_heads);
-        if template.prev_events.is_empty() {
+        if progress.certificate.is_some() || own_last.is_none() {
             template.prev_events.extend(progress.head_ids());
         }
         template.depth = MAX_DEPTH.min(progress.depth.max(own_last.map_or(0, Pdu::depth)) + 1);
@@ -343,12 +331,15 @@ impl Member {
         self.write(move |member, database, view| give_up(member, database, view, &id, &why)).await
     }
 
-    /// Whether an event cites some that are out of reach: the witnesses vouch for the feed, but not
-    /// for those. All who had them have lost them.
-    async fn is_stranded(&self, event: &Pdu) -> bool {
-        let is_fresh = || !self.view.borrow().recency.is_stale(now().time, &TIMERS);
-        let parents = At::heads(event.prev_events().to_vec());
-        is_fresh() && self.ask_witnesses(&parents).await.is_err() && is_fresh()
+    /// Whether the heads lead to an event, as far as a resident says. A lie only makes our next
+    /// event fail to cite it.
+    async fn is_below_heads(&self, event: &[Link]) -> bool {
+        let progress = self.view.borrow().progress.clone();
+        let (at, Ok(state_hash)) = (&progress.at(), progress.parsed_state_hash()) else {
+            return false;
+        };
+        let wanted = Wanted { from: event, held: at.events(), limit: 1, at, state_hash };
+        self.page(wanted).await.is_ok_and(|page| page.events.is_empty())
     }
 
     /// Delivers events to one resident. The answer is the event that it refuses, and why.
@@ -426,23 +417,15 @@ async fn offer_again(member: &Member, oldest: EventId) {
     let Some(newest) = member.view.borrow().outbox.last().map(|event| event.pdu.id()) else {
         return;
     };
-    if member.ask_witnesses(&At::Event(oldest)).await.is_err() {
-        let is_untaken = member.offer(&newest).await.is_err();
-        let event = member.view.borrow().outgoing(&oldest).map(|event| event.pdu.clone());
-        if let Some(event) = event
-            && is_untaken
-            && member.is_stranded(&event).await
-        {
-            let _ = member.give_up(oldest, MemberError::BehindRefused).await;
-        }
-        return;
-    }
-    // The witnesses have it. A feed that is not stale has passed it, in a gap. Under a stale one,
-    // later events must go on citing it.
-    let confirm = move |member: &Inner, database: &mut Database, view: &mut View| {
-        let has_passed =
-            view.progress.ending.is_some() || !view.recency.is_stale(now().time, &TIMERS);
-        view.confirm(member, database, |event| has_passed && event.pdu.id() == oldest)
+    let Ok(anchor) = member.ask_witnesses(&At::Event(oldest)).await else {
+        return drop(member.offer(&newest).await);
     };
-    let _ = member.write(confirm).await;
+    // The witnesses have it, but the feed has not brought it. It has either passed in a gap, or it is
+    // not merged yet, and later events must go on citing it.
+    if member.ending().is_some() || member.is_below_heads(anchor.claim.links()).await {
+        let confirm = move |member: &Inner, database: &mut Database, view: &mut View| {
+            view.confirm(member, database, |id| *id == oldest)
+        };
+        let _ = member.write(confirm).await;
+    }
 }

@@ -6,7 +6,6 @@ use std::io;
 use roomstate_certificate::Link;
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, Pdu, server_of};
-use roomstate_protocol::feed::Move;
 use roomstate_room::{Reach, is_kept_whole};
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
@@ -237,9 +236,9 @@ pub(super) fn append(
         extent.next += 1;
     }
     prune(member, database, extent, member.services.context.settings.limits.timeline_events)?;
-    view.note_move(Move::Stay, |id| {
+    view.confirm(member, database, |id| {
         ids.contains(id) || cited.iter().any(|link: &Link| link.id == *id)
-    });
+    })?;
     unknown_among(member, database, cited)
 }
 

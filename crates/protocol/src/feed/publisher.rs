@@ -64,8 +64,6 @@ pub enum Action<S> {
     Ask(RoundId, ServerName, Heads),
     /// Send each of these members a frame up to the heads, with these signatures.
     SendSealed(Heads, Vec<(FeedId, Vec<S>)>),
-    /// Send each of these members the steps up to the heads, if that is affordable.
-    SendSteps(Heads, Vec<FeedId>),
     /// Tell every member that this resident is still there.
     Heartbeat,
     /// End this member's feed, and refer it to other residents.
@@ -91,9 +89,8 @@ pub struct Publisher<S> {
 
 struct Member {
     subscriber: Subscriber,
-    /// The first round that may still be sealed for it, and the first that it may get as steps.
+    /// The first round that may still be sealed for it. An earlier one would move its heads back.
     sealed_from: RoundId,
-    steps_from: RoundId,
 }
 
 struct Witness {
@@ -107,19 +104,9 @@ struct Witness {
 struct Round<S> {
     id: RoundId,
     heads: Heads,
-    began: Time,
-    phase: Phase,
+    /// When other witnesses are asked in place of the slow ones, unless that has been done.
+    hedge_at: Option<Time>,
     questions: BTreeMap<ServerName, Question<S>>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    /// The fewest witnesses that will do have been asked.
-    Asking,
-    /// Others have been asked in place of the slow ones.
-    Hedged,
-    /// The members that still lacked signatures have been sent steps.
-    Stepped,
 }
 
 enum Question<S> {
@@ -174,8 +161,8 @@ impl<S: Clone> Publisher<S> {
 
     /// When to call [`handle`](Self::handle) with [`Input::Timeout`]. Never, without members.
     pub fn poll_timeout(&self) -> Option<Time> {
-        let phases = self.rounds.iter().filter_map(|round| self.end_of_phase(round));
-        let times = phases.chain(self.next_round_at()).chain([self.heartbeat_at]);
+        let hedges = self.rounds.iter().filter_map(|round| round.hedge_at);
+        let times = hedges.chain(self.next_round_at()).chain([self.heartbeat_at]);
         times.min().filter(|_| !self.members.is_empty())
     }
 
@@ -197,8 +184,7 @@ impl<S: Clone> Publisher<S> {
             self.witnesses.entry(name.clone()).or_insert_with(unknown).named_by += 1;
         }
         // The heads of an earlier round may be older than those that the member has already.
-        let (sealed_from, steps_from) = (self.next_round, self.next_round);
-        self.members.insert(id, Member { subscriber, sealed_from, steps_from });
+        self.members.insert(id, Member { subscriber, sealed_from: self.next_round });
         self.has_news = true;
     }
 
@@ -226,18 +212,10 @@ impl<S: Clone> Publisher<S> {
         (!self.is_choosing).then(|| self.round_began.map_or(Time::ZERO, |began| began + pause))
     }
 
-    fn end_of_phase(&self, round: &Round<S>) -> Option<Time> {
-        match round.phase {
-            Phase::Asking => Some(round.began + self.timers.feed_hedge),
-            Phase::Hedged => Some(round.began + self.timers.feed_steps),
-            Phase::Stepped => None,
-        }
-    }
-
     fn act_on_timers(&mut self, now: Time) {
         for index in 0..self.rounds.len() {
-            while self.end_of_phase(&self.rounds[index]).is_some_and(|end| end <= now) {
-                self.end_phase(now, index);
+            if self.rounds[index].hedge_at.take_if(|at| *at <= now).is_some() {
+                self.hedge(now, index);
             }
         }
         if self.next_round_at().is_some_and(|at| at <= now) {
@@ -256,19 +234,13 @@ impl<S: Clone> Publisher<S> {
         if self.rounds.len() == OPEN_ROUNDS {
             self.rounds.pop_front();
         }
-        self.rounds.push_back(Round { id, heads, began: now, phase: Phase::Asking, questions });
-        let short_of_witnesses = self.ask_enough(now, self.rounds.len() - 1);
-        self.send_steps(self.rounds.len() - 1, short_of_witnesses);
+        let hedge_at = Some(now + self.timers.feed_hedge);
+        self.rounds.push_back(Round { id, heads, hedge_at, questions });
+        self.ask_enough(now, self.rounds.len() - 1);
     }
 
-    fn end_phase(&mut self, now: Time, index: usize) {
-        let round = &mut self.rounds[index];
-        if round.phase == Phase::Hedged {
-            round.phase = Phase::Stepped;
-            return self.send_steps(index, self.members.keys().copied().collect());
-        }
-        round.phase = Phase::Hedged;
-        for (name, question) in &mut round.questions {
+    fn hedge(&mut self, now: Time, index: usize) {
+        for (name, question) in &mut self.rounds[index].questions {
             if let (Question::Open, Some(witness)) = (&question, self.witnesses.get_mut(name)) {
                 (*question, witness.is_slow) = (Question::Late, true);
             }
@@ -277,10 +249,10 @@ impl<S: Clone> Publisher<S> {
     }
 
     /// Asks more witnesses, until each member that waits for this round can expect enough
-    /// signatures. Returns the members for which there are too few witnesses left.
-    fn ask_enough(&mut self, now: Time, index: usize) -> Vec<FeedId> {
-        let (round, mut short) = (&mut self.rounds[index], Vec::new());
-        for (id, member) in self.members.iter().filter(|(_, it)| it.sealed_from <= round.id) {
+    /// signatures, or has no more witnesses to ask.
+    fn ask_enough(&mut self, now: Time, index: usize) {
+        let round = &mut self.rounds[index];
+        for member in self.members.values().filter(|it| it.sealed_from <= round.id) {
             let Subscriber { witnesses, threshold, .. } = &member.subscriber;
             let is_expected = |name: &&ServerName| {
                 matches!(round.questions.get(*name), Some(Question::Open | Question::Signed(_)))
@@ -294,13 +266,11 @@ impl<S: Clone> Publisher<S> {
             unasked.retain(|(_, witness)| witness.rests_until <= now);
             unasked
                 .sort_by_key(|(_, it)| (it.backoff.failures(), it.is_slow, Reverse(it.named_by)));
-            short.extend((unasked.len() < lacking).then_some(*id));
             for (name, _) in unasked.into_iter().take(lacking) {
                 round.questions.insert(name.clone(), Question::Open);
                 self.actions.push_back(Action::Ask(round.id, name.clone(), round.heads.clone()));
             }
         }
-        short
     }
 
     fn hear(&mut self, now: Time, round: RoundId, name: ServerName, signature: Option<S>) {
@@ -332,26 +302,11 @@ impl<S: Clone> Publisher<S> {
             let signatures = member.subscriber.witnesses.iter().filter_map(signature);
             if signatures.clone().count() >= member.subscriber.threshold {
                 served.push((*id, signatures.take(member.subscriber.threshold).cloned().collect()));
-                let next = RoundId(round.id.0 + 1);
-                (member.sealed_from, member.steps_from) = (next, next);
+                member.sealed_from = RoundId(round.id.0 + 1);
             }
         }
         if !served.is_empty() {
             self.actions.push_back(Action::SendSealed(round.heads.clone(), served));
-        }
-    }
-
-    fn send_steps(&mut self, index: usize, mut ids: Vec<FeedId>) {
-        let round = &self.rounds[index];
-        ids.retain(|id| {
-            let member = self.members.get_mut(id).filter(|member| member.steps_from <= round.id);
-            // This round can still be sealed for it, but an earlier one would move its heads back.
-            member
-                .map(|it| (it.sealed_from, it.steps_from) = (round.id, RoundId(round.id.0 + 1)))
-                .is_some()
-        });
-        if !ids.is_empty() {
-            self.actions.push_back(Action::SendSteps(round.heads.clone(), ids));
         }
     }
 }
@@ -432,11 +387,6 @@ mod tests {
             let own = served.filter(|(served, _)| *served == FeedId(id));
             own.map(|(_, names)| names.iter().map(ServerName::as_str).collect()).collect()
         }
-
-        fn steps_for(&self, id: u64) -> usize {
-            let is_own = |it: &&Action<_>| matches!(it, Action::SendSteps(_, ids) if ids.contains(&FeedId(id)));
-            self.actions.iter().filter(is_own).count()
-        }
     }
 
     #[test]
@@ -448,7 +398,6 @@ mod tests {
         bench.run(10);
         assert_eq!(["a", "b", "c", "d", "e"].map(|it| bench.questions_to(it)), [10, 10, 0, 0, 0]);
         assert_eq!(bench.sealed_for(999), vec![["a", "b"]; 10]);
-        assert_eq!(bench.steps_for(999), 0);
     }
 
     #[test]
@@ -458,24 +407,24 @@ mod tests {
         bench.subscribe(1, 1, &["a", "b", "c"], 2);
         bench.run(10);
         assert_eq!(bench.sealed_for(1), vec![["b", "c"]; 10]);
-        assert_eq!((bench.questions_to("a"), bench.steps_for(1)), (1, 0));
+        assert_eq!(bench.questions_to("a"), 1);
     }
 
     #[test]
-    fn a_member_that_is_short_of_witnesses_gets_steps_until_they_are_back() {
+    fn a_member_that_is_short_of_witnesses_gets_nothing_until_they_are_back_and_holds_up_no_other()
+    {
         let mut bench = Bench::new(10);
         bench.down = vec!["a"];
         bench.subscribe(1, 1, &["a", "b"], 2);
         bench.subscribe(2, 2, &["b"], 1);
         bench.run(20);
-        assert_eq!((bench.sealed_for(1).len(), bench.steps_for(1)), (0, 20));
-        assert_eq!((bench.sealed_for(2).len(), bench.steps_for(2)), (20, 0));
+        assert_eq!([1, 2].map(|id| bench.sealed_for(id).len()), [0, 20]);
         assert!(bench.questions_to("a") < 15, "a witness that is down is asked less often");
 
         bench.down.clear();
         bench.run(15);
         bench.run(5);
-        assert_eq!((bench.sealed_for(1).len(), bench.steps_for(1)), (5, 0));
+        assert_eq!(bench.sealed_for(1).len(), 5);
     }
 
     #[test]

@@ -36,8 +36,10 @@ pub enum Move {
 /// Why a member holds an event back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Hold {
-    /// No resident has proven any heads lately.
-    #[error("this server is read-only in that room, because no resident is feeding it")]
+    /// No resident has proven any heads lately, for lack of residents or of witnesses.
+    #[error(
+        "this server is read-only in that room until a resident and its witnesses are in reach"
+    )]
     ReadOnly,
     /// The heads may lack a ban or the like, which a state event on them could undo.
     #[error("this server's witnesses have not confirmed its view of that room lately")]
@@ -45,19 +47,14 @@ pub enum Hold {
 }
 
 impl Recency {
-    /// Heads that have just been proven. Without witnesses' signatures their age is not known.
-    pub fn proven(now: Time, age: Option<Age>) -> Self {
-        Self {
-            dated: Some((now, age.unwrap_or(UNKNOWN))),
-            is_proven: true,
-            moved_at: now,
-            contested_at: None,
-        }
+    /// Heads that have just been proven.
+    pub fn proven(now: Time, age: Age) -> Self {
+        Self { dated: Some((now, age)), is_proven: true, moved_at: now, contested_at: None }
     }
 
     /// Heads that were read from disk. Nothing is sent on them until a feed has confirmed them.
     pub fn restored(now: Time, age: Age) -> Self {
-        Self { is_proven: false, ..Self::proven(now, Some(age)) }
+        Self { is_proven: false, ..Self::proven(now, age) }
     }
 
     /// The age of the heads.
@@ -84,8 +81,8 @@ impl Recency {
     /// heads at some time after the member got its own. A feeder could prevent that for ever, by
     /// moving the member along its branch. So for a while after a jump has been refused for that
     /// reason, every move has to meet the same condition.
-    pub fn try_move(&mut self, now: Time, age: Option<Age>, how: Move, timers: &Timers) -> bool {
-        let (ours, mut theirs) = (self.age(now), age.unwrap_or(UNKNOWN));
+    pub fn try_move(&mut self, now: Time, mut theirs: Age, how: Move, timers: &Timers) -> bool {
+        let ours = self.age(now);
         let is_as_fresh =
             theirs.restrictions <= ours.restrictions && theirs.restrictions < Duration::MAX;
         let has_our_bans = is_as_fresh && theirs.restrictions <= now.since(self.moved_at);
@@ -138,9 +135,9 @@ mod tests {
         Time::ZERO + Duration::from_secs(seconds)
     }
 
-    fn aged(seconds: u64) -> Option<Age> {
+    fn aged(seconds: u64) -> Age {
         let span = Duration::from_secs(seconds);
-        Some(Age { complete: span, restrictions: span })
+        Age { complete: span, restrictions: span }
     }
 
     fn event(state_key: Option<&str>, membership: &str) -> Pdu {
@@ -171,7 +168,7 @@ mod tests {
             assert_eq!(recency.allows(&event, at(103), timers), Ok(()));
             assert_eq!(recency.allows(&event, at(104), timers), when_stale);
             assert_eq!(recency.allows(&event, at(130), timers), Err(Hold::ReadOnly));
-            let restored = Recency::restored(at(0), aged(0).unwrap());
+            let restored = Recency::restored(at(0), aged(0));
             assert_eq!(restored.allows(&event, at(0), timers), Err(Hold::ReadOnly));
         }
     }
@@ -182,26 +179,26 @@ mod tests {
             let mut ours = Recency::proven(at(100), aged(1));
             ours.try_move(at(102), age, how, &Timers::DEFAULT).then(|| ours.age(at(102)))
         };
-        assert_eq!(after(aged(0), Move::Jump), aged(0));
-        assert_eq!(after(aged(2), Move::Jump), aged(2));
+        assert_eq!(after(aged(0), Move::Jump), Some(aged(0)));
+        assert_eq!(after(aged(2), Move::Jump), Some(aged(2)));
         assert_eq!(after(aged(3), Move::Jump), None);
         assert_eq!(after(aged(4), Move::Jump), None);
-        assert_eq!(after(None, Move::Jump), None);
-        assert_eq!(after(aged(9), Move::Descend), aged(3));
-        assert_eq!(after(None, Move::Descend), aged(3));
-        assert!(!Recency::default().try_move(at(0), None, Move::Jump, &Timers::DEFAULT));
+        assert_eq!(after(UNKNOWN, Move::Jump), None);
+        assert_eq!(after(aged(9), Move::Descend), Some(aged(3)));
+        assert_eq!(after(UNKNOWN, Move::Descend), Some(aged(3)));
+        assert!(!Recency::default().try_move(at(0), UNKNOWN, Move::Jump, &Timers::DEFAULT));
     }
 
     #[test]
-    fn steps_are_not_taken_back_by_older_signatures_and_hold_no_member_on_a_branch() {
+    fn a_move_is_not_taken_back_by_older_signatures_and_moves_hold_no_member_on_a_branch() {
         let mut ours = Recency::proven(at(100), aged(0));
         let mut moves = |now, age, how| ours.try_move(at(now), age, how, &Timers::DEFAULT);
-        assert!(moves(103, None, Move::Descend));
-        assert!(!moves(104, aged(2), Move::Jump), "the steps may have brought a ban");
-        assert!(!moves(105, None, Move::Descend));
+        assert!(moves(103, UNKNOWN, Move::Descend));
+        assert!(!moves(104, aged(2), Move::Jump), "that move may have brought a ban");
+        assert!(!moves(105, UNKNOWN, Move::Descend));
         assert!(moves(106, aged(2), Move::Jump));
-        assert!(moves(107, None, Move::Descend));
+        assert!(moves(107, UNKNOWN, Move::Descend));
         assert!(!moves(108, aged(2), Move::Jump));
-        assert!(moves(120, None, Move::Descend), "the witnesses have fallen silent again");
+        assert!(moves(120, UNKNOWN, Move::Descend), "the other branch is no longer offered");
     }
 }

@@ -11,8 +11,6 @@ use serde_json::value::RawValue;
 pub const MAX_HEADS: usize = MAX_PREV_EVENTS - 1;
 /// The most witnesses that a member may name to its feeder.
 pub const MAX_WITNESSES: usize = 16;
-/// The size of the largest certificate of steps in a feed.
-pub const MAX_STEPS_BYTES: usize = 256 << 10;
 /// The most events that a page may start from.
 pub const MAX_PAGE_STARTS: usize = 1024;
 /// The most entries that one request asks for.
@@ -25,7 +23,7 @@ pub const MAX_CHANGES_BYTES: usize = 8 << 20;
 pub const MAX_DELIVERED: usize = 64;
 
 /// The size of the largest [`Message`].
-const MAX_MESSAGE_BYTES: usize = frame::MAX_BYTES + MAX_STEPS_BYTES + (16 << 10);
+const MAX_MESSAGE_BYTES: usize = frame::MAX_BYTES + (32 << 10);
 const LENGTH_BYTES: usize = 4;
 
 /// The body of `POST …/feed`. The response is a stream of [`Message`]s.
@@ -51,15 +49,14 @@ pub struct Subscription {
 pub enum Message {
     /// The resident is still there.
     Heartbeat,
-    /// New heads, with the signatures of this member's witnesses if the update needs them.
+    /// New heads, with the signatures of this member's witnesses.
     Update(Vec<StatementSignature>, Update),
 }
 
 /// The part of a message that is the same for all members that had the same heads.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Update {
-    /// A certificate for the new heads. On the `witnesses` basis its one anchor is those heads. On
-    /// the `checkpoint` basis it takes steps from the heads of the update before.
+    /// A certificate whose one anchor is the new heads. It lacks the witnesses' signatures.
     pub certificate: Vec<u8>,
     /// The events that the new heads lead to and the old ones did not, or the newest of them.
     pub frame: Vec<u8>,
