@@ -7,12 +7,13 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::Instant;
 
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{ClientError, MatrixError};
 use roomstate_node::keys::Verified;
 use roomstate_node::pace::Pace;
+use roomstate_node::rooms::add_join_contact;
 use roomstate_node::sync::{CONSIDERED, some_of};
-use roomstate_node::{Delivery, LiveRoom, Priority, RoomHandle, Source, intake};
+use roomstate_node::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source, intake};
 use roomstate_protocol::Timers;
 use roomstate_room::Inserted;
 
@@ -67,13 +68,14 @@ impl<'a> Backfill<'a> {
             self.save(Vec::new()).await.map_err(ClientError::Refused)?;
             pages.push(seeds);
         }
-        let source = Source::Fetched(self.archive.holder.into());
+        let Archive { room, holder, .. } = self.archive;
         while let Some(seeds) =
             pages.pop().filter(|_| began.elapsed() < 2 * Timers::DEFAULT.gap_descent)
         {
             let events = ancestry(&seeds, self.archive.backfill(&seeds).await?);
-            let saving = self.matrix.intake.submit(source.clone(), Priority::Bulk, events);
-            saving.await?;
+            let events = self.matrix.sync.keep_verified(room.keys(), events, holder, Pace::Full);
+            let delivery = Delivery::ancestors(Source::Fetched(holder.into()));
+            intake::deliver(room, delivery, Priority::Bulk, events.await).await?;
         }
         Ok(())
     }
@@ -140,6 +142,22 @@ impl<'a> Backfill<'a> {
         self.frontier = room.run(Priority::Bulk, keep_missing).await?;
         Ok(outcomes.iter().flatten().any(|inserted| *inserted != Inserted::Duplicate))
     }
+}
+
+/// Lets the contact that has taken our join, and the servers that it has named, bring the history.
+pub(crate) async fn add_holders(
+    room: &RoomHandle,
+    contact: &str,
+    mut named: Vec<ServerName>,
+) -> Result<(), JobError> {
+    let contact = ServerName::from(contact);
+    let add = move |room: &mut LiveRoom| {
+        add_join_contact(room, contact.clone(), None)?;
+        Ok(named
+            .drain(..)
+            .try_for_each(|name| add_join_contact(room, name, Some(contact.clone())))?)
+    };
+    room.run_admitted(Priority::Live, 1, add).await
 }
 
 /// Those of the events that are seeds, or are cited from a seed through the others. Oldest first.

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use roomstate_event::EventId;
+use roomstate_node::rooms::role_as_source;
 use roomstate_node::{LiveRoom, Outcomes, Priority, RoomHandle, Source};
 use roomstate_protocol::Timers;
+use roomstate_protocol::admission::Role;
 
 use super::Archive;
 use super::Matrix;
@@ -26,10 +28,16 @@ pub async fn fetch_missing(
     let source = Source::Fetched(holder.as_str().into());
     let outcomes = matrix.intake.submit(source, Priority::Live, events).await.unwrap_or_default();
     let is_full = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()));
-    if is_full && matrix.is_follower(&room, &holder) {
+    if is_full && (matrix.is_follower(&room, &holder) || is_entering(&room, &holder).await) {
         room.spawn(bridge(matrix, room.clone(), holder));
     }
     outcomes
+}
+
+async fn is_entering(room: &RoomHandle, server: &str) -> bool {
+    let server = server.to_owned();
+    let role = room.run(Priority::Live, move |room| role_as_source(room, &server)).await;
+    matches!(role, Ok(Role::Entering))
 }
 
 /// Fills a gap from its old end, beside the asking, which a slow server must not hold up.

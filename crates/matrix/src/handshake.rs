@@ -16,7 +16,7 @@ use serde_json::{Map, Value};
 
 use super::Matrix;
 use super::answers::{all_failed, countersigned, referred};
-use super::backfill::Backfill;
+use super::backfill::{Backfill, add_holders};
 use super::invites::{Stripped, stripped};
 use super::wire::{ask, id};
 use super::{Change, raw};
@@ -136,8 +136,9 @@ impl Handshake<'_> {
             (None, Some(room)) if change == Change::Join || is_in(matrix, room_id).await? => {
                 matrix.intake.submit(Source::Operator, Priority::Live, vec![event.clone()]).await?;
                 if change == Change::Join && by_roomstate {
-                    matrix.sync.room(&room).add_contact(resident);
+                    matrix.sync.room(&room).add_contact(resident, None).await?;
                 } else if change == Change::Join {
+                    add_holders(&room, resident, Vec::new()).await?;
                     matrix.spawn(come_back(matrix.clone(), room, resident.into(), event.id()));
                 }
             }

@@ -171,7 +171,7 @@ impl Sender {
         match send_transaction(matrix, name, pdus).await {
             Ok(Answer { roomstate: false }) => Some(TransactionOutcome::DeliveredUpTo(up_to)),
             Ok(Answer { roomstate: true }) => {
-                matrix.sync.room(room).add_contact(name);
+                matrix.sync.room(room).heard_from(name, true);
                 Some(TransactionOutcome::RunsRoomstate)
             }
             Err(error) => {

@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Matrix;
 use super::answers::all_failed;
-use super::backfill::Backfill;
+use super::backfill::{Backfill, add_holders};
 use super::handshake::{Handshake, Proposal, Receipt};
 
 /// How many missing events the status names.
@@ -127,6 +127,7 @@ async fn finish(matrix: &Matrix, join: &Join, saved: &Saved) -> Result<(), Matri
     let (event, create) = saved.events()?;
     let room = matrix.directory.hold(create, Standing::Joining).await?;
     matrix.intake.submit(Source::Operator, Priority::Bulk, vec![event.clone()]).await?;
+    add_holders(&room, &saved.status.sender, saved.residents.clone()).await?;
     matrix.sync.room(&room).ask_for_ancestors(&saved.status.sender);
 
     let pauses = &Timers::DEFAULT.plain_join_rounds;

@@ -70,12 +70,14 @@ impl<Name: Into<ServerName>> From<Name> for Sender {
 pub enum Role {
     /// The operator, or one of its replicas.
     Trusted,
-    /// A server that we fetch from while the room is catching up.
+    /// A server that we fetch from while the room is catching up, and that our join or the room names.
     HistorySource,
     /// A server with a joined user, or a contact of our own join that has never had one.
     InRoom,
     /// Any other server, while we lack too much of the room to tell who is in it.
     Undecided,
+    /// A stranger whose own join passes now, and waits for its ancestors. It may deliver those.
+    Entering,
     /// Any other server, a banned one included.
     Stranger,
 }
@@ -85,6 +87,11 @@ impl Role {
     /// has to take its history as it is.
     pub fn is_metered(self) -> bool {
         !matches!(self, Self::Trusted | Self::HistorySource)
+    }
+
+    /// Whether the deliverer is not known to be in the room.
+    pub fn is_outsider(self) -> bool {
+        matches!(self, Self::Undecided | Self::Entering | Self::Stranger)
     }
 }
 
@@ -121,7 +128,7 @@ impl OwnMembership {
 /// What a room can tell about an event without resolving any state.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Candidate {
-    /// The room has the event already, or has another that waits for it.
+    /// The room has the event already, or has another that waits for it and may take it from here.
     pub is_known: bool,
     /// Its `auth_events` are at hand, and it fails against them.
     pub fails_auth_events: bool,
@@ -173,7 +180,7 @@ pub fn decide<E>(
         (Role::HistorySource | Role::InRoom, _) => Ok(()),
         (Role::Undecided, _) if event.lacks_ancestors => Ok(()),
         (Role::Undecided, None) => Err(Refusal::CatchingUp),
-        (Role::Stranger, None) => Err(Refusal::NotInRoom),
+        (Role::Entering | Role::Stranger, None) => Err(Refusal::NotInRoom),
         (_, Some(_)) if !passes_now()? => {
             Err(if role == Role::Undecided { Refusal::CatchingUp } else { Refusal::NotAllowedNow })
         }
@@ -185,7 +192,8 @@ pub fn decide<E>(
 /// Whether an event that has to wait for its ancestors is acknowledged to its deliverer. One that
 /// is not may expire.
 pub fn acknowledges_waiting(source: &Source, role: Role) -> bool {
-    role == Role::Trusted || matches!(source, Source::Pushed(_)) && role != Role::Stranger
+    role == Role::Trusted
+        || matches!(source, Source::Pushed(_)) && !matches!(role, Role::Entering | Role::Stranger)
 }
 
 #[cfg(test)]
@@ -219,6 +227,8 @@ mod tests {
             (Undecided, invalid, None, Err(FailsAuthEvents)),
             (Undecided, own(Join, message), Some(true), Ok(())),
             (Undecided, own(Join, message), Some(false), Err(CatchingUp)),
+            (Entering, message, None, Err(NotInRoom)),
+            (Entering, cited, None, Ok(())),
             (Stranger, message, None, Err(NotInRoom)),
             (Stranger, orphan, None, Err(NotInRoom)),
             (Stranger, cited, None, Ok(())),

@@ -21,22 +21,31 @@ use crate::strangers::Stranger;
 
 type Stock = Arc<Mutex<Vec<Pdu>>>;
 
+/// What an attacker's answers to `heads` name, and how many of them it has given.
+#[derive(Default)]
+struct Hearsay {
+    contacts: Vec<String>,
+    answers: usize,
+}
+
 /// A server that hands out whatever the test has put into its stock.
 struct Attacker {
     server: Stranger,
     room_id: String,
     stock: Stock,
+    hearsay: Arc<Mutex<Hearsay>>,
 }
 
 /// Every endpoint from which a server takes events, answered from the stock.
-fn serve_stock(stock: &Stock) -> Router<Keyring> {
+fn serve_stock(stock: &Stock, hearsay: Arc<Mutex<Hearsay>>) -> Router<Keyring> {
     let [for_heads, for_log, for_packed, for_backfill, for_event] = [(); 5].map(|()| stock.clone());
     let heads = async move || {
         let stock = for_heads.lock();
         let (heads, length) = (Vec::from_iter(stock.last().map(Pdu::id)), stock.len());
-        let epoch = rand::random::<u32>();
+        let (epoch, mut hearsay) = (rand::random::<u32>(), hearsay.lock());
+        hearsay.answers += 1;
         Json(json!({
-            "heads": heads, "caught_up": true, "contacts": [],
+            "heads": heads, "caught_up": true, "contacts": hearsay.contacts,
             "epoch": epoch, "length": length, "digest": 0,
         }))
     };
@@ -74,8 +83,19 @@ fn as_transaction<'a>(events: impl Iterator<Item = &'a Pdu>) -> Json<Value> {
 
 impl Attacker {
     fn new(room_id: &str) -> Self {
-        let stock = Stock::default();
-        Self { server: Stranger::serving(serve_stock(&stock)), room_id: room_id.into(), stock }
+        let (stock, hearsay) = (Stock::default(), Arc::<Mutex<Hearsay>>::default());
+        let server = Stranger::serving(serve_stock(&stock, hearsay.clone()));
+        Self { server, room_id: room_id.into(), stock, hearsay }
+    }
+
+    /// Has the node compare forward extremities with it until that has happened several times.
+    fn be_compared_with(&self, node: &Node) {
+        let wanted = self.hearsay.lock().answers + 8;
+        eventually(|| {
+            let path = self.path(&format!("heads?newest={}", EventId::from_bytes([7; 32])));
+            self.server.is_answered(self.server.client.get(&node.name, path));
+            self.hearsay.lock().answers >= wanted
+        });
     }
 
     fn user(&self) -> String {
@@ -332,6 +352,45 @@ fn a_server_whose_join_we_never_saw_gets_in_with_that_join_s_ancestors() {
     eventually(|| send(&survivor.server, &node, std::slice::from_ref(&hello)).is_ok());
     eventually(|| node.state_at(&hello).json["status"] == "accepted");
     assert_unknown(&node, &junk);
+}
+
+#[test]
+fn a_stranger_relays_nothing_although_a_member_or_a_newcomer_s_user_has_named_it() {
+    let (first, room_id) = node_with_room("public");
+    let (member, stranger) = (Attacker::new(&room_id), Attacker::new(&room_id));
+    let join = member.join(&first);
+    let valid = [member.message(&[join.id()], &join, 0)];
+    *stranger.stock.lock() = valid.to_vec();
+    member.hearsay.lock().contacts = vec![stranger.server.name.clone()];
+
+    let second = Node::new().started();
+    let via = [&stranger.server.name, &first.name];
+    let request = json!({"user": second.user("bo"), "via": via, "until": "resident"});
+    assert_eq!(second.in_room(&room_id, "join", request).status, 200);
+    let mut nodes = [first, second];
+    for _ in 0..2 {
+        for node in &mut nodes {
+            member.be_compared_with(node);
+            assert_unknown(node, &valid);
+            restart(node);
+        }
+    }
+    assert_eq!(stranger.hearsay.lock().answers, 0);
+}
+
+#[test]
+fn a_stranger_does_not_fill_the_gap_behind_a_member_s_event() {
+    let (mut node, room_id) = node_with_room("public");
+    let (member, stranger) = (Attacker::new(&room_id), Attacker::new(&room_id));
+    let join = member.join(&node);
+    let junk = stranger.junk(&node).split_off(2);
+    let citing = member.message(&[junk[0].id(), EventId::from_bytes([7; 32])], &join, 0);
+    send(&member.server, &node, &[citing]).unwrap();
+    for _ in 0..2 {
+        stranger.push(&node, &junk);
+        assert!(export(&node, &room_id).iter().all(|event| event.id() != junk[0].id()));
+        restart(&mut node);
+    }
 }
 
 #[test]

@@ -433,10 +433,24 @@ fn a_server_outside_the_room_is_not_offered_its_gossip() {
     let ban = json!({"sender": admin, "type": "m.room.member", "state_key": user, "content": {"membership": "ban"}});
     assert_eq!(node.in_room(&room_id, "send", ban).status, 200);
     eventually(|| compare() == forbidden());
-    let dials_after = |more_visits| {
-        let visits = count("heads") + more_visits;
-        eventually(|| count("heads") >= visits);
-        count("gossip")
+    // The node's visits to a server that is still in the room show that rounds go by.
+    let visits = Arc::new(Mutex::new(0));
+    let (counter, banned) = (visits.clone(), stranger.name.clone());
+    let visit = async move || {
+        *counter.lock().unwrap() += 1;
+        Json(
+            json!({"heads": [head], "caught_up": true, "contacts": [banned], "epoch": 0, "length": 1, "digest": 0}),
+        )
     };
-    assert_eq!(dials_after(2), dials_after(4));
+    let member =
+        Stranger::serving(Router::new().route("/_roomstate/v1/rooms/{room}/heads", get(visit)));
+    let join = member.make_join(&node, &room_id, &format!("@cy:{}", member.name)).unwrap();
+    member.send_join(&node, &join, true).unwrap();
+    member.get(&node, &format!("/_roomstate/v1/rooms/{room}/heads?newest={head}")).unwrap();
+    let requests_after = |more_visits| {
+        let wanted = *visits.lock().unwrap() + more_visits;
+        eventually(|| *visits.lock().unwrap() >= wanted);
+        (count("heads"), count("gossip"))
+    };
+    assert_eq!(requests_after(2), requests_after(4));
 }

@@ -152,9 +152,11 @@ fn a_server_that_was_banned_while_away_learns_of_it_and_of_nothing_later() {
 
 #[test]
 fn the_last_server_of_a_far_side_gets_back_in() {
-    for join_rule in ["public", "invite"] {
+    // The last side has said more before that server's join than may wait, or be kept in a pull.
+    for (join_rule, long_messages) in [("public", 0), ("invite", 0), ("invite", 300)] {
         let network = Network::new(|_, _| Duration::ZERO).unwrap();
-        let [home, mut far, last] = [(); 3].map(|()| through(&network, Node::new()).started());
+        let [mut home, mut far, mut last] =
+            [(); 3].map(|()| through(&network, Node::new()).started());
         let notaries = [&home.name, &far.name];
         let room_id = home.create_room(
             json!({"creator": home.user("ada"), "join_rule": join_rule, "notaries": notaries}),
@@ -171,12 +173,22 @@ fn the_last_server_of_a_far_side_gets_back_in() {
 
         network.split([home.name.as_str()]);
         let early = say(&far, &room_id);
+        for _ in 0..long_messages {
+            let content = json!({"body": "x".repeat(40_000)});
+            let message =
+                json!({"sender": far.user("ada"), "type": "m.room.message", "content": content});
+            assert_eq!(far.in_room(&room_id, "send", message).status, 200);
+        }
         invite_and_join(&far, &last);
         let (theirs, ours) = (say(&last, &room_id), say(&home, &room_id));
         far.kill();
         network.split([]);
         eventually(|| has(&home, &room_id, &early) && has(&home, &room_id, &theirs));
         eventually(|| has(&last, &room_id, &ours));
+
+        [&mut home, &mut last].into_iter().for_each(restart);
+        let (theirs, ours) = (say(&last, &room_id), say(&home, &room_id));
+        eventually(|| has(&home, &room_id, &theirs) && has(&last, &room_id, &ours));
     }
 }
 

@@ -1,8 +1,11 @@
 //! A joining server's requests to a resident.
 
 use axum::http::StatusCode;
+use roomstate_certificate::{Invalid, Signed};
 use roomstate_event::Pdu;
-use roomstate_federation::{Client, ClientError, Lane, MatrixError, Request, Response, escape};
+use roomstate_federation::{
+    Client, ClientError, Keyring, Lane, MatrixError, Request, Response, escape,
+};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::{
     Failure, MAX_TEMPLATE_BYTES, MAX_WELCOME_BYTES, Referral, Refusal, TemplateQuery,
@@ -55,6 +58,20 @@ pub(super) async fn send_join_certifying(
         response = join_request(client, resident, join).staple(&document).send().await;
     }
     welcome_in(response).await
+}
+
+/// Checks that the statement in a welcome is signed by the resident that has sent it.
+pub(super) async fn check_signer(
+    keyring: &Keyring,
+    sender: &str,
+    signed: &Signed,
+) -> Result<(), Failure> {
+    if signed.signature.server != sender {
+        return Err(Failure::Invalid("its statement is another server's".into()));
+    }
+    let key = keyring.obtain_one(sender, &signed.signature.key_id).await;
+    key.ok_or_else(|| Failure::UnknownKey(sender.into()))?;
+    Ok(signed.check(&keyring.keys()).map_err(Invalid::from)?)
 }
 
 fn join_request(client: &Client, resident: &str, join: &Pdu) -> Request {

@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rand::SeedableRng;
-use roomstate_certificate::{At, Invalid, Policy, Signed, Trust};
+use roomstate_certificate::{At, Policy, Signed, Trust};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{Client, KeyDocument, now, sleep_until};
 use roomstate_protocol::join::{
@@ -283,12 +283,7 @@ impl JoinContext {
             let welcome =
                 client::send_join_certifying(&self.parts.client, sender, &join, room_keys).await?;
             let signed = welcome.statement.clone();
-            if signed.signature.server != sender {
-                return Err(invalid("its statement is another server's"));
-            }
-            let key = keyring.obtain_one(sender, &signed.signature.key_id).await;
-            key.ok_or_else(|| Failure::UnknownKey(sender.into()))?;
-            signed.check(&keyring.keys()).map_err(Invalid::from)?;
+            client::check_signer(keyring, sender, &signed).await?;
             self.holders.lock().insert(delivery.clone());
             let mut evidence = self.evidence.lock();
             evidence.statements.push((At::heads(join.prev_events().to_vec()), signed.clone()));

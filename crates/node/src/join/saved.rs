@@ -36,6 +36,9 @@ pub struct Saved {
     seal: Option<String>,
     /// Servers that hold the room: those that were only named first, and our contacts last.
     pub residents: Vec<ServerName>,
+    /// The contacts that our user has named.
+    #[serde(default)]
+    pub(super) contacts: Vec<ServerName>,
 }
 
 impl Saved {
@@ -49,6 +52,7 @@ impl Saved {
             create: create.to_json(),
             seal: None,
             residents,
+            contacts: Vec::new(),
         }
     }
 

@@ -5,14 +5,17 @@
 
 use std::sync::Arc;
 
-use roomstate_event::Pdu;
-use roomstate_protocol::Timers;
+use futures::FutureExt;
+use futures::future::join_all;
+use roomstate_event::{Pdu, ServerName};
+use roomstate_protocol::{Backoff, Timers};
 use tokio::time::{sleep, timeout};
 
+use super::newcomer::holders_of;
 use super::{Join, Parts, VerifiedJoin, Withdrawal, client};
 use crate::directory::Directory;
-use crate::sync::Syncing;
-use crate::{Intake, JobError, LiveRoom, Priority, Replicas, Source, Standing};
+use crate::sync::{RoomSync, Syncing};
+use crate::{Intake, JobError, LiveRoom, Priority, Replicas, RoomHandle, Source, Standing};
 
 /// The history behind a state of this many entries takes seconds at least.
 pub(super) const LARGE_STATE: u64 = 20_000;
@@ -42,10 +45,74 @@ pub(super) async fn run(
         .await?;
     let is_behind = room.summary().standing == Standing::Joining;
     room.set_in_background(is_behind && verified.finding.entries >= LARGE_STATE);
-    let residents =
-        verified.residents.iter().filter(|name| !parts.disputes.convictions().names(name));
-    residents.for_each(|name| residency.sync.room(&room).add_contact(name));
+    let sync = residency.sync.room(&room);
+    let silent = add_contacts(&sync, parts, join, verified).await?;
+    let late = silent.iter().map(|name| add_once_it_takes_the_join(&sync, parts, name, verified));
+    let late = join_all(late).then(|_| std::future::pending());
+    tokio::select! {
+        is_right = recompute(residency, parts, join, verified, &room) => is_right,
+        never = late => never,
+    }
+}
 
+/// Tells the room whom it may pull from. Returns the contacts that our user has named, but that have
+/// not shown that they hold the room. Anybody can get a name into a list of contacts.
+async fn add_contacts(
+    sync: &RoomSync,
+    parts: &Parts,
+    join: &Join,
+    verified: &VerifiedJoin,
+) -> Result<Vec<ServerName>, JobError> {
+    let contacts = join.saved().map(|saved| saved.contacts).unwrap_or_default();
+    let holders = holders_of(&join.holders, verified.join.id());
+    let is_witness = |name: &str| {
+        parts.policy.iter().flat_map(|it| it.witnesses()).any(|witness| witness == name)
+    };
+    let (sender, mut silent) = (&*verified.sender, Vec::new());
+    for name in [&verified.sender].into_iter().chain(&verified.residents) {
+        if parts.disputes.convictions().names(name) {
+            continue;
+        } else if *name == *sender || is_witness(name) {
+            sync.add_contact(name, None).await?;
+        } else if !contacts.contains(name) {
+            sync.add_contact(name, Some(sender)).await?;
+        } else if holders.contains(name) {
+            sync.add_contact(name, None).await?;
+        } else {
+            silent.push(name.clone());
+        }
+    }
+    Ok(silent)
+}
+
+/// Offers the join to a contact until that answers with a welcome under its own name.
+async fn add_once_it_takes_the_join(
+    sync: &RoomSync,
+    parts: &Parts,
+    name: &str,
+    verified: &VerifiedJoin,
+) {
+    let mut pauses = Backoff::new(&Timers::DEFAULT.retry);
+    loop {
+        if let Ok(welcome) = client::send_join(&parts.client, name, &verified.join).await
+            && client::check_signer(parts.keys.keyring(), name, &welcome.statement).await.is_ok()
+            && sync.add_contact(name, None).await.is_ok()
+        {
+            return;
+        }
+        let pause = pauses.fail(&mut rand::rng());
+        sleep(pause).await;
+    }
+}
+
+/// Waits for the history, and says whether it gives what stage 1 was told.
+async fn recompute(
+    residency: &Residency,
+    parts: &Parts,
+    join: &Join,
+    verified: &VerifiedJoin,
+    room: &RoomHandle,
+) -> Result<bool, JobError> {
     let (at, mut changes) = (verified.finding.at.clone(), room.watch());
     let recomputed = loop {
         let summary = room.summary();

@@ -127,6 +127,7 @@ impl Begun {
             joins.rooms.context().settings.witnesses.servers.iter().chain(&self.request.via);
         saved.residents.extend(named.map(|name| ServerName::from(name.as_str())));
         saved.residents.extend(holders.iter().cloned());
+        saved.contacts = self.request.via.iter().map(|name| name.as_str().into()).collect();
         let mut seen = std::collections::BTreeSet::from([ServerName::from(joins.name())]);
         saved.residents.reverse();
         saved.residents.retain(|name| seen.insert(name.clone()));

@@ -87,6 +87,10 @@ impl LiveRoom {
         }
     }
 
+    pub(super) fn standing(&self) -> Standing {
+        self.standing
+    }
+
     /// Declares that the room has caught up.
     pub fn mark_caught_up(&mut self) {
         if !self.standing.is_caught_up() {

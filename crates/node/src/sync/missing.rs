@@ -18,7 +18,9 @@ use tokio::time::{sleep, timeout};
 use super::client::Remote;
 use super::room::RoomSync;
 use super::{Syncing, TIMERS};
+use crate::rooms::role_as_source;
 use crate::{LiveRoom, Outcomes, Priority, Source};
+use roomstate_protocol::admission::Role;
 
 /// Each request is for a random few of many, so that IDs which nobody has cannot starve the rest.
 pub const CONSIDERED: usize = 4096;
@@ -120,8 +122,13 @@ pub fn some_of(ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
 }
 
 async fn fetch(syncing: &Syncing, sync: &RoomSync, holder: &Holder, ids: Vec<EventId>) -> Outcomes {
+    let (Holder::Matrix(name) | Holder::Roomstate(name)) = holder.clone();
+    // The room would take nothing from a stranger, who is not to learn these IDs either.
+    let may_ask = move |room: &mut LiveRoom| Ok(role_as_source(room, &name)? != Role::Stranger);
+    if ids.is_empty() || !matches!(sync.room.run(Priority::Live, may_ask).await, Ok(true)) {
+        return Outcomes::new();
+    }
     match holder {
-        _ if ids.is_empty() => Outcomes::new(),
         Holder::Matrix(name) => syncing.host().fetch_from_matrix(&sync.room, name, ids).await,
         Holder::Roomstate(name) => {
             let remote = Remote { syncing, room: &sync.room, name };

@@ -11,7 +11,7 @@ use roomstate_protocol::sync::wire::Heads;
 
 use super::Syncing;
 use super::client::Remote;
-use super::room::stored_residents;
+use crate::rooms::is_in_room;
 use crate::{JobError, LiveRoom, Priority, Source};
 
 /// The most events in one offer. Even the largest then fit in one request.
@@ -54,10 +54,8 @@ pub(super) async fn offer_own_events(
 ) -> Result<(), ClientError> {
     let (name, heads) = (remote.name.to_owned(), theirs.heads.clone());
     let choose = move |room: &mut LiveRoom| {
-        let is_mirror = !room.has_heard_of(&name)
-            && stored_residents(room)?.iter().any(|it| *it == *name)
-            && room.present().check_acl(&name).is_ok()
-            && room.present().is_public()?;
+        let is_mirror =
+            !room.has_heard_of(&name) && is_in_room(room, &name)? && room.present().is_public()?;
         let mut theirs = HashSet::<_>::from_iter(heads.iter().filter_map(|id| room.position(id)));
         let mut lacking = Vec::new();
         for position in room.all_positions().rev().take(if is_mirror { WINDOW } else { 0 }) {
@@ -97,7 +95,10 @@ pub(super) async fn take(
     let own = Vec::from_iter(events.iter().filter(is_its_way_in).map(Pdu::id));
     syncing.host().submit(Source::Pushed(request.sender()), Priority::Live, events).await?;
     if room.run(Priority::Live, move |room| Ok(own.iter().any(|id| room.is_waiting(id)))).await? {
-        syncing.room(&room).heard_from(&request.origin, true);
+        let sync = syncing.room(&room);
+        sync.heard_from(&request.origin, true);
+        // A pull keeps only so many events before the join that lets them in.
+        sync.ask_for_ancestors(&request.origin);
     }
     Ok("{}")
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use roomstate_event::EventId;
+use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{ClientError, HostPort, now};
 use roomstate_protocol::readiness::Outcome;
 use roomstate_protocol::sync::chunk::MAX_EVENTS;
@@ -15,11 +15,13 @@ use roomstate_protocol::sync::{Input, Report, Request};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::client::{Remote, priority};
-use super::room::{RoomSync, stored_residents};
+use super::room::RoomSync;
 use super::sources::{Chunk, Sources};
 use super::{Syncing, TIMERS, log, offer};
 use crate::keys::Verified;
+use crate::rooms::{add_join_contact, is_in_room, role_as_source};
 use crate::{Delivery, JobError, LiveRoom, Priority, Source};
+use roomstate_protocol::admission::Role;
 
 /// Enough to keep the line full at a round trip of 230 ms.
 const CHUNKS_IN_FLIGHT: usize = 8;
@@ -39,19 +41,25 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     let _place = places.acquire().await;
     let (room, is_replica) = (&sync.room, request.is_replica);
     let leader = Remote { syncing, room, name: &request.name };
-    let newest = room.run(Priority::Live, move |room| Ok(log::newest(room, is_replica))).await;
+    let name = request.name.clone();
+    let prepare = move |room: &mut LiveRoom| {
+        Ok((role_as_source(room, &name)?, log::newest(room, is_replica)))
+    };
+    let newest = match room.run_admitted(Priority::Live, 1, prepare).await {
+        // A stranger is told nothing, and is never recommended. If it has a join, it will offer that.
+        Ok((Role::Stranger, _)) => return Report::new(request, Outcome::Absent),
+        Ok((_, newest)) => newest.filter(|_| !room.is_in_background()),
+        Err(_) => return Report::new(request, Outcome::Undecided),
+    };
     let began = now();
-    let theirs =
-        match leader.heads(newest.ok().flatten().filter(|_| !room.is_in_background())).await {
-            Ok(theirs) => theirs,
-            Err(error) => {
-                return Report::new(request, after_refusal(leader, sync, request, error).await);
-            }
-        };
+    let theirs = match leader.heads(newest).await {
+        Ok(theirs) => theirs,
+        Err(error) => {
+            return Report::new(request, after_refusal(leader, sync, request, error).await);
+        }
+    };
     let round_trip = Some(now().since(began.time));
-    let named =
-        theirs.contacts.iter().take(SHARED_CONTACTS).filter(|it| HostPort::parse(it).is_some());
-    named.for_each(|name| sync.tell(Input::Introduced(name.as_str().into())));
+    take_referrals(sync, &request.name, &theirs).await;
 
     let mut driver = Driver::new(leader, sync, request, theirs);
     let outcome = driver.run().await;
@@ -61,6 +69,23 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
         tracing::info!(room = room.room_id(), from = leader.name, events, took_ms, "pulled");
     }
     Report { cursor, round_trip, was_far_ahead: events > NEARBY, ..Report::new(request, outcome) }
+}
+
+/// Takes up the contacts that a server names. A room that is being joined cannot tell yet whether
+/// they are in it, and goes by who has named them.
+async fn take_referrals(sync: &RoomSync, referrer: &ServerName, theirs: &Heads) {
+    let named = theirs.contacts.iter().take(SHARED_CONTACTS);
+    let named = named.filter(|it| HostPort::parse(it).is_some());
+    let named = Vec::from_iter(named.map(|name| ServerName::from(name.as_str())));
+    if sync.room.is_joining() {
+        let (named, referrer) = (named.clone(), referrer.clone());
+        let add = move |room: &mut LiveRoom| {
+            let add = |name| add_join_contact(room, name, Some(referrer.clone()));
+            Ok(named.into_iter().try_for_each(add)?)
+        };
+        let _ = sync.room.run(Priority::Live, add).await;
+    }
+    named.into_iter().for_each(|name| sync.tell(Input::Introduced(name)));
 }
 
 async fn after_refusal(
@@ -248,6 +273,7 @@ impl<'a> Driver<'a> {
 
     /// Fetches and checks several chunks at once, and inserts them in order.
     async fn fetch(&mut self, ids: &[EventId]) -> Result<Answer, StepError> {
+        self.sources.dismiss_outsiders().await?;
         // Finding the start has used up much of the lease.
         let is_first = self.pull.inserted() == 0;
         if is_first && !self.keeps_transfer(0) {
@@ -384,7 +410,7 @@ impl<'a> Driver<'a> {
     async fn is_believed(&self) -> bool {
         let name = self.request.name.clone();
         let is_resident = move |room: &mut LiveRoom| {
-            Ok(stored_residents(room)?.contains(&name) || room.present().admit(&name).is_ok())
+            Ok(is_in_room(room, &name)? || room.present().admit(&name).is_ok())
         };
         !self.request.is_after_loss
             || matches!(self.sync.room.run(Priority::Live, is_resident).await, Ok(true))

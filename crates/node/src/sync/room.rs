@@ -17,15 +17,11 @@ use tokio::task::JoinSet;
 
 use super::missing::MatrixHolders;
 use super::{Syncing, pull, spread};
-use crate::rooms::Context;
+use crate::rooms::{Context, add_join_contact, join_contacts};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Standing};
 
 /// The number of joined servers that are looked up at a time, as possible residents.
 const GUESSES: usize = 32;
-/// The residents that this server has joined through, in the room's database. A resident need not
-/// have a user in the room, so the room's state may not name them.
-const RESIDENTS_TABLE: &str = "residents";
-const MAX_STORED_RESIDENTS: usize = 32;
 
 /// The exchange of one room's events with the other servers that hold it.
 pub struct RoomSync {
@@ -57,18 +53,13 @@ impl RoomSync {
         }
     }
 
-    /// Names a resident that we have joined through. It is synced with at once, and after restarts.
-    pub fn add_contact(&self, name: &str) {
+    /// Makes a resident a [join contact](add_join_contact). It is synced with at once, and after restarts.
+    pub async fn add_contact(&self, name: &str, referrer: Option<&str>) -> Result<(), JobError> {
+        let (contact, referrer) = (name.into(), referrer.map(Into::into));
+        let add = move |room: &mut LiveRoom| Ok(add_join_contact(room, contact, referrer)?);
+        self.room.run_admitted(Priority::Live, 1, add).await?;
         self.heard_from(name, true);
-        let (room, name) = (self.room.clone(), name.to_owned());
-        let store = move |room: &mut LiveRoom| {
-            let stored = stored_residents(room)?;
-            if stored.len() < MAX_STORED_RESIDENTS && !stored.iter().any(|it| *it == *name) {
-                room.log_mut().put(RESIDENTS_TABLE, name.as_bytes(), &[])?;
-            }
-            Ok(())
-        };
-        self.room.spawn(async move { drop(room.run_admitted(Priority::Live, 1, store).await) });
+        Ok(())
     }
 
     /// Says that a server which holds the room is alive, and perhaps that it has events that we lack.
@@ -194,7 +185,8 @@ impl Driver {
     }
 
     async fn recall_residents(&self) {
-        let stored = self.sync.room.run_admitted(Priority::Live, 1, stored_residents).await;
+        let list = |room: &mut LiveRoom| Ok(Vec::from_iter(join_contacts(room).cloned()));
+        let stored = self.sync.room.run_admitted(Priority::Live, 1, list).await;
         stored.into_iter().flatten().for_each(|name| self.sync.tell(Input::Introduced(name)));
     }
 
@@ -308,14 +300,6 @@ impl Drop for Driver {
 /// The serial number of the newest outstanding loss in a room, or 0.
 fn newest_loss(losses: &Losses, room_id: &str) -> u64 {
     losses.outstanding_in(room_id).iter().map(|loss| loss.serial).max().unwrap_or(0)
-}
-
-pub(super) fn stored_residents(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
-    let mut names = Vec::new();
-    room.log_mut().each(RESIDENTS_TABLE, |name, _| {
-        names.push(String::from_utf8_lossy(name).as_ref().into())
-    })?;
-    Ok(names)
 }
 
 /// The servers that may share the room with us. None does while we have no user in it, unless our

@@ -15,7 +15,8 @@ use super::client::Remote;
 use super::{Syncing, TIMERS};
 use crate::keys::{RoomKeys, Verified};
 use crate::pace::Pace;
-use crate::{RoomHandle, errors};
+use crate::rooms::role_as_source;
+use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
 /// The leader, whose log is being read, and the helpers that probably have the same events.
 pub(super) struct Sources {
@@ -43,6 +44,17 @@ impl Sources {
     ) -> Arc<Self> {
         let (leader, helpers) = (leader.clone(), Mutex::new(helpers));
         Arc::new(Self { syncing: syncing.clone(), room: room.clone(), leader, helpers })
+    }
+
+    /// Stops using the helpers that may not deliver to the room. Some are known only by hearsay.
+    pub async fn dismiss_outsiders(&self) -> Result<(), JobError> {
+        let mut helpers = self.helpers.lock().clone();
+        let filter = move |room: &mut LiveRoom| {
+            helpers.retain(|name| role_as_source(room, name).is_ok_and(|it| !it.is_outsider()));
+            Ok(helpers)
+        };
+        *self.helpers.lock() = self.room.run(Priority::Live, filter).await?;
+        Ok(())
     }
 
     /// Fetches the `number`th chunk of a list. The sources take turns. What one leaves out,

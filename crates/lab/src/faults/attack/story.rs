@@ -349,12 +349,19 @@ impl Story {
                 sleep_until(next).await;
             }
         };
+        // Events that the attacker has made earlier may be pulled from it even now. So the exports
+        // are taken again after the last answer, which is held against them.
+        let converging = async {
+            let deadline = Instant::now() + PATIENCE;
+            let first = ending.converge(deadline).await;
+            clients.ask(HOME, ROOM, None, Wanted::History).await;
+            ending.converge(deadline).await.and(first)
+        };
         let converged = tokio::select! {
-            converged = ending.converge(Instant::now() + PATIENCE) => converged,
+            converged = converging => converged,
             never = eavesdropping => never,
         };
         clients.record().converged = Some(converged);
-        clients.ask(HOME, ROOM, None, Wanted::History).await;
         Ok(())
     }
 

@@ -3,11 +3,11 @@
 //! The ledger is in the room's file, and is committed together with the events. A restart therefore
 //! neither gives a server its allowance back, nor turns its events into the operator's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::admission::Sender;
@@ -38,7 +38,7 @@ pub(super) struct Entry {
     pub bytes: usize,
     /// An event that nobody was told is saved expires.
     pub is_acknowledged: bool,
-    /// A stranger's membership event is dropped if it turns out to be rejected.
+    /// The event of a server outside the room is dropped if it turns out to be rejected.
     pub must_be_accepted: bool,
     /// A postponed event is not looked at again before its turn can have come.
     #[serde(skip)]
@@ -49,6 +49,8 @@ pub(super) struct Ledger {
     context: Arc<Context>,
     /// Each entry, with the time at which it expires unless it is acknowledged.
     entries: BTreeMap<EventId, (Entry, Time)>,
+    /// The membership events of strangers among the entries, by their senders.
+    memberships: BTreeSet<(ServerName, EventId)>,
 }
 
 impl Ledger {
@@ -57,15 +59,25 @@ impl Ledger {
         room.log_mut().each(TABLE, |id, json| {
             stored.extend(id.try_into().ok().zip(serde_json::from_slice::<Entry>(json).ok()));
         })?;
-        let (mut entries, expiry) = (BTreeMap::new(), now().time + TIMERS.unacknowledged_waiting);
+        let mut ledger = Self { context, entries: BTreeMap::new(), memberships: BTreeSet::new() };
         for (id, entry) in stored.into_iter().map(|(id, it)| (EventId::from_bytes(id), it)) {
             if room.is_waiting(&id) {
-                context.allowance.charge(&entry.sender.name, entry.bytes, Entitlement::Saved);
-                entries.insert(id, (entry, expiry));
+                ledger.context.allowance.charge(
+                    &entry.sender.name,
+                    entry.bytes,
+                    Entitlement::Saved,
+                );
+                ledger.remember(id, entry);
             }
         }
-        room.postpone_woken(!entries.is_empty());
-        Ok(Self { context, entries })
+        room.postpone_woken(!ledger.entries.is_empty());
+        Ok(ledger)
+    }
+
+    /// Whether a stranger's own join or invite waits for its ancestors.
+    pub fn has_membership_from(&self, server: &str) -> bool {
+        let first = (ServerName::from(server), EventId::from_bytes([0; 32]));
+        self.memberships.range(first..).next().is_some_and(|(name, _)| *name == *server)
     }
 
     pub fn get(&self, id: &EventId) -> Option<&Entry> {
@@ -109,16 +121,25 @@ impl Ledger {
     pub fn remove(&mut self, room: &mut Room<Database>, id: &EventId) -> io::Result<()> {
         let Some((entry, _)) = self.entries.remove(id) else { return Ok(()) };
         self.context.allowance.refund(&entry.sender.name, entry.bytes);
+        self.memberships.remove(&(entry.sender.name, *id));
         room.postpone_woken(!self.entries.is_empty());
         room.log_mut().delete(TABLE, id.as_bytes())
     }
 
     fn put(&mut self, room: &mut Room<Database>, id: EventId, entry: Entry) -> io::Result<Time> {
-        let (json, expiry) =
-            (serde_json::to_vec(&entry)?, now().time + TIMERS.unacknowledged_waiting);
-        self.entries.insert(id, (entry, expiry));
+        let (json, expiry) = (serde_json::to_vec(&entry)?, self.remember(id, entry));
         room.postpone_woken(true);
         room.log_mut().put(TABLE, id.as_bytes(), &json).map(|()| expiry)
+    }
+
+    /// Returns when the entry expires, unless it is acknowledged.
+    fn remember(&mut self, id: EventId, entry: Entry) -> Time {
+        let expiry = now().time + TIMERS.unacknowledged_waiting;
+        if entry.must_be_accepted && !entry.is_acknowledged {
+            self.memberships.insert((entry.sender.name.clone(), id));
+        }
+        self.entries.insert(id, (entry, expiry));
+        expiry
     }
 
     fn expiring(&self) -> impl Iterator<Item = (EventId, Time)> {

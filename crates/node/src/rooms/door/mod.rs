@@ -9,8 +9,8 @@ mod allowance;
 mod dropped;
 mod ledger;
 mod postponed;
+mod roles;
 
-use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,21 +32,20 @@ pub use self::ledger::Gaps;
 use self::ledger::{Entry, Ledger};
 pub use self::postponed::keep_resuming;
 use self::postponed::resume_new;
+use self::roles::Roles;
+pub use self::roles::{add_join_contact, role_as_source};
+pub(crate) use self::roles::{is_in_room, join_contacts};
 use super::{Context, LiveRoom, Standing};
 use crate::JobError;
 use crate::keys::Verified;
 
 const TIMERS: Timers = Timers::DEFAULT;
-/// The servers that our join fetched the room's history from, by name.
-const CONTACTS_TABLE: &str = "join_contacts";
 
 /// What a room remembers about those who deliver to it.
 pub(super) struct Door {
     ledger: Ledger,
     merges: MergeBudget,
-    /// The servers that were found to be in the room, and when that list expires.
-    permits: (HashSet<ServerName>, Time),
-    join_contacts: HashSet<ServerName>,
+    roles: Roles,
     /// The room's first so many postponed events have been found to need their turn.
     queued: usize,
     /// When a postponed event may next get its turn, or a waiting one expires.
@@ -57,16 +56,12 @@ pub(super) struct Door {
 
 impl Door {
     pub fn load(room: &mut Room<Database>, context: &Arc<Context>) -> io::Result<Self> {
-        let mut join_contacts = HashSet::new();
-        room.log_mut().each(CONTACTS_TABLE, |name, _| {
-            join_contacts.insert(ServerName::from(&*String::from_utf8_lossy(name)));
-        })?;
         room.postpone_ancient(context.settings.limits.ancient_entries);
         let ledger = Ledger::load(room, context.clone())?;
-        let (merges, permits, queued) =
-            (MergeBudget::default(), Default::default(), room.postponed().len());
+        let (merges, roles, queued) =
+            (MergeBudget::default(), Roles::load(room)?, room.postponed().len());
         let due = if queued > 0 { Some(now().time) } else { ledger.expiry() };
-        Ok(Self { ledger, merges, permits, join_contacts, queued, due, time_spent: Duration::ZERO })
+        Ok(Self { ledger, merges, roles, queued, due, time_spent: Duration::ZERO })
     }
 
     /// Whether a waiting event came from a remote server, and so counts against its allowance.
@@ -94,6 +89,7 @@ pub struct Delivery {
 enum Kind {
     AnyOrder,
     InOrder,
+    Ancestors,
     Handshake,
     Parked,
 }
@@ -108,6 +104,12 @@ impl Delivery {
     /// turn, and is otherwise refused with a retry hint.
     pub fn in_order(source: Source) -> Self {
         Self { kind: Kind::InOrder, ..Self::new(source) }
+    }
+
+    /// Events that the caller has traced by their hashes from an event that the room misses. They
+    /// count as cited, although the events between have yet to come.
+    pub fn ancestors(source: Source) -> Self {
+        Self { kind: Kind::Ancestors, ..Self::new(source) }
     }
 
     /// The event of a `send_join`, `send_knock` or `send_leave`. Whoever sends it, it is stored
@@ -156,7 +158,7 @@ impl Delivery {
         room: &mut LiveRoom,
         event: &Pdu,
     ) -> Result<(), JobError> {
-        let role = self.role(room, event)?;
+        let role = self.role(room)?;
         Ok(self.decide(room, role, event)??)
     }
 
@@ -165,17 +167,17 @@ impl Delivery {
         room: &mut LiveRoom,
         event: Verified,
     ) -> Result<Inserted, JobError> {
-        let is_metered =
-            self.unmetered_role(room).is_none() && room.position(&event.id()).is_none();
+        let (began, stored_before) = (now().time, self.bytes_stored);
+        let role = self.role(room)?;
+        let is_metered = role.is_metered() && room.position(&event.id()).is_none();
         let Some(sender) = self.source.sender().filter(|_| is_metered).cloned() else {
-            return self.admit_unmetered(room, event);
+            return self.admit_unmetered(room, role, event);
         };
         if self.kind != Kind::Parked {
             room.context.check_budget(&sender)?;
         }
         let origin = ServerName::from(event.origin());
-        let (began, stored_before) = (now().time, self.bytes_stored);
-        let outcome = self.admit_unmetered(room, event);
+        let outcome = self.admit_unmetered(room, role, event);
         let cost = Cost { time: now().since(began), bytes: self.bytes_stored - stored_before };
         match outcome {
             Ok(_) => {
@@ -189,15 +191,15 @@ impl Delivery {
     fn admit_unmetered(
         &mut self,
         room: &mut LiveRoom,
+        role: Role,
         event: Verified,
     ) -> Result<Inserted, JobError> {
-        let role = self.role(room, &event)?;
         if let Err(refusal) = self.decide(room, role, &event)? {
             room.context.metrics.dropped_events.inc();
             self.dropped.keep(event, refusal);
             return Err(refusal.into());
         }
-        let must_be_accepted = role == Role::Stranger && !room.is_awaited(&event.id());
+        let must_be_accepted = role.is_outsider() && !self.is_cited(room, role, &event.id());
         for ancestor in self.dropped.take_ancestors_of(&event) {
             self.enter(room, role, &ancestor, false)?;
         }
@@ -209,42 +211,26 @@ impl Delivery {
         }
     }
 
-    /// The deliverer's role, if it is one that no budget applies to.
-    fn unmetered_role(&self, room: &LiveRoom) -> Option<Role> {
-        match &self.source {
-            Source::Operator => Some(Role::Trusted),
-            _ if self.kind == Kind::Handshake => None,
-            source if source.sender().is_some_and(|it| room.context.is_replica(&it.name)) => {
-                Some(Role::Trusted)
-            }
-            Source::Fetched(_) if room.require_caught_up().is_err() => Some(Role::HistorySource),
-            _ => None,
-        }
+    fn role(&self, room: &mut LiveRoom) -> Result<Role, JobError> {
+        let Some(Sender { name, .. }) = self.source.sender() else { return Ok(Role::Trusted) };
+        let role = match self.source {
+            _ if self.kind == Kind::Handshake => Role::Stranger,
+            Source::Fetched(_) => role_as_source(room, name)?,
+            _ if room.context.is_replica(name) => Role::Trusted,
+            _ => roles::role_by_state(room, name)?,
+        };
+        let is_behind_a_gap = role == Role::Undecided && room.standing() != Standing::Joining;
+        Ok(if is_behind_a_gap && self.kind == Kind::Parked { Role::InRoom } else { role })
     }
 
-    fn role(&self, room: &mut LiveRoom, event: &Pdu) -> Result<Role, JobError> {
-        let is_joining = room.summary().standing == Standing::Joining;
-        let Some(Sender { name, .. }) = self.source.sender() else { return Ok(Role::Trusted) };
-        if let Some(role) = self.unmetered_role(room) {
-            if is_joining && role == Role::HistorySource && !room.door.join_contacts.contains(name)
-            {
-                room.door.join_contacts.insert(name.clone());
-                room.log_mut().put(CONTACTS_TABLE, name.as_bytes(), &[])?;
-            }
-            return Ok(role);
-        }
-        // A server that mirrors the room has no member. Over a link that we have chosen, it may
-        // relay what the event's origin could have delivered itself.
-        let is_relayed = !matches!(self.source, Source::Pushed(_));
-        if self.kind == Kind::Handshake {
-            Ok(Role::Stranger)
-        } else if is_in_room(room, name)? || is_relayed && is_in_room(room, event.origin())? {
-            Ok(Role::InRoom)
-        } else if is_joining || room.context.clone().gaps.are_assumed(room)? {
-            Ok(if self.kind == Kind::Parked { Role::InRoom } else { Role::Undecided })
-        } else {
-            Ok(Role::Stranger)
-        }
+    /// Whether the room takes an event from this deliverer because a stored event cites it.
+    fn is_cited(&self, room: &LiveRoom, role: Role, id: &EventId) -> bool {
+        let may_fill_gaps = match role {
+            Role::Stranger => false,
+            Role::Undecided => room.standing() != Standing::Joining,
+            _ => true,
+        };
+        may_fill_gaps && (self.kind == Kind::Ancestors || room.is_awaited(id))
     }
 
     fn decide(
@@ -254,14 +240,11 @@ impl Delivery {
         event: &Pdu,
     ) -> Result<Result<(), Refusal>, JobError> {
         let id = event.id();
-        let is_known = room.position(&id).is_some() || room.is_waiting(&id) || room.is_awaited(&id);
-        // A relayed membership is its origin's own.
-        let owner = match &self.source {
-            Source::Pushed(sender) => &sender.name,
-            _ => event.origin(),
-        };
+        let is_known =
+            room.position(&id).is_some() || room.is_waiting(&id) || self.is_cited(room, role, &id);
+        let owner = self.sender().map_or("", |sender| &sender.name);
         let is_judged = role != Role::Trusted && !is_known;
-        let is_outsider = matches!(role, Role::Stranger | Role::Undecided);
+        let is_outsider = role.is_outsider();
         let candidate = Candidate {
             is_known,
             fails_auth_events: is_judged
@@ -330,7 +313,7 @@ impl Delivery {
     ) -> Result<Inserted, JobError> {
         let is_complete = cited(event).all(|id| room.position(id).is_some());
         let is_costly = is_complete && room.is_costly(event.prev_events())?;
-        let may_queue = matches!(self.kind, Kind::AnyOrder | Kind::Parked);
+        let may_queue = matches!(self.kind, Kind::AnyOrder | Kind::Ancestors | Kind::Parked);
         if is_complete && !(is_costly && may_queue) {
             if let Some(retry_after) = merge_wait(room, event, is_costly) {
                 let reason = "merges with ancient parents take turns".into();
@@ -388,24 +371,6 @@ fn in_merge_budget<T>(
 fn check_against_own_past(room: &mut LiveRoom, event: &Pdu) -> Result<(), JobError> {
     let before = room.state_after(event.prev_events())?;
     room.check_against(before, event).map_err(JobError::forbidden)
-}
-
-/// Whether a server may deliver any event.
-fn is_in_room(room: &mut LiveRoom, server: &str) -> Result<bool, JobError> {
-    let (permitted, until) = &mut room.door.permits;
-    if now().time >= *until {
-        (*permitted, *until) = (HashSet::new(), now().time + TIMERS.delivery_permit);
-    }
-    if permitted.contains(server) {
-        return Ok(true);
-    }
-    let has_place = match room.has_heard_of(server) {
-        true => room.present().is_in_room(server)?,
-        false => room.door.join_contacts.contains(server),
-    };
-    let is_in_room = has_place && is_allowed(room.present().check_acl(server))?;
-    room.door.permits.0.extend(is_in_room.then(|| server.into()));
-    Ok(is_in_room)
 }
 
 fn is_allowed(check: Result<(), JobError>) -> Result<bool, JobError> {

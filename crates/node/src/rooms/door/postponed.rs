@@ -9,6 +9,7 @@ use std::time::Duration;
 use roomstate_event::EventId;
 use roomstate_federation::{now, sleep_until};
 use roomstate_protocol::Time;
+use roomstate_protocol::admission::OwnMembership;
 use roomstate_protocol::budget::Cost;
 
 use super::{Entry, TIMERS, check_against_own_past, in_merge_budget, merge_wait};
@@ -77,7 +78,12 @@ fn resume_charged(
         return Ok(Some(wait));
     }
     let (event, is_cited) = (room.held(id)?, room.is_awaited(id));
-    let is_invalid = !is_cited && matches!(room.check_against_auth_events(&event), Some(Err(_)));
+    // The room took it while it could not tell who is in it, and its deliverer has turned out not to be.
+    let is_from_stranger = entry.must_be_accepted
+        && OwnMembership::of(&event, &entry.sender.name).is_none()
+        && !room.has_heard_of(&entry.sender.name);
+    let is_invalid = is_from_stranger
+        || !is_cited && matches!(room.check_against_auth_events(&event), Some(Err(_)));
     let is_costly = !is_invalid && room.is_costly(event.prev_events())?;
     let wait = merge_wait(room, &event, is_costly);
     if let Some(wait) = wait.or((is_costly && !is_turn).then_some(Duration::ZERO)) {

@@ -1,0 +1,146 @@
+//! What each remote server is to a room: who is in it, and who was named to us when we joined.
+
+use std::collections::{BTreeMap, HashSet};
+use std::io;
+
+use roomstate_event::ServerName;
+use roomstate_federation::now;
+use roomstate_protocol::Time;
+use roomstate_protocol::admission::Role;
+use roomstate_room::Room;
+use roomstate_store::Database;
+
+use super::{TIMERS, is_allowed};
+use crate::{JobError, LiveRoom, Standing};
+
+/// The join contacts by name. Each row holds the name of the referrer, or nothing.
+const CONTACTS_TABLE: &str = "residents";
+/// Past this many join contacts, no more referrals are kept.
+const MAX_CONTACTS: usize = 64;
+
+/// What a room remembers in order to tell the roles of remote servers.
+pub(super) struct Roles {
+    /// The residents that our join has named. A resident need not have a user in the room, so the
+    /// room's state may not name them. Each has the contact that referred us to it, unless our
+    /// operator chose it.
+    join_contacts: BTreeMap<ServerName, Option<ServerName>>,
+    /// The servers that were found to be in the room, and when that list expires.
+    permits: (HashSet<ServerName>, Time),
+}
+
+impl Roles {
+    pub fn load(room: &mut Room<Database>) -> io::Result<Self> {
+        let name_in = |bytes: &[u8]| ServerName::from(&*String::from_utf8_lossy(bytes));
+        let mut join_contacts = BTreeMap::new();
+        room.log_mut().each(CONTACTS_TABLE, |name, referrer| {
+            join_contacts.insert(name_in(name), (!referrer.is_empty()).then(|| name_in(referrer)));
+        })?;
+        Ok(Self { join_contacts, permits: Default::default() })
+    }
+}
+
+/// The residents that our join has named.
+pub(crate) fn join_contacts(room: &LiveRoom) -> impl Iterator<Item = &ServerName> {
+    room.door.roles.join_contacts.keys()
+}
+
+/// Lets a resident bring the room's history, and later events too if it has no user in the room.
+/// A `referrer` must be a replica, or a join contact that our operator chose. Its referrals keep
+/// that right only for as long as it does.
+pub fn add_join_contact(
+    room: &mut LiveRoom,
+    name: ServerName,
+    referrer: Option<ServerName>,
+) -> io::Result<()> {
+    let contacts = &mut room.door.roles.join_contacts;
+    let is_news = match &referrer {
+        None => contacts.get(&name) != Some(&None),
+        Some(referrer) => {
+            (contacts.get(referrer) == Some(&None) || room.context.is_replica(referrer))
+                && !contacts.contains_key(&name)
+                && contacts.len() < MAX_CONTACTS
+        }
+    };
+    if is_news {
+        let row = referrer.as_ref().map_or(&[][..], |it| it.as_bytes());
+        room.room.log_mut().put(CONTACTS_TABLE, name.as_bytes(), row)?;
+        contacts.insert(name, referrer);
+    }
+    Ok(())
+}
+
+/// The role of a server when we ask it for events.
+pub fn role_as_source(room: &mut LiveRoom, server: &str) -> Result<Role, JobError> {
+    if room.context.is_replica(server) {
+        Ok(Role::Trusted)
+    } else if is_history_source(room, server)? {
+        Ok(Role::HistorySource)
+    } else if room.standing() == Standing::Joining {
+        // Whoever is in the part of the history that has come may have been banned since.
+        Ok(Role::Stranger)
+    } else {
+        role_by_state(room, server)
+    }
+}
+
+/// Whether the room is catching up, and takes its history from this server as it comes.
+fn is_history_source(room: &mut LiveRoom, server: &str) -> Result<bool, JobError> {
+    let context = room.context.clone();
+    Ok(match room.standing() {
+        Standing::Consulting | Standing::Current => false,
+        // The server's join may be among what was lost.
+        _ if !context.losses.outstanding_in(room.room_id()).is_empty() => true,
+        Standing::Behind => is_in_room(room, server)?,
+        Standing::Joining => {
+            room.door.roles.join_contacts.contains_key(server)
+                || room.has_heard_of(&context.settings.name)
+                    && is_in_room(room, &context.settings.name)?
+                    && is_in_room(room, server)?
+        }
+    })
+}
+
+/// The role of a server that is neither a replica nor a source of history.
+pub(super) fn role_by_state(room: &mut LiveRoom, server: &str) -> Result<Role, JobError> {
+    Ok(if is_in_room(room, server)? {
+        Role::InRoom
+    } else if room.standing() == Standing::Joining || room.context.clone().gaps.are_assumed(room)? {
+        Role::Undecided
+    } else if room.door.ledger.has_membership_from(server)
+        || has_taken_our_waiting_join(room, server)
+    {
+        Role::Entering
+    } else {
+        Role::Stranger
+    })
+}
+
+/// When our user comes back to a room, our view of it is old, and may show our contact as gone.
+fn has_taken_our_waiting_join(room: &LiveRoom, server: &str) -> bool {
+    room.door.roles.join_contacts.get(server) == Some(&None)
+        && room.entrusted_waiting().next().is_some()
+}
+
+/// Whether a server may deliver any event: it has a joined user, or it is a join contact that has
+/// never had one.
+pub(crate) fn is_in_room(room: &mut LiveRoom, server: &str) -> Result<bool, JobError> {
+    let (permitted, until) = &mut room.door.roles.permits;
+    if now().time >= *until {
+        (*permitted, *until) = (HashSet::new(), now().time + TIMERS.delivery_permit);
+    }
+    if permitted.contains(server) {
+        return Ok(true);
+    }
+    // A referrer has no referrer of its own, so this recurses once at most.
+    let has_place = match room.door.roles.join_contacts.get(server).cloned() {
+        _ if room.has_heard_of(server) => room.present().is_in_room(server)?,
+        Some(Some(referrer)) if !room.context.is_replica(&referrer) => {
+            room.door.roles.join_contacts.get(&referrer) == Some(&None)
+                && is_in_room(room, &referrer)?
+        }
+        contact => contact.is_some(),
+    };
+    let is_in_room = has_place && is_allowed(room.present().check_acl(server))?;
+    room.door.roles.permits.0.extend(is_in_room.then(|| server.into()));
+    Ok(is_in_room)
+}
