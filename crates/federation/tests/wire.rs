@@ -396,3 +396,22 @@ async fn fetches_that_hang_do_not_keep_a_new_server_s_key_from_being_fetched() {
     let _first = silent.accept().await;
     echo(&newcomer.client, &resident.name).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_key_expires_by_its_own_server_s_clock_if_that_is_behind_ours() {
+    const DAY: Duration = Duration::from_secs(86_400);
+    let resident = node(1, &[], trial());
+    for (days_behind, is_taken) in [(9, true), (1, false)] {
+        let identity = Identity::self_signed("127.0.0.1").unwrap();
+        let address = ([127, 0, 0, 1], 0).into();
+        let listener = Listener::bind(address, Some(identity), Limits::default()).unwrap();
+        let key = key_of(&listener.local_addr().unwrap().to_string(), 2);
+        let expired_ms = now_ms() - 2 * DAY.as_millis() as i64;
+        let json = KeyDocument::publishing(&key, &[], expired_ms).unwrap().json().to_owned();
+        let date = httpdate::fmt_http_date(std::time::SystemTime::now() - days_behind * DAY);
+        let keys = get(async move || ([("date", date)], json));
+        tokio::spawn(listener.serve(Router::new().route("/_matrix/key/v2/server", keys), pending()));
+        let reply = echo(&Client::new(key, &trial()).unwrap(), &resident.name).await;
+        assert_eq!(reply.is_ok(), is_taken, "{days_behind} days behind");
+    }
+}

@@ -73,6 +73,21 @@ fn a_failed_join_says_that_it_may_be_saved_and_is_carried_on_after_a_restart() {
 }
 
 #[test]
+fn a_join_that_a_contact_says_it_has_turned_down_is_used_again_too() {
+    let cast = Cast::new(room_of(20), 1, &[None]);
+    let (contact, node) = (&cast.rogues[0], cast.newcomer(&[], 0));
+    contact.on("join", async |exchange| {
+        exchange.answer().await;
+        MatrixError::forbidden("it is saved all the same").into_response()
+    });
+    cast.ask_to_join(&node, &[&contact.name], "verified").assert_error(403, "M_FORBIDDEN");
+    let sent = joins_sent_to([contact]);
+    contact.script.start_over();
+    cast.assert_right(&cast.join(&node, &[&contact.name], "verified"), "verified");
+    assert_eq!(joins_sent_to([contact]), sent);
+}
+
+#[test]
 fn hostile_templates_in_a_row_do_not_use_up_the_two_events() {
     let cast = Cast::new(room_of(20), 0, &[None; 5]);
     let [secret, wrong, honest, witnesses @ ..] = &cast.rogues[..] else { panic!() };

@@ -200,6 +200,7 @@ impl Request {
 pub struct Response {
     status: StatusCode,
     retry_after: Option<header::HeaderValue>,
+    date: Option<header::HeaderValue>,
     body: Body,
     bytes_left: usize,
     patience: Duration,
@@ -213,15 +214,23 @@ impl Response {
         patience: Duration,
     ) -> Self {
         let retry_after = response.headers().get(header::RETRY_AFTER).cloned();
+        let date = response.headers().get(header::DATE).cloned();
         let (status, body) = (response.status(), response.into_body());
         Self {
             status,
             retry_after,
+            date,
             body,
             bytes_left: max_bytes,
             patience,
             deadline: Instant::now() + patience,
         }
+    }
+
+    /// When the answer was made by its server's own clock, in milliseconds since the Unix epoch.
+    pub(crate) fn date_ms(&self) -> Option<i64> {
+        let date = httpdate::parse_http_date(self.date.as_ref()?.to_str().ok()?).ok()?;
+        date.duration_since(std::time::UNIX_EPOCH).ok()?.as_millis().try_into().ok()
     }
 
     /// The whole body as JSON.

@@ -4,6 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use roomstate_protocol::{Now, Time};
+
 use super::{KeyDocument, Keyring};
 
 const MAX_DOCUMENTS_PER_SERVER: usize = 32;
@@ -22,6 +24,8 @@ struct Held {
     documents: Vec<Filed>,
     is_needed: bool,
     arrival: u64,
+    /// What the server's own clock showed when it last gave us its document, and when that was.
+    clock: Option<(i64, Time)>,
 }
 
 #[derive(Clone)]
@@ -111,6 +115,21 @@ impl Default for Archive {
 impl Archive {
     pub fn of(&self, server: &str) -> &[Filed] {
         self.by_server.get(server).map_or(&[], |held| &held.documents)
+    }
+
+    /// Notes the time that a server has given with its document.
+    pub fn set_clock(&mut self, server: &str, its_unix_ms: Option<i64>, now: Now) {
+        if let Some(held) = self.by_server.get_mut(server) {
+            held.clock = its_unix_ms.zip(Some(now.time));
+        }
+    }
+
+    /// The time against which a server's documents expire: the earlier of our clock and its own.
+    /// Otherwise one clock that is a week off would cut a server off from all others.
+    pub fn time_at(&self, server: &str, now: Now) -> i64 {
+        let clock = self.by_server.get(server).and_then(|held| held.clock);
+        let theirs = clock.map(|(unix_ms, at)| unix_ms + now.time.since(at).as_millis() as i64);
+        theirs.map_or(now.unix_ms, |theirs| theirs.min(now.unix_ms))
     }
 
     pub fn has_retired(&self, server: &str, key_id: &str) -> bool {

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use super::notary::{MAX_QUERIED_SERVERS, NotaryAnswer, Query, ServerKeys};
 use super::notary::{OWN_KEYS_PATH, QUERY_PATH, STORED_KEYS_PATH};
 use super::{KeyDocument, KeyName, Keyring, Source};
-use crate::{Lane, now};
+use crate::{ClientError, Lane, now};
 
 const MAX_FETCHES: usize = 512;
 /// One caller's share of those, so that a download leaves room for the keys of joining servers.
@@ -144,11 +144,16 @@ impl Keyring {
         let request = self.0.client.get(&server, OWN_KEYS_PATH).lane(Lane::Join);
         let request = request.timeout(Timers::DEFAULT.key_fetch);
         let request = request.max_response_bytes(MAX_DOCUMENT_BYTES);
-        match async { request.send().await?.bytes().await }.await {
-            Ok(body) => {
+        let fetching = async {
+            let response = request.send().await?;
+            Ok::<_, ClientError>((response.date_ms(), response.bytes().await?))
+        };
+        match fetching.await {
+            Ok((date_ms, body)) => {
                 let document = str::from_utf8(&body).ok().and_then(KeyDocument::parse);
                 if let Some(document) = document.filter(|document| document.server() == server) {
                     self.learn(&document, Source::Direct);
+                    self.0.archive.lock().set_clock(&server, date_ms, now());
                 }
             }
             Err(error) => tracing::debug!(server, %error, "cannot fetch keys"),

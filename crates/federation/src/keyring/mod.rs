@@ -28,7 +28,7 @@ pub use self::borrow::KeySources;
 use self::fetch::Fetches;
 pub use self::notary::NotaryAnswer;
 use self::staple::Stapling;
-use crate::{Client, HostPort, now_ms};
+use crate::{Client, HostPort, now, now_ms};
 
 /// A server name and a key ID.
 pub type KeyName = (String, String);
@@ -195,8 +195,8 @@ impl Keyring {
     /// A pinned key never expires, but its own server can retire it.
     fn request_keys(&self, server: &str, key_id: &str) -> Vec<VerifyingKey> {
         let mut keys = Vec::from_iter(self.0.pinned.read().with_id(server, key_id).copied());
-        let (archive, now_ms) = (self.0.archive.lock(), now_ms());
-        let documents = archive.of(server).iter().rev();
+        let archive = self.0.archive.lock();
+        let (documents, now_ms) = (archive.of(server).iter().rev(), archive.time_at(server, now()));
         for key in documents.filter_map(|filed| filed.document.request_key(key_id, now_ms)) {
             if !keys.contains(&key) {
                 keys.push(key);

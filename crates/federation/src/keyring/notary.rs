@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::time::SystemTime;
 
 use axum::body::Body;
 use axum::extract::{Path, Request, State};
@@ -226,7 +227,9 @@ impl Keyring {
 async fn own_keys(State(keyring): State<Keyring>) -> Result<impl IntoResponse, MatrixError> {
     let document =
         keyring.own_document().ok_or_else(|| MatrixError::internal("bad server name"))?;
-    Ok(([(header::CONTENT_TYPE, "application/json")], document.json().to_owned()))
+    // The document's expiry is read against this date, and not every transport adds one.
+    let date = [(header::DATE, httpdate::fmt_http_date(SystemTime::now()))];
+    Ok((date, [(header::CONTENT_TYPE, "application/json")], document.json().to_owned()))
 }
 
 async fn query_one(

@@ -129,10 +129,7 @@ pub(super) async fn run(
                 verified.ok_or_else(|| JobError::internal("the verified join is lost"))?;
             Ok(Passed { verified, joined, certificate_bytes })
         }
-        Err(not_joined) => {
-            errand.record(not_joined.maybe_saved.clone()).await?;
-            Err(not_joined)
-        }
+        Err(not_joined) => Err(not_joined),
     })
 }
 

@@ -18,7 +18,7 @@ use crate::Records;
 
 /// A [`Saved`] for each room ID.
 const JOINS_TABLE: &str = "joins";
-/// For each room ID, the join events that a resident may have saved although none is verified.
+/// For each room ID, the join events that have been signed although none is verified.
 const SIGNED_TABLE: &str = "signed joins";
 
 /// A join that has passed stage 1.
@@ -175,7 +175,7 @@ pub(super) fn delete(records: &mut Database, room_id: &str) -> io::Result<bool> 
     Ok(was_there)
 }
 
-/// The user's join events that earlier requests have signed, and that a resident may have saved.
+/// The user's join events that earlier requests have signed.
 pub(super) async fn signed_joins(
     records: &Records,
     room_id: &str,

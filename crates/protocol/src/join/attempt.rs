@@ -85,9 +85,13 @@ impl Attempt {
         self.has_failure(|failure| matches!(failure, Failure::LacksParents(_)))
     }
 
+    /// Why the last request to a resident has failed.
+    pub fn failure_at(&self, name: &str) -> Option<&Failure> {
+        self.senders.get(name)?.request.failure.as_ref()
+    }
+
     pub fn is_turned_down_by(&self, name: &str) -> bool {
-        let failure = self.senders.get(name).and_then(|sender| sender.request.failure.as_ref());
-        failure.is_some_and(Failure::turns_down)
+        self.failure_at(name).is_some_and(Failure::turns_down)
     }
 
     /// Whether some resident has yet to give any answer.
@@ -96,15 +100,11 @@ impl Attempt {
     }
 
     pub fn may_be_saved(&self) -> bool {
-        self.senders.values().any(|it| it.may_have_saved || it.is_silent())
+        self.senders.values().any(|it| it.may_have_saved || it.request.is_in_flight())
     }
 }
 
 impl Sender {
-    fn is_silent(&self) -> bool {
-        self.request.is_in_flight() && self.request.is_unanswered()
-    }
-
     pub fn is_checking_history(&self) -> bool {
         self.history.as_ref().is_some_and(Request::is_in_flight)
     }

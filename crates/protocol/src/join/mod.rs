@@ -51,7 +51,8 @@ pub struct Config {
     pub policy: Option<Policy>,
     /// The servers against which the newcomer holds a fraud proof.
     pub convicted: BTreeSet<ServerName>,
-    /// The join events that an earlier request has signed, and that a resident may have saved.
+    /// All join events that earlier requests have signed. Even one that was turned down may be in the
+    /// room, since a request can arrive twice and a contact can lie.
     pub earlier_joins: Vec<Pdu>,
     /// The timers.
     pub timers: Timers,
@@ -140,7 +141,7 @@ pub struct Joined {
 pub struct NotJoined {
     /// What became of each contact.
     pub contacts: Vec<(ServerName, Failure)>,
-    /// The join events that a resident may have saved. The next request should start from them.
+    /// The join events that a resident may have saved, for all that it has said.
     pub maybe_saved: Vec<Pdu>,
 }
 

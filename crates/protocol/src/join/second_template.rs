@@ -96,18 +96,30 @@ impl Newcomer {
 
     /// Whether another join event could be signed now or later.
     pub(super) fn may_sign_another(&self) -> bool {
-        self.has_an_event_to_spare() || self.needs_history()
+        self.attempts.len() < MAX_JOIN_EVENTS || self.are_all_dead() || self.needs_history()
     }
 
-    /// Two joins of an earlier request that are turned down now would otherwise block the room for
-    /// good, so they give way to one more.
+    /// Two dead joins of an earlier request would block the room for good, so they give way to a
+    /// new join. They first have long enough for a contact that is merely behind to catch up.
     fn has_an_event_to_spare(&self) -> bool {
-        let is_dead = |attempt: &Attempt| {
+        self.attempts.len() < MAX_JOIN_EVENTS
+            || self.are_all_dead()
+                && self.clock.has_reached(self.began + self.config.timers.earlier_joins_patience)
+    }
+
+    /// Whether the joins are an earlier request's, and seem never to get into the room: every contact
+    /// refuses them, or turns them down while no witness has their parents either.
+    fn are_all_dead(&self) -> bool {
+        self.attempts.iter().all(|attempt| {
+            let is_unknown = self.quorum(&attempt.parents).is_none_or(|it| it.votes.is_empty());
+            let rules_it_out = |name: &ServerName| match attempt.failure_at(name) {
+                Some(Failure::LacksParents(_)) => is_unknown,
+                failure => failure.is_some_and(Failure::turns_down),
+            };
             attempt.proposer.is_none()
                 && !attempt.is_welcomed()
-                && attempt.has_failure(Failure::turns_down)
-        };
-        self.attempts.len() < MAX_JOIN_EVENTS || self.attempts.iter().all(is_dead)
+                && self.contacts().all(|(name, _)| rules_it_out(name))
+        })
     }
 
     fn doubt(&self) -> Option<Doubt> {
@@ -246,6 +258,9 @@ impl Newcomer {
         let (Some(first), Some(last)) = (self.attempts.first(), self.attempts.last()) else {
             return false;
         };
+        if last.proposer.is_none() && !self.has_an_event_to_spare() {
+            return false;
+        }
         let timers = &self.config.timers;
         let is_awaited = self.attempts.iter().any(Attempt::is_awaited);
         let took_none = |name: &&ServerName| {

@@ -361,6 +361,21 @@ fn two_earlier_joins_that_nobody_takes_do_not_block_the_room() {
 }
 
 #[test]
+fn a_contact_that_is_behind_gets_no_third_event() {
+    let sign = |parent| honest(0).template("x", (parent, AUTH)).sign(1, &key("newcomer")).unwrap();
+    let behind = Script { offers: (60, AUTH), holds: vec![60], ..honest(50) };
+    let mut world = World { earlier_joins: vec![sign(NEW), sign(NEWER)], ..World::with_witnesses() };
+    world.servers.values_mut().for_each(|witness| witness.holds.push(60));
+    assert_eq!(world.contact("c", behind.clone()).run().joins.len(), 2);
+
+    // Without witnesses, nothing but time tells a contact that is behind from joins that are lost.
+    let world = World { earlier_joins: vec![sign(NEW), sign(NEWER)], ..World::default() };
+    let run = world.contact("c", behind).run();
+    assert!(Duration::from_millis(run.ms) >= Timers::DEFAULT.earlier_joins_patience);
+    assert_eq!(run.parent(), 60);
+}
+
+#[test]
 fn a_refused_user_is_told_at_once_and_nothing_is_kept() {
     let run = World::with_witnesses().contact("c", failing(refusal(403), honest(150))).run();
     let not_joined = run.outcome.unwrap_err();
