@@ -66,6 +66,10 @@ pub struct KeyArgs {
     /// Add the public key to this KEYS file, instead of printing it.
     #[arg(long, value_name = "KEYS")]
     add_to: Option<PathBuf>,
+    /// The signing key that the new one is to replace. The server then stays a notary of its rooms,
+    /// whatever data folder it is given.
+    #[arg(long, value_name = "FILE")]
+    replacing: Option<PathBuf>,
 }
 
 pub fn witness(args: WitnessArgs) -> Result<ExitCode> {
@@ -99,7 +103,10 @@ pub fn key(args: KeyArgs) -> Result<ExitCode> {
         Some(path) if path.exists() => read_keys(path)?,
         _ => Keys::default(),
     };
-    let key = roomstate_node::load_or_create_key(&args.name, &args.file)?;
+    let key = match &args.replacing {
+        Some(old) => roomstate_node::keys::create_successor(&args.name, old, &args.file)?,
+        None => roomstate_node::load_or_create_key(&args.name, &args.file)?,
+    };
     keys.insert(key.server(), key.key_id(), key.verifying_key());
     let is_there = keys.with_id(key.server(), key.key_id()).len() == 1;
     ensure!(is_there, "{} already has another key called {}", key.server(), key.key_id());

@@ -410,7 +410,9 @@ async fn a_key_expires_by_its_own_server_s_clock_if_that_is_behind_ours() {
         let json = KeyDocument::publishing(&key, &[], expired_ms).unwrap().json().to_owned();
         let date = httpdate::fmt_http_date(std::time::SystemTime::now() - days_behind * DAY);
         let keys = get(async move || ([("date", date)], json));
-        tokio::spawn(listener.serve(Router::new().route("/_matrix/key/v2/server", keys), pending()));
+        tokio::spawn(
+            listener.serve(Router::new().route("/_matrix/key/v2/server", keys), pending()),
+        );
         let reply = echo(&Client::new(key, &trial()).unwrap(), &resident.name).await;
         assert_eq!(reply.is_ok(), is_taken, "{days_behind} days behind");
     }

@@ -17,15 +17,27 @@ const TABLE: &str = "signing key";
 
 /// Reads a server's signing key, or makes one if the file is not there.
 pub fn load_or_create_key(server: &str, path: &Path) -> Result<SigningKey> {
-    match fs::read_to_string(path) {
-        Ok(text) => SigningKey::from_file_text(server, &text).map_err(Into::into),
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            // Synapse keeps the first key that it sees under an ID, so a new key never reuses one.
-            create(server, &format!("ed25519:{}", random_name(8)), path)
-        }
-        Err(error) => Err(error.into()),
+    if path.try_exists().is_ok_and(|exists| !exists) {
+        let key = new_key(server);
+        write_secret(path, &key.to_file_text()).with_context(|| cannot_use(path))?;
+        tracing::info!(key_id = key.key_id(), file = %path.display(), "made a key");
     }
-    .with_context(|| format!("cannot use the signing key {}", path.display()))
+    load_key(server, path)
+}
+
+/// Reads the key on a file's first line.
+pub(crate) fn load_key(server: &str, path: &Path) -> Result<SigningKey> {
+    let read = || anyhow::Ok(SigningKey::from_file_text(server, &fs::read_to_string(path)?)?);
+    read().with_context(|| cannot_use(path))
+}
+
+/// Synapse keeps the first key that it sees under an ID, so a new key never reuses one.
+pub(crate) fn new_key(server: &str) -> SigningKey {
+    SigningKey::from_seed(server, &format!("ed25519:{}", random_name(8)), rand::random())
+}
+
+fn cannot_use(path: &Path) -> String {
+    format!("cannot use the signing key {}", path.display())
 }
 
 /// The key that a server starts with.
@@ -102,15 +114,12 @@ pub(crate) fn random_name(length: usize) -> String {
     Alphanumeric.sample_string(&mut rand::rng(), length)
 }
 
-/// Makes a key, and writes it to a file in place of whatever that held.
-pub(crate) fn create(server: &str, key_id: &str, path: &Path) -> Result<SigningKey> {
-    let key = SigningKey::from_seed(server, key_id, rand::random());
+/// Replaces a file with one that only its owner can read, durably and in one step.
+pub(crate) fn write_secret(path: &Path, text: &str) -> Result<()> {
     let unfinished = path.with_extension("unfinished");
     let mut file = private_file().write(true).create(true).truncate(true).open(&unfinished)?;
-    file.write_all(key.to_file_text().as_bytes())?;
+    file.write_all(text.as_bytes())?;
     file.sync_all()?;
     fs::rename(&unfinished, path)?;
-    sync_folder_of(path)?;
-    tracing::info!(key_id, file = %path.display(), "made a key");
-    Ok(key)
+    Ok(sync_folder_of(path)?)
 }

@@ -109,12 +109,14 @@ impl Server {
         let sync = replicas.syncing().clone();
         let inventory = replicas.clone();
         let intake = Intake::open(rooms.clone(), move || inventory.has_room_list())?;
+        let proving = proving::Proving::new(rooms.clone(), client.clone(), keyring.clone());
         let feeds = Feeds::new(
             rooms.clone(),
             client.clone(),
             witness_client.clone(),
             replicas.clone(),
             sync.clone(),
+            proving.clone(),
         );
         let members = Members::load(
             context.clone(),
@@ -151,7 +153,7 @@ impl Server {
             directory,
             write_batches: WriteBatches::new(intake.clone(), replicas.clone()),
             intake,
-            proving: proving::Proving::new(rooms.clone(), client.clone(), keyring.clone()),
+            proving,
             backups: Arc::new(Semaphore::new(1)),
             explanations: Arc::new(Semaphore::new(MAX_EXPLANATIONS)),
             witnessing,

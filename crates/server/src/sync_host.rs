@@ -4,8 +4,9 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use roomstate_event::{EventId, Pdu, base64};
+use roomstate_node::member::Member;
 use roomstate_node::sync::Host;
 use roomstate_node::{
     JobError, LiveRoom, Outcomes, Priority, RoomHandle, Source, Standing, replicas,
@@ -118,6 +119,11 @@ impl replicas::Host for SyncHost {
             is_whole
         }
         .boxed()
+    }
+
+    fn until_memberships_are_confirmed(&self) -> BoxFuture<'static, usize> {
+        let members = self.0.upgrade().map(|server| server.members.all()).unwrap_or_default();
+        async move { join_all(members.iter().map(Member::until_up_to_date)).await.len() }.boxed()
     }
 
     fn parked_for(&self, replica: &str, after: &str) -> Result<replicas::copies::Page, JobError> {

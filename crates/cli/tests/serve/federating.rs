@@ -217,11 +217,12 @@ fn a_lost_copy_of_a_waiting_event_is_made_again_when_its_holder_comes_back_in_re
 }
 
 /// Of three servers, the one that made a room is down, and the next has just started without its data.
-fn wiped_while_the_creator_is_down(borrow_keys: bool) -> (Vec<Node>, String) {
+fn wiped_while_the_creator_is_down(borrow_keys: bool, notaries: Value) -> (Vec<Node>, String) {
     let nodes = federation(3, &Keys::default(), |_, _| true).into_iter();
     let setting = format!("federation.borrow_keys={borrow_keys}");
     let mut nodes = start(nodes.map(|node| node.with("--set", &setting)));
-    let room_id = nodes[0].create_room(json!({"creator": nodes[0].user("ada"), "notaries": []}));
+    let room_id =
+        nodes[0].create_room(json!({"creator": nodes[0].user("ada"), "notaries": notaries}));
     let current = room_path(&room_id, "state");
     eventually(|| nodes.iter().all(|node| node.get(&current).status == 200));
     nodes[0].kill();
@@ -235,7 +236,7 @@ fn wiped_while_the_creator_is_down(borrow_keys: bool) -> (Vec<Node>, String) {
 
 #[test]
 fn a_wiped_server_does_not_deny_a_room_whose_creator_is_out_of_reach() {
-    let (mut nodes, current) = wiped_while_the_creator_is_down(false);
+    let (mut nodes, current) = wiped_while_the_creator_is_down(false, json!([]));
     eventually(|| {
         assert_eq!(nodes[1].get(&current).status, 503);
         fs::read_to_string(nodes[1].path("log")).unwrap().contains("a key that we cannot get")
@@ -247,7 +248,17 @@ fn a_wiped_server_does_not_deny_a_room_whose_creator_is_out_of_reach() {
 
 #[test]
 fn a_wiped_server_does_not_deny_a_room_while_it_borrows_the_creator_s_key() {
-    let (mut nodes, current) = wiped_while_the_creator_is_down(true);
+    never_denies_the_room(wiped_while_the_creator_is_down(true, json!([])));
+}
+
+#[test]
+fn a_wiped_server_gets_a_room_with_the_default_notaries_back_without_its_creator() {
+    for borrow_keys in [true, false] {
+        never_denies_the_room(wiped_while_the_creator_is_down(borrow_keys, Value::Null));
+    }
+}
+
+fn never_denies_the_room((mut nodes, current): (Vec<Node>, String)) {
     let is_given = |node: &Node, path: &str| {
         let status = node.get(path).status;
         assert!([200, 503].contains(&status), "{status}");

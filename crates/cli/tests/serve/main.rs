@@ -18,6 +18,7 @@ mod harness;
 mod inviting;
 mod joining;
 mod maintaining;
+mod member_safety;
 mod members;
 mod notaries;
 mod operating;
@@ -37,6 +38,7 @@ mod scene;
 mod settling;
 mod simulated;
 mod strangers;
+mod succession;
 #[allow(dead_code, reason = "other tests use the rest")]
 #[path = "../support/mod.rs"]
 mod support;

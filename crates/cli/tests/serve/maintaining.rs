@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::harness::{BINARY, Node, eventually, room_path};
 
-fn set_topic(node: &Node, room_id: &str, topic: impl ToString) -> String {
+pub fn set_topic(node: &Node, room_id: &str, topic: impl ToString) -> String {
     let content = json!({"topic": topic.to_string()});
     let sender = node.user("alice");
     let event =

@@ -113,7 +113,17 @@ fn join(node: &Node, room_id: &str, via: &Node, until: &str) -> Value {
 
 #[test]
 fn a_server_that_lost_its_key_with_its_disk_gets_its_rooms_back() {
-    let mut nodes = start(federation(2, &Keys::default(), |_, _| true));
+    lose_the_key_with_the_disk("federation.borrow_keys=true");
+}
+
+#[test]
+fn it_need_not_borrow_its_old_key_if_the_room_has_the_default_notaries() {
+    lose_the_key_with_the_disk("federation.borrow_keys=false");
+}
+
+fn lose_the_key_with_the_disk(setting: &str) {
+    let nodes = federation(2, &Keys::default(), |_, _| true).into_iter();
+    let mut nodes = start(nodes.map(|node| node.with("--set", setting)));
     let room_id = nodes[0].create_room(json!({"creator": nodes[0].user("ada")}));
     let current = |node: &Node| node.get(&room_path(&room_id, "state")).json["state_hash"].clone();
     let before = current(&nodes[0]);
@@ -129,10 +139,11 @@ fn a_server_that_lost_its_key_with_its_disk_gets_its_rooms_back() {
     assert_eq!(join(&Node::new().started(), &room_id, &nodes[0], "resident")["stage"], "resident");
 }
 
-/// Three residents, and their room without notaries after a newcomer has joined it and gone for good.
-fn room_with_a_vanished_member() -> (Vec<Node>, String, String) {
+/// Three residents, and their room after a newcomer has joined it and gone for good.
+fn room_with_a_vanished_member(notaries: Value) -> (Vec<Node>, String, String) {
     let nodes = start(federation(3, &Keys::default(), |_, _| true));
-    let room_id = nodes[0].create_room(json!({"creator": nodes[0].user("ada"), "notaries": []}));
+    let room_id =
+        nodes[0].create_room(json!({"creator": nodes[0].user("ada"), "notaries": notaries}));
     let gone = Node::new();
     let mut command = Command::new(BINARY);
     command.args(["join", &room_id, "--trial", "--until", "verified", "--via", &nodes[0].name]);
@@ -144,7 +155,16 @@ fn room_with_a_vanished_member() -> (Vec<Node>, String, String) {
 
 #[test]
 fn a_vanished_server_s_key_is_borrowed_from_peers_or_from_enough_witnesses() {
-    let (mut nodes, room_id, _) = room_with_a_vanished_member();
+    get_the_room_without_its_vanished_member(json!([]));
+}
+
+#[test]
+fn a_vanished_server_s_key_stays_with_a_room_that_has_the_default_notaries() {
+    get_the_room_without_its_vanished_member(Value::Null);
+}
+
+fn get_the_room_without_its_vanished_member(notaries: Value) {
+    let (mut nodes, room_id, _) = room_with_a_vanished_member(notaries);
     let current = |node: &Node| node.get(&room_path(&room_id, "state")).json["heads"].clone();
     nodes[2].kill();
     fs::remove_dir_all(nodes[2].path("data")).unwrap();
@@ -159,7 +179,7 @@ fn a_vanished_server_s_key_is_borrowed_from_peers_or_from_enough_witnesses() {
 
 #[test]
 fn a_join_that_cannot_get_a_key_names_it_and_takes_no_sender_s_word() {
-    let (nodes, room_id, gone) = room_with_a_vanished_member();
+    let (nodes, room_id, gone) = room_with_a_vanished_member(json!([]));
     let witnesses = nodes[1..].iter().map(|node| &node.name);
     let newcomer = witnesses.fold(Node::new(), |node, name| node.with("--witness", name));
     let newcomer = newcomer.with("--set", "federation.borrow_keys=false").started();

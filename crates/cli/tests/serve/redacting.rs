@@ -10,7 +10,7 @@ use crate::damage::paths_in;
 use crate::harness::{Node, eventually, lines, room_path};
 use crate::support::{ALICE, BOB, SERVERS, key};
 
-const SECRET: &str = "my password is hunter2";
+pub const SECRET: &str = "my password is hunter2";
 const CAROL: &str = "@carol:a.example";
 
 /// A public room of Alice, Bob and Carol, in which Bob is a moderator. Events go where they are put.
@@ -109,11 +109,11 @@ fn node() -> Node {
     Node::new().with_keys(&keys).started()
 }
 
-fn has_secret(bytes: &[u8]) -> bool {
+pub fn has_secret(bytes: &[u8]) -> bool {
     bytes.windows(SECRET.len()).any(|it| it == SECRET.as_bytes())
 }
 
-fn disk_has_secret(node: &Node) -> bool {
+pub fn disk_has_secret(node: &Node) -> bool {
     paths_in(&node.path("data")).iter().any(|path| has_secret(&fs::read(path).unwrap_or_default()))
 }
 

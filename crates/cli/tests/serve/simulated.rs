@@ -11,6 +11,7 @@ use roomstate_node::{Draft, LiveRoom, Priority};
 use roomstate_room::Log;
 use serde_json::json;
 use tokio::runtime::Runtime;
+use tokio::sync::watch;
 
 use crate::federating::{assert_converge, metric};
 use crate::harness::{Node, eventually, room_path};
@@ -199,4 +200,46 @@ fn what_a_mirror_has_lost_stays_with_a_member_until_that_lists_the_mirror() {
     member.kill();
     let _member = member.with("--peer", &mirror.name).started();
     eventually(|| [&mirror, &peer].iter().all(|node| node.state_at(&event).status == 200));
+}
+
+#[test]
+fn a_refill_misses_no_event_that_its_replica_resolves_between_two_lists() {
+    let (mut room, runtime) = (room_of(20), Runtime::new().unwrap());
+    let [parent, child] = <[_; 2]>::try_from(room.events.split_off(room.events.len() - 2)).unwrap();
+    assert!(child.prev_events().contains(&parent.id()));
+    let mut cast = Cast::new(room, 1, &[None]);
+    let (node, replica) = (&mut cast.honest[0], &cast.rogues[0]);
+    eventually(|| node.try_save([&child]).unwrap().status == 200);
+    node.kill();
+    fs::remove_dir_all(node.path("data")).unwrap();
+
+    // The parent comes just before the waiting events are listed, and nothing else tells of it.
+    let room = replica.server().rooms().remove(0);
+    replica.script.start_over();
+    replica.on("waiting", move |exchange| {
+        let (room, parent) = (room.clone(), parent.clone());
+        async move {
+            let insert = move |room: &mut LiveRoom| Ok(room.insert(&parent).map(drop)?);
+            room.run(Priority::Live, insert).await.unwrap();
+            exchange.answer().await
+        }
+    });
+    let (script, is_open) = (replica.script.clone(), watch::Sender::new(false));
+    let gate = is_open.clone();
+    replica.on("packed", move |exchange| {
+        let (is_late, mut gate) = (!script.asked("waiting").is_empty(), gate.subscribe());
+        async move {
+            let _ = gate.wait_for(|is_open| *is_open || !is_late).await;
+            exchange.answer().await
+        }
+    });
+    *node = std::mem::replace(node, Node::new()).with_keys(&cast.room.servers.keys()).started();
+    runtime.block_on(replica.script.until_asked("waiting"));
+    let before = replica.script.asked("packed").len();
+    eventually(|| {
+        replica.script.asked("packed").len() > before || node.get("/ready").status == 200
+    });
+    node.state_at(&child).assert_error(503, "M_UNKNOWN");
+    is_open.send_replace(true);
+    eventually(|| node.state_at(&child).status == 200);
 }

@@ -22,8 +22,6 @@ pub struct Answer {
     checkpoint: Option<Checkpoint>,
     #[serde(default)]
     statements: Vec<String>,
-    age_ms: Option<u64>,
-    member: Option<Value>,
     /// The path of the certificate on the `history` basis.
     pub history: Option<String>,
 }
@@ -58,11 +56,6 @@ impl Answer {
             seals: trusted.chain(self.event_id.zip(self.seal.clone())).collect(),
             proof,
         }
-    }
-
-    /// Whether it comes from a server that takes part without the room's history.
-    pub fn is_from_a_member(&self) -> bool {
-        self.age_ms.is_some() || self.member.is_some()
     }
 
     /// Checks the inline certificate, if there is one.

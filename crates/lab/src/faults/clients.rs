@@ -189,13 +189,6 @@ impl Clients {
                 Some(proof) => proof,
                 None => self.check_history(server, &answer, link).await,
             };
-            if proof == Proof::Denied && answer.is_from_a_member() {
-                // A member has no history, so its inline certificate must do.
-                let path = path.replace("inline=false", "inline=true");
-                let answer = Answer::read(&parse(&self.fetch(server, &path, None).await?)?)?;
-                let proof = answer.check_inline(self.verifier()).unwrap_or(Proof::Denied);
-                return Ok(Got::State(Box::new(answer.state(proof))));
-            }
             Ok(Got::State(Box::new(answer.state(proof))))
         };
         self.call(server, room, at.map_or(Asked::Current, Asked::StateAt), asking).await

@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 
 use self::publishing::Application;
 use crate::join::resident::MatrixRelay;
+use crate::proving::Proving;
 use crate::replicas::Replicas;
 use crate::rooms::Rooms;
 use crate::sync::Syncing;
@@ -35,6 +36,7 @@ pub struct Feeds {
     witnesses: WitnessClient,
     replicas: Replicas,
     syncs: Syncing,
+    proving: Proving,
     /// The way to the task of each room that has ever had a member.
     publishers: Arc<Mutex<HashMap<RoomId, mpsc::Sender<Application>>>>,
 }
@@ -47,8 +49,9 @@ impl Feeds {
         witnesses: WitnessClient,
         replicas: Replicas,
         syncs: Syncing,
+        proving: Proving,
     ) -> Self {
-        Self { rooms, client, witnesses, replicas, syncs, publishers: Arc::default() }
+        Self { rooms, client, witnesses, replicas, syncs, proving, publishers: Arc::default() }
     }
 
     /// The endpoints that members use. Their events go on to Matrix servers through `relay`.
@@ -58,6 +61,7 @@ impl Feeds {
             .route("/_roomstate/v1/rooms/{room_id}/page", post(requests::page))
             .route("/_roomstate/v1/rooms/{room_id}/chunks", post(requests::chunks))
             .route("/_roomstate/v1/rooms/{room_id}/changes", post(requests::changes))
+            .route("/_roomstate/v1/rooms/{room_id}/history", post(requests::history))
             .route("/_roomstate/v1/rooms/{room_id}/place", post(requests::place))
             .route(
                 "/_roomstate/v1/rooms/{room_id}/deliver",

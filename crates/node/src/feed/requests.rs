@@ -24,7 +24,7 @@ use roomstate_protocol::feed::wire::{
     self, Changes, ChangesRequest, ChunksRequest, MAX_CHANGES, MAX_CHUNKS, MAX_DELIVERED,
     MAX_PAGE_STARTS, MAX_WITNESSES, PageRequest, Place, PlaceRequest, Receipt, Subscription,
 };
-use roomstate_protocol::witness::MAX_QUESTION_HEADS;
+use roomstate_protocol::witness::{MAX_QUESTION_HEADS, Question};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -32,6 +32,7 @@ use super::publishing::Application;
 use super::{Feeds, packing};
 use crate::join::resident::MatrixRelay;
 use crate::keys::Verified;
+use crate::proving::Reader;
 use crate::rooms::{Access, Delivery};
 use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
@@ -151,6 +152,22 @@ pub(super) async fn changes(
     };
     let entries = room.run_as(request.sender(), Priority::Live, job).await?;
     Ok(Json(Changes { entries }))
+}
+
+/// Streams a certificate on the `history` basis, for the link in one of a member's answers.
+pub(super) async fn history(
+    State(feeds): State<Feeds>,
+    Path(room_id): Path<String>,
+    request: Signed,
+) -> Result<Body, MatrixError> {
+    let (at, room) = (At::from(request.json::<Question>()?), feeds.room(&room_id)?);
+    require_at_most(at.events().len(), MAX_QUESTION_HEADS, "heads")?;
+    until_resolved(&room, at.events().into()).await?;
+    let (sender, asked) = (request.sender(), at.clone());
+    let reader = Reader::Member(sender.name.clone());
+    let check = move |room: &mut LiveRoom| require_readable(room, &sender, &asked);
+    room.run_as(request.sender(), Priority::Live, check).await?;
+    Ok(feeds.proving.stream_history(&room, at, reader).await?)
 }
 
 /// Tells a member whether it is still in the room, and who else could feed it.

@@ -27,8 +27,10 @@ mod whole_state;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::Stream;
 use parking_lot::Mutex;
+use roomstate_certificate::At;
 use roomstate_event::{RoomId, server_of};
 use roomstate_federation::{HostPort, MatrixError};
 
@@ -42,7 +44,7 @@ pub(crate) use self::state_file::StateFile;
 pub use self::status::{JoinRequest, JoinStatus, Stage, Withdrawal};
 pub use self::verified::{SealedJoin, VerifiedJoin};
 pub use self::vouched::Vouched;
-use crate::member::Members;
+use crate::member::{Member, Members};
 use crate::rooms::{Rooms, has_lost_its_place};
 use crate::{JobError, Priority, Standing, errors};
 
@@ -57,6 +59,7 @@ pub struct Joins {
     members: Members,
     residency: Residency,
     by_room: Mutex<BTreeMap<RoomId, Arc<Join>>>,
+    history_turn: tokio::sync::Mutex<()>,
 }
 
 /// Why a join is not begun, found or forgotten.
@@ -96,7 +99,8 @@ pub enum JoinError {
 impl Joins {
     /// No join is known before [`resume`](Self::resume).
     pub fn new(parts: Parts, rooms: Rooms, members: Members, residency: Residency) -> Self {
-        Self { parts, rooms, members, residency, by_room: Mutex::default() }
+        let (by_room, history_turn) = Default::default();
+        Self { parts, rooms, members, residency, by_room, history_turn }
     }
 
     /// The join of a room.
@@ -198,6 +202,13 @@ impl Joins {
             true => Err(JoinError::Withdrawn(reason)),
             false => Ok(()),
         }
+    }
+
+    /// A resident's certificate on the `history` basis, in pieces, for a member's client. The member
+    /// checks it first, which takes as much as a join without witnesses, so it fetches one at a time.
+    pub async fn history_for(&self, member: &Member, at: &At) -> Result<Vec<Bytes>, JobError> {
+        let _turn = self.history_turn.lock().await;
+        history::fetch_for(&self.parts, member, at).await
     }
 
     /// For a server that is about to leave for good. Nobody can check its join without its key.

@@ -28,6 +28,7 @@ pub use self::room::RoomKeys;
 pub(crate) use self::seek::{DocumentPage, DocumentQuery};
 pub use self::status::{KeyStatus, WantedKey};
 pub(crate) use self::stored::pin;
+pub use self::succession::create_successor;
 pub use self::verified::{Unverified, Verified};
 use crate::{Records, Settings};
 
@@ -75,12 +76,9 @@ impl KeyStore {
         client: Client,
         key_file: &std::path::Path,
     ) -> anyhow::Result<Self> {
-        if let Err(error) = succession::link(records, client.signing_key(), key_file) {
-            tracing::warn!(
-                "before changing the signing key, run `roomstate keys appoint`: {error:#}"
-            );
-        }
         let own_key_is_new = crate::identity::is_new(key_file);
+        let chain = succession::link(client.signing_key(), key_file, folder);
+        records.transact(|records| stored::keep_appointments(records, &chain))?;
         let keyring =
             stored::open_keyring(settings, folder, records, client.clone(), own_key_is_new)?;
         let (to_compare, uncompared) = mpsc::channel(MAX_UNCOMPARED);

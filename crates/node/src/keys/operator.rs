@@ -8,7 +8,7 @@ use roomstate_protocol::keys::{Appointment, NOTARIES_FIELD};
 use serde_json::{Map, Value};
 use tokio::time::timeout;
 
-use super::stored::{APPOINTMENTS_TABLE, APPROVED_TABLE, stored_keys};
+use super::stored::{APPROVED_TABLE, keep_appointments, stored_keys};
 use super::{KeyStore, MissingKey};
 
 /// Why an operator's request about keys cannot be met.
@@ -114,10 +114,8 @@ impl KeyStore {
         let own = self.keyring().signing_key();
         let appointments =
             Vec::from_iter(keys.iter().map(|key| Appointment::new(key, room_id.clone(), own)));
-        let rows = Vec::from_iter(appointments.iter().map(Appointment::to_json));
-        let save = move |records: &mut roomstate_store::Database| {
-            rows.iter().try_for_each(|json| records.put(APPOINTMENTS_TABLE, json.as_bytes(), b""))
-        };
+        let kept = appointments.clone();
+        let save = move |records: &mut _| keep_appointments(records, &kept);
         self.0.records.run(save).await.map_err(|_| OperatorError::Stopping)?;
         appointments.iter().for_each(|it| self.keyring().publish_appointment(it.clone()));
         Ok(appointments)

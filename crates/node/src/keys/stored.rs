@@ -14,7 +14,7 @@ use crate::{Records, Settings};
 
 pub(super) const DOCUMENTS_TABLE: &str = "keys";
 pub(super) const APPROVED_TABLE: &str = "approved";
-pub(super) const APPOINTMENTS_TABLE: &str = "appointments";
+const APPOINTMENTS_TABLE: &str = "appointments";
 const PINNED_TABLE: &str = "pinned";
 const RETIRED_TABLE: &str = "retired";
 /// The pinned keys are stored in pieces. SQLite copies a whole row whenever a search passes it, so
@@ -114,6 +114,11 @@ fn retire(records: &mut Database, keys: &Keys, own: &SigningKey) -> io::Result<V
         retired.push((id.into(), expired_ms));
     }
     Ok(retired)
+}
+
+/// Stores appointments that this server is to publish.
+pub(super) fn keep_appointments(records: &mut Database, all: &[Appointment]) -> io::Result<()> {
+    all.iter().try_for_each(|it| records.put(APPOINTMENTS_TABLE, it.to_json().as_bytes(), b""))
 }
 
 pub(super) fn stored_keys(records: &mut Database, table: &str) -> io::Result<Keys> {

@@ -1,48 +1,78 @@
-//! A server stays a notary when its operator replaces its signing key's file.
+//! A server stays a notary when its operator replaces its signing key.
 //!
-//! The old secret is gone by the time that the server sees the new one, so the old key cannot
-//! appoint it. Each signing key therefore appoints a succession key at its first start, which is
-//! kept in a file beside it and appoints the next signing key. Nobody learns of these appointments
-//! until the key does change.
+//! The old secret may be gone by the time that the server sees the new one. So each signing key
+//! appoints a succession key at its first start, which appoints the next signing key. Nobody learns
+//! of these appointments until the key does change.
+//!
+//! The appointments must outlast the data folder, which may be restored or made anew. So they are
+//! kept with the secrets: a key's file has its key on the first line, and appointments on the others.
 
+use std::fs;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use roomstate_event::SigningKey;
 use roomstate_protocol::keys::Appointment;
+use roomstate_store::Folder;
 
-use super::stored::APPOINTMENTS_TABLE;
-use crate::{Records, identity};
+use crate::identity;
 
 /// The ID of every succession key. It signs nothing but an appointment, and is in no key document.
 pub(super) const SUCCESSION_KEY_ID: &str = "ed25519:succession";
-/// The ID of the signing key at the last start, and its appointment of the succession key.
-const TABLE: &str = "succession";
 
-/// Links a signing key, at its first start, to the key before it and to the one that will follow.
-pub(super) fn link(records: &Records, own: &SigningKey, key_file: &Path) -> Result<()> {
-    let (key_id, file) = (own.key_id().as_bytes(), key_file.with_added_extension("succession"));
-    let appointing = |new: &SigningKey, by: &SigningKey| {
-        let key = (new.server(), new.key_id(), &new.verifying_key());
-        Appointment::new(key, None, by).to_json().into_bytes()
-    };
-    let last =
-        records.transact(|it| Ok(it.get(TABLE, b"key")?.zip(it.get(TABLE, b"appointment")?)))?;
-    match last {
-        Some((last_id, _)) if last_id == key_id && file.exists() => return Ok(()),
-        Some((last_id, earlier)) if last_id != key_id && file.exists() => {
-            tracing::info!(key_id = own.key_id(), "appointing the new signing key as a notary key");
-            let chain =
-                [earlier, appointing(own, &identity::load_or_create_key(own.server(), &file)?)];
-            records.transact(|it| {
-                chain.iter().try_for_each(|json| it.put(APPOINTMENTS_TABLE, json, b""))
-            })?;
+/// Makes a signing key that is a notary key wherever the one in `old_file` is.
+pub fn create_successor(server: &str, old_file: &Path, new_file: &Path) -> Result<SigningKey> {
+    ensure!(!new_file.exists(), "{} is there already", new_file.display());
+    let (old, new) = (identity::load_key(server, old_file)?, identity::new_key(server));
+    let mut chain = appointments_in(old_file);
+    chain.push(appoint(&new, &old));
+    write(new_file, &new, &chain).map(|()| new)
+}
+
+/// Provides for the next signing key, and returns the appointments that lead to the present one.
+pub(super) fn link(own: &SigningKey, key_file: &Path, folder: &Folder) -> Vec<Appointment> {
+    let (mut chain, mut is_provided_for) = (appointments_in(key_file), false);
+    // The key's own folder may be read-only, as systemd's credentials are.
+    let places = [key_file, &folder.signing_key()].map(|it| it.with_added_extension("succession"));
+    for file in &places {
+        let Ok(successor) = identity::load_key(own.server(), file) else { continue };
+        let mut links = appointments_in(file);
+        // The last line is the successor's own appointment, by the key that it is to succeed.
+        match links.pop_if(|last| *last == appoint(&successor, own)) {
+            Some(_) => is_provided_for = true,
+            None => links.push(appoint(own, &successor)),
         }
-        _ => {}
+        links.retain(|link| !chain.contains(link));
+        chain.extend(links);
     }
-    // Whoever stole the old signing key may have the old succession key too.
-    let appointment = appointing(&identity::create(own.server(), SUCCESSION_KEY_ID, &file)?, own);
-    Ok(records.transact(|it| {
-        it.put(TABLE, b"key", key_id).and(it.put(TABLE, b"appointment", &appointment))
-    })?)
+    // A backup has no secrets, so the key's file may be all that is brought to a restored folder.
+    if key_file == folder.signing_key()
+        && chain != appointments_in(key_file)
+        && let Err(error) = write(key_file, own, &chain)
+    {
+        tracing::warn!("cannot keep the signing key's appointment with it: {error:#}");
+    }
+    if !is_provided_for {
+        // Whoever stole the old signing key may have the old succession key too.
+        let successor = SigningKey::from_seed(own.server(), SUCCESSION_KEY_ID, rand::random());
+        let links = [&chain[..], &[appoint(&successor, own)]].concat();
+        if !places.iter().any(|file| write(file, &successor, &links).is_ok()) {
+            tracing::warn!("make the next signing key with `roomstate key --replacing`");
+        }
+    }
+    chain
+}
+
+fn appoint(new: &SigningKey, by: &SigningKey) -> Appointment {
+    Appointment::new((new.server(), new.key_id(), &new.verifying_key()), None, by)
+}
+
+fn appointments_in(file: &Path) -> Vec<Appointment> {
+    let bytes = fs::read(file).unwrap_or_default();
+    String::from_utf8_lossy(&bytes).lines().filter_map(Appointment::parse).collect()
+}
+
+fn write(file: &Path, key: &SigningKey, appointments: &[Appointment]) -> Result<()> {
+    let lines = appointments.iter().map(|appointment| appointment.to_json() + "\n");
+    identity::write_secret(file, &(key.to_file_text() + &String::from_iter(lines)))
 }

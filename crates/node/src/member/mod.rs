@@ -45,6 +45,7 @@ pub(crate) use self::timeline::Cursor;
 use self::whole_state::WholeState;
 pub(crate) use self::whole_state::remove_whole_state;
 use crate::author::retries::Refusals;
+use crate::keys::RoomKeys;
 use crate::rooms::Context;
 use crate::witness::{Convictions, WitnessClient};
 
@@ -99,6 +100,7 @@ pub struct Inner {
     policy: Policy,
     create: Pdu,
     room: RoomRef,
+    keys: RoomKeys,
     tables: Tables,
     view: watch::Sender<View>,
     /// Held from reading the view, through the transaction, until the new view is published.
@@ -252,6 +254,7 @@ impl std::ops::Deref for Member {
 impl Member {
     fn new(services: Arc<Services>, policy: Policy, create: Pdu, view: View) -> Self {
         Self(Arc::new(Inner {
+            keys: services.context.keys.room(&create),
             closed: services.context.stop.child_token(),
             contacts: Mutex::new(residents::Contacts::new(view.progress.residents.clone())),
             room: RoomRef::of(&create),
@@ -278,6 +281,21 @@ impl Member {
     /// The room's create event.
     pub fn create(&self) -> &Pdu {
         &self.create
+    }
+
+    /// The keys that count for the room's events, as far as this member has needed them.
+    pub fn keys(&self) -> &RoomKeys {
+        &self.keys
+    }
+
+    /// Waits until a feed has shown this member to be up to date, or the membership has ended.
+    pub async fn until_up_to_date(&self) {
+        let is_settled = |View { progress, recency, .. }: &View| {
+            let now = now().time;
+            progress.ending.is_some()
+                || !recency.is_read_only(now, &TIMERS) && !recency.is_stale(now, &TIMERS)
+        };
+        self.closed.run_until_cancelled(self.until(|view| is_settled(view).then_some(()))).await;
     }
 
     /// The join by which this server became a member.

@@ -71,8 +71,15 @@ impl Member {
 
     /// A checked page for which somebody is waiting.
     pub(super) async fn page(&self, wanted: Wanted<'_>) -> Result<Frame, MemberError> {
-        let (_, (page, _)) = self.ask_residents(&[], |it| self.page_from(it, &wanted)).await?;
-        Ok(page)
+        let (_, (mut page, _)) = self.ask_residents(&[], |it| self.page_from(it, &wanted)).await?;
+        // The resident may lack a redaction that we have, or ignore it.
+        self.read(move |member, database, _| {
+            for event in &mut page.events {
+                timeline::erase_if_redacted(member, database, event)?;
+            }
+            Ok(page)
+        })
+        .await
     }
 
     /// One resident's page, checked, and its size.

@@ -8,6 +8,7 @@
 //! | `member transactions` | a hash of a transaction ID | when it was used, and its event |
 //! | `member timeline` | a position | an event with its record |
 //! | `member positions` | an event ID | its position |
+//! | `member redacted` | a target, and the server that it must be from | the position of its redaction |
 //! | `member anchors` | a position | the certificate of the frame that ended there |
 
 use std::collections::HashMap;
@@ -32,6 +33,7 @@ pub(super) const OUTBOX: &str = "member outbox";
 pub(super) const TRANSACTIONS: &str = "member transactions";
 pub(super) const TIMELINE: &str = "member timeline";
 pub(super) const POSITIONS: &str = "member positions";
+pub(super) const REDACTED: &str = "member redacted";
 pub(super) const ANCHORS: &str = "member anchors";
 
 const TAG_BYTES: usize = 16;
@@ -203,7 +205,7 @@ impl Tables {
 
     /// Deletes all but the timeline's rows.
     pub fn erase(self, database: &mut Database) -> io::Result<()> {
-        let tables = [ROOMS, PROGRESS, OUTBOX, TRANSACTIONS];
+        let tables = [ROOMS, PROGRESS, OUTBOX, TRANSACTIONS, REDACTED];
         tables.into_iter().try_for_each(|table| self.retain(database, table, |_| false))
     }
 }

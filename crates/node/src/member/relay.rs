@@ -23,6 +23,11 @@ impl Member {
         residents
     }
 
+    /// Those residents, and then the witnesses that are not among them.
+    pub fn residents_and_witnesses(&self) -> Vec<ServerName> {
+        self.before_witnesses(self.residents())
+    }
+
     /// Where a newcomer that runs roomstate should go instead.
     pub fn referral(&self) -> Referral {
         Referral { residents: self.residents() }

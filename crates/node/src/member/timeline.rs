@@ -11,7 +11,7 @@ use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
 use super::paging::LARGEST_GAP;
-use super::progress::{ANCHORS, Ending, Gap, Handover, POSITIONS, TIMELINE, ids_of};
+use super::progress::{ANCHORS, Ending, Gap, Handover, POSITIONS, REDACTED, TIMELINE, ids_of};
 use super::{Inner, Member, MemberError, View};
 use crate::keys::Verified;
 use crate::rooms::reach_under;
@@ -19,6 +19,8 @@ use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
 
 /// How many of its last events a member hands over when it becomes a resident.
 const HANDED_OVER: usize = 1024;
+/// Stands for the target's server in the key of a moderator's redaction, which holds for any.
+const ANY_ORIGIN: &str = "";
 
 /// Which positions a timeline holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -224,15 +226,16 @@ pub(super) fn append(
     }
     let ids = HashSet::<EventId>::from_iter(new.iter().map(|event| event.pdu.id()));
     let mut cited = BTreeSet::new();
-    for event in new {
+    for mut event in new {
         cited.extend(event.record.prev.iter().filter(|link| !ids.contains(&link.id)));
         note_own_membership(member, &event);
         if event.is_shown {
-            redact_target_of(member, database, &event.pdu)?;
+            obey(member, database, &event.pdu, extent.next)?;
         }
+        let is_redacted = erase_if_redacted(member, database, &mut event)?;
         let key = member.tables.key(event.pdu.id().as_bytes());
         database.put(POSITIONS, &key, &extent.next.to_be_bytes())?;
-        store(member, database, extent.next, &Entry { event, anchor, is_redacted: false })?;
+        store(member, database, extent.next, &Entry { event, anchor, is_redacted })?;
         extent.next += 1;
     }
     prune(member, database, extent, member.services.context.settings.limits.timeline_events)?;
@@ -263,10 +266,11 @@ pub(super) fn prune(
     keep: u64,
 ) -> io::Result<()> {
     while extent.next - extent.first > keep {
-        if let Some(entry) = entry_at(member, database, extent.first)?
-            && position_of(member, database, &entry.event.pdu.id())? == Some(extent.first)
-        {
-            database.delete(POSITIONS, &member.tables.key(entry.event.pdu.id().as_bytes()))?;
+        if let Some(Entry { event, .. }) = entry_at(member, database, extent.first)? {
+            forget_redaction(member, database, &event.pdu, extent.first)?;
+            if position_of(member, database, &event.pdu.id())? == Some(extent.first) {
+                database.delete(POSITIONS, &member.tables.key(event.pdu.id().as_bytes()))?;
+            }
         }
         let key = member.tables.key(extent.first.to_be_bytes());
         database.delete(TIMELINE, &key)?;
@@ -311,21 +315,58 @@ fn store(member: &Inner, database: &mut Database, position: u64, entry: &Entry) 
     database.put(TIMELINE, &key, &[header, entry.event.to_bytes()].concat())
 }
 
-fn redact_target_of(member: &Inner, database: &mut Database, redaction: &Pdu) -> io::Result<()> {
+/// Erases a redaction's target, and notes the redaction in case its target comes later.
+fn obey(member: &Inner, database: &mut Database, redaction: &Pdu, position: u64) -> io::Result<()> {
     let Some(target) = redaction.redacts() else { return Ok(()) };
-    let Some((position, mut entry)) = entry_of(member, database, &target)? else { return Ok(()) };
     let power_levels = member.known_entry("m.room.power_levels", "");
-    let target = &entry.event.pdu;
-    let needed =
-        if target.origin() == redaction.origin() { Reach::OwnServer } else { Reach::Anybody };
-    if !is_kept_whole(target)
-        && reach_under(power_levels.as_ref(), &member.create, redaction.sender()) >= needed
+    let origin = match reach_under(power_levels.as_ref(), &member.create, redaction.sender()) {
+        Reach::Nobody => return Ok(()),
+        Reach::OwnServer => redaction.origin(),
+        Reach::Anybody => ANY_ORIGIN,
+    };
+    database.put(REDACTED, &redaction_key(member, &target, origin), &position.to_be_bytes())?;
+    if let Some((position, mut entry)) = entry_of(member, database, &target)?
+        && erase_if_redacted(member, database, &mut entry.event)?
     {
-        (entry.event.pdu, entry.is_redacted) = (target.redacted(), true);
-        store(member, database, position, &entry)?;
+        store(member, database, position, &Entry { is_redacted: true, ..entry })?;
         member.erased.notify_one();
     }
     Ok(())
+}
+
+/// Drops an event's content if a redaction in the timeline covers it, and says whether one does.
+pub(super) fn erase_if_redacted(
+    member: &Inner,
+    database: &mut Database,
+    SealedEvent { pdu, .. }: &mut SealedEvent,
+) -> io::Result<bool> {
+    for key in [ANY_ORIGIN, pdu.origin()].map(|origin| redaction_key(member, &pdu.id(), origin)) {
+        if database.get(REDACTED, &key)?.is_some() && !is_kept_whole(pdu) {
+            *pdu = pdu.redacted();
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Forgets the redaction that leaves the timeline from this position, unless a later one repeats it.
+fn forget_redaction(
+    member: &Inner,
+    database: &mut Database,
+    redaction: &Pdu,
+    position: u64,
+) -> io::Result<()> {
+    let Some(target) = redaction.redacts() else { return Ok(()) };
+    for key in [ANY_ORIGIN, redaction.origin()].map(|it| redaction_key(member, &target, it)) {
+        if database.get(REDACTED, &key)?.is_some_and(|it| it == position.to_be_bytes()) {
+            database.delete(REDACTED, &key)?;
+        }
+    }
+    Ok(())
+}
+
+fn redaction_key(member: &Inner, target: &EventId, origin: &str) -> Vec<u8> {
+    member.tables.key([target.as_bytes(), origin.as_bytes()].concat())
 }
 
 /// Once a user's membership has changed, its entry must be asked for again.

@@ -19,6 +19,8 @@ pub enum Reader {
     Local,
     /// Another server, to which we are accountable by our signature.
     Remote(ServerName),
+    /// A member, which checks the certificate and hands it to its own client. That is unsigned too.
+    Member(ServerName),
 }
 
 /// One open stream. Dropping it frees its place.
@@ -40,6 +42,7 @@ impl Proving {
     ) -> Result<Body, JobError> {
         let (remote, sender) = match reader {
             Reader::Local => (None, None),
+            Reader::Member(server) => (Some(server), None),
             Reader::Remote(server) => (Some(server), Some(self.client.signing_key().clone())),
         };
         let id = self.streams.lock().open(now().time, remote, room.summary().resolved);

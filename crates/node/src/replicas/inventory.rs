@@ -56,16 +56,25 @@ pub(super) struct Driver {
     seen: HashMap<ServerName, u64>,
     /// The newest known loss that the replicas are being asked about.
     loss: Option<u64>,
+    /// The number of the server's memberships, once a feed has confirmed each since the start.
+    memberships: Option<usize>,
 }
 
 impl Driver {
     pub fn new(replicas: Replicas) -> Self {
-        Self { replicas, requests: JoinSet::new(), seen: HashMap::new(), loss: None }
+        Self {
+            replicas,
+            requests: JoinSet::new(),
+            seen: HashMap::new(),
+            loss: None,
+            memberships: None,
+        }
     }
 
     pub async fn run(mut self) {
         let (replicas, mut losses) =
             (self.replicas.clone(), self.replicas.0.context.losses.watch());
+        let mut confirming = replicas.host().until_memberships_are_confirmed();
         loop {
             self.follow_losses();
             while let Some(action) = { replicas.0.inventory.lock().poll_action() } {
@@ -83,6 +92,9 @@ impl Driver {
                 () = replicas.0.wake.notified() => {}
                 () = self.replicas.0.syncing.a_room_recovered() => {}
                 _ = losses.changed() => {}
+                count = &mut confirming, if self.memberships.is_none() => {
+                    self.memberships = Some(count);
+                }
             }
         }
     }
@@ -170,7 +182,11 @@ impl Driver {
         let mut rooms = self.replicas.0.rooms.all();
         rooms.retain(|room| loss.room_id.as_ref().is_none_or(|id| id == room.room_id()));
         let has_asked_everybody = match self.replicas.all().is_empty() {
-            true => !rooms.is_empty() || loss.cause == Cause::Restored,
+            true if loss.room_id.is_some() => !rooms.is_empty(),
+            // Residents have saved all that a member has acknowledged.
+            true => self.memberships.is_some_and(|memberships| {
+                memberships + rooms.len() > 0 || loss.cause == Cause::Restored
+            }),
             false => *self.replicas.0.are_heard.borrow() && Some(loss.serial) <= self.loss,
         };
         has_asked_everybody

@@ -69,6 +69,9 @@ pub trait Host: Send + Sync + 'static {
         standing: Standing,
     ) -> BoxFuture<'static, bool>;
 
+    /// Waits until a feed has confirmed each of the server's memberships, and returns their number.
+    fn until_memberships_are_confirmed(&self) -> BoxFuture<'static, usize>;
+
     /// A page of the parked events that came from our operator or from this replica. It blocks.
     fn parked_for(&self, replica: &str, after: &str) -> Result<copies::Page, JobError>;
 }

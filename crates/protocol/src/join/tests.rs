@@ -364,7 +364,8 @@ fn two_earlier_joins_that_nobody_takes_do_not_block_the_room() {
 fn a_contact_that_is_behind_gets_no_third_event() {
     let sign = |parent| honest(0).template("x", (parent, AUTH)).sign(1, &key("newcomer")).unwrap();
     let behind = Script { offers: (60, AUTH), holds: vec![60], ..honest(50) };
-    let mut world = World { earlier_joins: vec![sign(NEW), sign(NEWER)], ..World::with_witnesses() };
+    let mut world =
+        World { earlier_joins: vec![sign(NEW), sign(NEWER)], ..World::with_witnesses() };
     world.servers.values_mut().for_each(|witness| witness.holds.push(60));
     assert_eq!(world.contact("c", behind.clone()).run().joins.len(), 2);
 

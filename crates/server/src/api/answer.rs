@@ -131,8 +131,8 @@ impl Resolved {
         })
     }
 
-    /// The answer of a member. Its `history` link works only once it is a resident, so it has its
-    /// certificate even with `inline=false`.
+    /// The answer of a member. Its certificate costs nothing, and its `history` link much, so it has
+    /// the former even with `inline=false`.
     pub fn of_member(
         proven: Proven,
         member: Option<MemberStatus>,

@@ -75,7 +75,10 @@ pub(super) async fn known_keys(
     Query(Scope { room_id }): Query<Scope>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let keys = match room_id {
-        Some(room_id) => loaded(&server, &room_id).await?.keys().event_keys(),
+        Some(room_id) => match server.members.in_charge(&room_id) {
+            Some(member) => member.keys().event_keys(),
+            None => loaded(&server, &room_id).await?.keys().event_keys(),
+        },
         None => server.keys().snapshot(),
     };
     Ok(([(header::CONTENT_TYPE, "application/json")], keys.to_json()))

@@ -1,11 +1,16 @@
 //! The answers of a member, which has verified what a resident computes.
 
+use std::convert::Infallible;
+
+use axum::body::Body;
+use futures::stream;
 use roomstate_certificate::chunk::Range;
 use roomstate_federation::MatrixError;
 use roomstate_node::member::{Chunk, Member, Proven};
 
 use super::answer::{AnswerQuery, Resolved};
 use super::place::Place;
+use crate::Server;
 
 /// The state at a place.
 pub(super) async fn state(
@@ -38,6 +43,17 @@ pub(super) async fn chunk(
         [range, _] =
             range.halves().ok_or_else(|| MatrixError::internal("an entry is too large"))?;
     }
+}
+
+/// A certificate on the `history` basis, which a resident has made.
+pub(super) async fn history(
+    server: &Server,
+    member: &Member,
+    place: &Place,
+) -> Result<Body, MatrixError> {
+    let at = prove(member, place).await?.finding.at;
+    let pieces = server.joins.history_for(member, &at).await?;
+    Ok(Body::from_stream(stream::iter(pieces.into_iter().map(Ok::<_, Infallible>))))
 }
 
 async fn prove(member: &Member, place: &Place) -> Result<Proven, MatrixError> {

@@ -193,7 +193,7 @@ async fn explain_wait(
 /// A certificate on the `history` basis
 ///
 /// Every ancestor, packed and streamed. `roomstate verify` needs only the keys of the events'
-/// senders.
+/// senders. A member first fetches it from a resident and checks it, which can take minutes.
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/history",
@@ -209,10 +209,14 @@ pub(super) async fn history(
     Path(room_id): Path<String>,
     Query(place): Query<Place>,
 ) -> Result<impl IntoResponse, MatrixError> {
+    let kind = [(header::CONTENT_TYPE, "application/octet-stream")];
+    if let Some(member) = server.members.in_charge(&room_id) {
+        return Ok((None, kind, super::member::history(&server, &member, &place).await?));
+    }
     let place = place.locate(&server, &room_id).await?;
     place.work_out(&server).await?;
     let body = server.proving.stream_history(&place.room, place.at.clone(), Reader::Local).await?;
-    Ok((place.waiting_header(), [(header::CONTENT_TYPE, "application/octet-stream")], body))
+    Ok((place.waiting_header(), kind, body))
 }
 
 /// The same for the state after any number of heads, which are the body

@@ -66,7 +66,9 @@ fn a_notary_changes_its_key_and_hands_over_and_its_name_s_next_owner_gains_nothi
     let mut new_owner = nodes.remove(0);
     new_owner.kill();
     fs::remove_dir_all(new_owner.path("data")).unwrap();
-    fs::remove_file(new_owner.path("next.key")).unwrap();
+    for secret in ["next.key", "next.key.succession"] {
+        fs::remove_file(new_owner.path(secret)).unwrap();
+    }
     new_owner.start();
     // It signs every key that it is asked for, and even appoints itself.
     fs::write(new_owner.path("lines"), run(&new_owner, &["keys", "appoint", &new_owner.name]))

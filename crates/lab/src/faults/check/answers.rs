@@ -1,12 +1,11 @@
 //! Whether each answer, taken by itself, is right.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use roomstate_event::EventId;
 
 use super::{Findings, Oracle, Promise, seconds};
 use crate::faults::record::{Asked, Call, Got, Micros, Place, Proof, Record};
-use crate::faults::rooms::MAIN;
 
 /// Every state is the offline one, and every certificate holds. So no state changes, either.
 pub fn are_right(record: &Record, calls: &[&Call], oracle: &mut Oracle, findings: &mut Findings) {
@@ -94,6 +93,34 @@ pub fn are_no_guesses(calls: &[&Call], oracle: &Oracle, findings: &mut Findings)
     }
 }
 
+/// A newcomer gives up a verified join, or refuses its current state, only if the room's events do
+/// undo that join.
+pub fn withdrawals_have_a_cause(
+    record: &Record,
+    calls: &[&Call],
+    oracle: &mut Oracle,
+    findings: &mut Findings,
+) {
+    let reported = calls.iter().filter_map(|call| match &call.state()?.at {
+        Place::After(heads) => Some(&heads[..]),
+        Place::Before(_) => None,
+    });
+    let reported = BTreeSet::from_iter(reported);
+    for server in BTreeSet::from_iter(calls.iter().map(|call| call.server)) {
+        let mut is_joined = false;
+        let withdrawal = calls.iter().filter(|call| call.server == server).find(|call| {
+            is_joined |= call.asked == Asked::Join && call.state().is_some();
+            matches!(call.got, Got::Forbidden)
+                && (call.asked == Asked::Current || call.asked == Asked::Join && is_joined)
+        });
+        if let Some(call) = withdrawal.filter(|_| server >= record.residents)
+            && !record.names.get(server).is_some_and(|it| oracle.undoes_join_of(it, &reported))
+        {
+            findings.blame(Promise::ClearRefusal, call, "a join that stands is withdrawn");
+        }
+    }
+}
+
 /// Whatever is no answer is a refusal that the interface allows, and says when to try again.
 pub fn are_well_formed(record: &Record, findings: &mut Findings) {
     for call in &record.calls {
@@ -103,12 +130,8 @@ pub fn are_well_formed(record: &Record, findings: &mut Findings) {
             (Asked::Save(events), Got::Saved { saved, refused, .. }) if events != saved => {
                 format!("of {} good events, {} were saved: {refused:?}", events.len(), saved.len())
             }
-            // The main room's own story may undo a newcomer's join, which is then withdrawn.
-            (Asked::Current, Got::Forbidden)
-                if call.server >= record.residents && call.room == MAIN =>
-            {
-                continue;
-            }
+            // `withdrawals_have_a_cause` judges these.
+            (Asked::Current, Got::Forbidden) if call.server >= record.residents => continue,
             (Asked::Save(_), Got::Forbidden | Got::Unknown | Got::NoContact(_))
             | (Asked::StateAt(_) | Asked::Current, Got::Forbidden | Got::NoContact(_)) => {
                 format!("{:?}", call.got)

@@ -1,10 +1,10 @@
 //! The offline resolution of one room, in one process and with nothing going wrong.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
 use roomstate_event::{EventId, Pdu};
-use roomstate_room::{Answer, MemoryLog, Position, Room};
+use roomstate_room::{Answer, Membership, MemoryLog, Position, Room};
 
 use crate::faults::record::Place;
 
@@ -61,6 +61,29 @@ impl Oracle {
     pub fn current_entry(&mut self, event_type: &str, state_key: &str) -> Option<EventId> {
         let state = self.room.state_after(&self.room.heads()).ok()?;
         self.room.get(state, event_type, state_key)
+    }
+
+    /// Whether a server's user `@new` has joined, and is not joined in some state that takes that join
+    /// in: its merge with one other state event, with some `reported` heads, or with all events.
+    pub fn undoes_join_of(&mut self, server: &str, reported: &BTreeSet<&[EventId]>) -> bool {
+        let (room, user) = (&mut self.room, format!("@new:{server}"));
+        let joins = room.positions_of("m.room.member", &user, Position::new(0)).into_iter();
+        let joins = joins.filter(|&it| room.membership_at(it) == Some(Membership::Join));
+        let joins = Vec::from_iter(joins.map(|it| room.id_at(it)));
+        let state_events = room.all_positions().rev().filter(|&it| room.key_at(it).is_some());
+        let others = [room.heads()].into_iter().chain(reported.iter().map(|it| it.to_vec()));
+        let others = Vec::from_iter(others.chain(state_events.map(|it| vec![room.id_at(it)])));
+        let mut merges = others.iter().flat_map(|other| joins.iter().map(move |it| (other, it)));
+        merges.any(|(other, join)| {
+            // An ancestor of another head would add an older state to the merge.
+            let mut heads = other.clone();
+            if !self.descends(other, &[*join]) {
+                heads.retain(|head| !self.descends(&[*join], &[*head]));
+                heads.push(*join);
+            }
+            let state = self.room.state_after(&heads);
+            state.is_ok_and(|state| !self.room.has_joined_member(state, server))
+        })
     }
 
     pub fn is_accepted(&self, event: &EventId) -> bool {

@@ -135,6 +135,12 @@ fn wrong_answers_and_bad_certificates_are_noticed() {
 }
 
 #[test]
+fn a_join_that_is_withdrawn_without_a_cause_is_noticed() {
+    expect(&[Promise::ClearRefusal], |it| it.call(3, Asked::Current, Got::Forbidden));
+    expect(&[], |it| it.call(3, Asked::Join, Got::Forbidden));
+}
+
+#[test]
 fn a_fooled_newcomer_is_noticed() {
     expect(&[Promise::RightState], |it| {
         it.answer(3, Place::Before(it.last())).state_hash.insert(0, '0');

@@ -1,0 +1,139 @@
+//! What holds for a resident holds for a member too: its links work, a redaction erases, and it gets
+//! over a known loss.
+
+use std::fs;
+use std::process::Command;
+use std::sync::Arc;
+
+use axum::response::IntoResponse;
+use roomstate_certificate::frame::Age;
+use roomstate_event::Pdu;
+use roomstate_node::{LiveRoom, Priority};
+use roomstate_protocol::feed::wire::PageRequest;
+use serde_json::{Value, json};
+
+use crate::harness::{BINARY, Node, eventually, room_path};
+use crate::members::Harbor;
+use crate::redacting::{SECRET, disk_has_secret, has_secret};
+use crate::rogue::{Cast, Rogue, room_of};
+
+/// Fetches the certificate that an answer links to, and checks it with the member's own keys.
+fn assert_history_verifies(member: &Node, room_id: &str, answer: &Value) {
+    let history = member.get(answer["history"].as_str().unwrap());
+    assert_eq!(history.status, 200, "{}", history.json);
+    fs::write(member.path("history"), history.bytes).unwrap();
+    let keys = member.get(&format!("/_roomstate/v1/keys?room_id={room_id}"));
+    fs::write(member.path("keys"), keys.bytes).unwrap();
+    let mut command = Command::new(BINARY);
+    command.current_dir(member.folder.path()).args(["verify", "history", "--keys=keys", "--json"]);
+    let heads = answer["heads"].as_array().into_iter().flatten();
+    command.args(heads.map(|head| format!("--after={}", head.as_str().unwrap())));
+    command.args(answer["event_id"].as_str().map(|id| format!("--at={id}")));
+    let output = command.output().unwrap();
+    let verified: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    assert_eq!(verified["state_hash"], answer["state_hash"], "{output:?}");
+    assert_eq!(verified["basis"], "history");
+}
+
+#[test]
+fn a_member_s_history_links_work() {
+    for version in ["10", "12"] {
+        let harbor = Harbor::new(4, version);
+        let (old, member) = (harbor.alice_says("before the join"), harbor.member());
+        harbor.until_all_agree(&[&member]);
+        for question in ["state".into(), format!("state/{old}")] {
+            assert_history_verifies(&member, &harbor.room, &harbor.get(&member, &question));
+        }
+        assert_eq!(fs::read_dir(member.path("data/rooms")).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn a_member_hands_on_no_history_that_does_not_hold() {
+    let cast = Cast::new(room_of(20), 0, &[None, None]);
+    let [contact, witness] = &cast.rogues[..] else { panic!() };
+    let member = cast.newcomer(&[&witness.name], 1);
+    cast.join(&member, &[&contact.name], "verified");
+    let spoil = |rogue: &Rogue| {
+        rogue.on("history", |exchange| exchange.changed(async |bytes| bytes[2000] ^= 1));
+    };
+    spoil(contact);
+    eventually(|| member.get(&cast.path("state")).status == 200);
+    let answer = member.get(&cast.path("state")).json;
+    assert_history_verifies(&member, &cast.room.manifest.room_id, &answer);
+    spoil(witness);
+    member.get(answer["history"].as_str().unwrap()).assert_error(503, "M_UNKNOWN");
+}
+
+/// From now on, the rogue's pages have this event whole.
+fn ignore_the_redaction_of(rogue: &Rogue, whole: Arc<Pdu>) {
+    let room = rogue.server().rooms().remove(0);
+    rogue.on("page", move |exchange| {
+        let page: PageRequest = serde_json::from_slice(&exchange.asked.body).unwrap();
+        let (room, whole) = (room.clone(), whole.clone());
+        let pack = move |room: &mut LiveRoom| {
+            let mut events = Vec::new();
+            for position in room.events_between(&page.from, &page.held, 3, usize::MAX) {
+                let event = room.event_at(position)?;
+                events.push(if event.id() == whole.id() { Pdu::clone(&whole) } else { event });
+            }
+            Ok(room.pack_frame(&page.heads, events, Age::Old)?)
+        };
+        async move { room.run(Priority::Live, pack).await.unwrap_or_default().into_response() }
+    });
+}
+
+#[test]
+fn a_member_erases_a_target_that_comes_after_its_redaction() {
+    let cast = Cast::new(room_of(20), 1, &[None, None]);
+    let (host, witnesses) = (&cast.honest[0], [&cast.rogues[0].name, &cast.rogues[1].name]);
+    let send = |kind: &str, content: Value| {
+        let event = json!({"sender": host.user("ada"), "type": kind, "content": content});
+        let event = host.post(&cast.path("send"), &event.to_string()).json["event"].to_string();
+        Pdu::parse(event.as_bytes(), cast.room.events[0].version()).unwrap()
+    };
+    let join = json!({"user_id": host.user("ada"), "membership": "join"}).to_string();
+    assert_eq!(host.post(&cast.path("membership"), &join).status, 200);
+    let mut member = cast.newcomer(&witnesses, 2);
+    cast.join(&member, &[&host.name], "verified");
+    eventually(|| member.get(&cast.path("state")).status == 200);
+
+    // More than a frame holds, so the member gets the redaction first, and its target in a gap.
+    member.kill();
+    let target = Arc::new(send("m.room.message", json!({"body": SECRET})));
+    (0..10).for_each(|_| drop(send("m.room.message", json!({"body": "x".repeat(50_000)}))));
+    let redaction = send("m.room.redaction", json!({"redacts": target.id()}));
+    cast.rogues.iter().for_each(|rogue| ignore_the_redaction_of(rogue, target.clone()));
+    let has_it = |rogue: &Rogue| rogue.server().rooms()[0].summary().resolved;
+    let all = cast.room.events.len() + 14;
+    eventually(|| cast.rogues.iter().all(|rogue| has_it(rogue) == all));
+    member.start();
+
+    let timeline = || member.get(&cast.path("timeline?limit=100"));
+    let shows = |event: &Pdu| {
+        let events = timeline().json["events"].as_array().cloned().unwrap_or_default();
+        events.iter().any(|it| it["event_id"] == event.id().to_string())
+    };
+    eventually(|| shows(&redaction) && shows(&target));
+    assert!(!has_secret(&timeline().bytes));
+    assert!(cast.rogues.iter().any(|rogue| !rogue.script.asked("page").is_empty()));
+    eventually(|| !disk_has_secret(&member));
+}
+
+#[test]
+fn a_member_gets_over_a_known_loss_once_its_witnesses_confirm_its_feed() {
+    let harbor = Harbor::new(4, "12");
+    let mut member = harbor.member();
+    harbor.until_all_agree(&[&member]);
+    member.kill();
+    fs::remove_file(member.path("data/server.count")).unwrap();
+    harbor.network.split([member.name.as_str()]);
+    member.start();
+    assert_eq!(member.get(&room_path(&harbor.room, "state")).json["member"]["read_only"], true);
+    member.get("/ready").assert_error(503, "M_UNKNOWN");
+
+    harbor.network.split([]);
+    member.wait_until_ready();
+    assert_eq!(member.get("/_roomstate/v1/status").json["losses"][0]["recovered"], true);
+    harbor.say(&member, "new", "still here");
+}
