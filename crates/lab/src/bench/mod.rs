@@ -15,6 +15,7 @@ mod members;
 mod memory;
 mod merges;
 mod orders;
+mod past;
 mod report;
 mod rooms;
 mod server;
@@ -89,6 +90,8 @@ pub enum Suite {
     Joining,
     /// What one join costs at this scale: processor time, bytes, stage 2, and a resident's memory.
     Cost,
+    /// A real resident: its restart, its memory, and states at old events, alone and beside joins.
+    Past,
     /// Real members and their feeder: following the room, a heal, and witnesses that fail.
     Members,
     /// Two servers against one, behind HAProxy.
@@ -138,6 +141,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Suite::Serving => serving::run(args.scale, args.seed, &mut report)?,
             Suite::Joining => joining::run(&harbor()?, args.seed, &args.visitors, &mut report)?,
             Suite::Cost => cost::run(&harbor()?, args.seed, &mut report)?,
+            Suite::Past => past::run(&harbor()?, args.seed, &mut report)?,
             Suite::Members => members::run(&harbor()?, args.seed, &args.settings, &mut report)?,
             Suite::Balancer => balancer::run(args.scale, args.seed, &mut report)?,
             Suite::Cliffs => cliffs::run(args.scale, args.seed, &mut report)?,

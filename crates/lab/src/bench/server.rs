@@ -2,7 +2,7 @@
 
 use std::net::TcpListener;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
@@ -19,6 +19,8 @@ pub struct Server {
     process: Process,
     /// Of its local API.
     pub url: String,
+    /// When its process was started.
+    pub started: Instant,
     folder: TempDir,
 }
 
@@ -43,8 +45,9 @@ impl Server {
         command.args(["serve", "--name", name]).args(arguments);
         command.args(["--api-listen", &api.to_string(), "--keys", "keys.json"]);
         command.args(["--set", "log.level=warn"]).current_dir(&folder);
+        let started = Instant::now();
         let process = Process::start(command, &folder.path().join("log"))?;
-        Ok(Self { process, url: format!("http://{api}"), folder })
+        Ok(Self { process, url: format!("http://{api}"), started, folder })
     }
 
     /// Waits until it is ready.
