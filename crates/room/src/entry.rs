@@ -6,14 +6,14 @@
 //! | waiting | the packed event |
 //! | resolved | an [`Entry`], the event's packed body |
 //! | judgement | a redaction's number, its target's ID, and its reach |
+//! | summary, summary link | what a restart needs of many records |
+//! | saved state, top | what makes an old state quick to read |
 //!
 //! A second resolved record for one event holds a whole copy in place of a redacted one.
 
 use roomstate_event::codec::{DecodeError, Reader, Write};
 use roomstate_event::{EventId, Pdu, RoomVersion};
-use roomstate_resolve::{
-    Edges, Event, Events, History, Link, Moment, RULE_SET, Roots, Saved, World,
-};
+use roomstate_resolve::{Edges, Event, History, Link, Moment, RULE_SET, Roots, Saved, World};
 use roomstate_rules::Rule;
 use roomstate_trie::Hash;
 use smallvec::SmallVec;
@@ -31,10 +31,14 @@ pub enum Reach {
     Anybody,
 }
 
-const HEADER: u8 = 0;
+pub const HEADER: u8 = 0;
 pub const WAITING: u8 = 1;
-const RESOLVED: u8 = 2;
+pub const RESOLVED: u8 = 2;
 pub const JUDGEMENT: u8 = 3;
+pub const SUMMARY: u8 = 4;
+pub const SUMMARY_LINK: u8 = 5;
+pub const SAVED_STATE: u8 = 6;
+pub const TOP: u8 = 7;
 
 // The flags of a resolved record.
 const AFTER_BASE: u8 = 1;
@@ -88,11 +92,17 @@ pub fn read_waiting(record: &[u8], history: &History) -> Result<Pdu, RoomError> 
 
 pub fn write_resolved(out: &mut Vec<u8>, entry: &Entry, pdu: &Pdu) {
     let Entry { link, roots, edges, saved } = entry;
-    let put = |out: &mut Vec<u8>, event| out.put_varint(Event::encode(event).into());
     out.clear();
     out.push(RESOLVED);
     out.extend([*link.id.as_bytes(), link.seal.0, roots.state.0, roots.closure.0].as_flattened());
     out.put_varint(roots.entries);
+    write_step(out, edges, saved);
+    pdu.pack_body(out);
+}
+
+/// An event's parents, and the outcome of the step to it.
+pub fn write_step(out: &mut Vec<u8>, edges: &Edges, saved: &Saved) {
+    let put = |out: &mut Vec<u8>, event| out.put_varint(Event::encode(event).into());
     out.push(saved.verdict.err().map_or(0, Rule::code));
     for events in [&edges.prev, &edges.auth] {
         out.put_varint(events.len() as u64);
@@ -106,7 +116,6 @@ pub fn write_resolved(out: &mut Vec<u8>, entry: &Entry, pdu: &Pdu) {
     out.put_varint(saved.changes.len() as u64);
     saved.changes.as_flattened().iter().for_each(|&event| put(out, event));
     put(out, saved.replaced);
-    pdu.pack_body(out);
 }
 
 /// The entry, and the packed body that follows it.
@@ -114,15 +123,6 @@ pub fn read_resolved<'a>(
     record: &'a [u8],
     history: &History,
 ) -> Result<(Entry, Reader<'a>), DecodeError> {
-    let event = |input: &mut Reader| match input.varint()? {
-        number if number <= history.len() as u64 => Ok(Event::decode(number as u32)),
-        _ => Err(DecodeError("a record names an event that does not come before it")),
-    };
-    let events = |input: &mut Reader| -> Result<Events, DecodeError> {
-        (0..input.count(u8::MAX.into())?)
-            .map(|_| event(input)?.ok_or(DecodeError("an edge leads nowhere")))
-            .collect()
-    };
     let mut reader = open(record, RESOLVED)?;
     let input = &mut reader;
     let link = Link { id: EventId::from_bytes(input.array()?), seal: Hash(input.array()?) };
@@ -131,18 +131,42 @@ pub fn read_resolved<'a>(
         closure: Hash(input.array()?),
         entries: input.varint()?,
     };
-    let verdict = match input.byte()? {
+    let (mut edges, mut saved) = Default::default();
+    read_step(input, history.len(), &mut edges, &mut saved)?;
+    Ok((Entry { link, roots, edges, saved }, reader))
+}
+
+/// Reads what [`write_step`] wrote for an event that has `earlier` events before it.
+#[inline]
+pub fn read_step(
+    input: &mut Reader,
+    earlier: usize,
+    edges: &mut Edges,
+    saved: &mut Saved,
+) -> Result<(), DecodeError> {
+    let event = |input: &mut Reader| match input.varint()? {
+        number if number <= earlier as u64 => Ok(Event::decode(number as u32)),
+        _ => Err(DecodeError("a record names an event that does not come before it")),
+    };
+    saved.verdict = match input.byte()? {
         0 => Ok(()),
         code => Err(Rule::from_code(code).ok_or(DecodeError("unknown rule"))?),
     };
-    let edges = Edges { prev: events(input)?, auth: events(input)? };
+    for events in [&mut edges.prev, &mut edges.auth] {
+        events.clear();
+        for _ in 0..input.count(u8::MAX.into())? {
+            events.push(event(input)?.ok_or(DecodeError("an edge leads nowhere"))?);
+        }
+    }
     let (base, flags) = (event(input)?, input.byte()?);
-    let invite_signer = (flags & HAS_INVITE_SIGNER != 0).then(|| input.array()).transpose()?;
-    let changes = (0..input.count(usize::MAX)?).map(|_| Ok([event(input)?, event(input)?]));
-    let changes = changes.collect::<Result<_, DecodeError>>()?;
-    let base = base.map(|event| Moment { event, after: flags & AFTER_BASE != 0 });
-    let saved = Saved { verdict, base, changes, replaced: event(input)?, invite_signer };
-    Ok((Entry { link, roots, edges, saved }, reader))
+    saved.base = base.map(|event| Moment { event, after: flags & AFTER_BASE != 0 });
+    saved.invite_signer = (flags & HAS_INVITE_SIGNER != 0).then(|| input.array()).transpose()?;
+    saved.changes.clear();
+    for _ in 0..input.count(usize::MAX)? {
+        saved.changes.push([event(input)?, event(input)?]);
+    }
+    saved.replaced = event(input)?;
+    Ok(())
 }
 
 pub fn write_judgement(out: &mut Vec<u8>, Judgement { redaction, target, reach }: &Judgement) {
@@ -155,8 +179,7 @@ pub fn write_judgement(out: &mut Vec<u8>, Judgement { redaction, target, reach }
 
 pub fn read_judgement(record: &[u8], history: &History) -> Result<Judgement, DecodeError> {
     let mut input = open(record, JUDGEMENT)?;
-    let position = usize::try_from(input.varint()?).ok().filter(|&it| it < history.len());
-    let redaction = Event::from_index(position.ok_or(DecodeError("no such redaction"))?);
+    let redaction = read_event(&mut input, history)?;
     let target = EventId::from_bytes(input.array()?);
     let reach = match input.byte()? {
         0 => Reach::Nobody,
@@ -165,6 +188,12 @@ pub fn read_judgement(record: &[u8], history: &History) -> Result<Judgement, Dec
         _ => return Err(DecodeError("unknown reach")),
     };
     Ok(Judgement { redaction, target, reach })
+}
+
+/// An event by its position.
+pub fn read_event(input: &mut Reader, history: &History) -> Result<Event, DecodeError> {
+    let position = usize::try_from(input.varint()?).ok().filter(|&it| it < history.len());
+    position.map(Event::from_index).ok_or(DecodeError("a record names an unknown event"))
 }
 
 impl Entry {
@@ -203,7 +232,7 @@ impl Entry {
     }
 }
 
-fn open(record: &[u8], kind: u8) -> Result<Reader<'_>, DecodeError> {
+pub fn open(record: &[u8], kind: u8) -> Result<Reader<'_>, DecodeError> {
     let mut input = Reader::new(record);
     if input.byte()? == kind {
         Ok(input)

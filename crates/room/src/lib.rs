@@ -18,7 +18,7 @@ mod servers;
 pub use alone::{auth_keys_of, check_with};
 pub use entry::Reach;
 pub use error::RoomError;
-pub use log::{Log, MemoryLog};
+pub use log::{Log, MemoryLog, Visit};
 pub use position::Position;
 pub use room::proving::{Budget, Dispute, HistoryProver, Move};
 pub use room::queries::{Answer, Resolved};

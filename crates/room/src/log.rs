@@ -1,12 +1,17 @@
 //! Where a room keeps what does not have to be in memory.
 
 use std::io;
+use std::ops::Range;
 
 /// A room's cold data, and its durable form.
 ///
 /// [`Room::restore`](crate::Room::restore) gives the same room back from whatever the log held
 /// between two calls to the room.
 pub trait Log {
+    /// Whether the log is thrown away with its room. It is then spared the records that speed up
+    /// a restart and questions about old states. In any other log, places count up from 0.
+    const IS_SCRATCH: bool = false;
+
     /// Adds a record, and says where it can be read.
     fn append(&mut self, record: &[u8]) -> io::Result<u64>;
 
@@ -20,8 +25,26 @@ pub trait Log {
     fn remove(&mut self, at: u64) -> io::Result<()>;
 
     /// Visits the records that remain, in the order in which they were appended.
-    fn scan(&mut self, visit: &mut dyn FnMut(u64, &[u8]) -> io::Result<()>) -> io::Result<()>;
+    fn scan(&mut self, visit: &mut Visit) -> io::Result<()>;
+
+    /// The same for some of the places.
+    fn scan_range(&mut self, places: Range<u64>, visit: &mut Visit) -> io::Result<()> {
+        self.scan(&mut |at, record| if places.contains(&at) { visit(at, record) } else { Ok(()) })
+    }
+
+    /// The place of the last record that starts with this byte.
+    fn find_last(&mut self, kind: u8) -> io::Result<Option<u64>> {
+        let mut found = None;
+        self.scan(&mut |at, record| {
+            found = (record.first() == Some(&kind)).then_some(at).or(found);
+            Ok(())
+        })?;
+        Ok(found)
+    }
 }
+
+/// What is called with each record of a scan, and its place.
+pub type Visit<'a> = dyn FnMut(u64, &[u8]) -> io::Result<()> + 'a;
 
 /// A log for rooms that fit in memory.
 #[derive(Clone, Debug, Default)]
@@ -52,8 +75,13 @@ impl Log for MemoryLog {
         Ok(())
     }
 
-    fn scan(&mut self, visit: &mut dyn FnMut(u64, &[u8]) -> io::Result<()>) -> io::Result<()> {
-        (0..).zip(&self.records).try_for_each(|(at, record)| match record {
+    fn scan(&mut self, visit: &mut Visit) -> io::Result<()> {
+        self.scan_range(0..u64::MAX, visit)
+    }
+
+    fn scan_range(&mut self, places: Range<u64>, visit: &mut Visit) -> io::Result<()> {
+        let records = self.records.get(places.start as usize..).unwrap_or_default();
+        places.zip(records).try_for_each(|(at, record)| match record {
             Some(record) => visit(at, record),
             None => Ok(()),
         })

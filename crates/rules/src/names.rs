@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 use std::num::NonZeroU32;
 
 use hashbrown::HashTable;
+use roomstate_event::codec::{DecodeError, Reader, Write};
 
 /// An interned `(type, state_key)`. A user is the key of its `m.room.member` entry.
 ///
@@ -35,7 +36,7 @@ impl Key {
 
 /// An interned event type, server name or notification name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Symbol(u32);
+pub(crate) struct Symbol(pub u32);
 
 impl Symbol {
     pub(crate) const CREATE: Symbol = Symbol(0);
@@ -62,7 +63,7 @@ pub struct Names {
 }
 
 /// How far a [`Names`] had grown.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Mark {
     symbols: usize,
     keys: usize,
@@ -109,6 +110,48 @@ impl Names {
     pub fn rewind(&mut self, mark: Mark) {
         self.keys.truncate(mark.keys);
         self.symbols.truncate(mark.symbols);
+    }
+
+    /// Writes the names made since `mark`.
+    pub fn write_since(&self, mark: Mark, out: &mut Vec<u8>) {
+        let now = self.mark();
+        out.put_varint(mark.symbols as u64);
+        out.put_varint((now.symbols - mark.symbols) as u64);
+        for index in mark.symbols..now.symbols {
+            out.put_str(self.symbols.entries.get(index as u32).1);
+        }
+        out.put_varint(mark.keys as u64);
+        out.put_varint((now.keys - mark.keys) as u64);
+        for index in mark.keys..now.keys {
+            let (Symbol(event_type), state_key) = self.keys.entries.get(index as u32);
+            out.put_varint(event_type.into());
+            out.put_str(state_key);
+        }
+    }
+
+    /// Adds the names that [`Self::write_since`] wrote. Fails unless each gets its number back.
+    pub fn read_more(&mut self, input: &mut Reader) -> Result<(), DecodeError> {
+        const RENUMBERED: DecodeError = DecodeError("a name has another number than it had");
+        let first = input.varint()?;
+        for offset in 0..input.count(usize::MAX)? as u64 {
+            let Symbol(symbol) = self.symbol(input.str()?);
+            (first.checked_add(offset) == Some(symbol.into())).then_some(()).ok_or(RENUMBERED)?;
+        }
+        let first = input.varint()?;
+        for offset in 0..input.count(usize::MAX)? as u64 {
+            let event_type = self.read_symbol(input)?;
+            let key = self.key_of(event_type, input.str()?).index() as u64;
+            (first.checked_add(offset) == Some(key)).then_some(()).ok_or(RENUMBERED)?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(crate) fn read_symbol(&self, input: &mut Reader) -> Result<Symbol, DecodeError> {
+        match input.varint()? {
+            number if number < self.symbols.entries.len() as u64 => Ok(Symbol(number as u32)),
+            _ => Err(DecodeError("a name is unknown")),
+        }
     }
 
     pub(crate) fn symbol(&mut self, text: &str) -> Symbol {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use roomstate_room::Log;
+use roomstate_room::{Log, Visit};
 use rusqlite::{Connection, ErrorCode, OpenFlags, Params, Row};
 
 use crate::checksum::{self, damage, place_of_record, place_of_row};
@@ -47,6 +47,9 @@ const TALLY_TABLE: &str = "tally";
 /// when a look-up goes through it.
 const MAX_STRUCTURE_CHECK_BYTES: u64 = 64 << 20;
 
+/// They take about a millisecond.
+const RECORDS_CHECKED_AT_ONCE: u64 = 2048;
+
 /// A durable [`Log`], with tables of keys and values beside it.
 ///
 /// Writes are visible at once, and become durable together at the next [`commit`](Self::commit).
@@ -59,10 +62,19 @@ pub struct Database {
     tally: RecordCounts,
     /// Where each commit is also counted, for a database of the data folder.
     count: Option<CommitCount>,
+    unchecked: Option<Unchecked>,
     needs_scrub: bool,
     dirty: bool,
     /// The first error. SQLite may have rolled back by then, so nothing is committed after it.
     failure: Option<io::Error>,
+}
+
+/// The part of the log that has yet to be checked.
+#[derive(Debug, Default)]
+struct Unchecked {
+    start: u64,
+    /// How many records lie before it.
+    before: u64,
 }
 
 impl Database {
@@ -100,6 +112,7 @@ impl Database {
             freezer,
             tally,
             count: None,
+            unchecked: None,
             needs_scrub: false,
             dirty: false,
             failure: None,
@@ -116,7 +129,8 @@ impl Database {
         Ok(database)
     }
 
-    /// Opens the file and reads every row, to find damage now and not when a row is needed.
+    /// Opens the file and reads every row, to find damage now and not when a row is needed. The
+    /// log of a large file is [left for later](Self::check_some_records).
     pub fn open_checked(path: &Path) -> io::Result<Self> {
         let mut database = Self::open(path)?;
         if database.sum_rows()? != database.tally.row_sum {
@@ -127,8 +141,32 @@ impl Database {
                 Ok(finding) if finding.as_str().is_ok_and(|it| it == "ok") => Ok(()),
                 _ => Err(damage("a B-tree is out of order")),
             })?;
+            database.scan(&mut |_, _| Ok(()))?;
+        } else {
+            database.unchecked = Some(Unchecked::default());
         }
         Ok(database)
+    }
+
+    /// Whether some of the log has not been read since the file was opened.
+    pub fn has_unchecked_records(&self) -> bool {
+        self.unchecked.is_some()
+    }
+
+    /// Reads the next records of a log that was too large to check when it was opened. A room is
+    /// restored without reading most of them, so damage would otherwise stay hidden.
+    pub fn check_some_records(&mut self) -> io::Result<()> {
+        let Some(Unchecked { start, mut before }) = self.unchecked.take() else { return Ok(()) };
+        let end = start + RECORDS_CHECKED_AT_ONCE;
+        self.scan_range(start..end, &mut |_, _| {
+            before += 1;
+            Ok(())
+        })?;
+        if end >= self.tally.appended {
+            return self.require_records(before);
+        }
+        self.unchecked = Some(Unchecked { start: end, before });
+        Ok(())
     }
 
     /// Writes the whole file anew, which drops all that was ever deleted from it.
@@ -365,6 +403,33 @@ impl Database {
         run().map_err(|error| self.fail(error))
     }
 
+    /// Visits the records that a query gives, which must be in order from `least` on, and counts them.
+    fn scan_rows(
+        &mut self,
+        sql: &str,
+        params: impl Params,
+        mut least: u64,
+        visit: &mut Visit,
+    ) -> io::Result<u64> {
+        let mut count = 0;
+        self.query(sql, params, |row| {
+            let at = row.get::<_, i64>(0).map_err(damage)? as u64;
+            if at < least {
+                return Err(damage("records are out of order"));
+            }
+            (count, least) = (count + 1, at.saturating_add(1));
+            visit(at, checksum::unwrap(place_of_record(at), blob(row, 1)?)?)
+        })?;
+        Ok(count)
+    }
+
+    fn require_records(&mut self, count: u64) -> io::Result<()> {
+        match self.tally.remaining {
+            remaining if remaining == count => Ok(()),
+            remaining => Err(self.fail(damage(format!("{count} of {remaining} records")))),
+        }
+    }
+
     fn require_record(&mut self, at: u64, is_there: bool) -> io::Result<()> {
         if is_there { Ok(()) } else { Err(self.fail(damage(format!("record {at} is gone")))) }
     }
@@ -402,23 +467,31 @@ impl Log for Database {
     fn remove(&mut self, at: u64) -> io::Result<()> {
         let removed = self.write("DELETE FROM log WHERE at = ?", [at as i64])?;
         self.tally.remaining = self.tally.remaining.saturating_sub(removed as u64);
+        if let Some(unchecked) = self.unchecked.as_mut().filter(|it| at < it.start) {
+            unchecked.before = unchecked.before.saturating_sub(removed as u64);
+        }
         Ok(())
     }
 
-    fn scan(&mut self, visit: &mut dyn FnMut(u64, &[u8]) -> io::Result<()>) -> io::Result<()> {
-        let (mut count, mut least) = (0, 0);
-        self.query("SELECT at, record FROM log ORDER BY at", [], |row| {
-            let at = row.get::<_, i64>(0).map_err(damage)? as u64;
-            if at < least {
-                return Err(damage("records are out of order"));
-            }
-            (count, least) = (count + 1, at.saturating_add(1));
-            visit(at, checksum::unwrap(place_of_record(at), blob(row, 1)?)?)
+    fn scan(&mut self, visit: &mut Visit) -> io::Result<()> {
+        let count = self.scan_rows("SELECT at, record FROM log ORDER BY at", [], 0, visit)?;
+        self.require_records(count)
+    }
+
+    fn scan_range(&mut self, places: Range<u64>, visit: &mut Visit) -> io::Result<()> {
+        let bounds = [places.start, places.end].map(|at| at.min(self.tally.appended) as i64);
+        let sql = "SELECT at, record FROM log WHERE at >= ? AND at < ? ORDER BY at";
+        self.scan_rows(sql, bounds, places.start, visit).map(drop)
+    }
+
+    fn find_last(&mut self, kind: u8) -> io::Result<Option<u64>> {
+        let sql = "SELECT at FROM log WHERE substr(record, 1, 1) = ? ORDER BY at DESC LIMIT 1";
+        let mut found = None;
+        self.query(sql, [[kind]], |row| {
+            found = Some(row.get::<_, i64>(0).map_err(damage)? as u64);
+            Ok(())
         })?;
-        if count != self.tally.remaining {
-            return Err(self.fail(damage(format!("{count} of {} records", self.tally.remaining))));
-        }
-        Ok(())
+        Ok(found)
     }
 }
 

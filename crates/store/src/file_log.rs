@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 
-use roomstate_room::Log;
+use roomstate_room::{Log, Visit};
 
 const FLUSH_BYTES: usize = 1 << 20;
 /// Enough to get nearly every record and its length with one system call.
@@ -38,6 +38,8 @@ impl FileLog {
 }
 
 impl Log for FileLog {
+    const IS_SCRATCH: bool = true;
+
     fn append(&mut self, record: &[u8]) -> io::Result<u64> {
         let length = u32::try_from(record.len()).map_err(io::Error::other)?;
         if self.tail.len() >= FLUSH_BYTES {
@@ -71,7 +73,7 @@ impl Log for FileLog {
         Ok(())
     }
 
-    fn scan(&mut self, visit: &mut dyn FnMut(u64, &[u8]) -> io::Result<()>) -> io::Result<()> {
+    fn scan(&mut self, visit: &mut Visit) -> io::Result<()> {
         self.flush()?;
         self.file.rewind()?;
         let mut input = BufReader::with_capacity(FLUSH_BYTES, &self.file);

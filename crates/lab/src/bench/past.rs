@@ -41,7 +41,8 @@ pub fn run(harbor: &Harbor, seed: u64, report: &mut Report) -> Result<()> {
 
     let server = scene.start(folder.path(), scene.resident.server(), 0)?;
     report.time("ready after a start", server.started.elapsed());
-    let first = async { join(&client(&scene.acquaintances[0], false)?, &scene.resident, &room).await };
+    let first =
+        async { join(&client(&scene.acquaintances[0], false)?, &scene.resident, &room).await };
     let mut claims = vec![runtime.block_on(first)?];
     let took = server.started.elapsed().as_secs_f64();
     report.aim("the first join is verified", took, "s", Target::AtMost(1.0));
@@ -92,7 +93,8 @@ fn is_true(answer: &Answer, oracle: &mut Room<FileLog>, keys: &Keys) -> Result<b
     let certificate = BASE64_STANDARD.decode(answer.certificate.as_ref().context("none")?)?;
     let verified = verify(&certificate, Trust { checkpoint, ..Trust::new(&at, keys) })?;
     let mut seals = checkpoint.into_iter().flat_map(|it| &it.seals);
-    let has_true_seals = seals.all(|seal| oracle.record(&seal.id).is_ok_and(|it| it.link() == *seal));
+    let has_true_seals =
+        seals.all(|seal| oracle.record(&seal.id).is_ok_and(|it| it.link() == *seal));
     Ok(has_true_seals && verified.finding == oracle.finding(&at)?)
 }
 

@@ -85,6 +85,8 @@ pub struct Summary {
     pub postponed: usize,
     /// Whether its files may still hold remains of content that a redaction has erased.
     pub needs_scrub: bool,
+    /// Whether part of its log has yet to be checked for damage since it was loaded.
+    pub has_unchecked_records: bool,
 }
 
 impl Summary {
@@ -145,6 +147,7 @@ impl RoomHandle {
             waiting: 0,
             postponed: 0,
             needs_scrub: false,
+            has_unchecked_records: false,
         };
         let summary = watch::Sender::new(summary);
         Self(Arc::new(Shared {

@@ -178,6 +178,7 @@ impl LiveRoom {
             waiting,
             postponed: self.postponed().len(),
             needs_scrub: self.room.log().needs_scrub(),
+            has_unchecked_records: self.room.log().has_unchecked_records(),
         }
     }
 

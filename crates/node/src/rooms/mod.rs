@@ -4,6 +4,7 @@
 //! sits behind a [`RoomHandle`], which queues jobs for it and borrows a thread only while there
 //! are some. An idle room costs no thread, and a busy one holds up nobody else.
 
+mod checking;
 mod commits;
 mod context;
 mod door;
@@ -28,6 +29,7 @@ pub use roomstate_protocol::admission::Source;
 use roomstate_room::{Answer, MemoryLog, Room};
 use tokio::sync::mpsc;
 
+pub use self::checking::keep_checking_log;
 pub use self::commits::{Commit, Commits};
 pub use self::context::Context;
 pub(crate) use self::door::Allowance;

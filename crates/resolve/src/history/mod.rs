@@ -4,6 +4,7 @@
 //! the verifier of a whole history needs no tries at all.
 
 mod arrays;
+mod checkpoint;
 mod detached;
 mod events;
 mod fork;
@@ -18,6 +19,7 @@ mod states;
 
 use std::ops::RangeInclusive;
 
+use hashbrown::HashSet;
 use roomstate_event::{EventId, Pdu, RoomVersion};
 use roomstate_rules::{AuthFields, Key, Names};
 
@@ -228,9 +230,7 @@ impl History {
     pub fn tidy(&mut self) {
         let is_crowded = self.states.live().len() > self.live_limit;
         if is_crowded {
-            let heads = self.events.heads().iter().rev().take(PINNED_HEADS);
-            let heads = heads.flat_map(|&head| [self.before(head), self.after(head)]);
-            let pinned = heads.chain(self.reuse.iter().flat_map(Reuse::states)).collect();
+            let pinned = self.pinned_states();
             let (least, most) = RECENT_STATES.into_inner();
             let recent =
                 if self.is_streamed { least } else { (self.len() / 64).clamp(least, most) };
@@ -241,6 +241,13 @@ impl History {
         if self.arrays.wants_collecting() || (is_crowded && self.is_streamed) {
             self.arrays.collect(self.states.live().flat_map(|state| [state.entries, state.counts]));
         }
+    }
+
+    /// The states that stay ready to read, however long ago they were used.
+    fn pinned_states(&self) -> HashSet<StateId> {
+        let heads = self.events.heads().iter().rev().take(PINNED_HEADS);
+        let heads = heads.flat_map(|&head| [self.before(head), self.after(head)]);
+        heads.chain(self.reuse.iter().flat_map(Reuse::states)).collect()
     }
 
     /// The room's create event.

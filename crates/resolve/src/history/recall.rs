@@ -27,6 +27,28 @@ impl History {
         }
     }
 
+    /// The state that is ready to read and was made closest in time to `state`.
+    pub fn nearest_live(&self, state: StateId) -> StateId {
+        self.states.nearest_live(state).id
+    }
+
+    /// The first event that had `state`, or else the nearest state that it was made from.
+    pub fn origin(&self, state: StateId) -> Option<Event> {
+        self.lineage(state).find_map(|at| self.states.owner(at))
+    }
+
+    /// How many changes lie on the way between two states, unless they are more than `limit`.
+    /// Neither has to be ready to read.
+    pub fn changes_between(&self, [mut a, mut b]: [StateId; 2], limit: usize) -> Option<usize> {
+        let mut changes = 0;
+        while a != b && changes <= limit {
+            let newer = if a > b { &mut a } else { &mut b };
+            changes += self.states.changes(*newer).len().max(1);
+            *newer = self.states.base(*newer);
+        }
+        (changes <= limit).then_some(changes)
+    }
+
     /// Works out only the entries and counts that change on the way.
     fn follow(&mut self, state: StateId, route: &Route) -> Snapshot {
         let entries: HashMap<_, _> = self.entries_along(route).collect();
@@ -62,8 +84,21 @@ impl History {
                     .for_each(|cited| counts[cited.index()] += 1);
             }
         }
-        let entries = self.arrays.assign(route.start.entries, &entries);
-        let counts = self.arrays.assign(route.start.counts, &counts);
+        self.assign(id, route.start, &entries, &counts, len)
+    }
+
+    /// Makes a state ready to read from its whole arrays. It shares what it can with `like`.
+    pub(super) fn assign(
+        &mut self,
+        id: StateId,
+        like: Snapshot,
+        entries: &[u32],
+        counts: &[u32],
+        len: u32,
+    ) -> Snapshot {
+        self.states.forget_old(&self.pinned_states());
+        let entries = self.arrays.assign(like.entries, entries);
+        let counts = self.arrays.assign(like.counts, counts);
         let snapshot = Snapshot { id, entries, counts, len };
         self.states.remember(snapshot);
         snapshot

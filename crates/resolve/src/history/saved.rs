@@ -1,7 +1,8 @@
 //! What must be stored so that an event can be added again without resolving anything.
 
 use hashbrown::HashMap;
-use roomstate_event::Pdu;
+use roomstate_event::codec::{DecodeError, Reader};
+use roomstate_event::{EventId, Pdu};
 use roomstate_rules::AuthFields;
 
 use super::events::Arrival;
@@ -22,6 +23,18 @@ pub struct Saved {
     pub replaced: Option<Event>,
     /// For a third-party invite, the key that signed its token.
     pub invite_signer: Option<[u8; 32]>,
+}
+
+impl Default for Saved {
+    fn default() -> Self {
+        Self {
+            verdict: Ok(()),
+            base: None,
+            changes: Vec::new(),
+            replaced: None,
+            invite_signer: None,
+        }
+    }
 }
 
 impl History {
@@ -61,7 +74,7 @@ impl History {
         &mut self,
         pdu: &Pdu,
         edges: &Edges,
-        saved: Saved,
+        saved: &Saved,
     ) -> Result<Event, HistoryError> {
         self.admit(pdu)?;
         let is_about_sender =
@@ -71,15 +84,30 @@ impl History {
             None => self.auth_fields_of(pdu),
         };
         saved.invite_signer.inspect(|&signer| auth_fields.restore_invite_signer(signer));
+        let (id, timestamp) = (pdu.id(), pdu.origin_server_ts());
+        self.restore_fields(id, timestamp, auth_fields, edges, saved)
+    }
+
+    /// Like [`Self::restore`], from all that it reads of the event. The auth fields must use this
+    /// history's [names](Self::restore_names).
+    pub fn restore_fields(
+        &mut self,
+        id: EventId,
+        timestamp: i64,
+        auth_fields: AuthFields,
+        edges: &Edges,
+        saved: &Saved,
+    ) -> Result<Event, HistoryError> {
+        self.check_size()?;
         let mut before = match saved.base {
             Some(Moment { event, after: true }) => self.after(event),
             Some(Moment { event, after: false }) => self.before(event),
             None => StateId::EMPTY,
         };
         if !saved.changes.is_empty() {
-            before = self.states.add(before, saved.changes);
+            before = self.states.add(before, saved.changes.iter().copied());
         }
-        let (id, timestamp, verdict) = (pdu.id(), pdu.origin_server_ts(), saved.verdict);
+        let verdict = saved.verdict;
         let changes_state = auth_fields.key().is_some() && verdict.is_ok();
         let Ok(facts) = derive_facts(self, &auth_fields, verdict, &edges.auth);
         let event =
@@ -89,6 +117,11 @@ impl History {
             self.events.set_after(event, self.states.add_after(before, saved.replaced, event));
         }
         Ok(event)
+    }
+
+    /// Adds names as [`Names::read_more`](roomstate_rules::Names::read_more) does.
+    pub fn restore_names(&mut self, input: &mut Reader) -> Result<(), DecodeError> {
+        self.names.read_more(input)
     }
 
     /// Indexes the restored events.

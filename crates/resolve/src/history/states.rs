@@ -5,6 +5,11 @@ use hashbrown::{HashMap, HashSet};
 use super::arrays::Array;
 use crate::Event;
 
+/// A state is old once this many others have been made since.
+const OLD_AFTER: usize = 1 << 16;
+/// How many old states stay ready to read when another is made from scratch.
+const OLD_STATES: usize = 4;
+
 /// A state of one [`History`](super::History). It stays valid for as long as that does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StateId(u32);
@@ -197,12 +202,28 @@ impl States {
         self.live.retain(|state, live| live.last_used > cutoff || pinned.contains(state));
     }
 
+    /// Forgets the snapshots of old states, but for `pinned` and the few that were used last. Each
+    /// may share next to nothing with the others, and so take megabytes.
+    pub fn forget_old(&mut self, pinned: &HashSet<StateId>) {
+        let first_new = StateId(self.rows.len().saturating_sub(OLD_AFTER) as u32);
+        let is_spare = |state: &StateId| *state < first_new && !pinned.contains(state);
+        let spare = self.live.iter().filter(|(state, _)| is_spare(state));
+        let mut uses: Vec<_> = spare.map(|(_, live)| live.last_used).collect();
+        let Some(surplus) = uses.len().checked_sub(OLD_STATES + 1) else { return };
+        let cutoff = *uses.select_nth_unstable(surplus).1;
+        self.live.retain(|state, live| live.last_used > cutoff || !is_spare(state));
+    }
+
+    /// The state that is ready to read and was made closest in time to `target`.
+    pub fn nearest_live(&self, target: StateId) -> Snapshot {
+        let all = self.live().chain([Snapshot::default()]);
+        all.min_by_key(|state| (state.id.distance(target), state.id)).unwrap_or_default()
+    }
+
     /// A short way to `target` from a state that is ready to read.
     pub fn route(&self, target: StateId) -> Route {
-        let nearest =
-            self.live().chain([Snapshot::default()]).min_by_key(|s| (s.id.distance(target), s.id));
-        let mut route =
-            Route { start: nearest.unwrap_or_default(), undo: Vec::new(), redo: Vec::new() };
+        let start = self.nearest_live(target);
+        let mut route = Route { start, undo: Vec::new(), redo: Vec::new() };
         let (mut from, mut to) = (route.start.id, target);
         while from != to {
             if from > to {

@@ -1,6 +1,7 @@
 //! Taking events in.
 
 mod ancient;
+mod checkpoints;
 pub(crate) mod proving;
 pub(crate) mod queries;
 mod recent;
@@ -8,6 +9,7 @@ pub(crate) mod redactions;
 pub(crate) mod resets;
 mod restore;
 pub(crate) mod restrictions;
+mod summary;
 pub(crate) mod waiting;
 
 use std::collections::BTreeSet;
@@ -19,9 +21,11 @@ use roomstate_resolve::{Edges, Event, History, Link, Outcome, Record, Roots, Wor
 use roomstate_trie::Hash;
 
 use self::ancient::Ancient;
+use self::checkpoints::Checkpoints;
 use self::proving::PackedRanges;
 use self::recent::Recent;
 use self::redactions::Redactions;
+use self::summary::Summaries;
 use self::waiting::Waiting;
 use crate::RoomError;
 use crate::commitments::Commitments;
@@ -50,6 +54,8 @@ pub(crate) struct Dag {
     pub redacted: BTreeSet<Event>,
     pub redactions: Redactions,
     pub commitments: Commitments,
+    pub checkpoints: Checkpoints,
+    pub summaries: Summaries,
     pub waiting: Waiting,
     pub ancient: Ancient,
     pub servers: Servers,
@@ -147,10 +153,13 @@ impl<L: Log> Room<L> {
     }
 
     pub(crate) fn resolve(&mut self, pdu: &Pdu, edges: &Edges) -> Result<(), RoomError> {
-        let dag = &mut self.dag;
-        let event = dag.history.add(pdu, edges)?;
-        let before = dag.history.before(event);
-        let roots = dag.commitments.roots(&mut dag.history, &dag.seals, before);
+        if !L::IS_SCRATCH {
+            self.save_checkpoints()?;
+            self.summarise()?;
+        }
+        self.recall_states_after(&edges.prev);
+        let event = self.dag.history.add(pdu, edges)?;
+        let (roots, dag) = (self.roots(self.dag.history.before(event)), &mut self.dag);
         dag.ancient.largest = dag.ancient.largest.max(roots.entries);
         let link = dag.record(event, roots).link();
         let entry = Entry { link, roots, edges: edges.clone(), saved: dag.history.saved(event) };
@@ -223,6 +232,8 @@ impl Dag {
             redacted: BTreeSet::new(),
             redactions: Redactions::default(),
             commitments: Commitments::default(),
+            checkpoints: Checkpoints::default(),
+            summaries: Summaries::default(),
             waiting: Waiting::default(),
             ancient: Ancient::default(),
             servers: Servers::default(),

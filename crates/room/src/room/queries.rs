@@ -251,6 +251,7 @@ impl<L: Log> Room<L> {
     pub fn state_after(&mut self, ids: &[EventId]) -> Result<StateId, RoomError> {
         let events = self.all_resolved(ids)?;
         self.dag.history.tidy();
+        self.recall_states_after(&events);
         let Ok(state) = self.dag.history.state_after(&events);
         Ok(state.id())
     }
@@ -271,7 +272,9 @@ impl<L: Log> Room<L> {
 
     /// Whether [`Self::state_after`] would take more work than comparing `limit` entries.
     pub fn is_merge_above(&mut self, ids: &[EventId], limit: usize) -> Result<bool, RoomError> {
-        let (events, history) = (self.all_resolved(ids)?, &mut self.dag.history);
+        let events = self.all_resolved(ids)?;
+        self.recall_states_after(&events);
+        let history = &mut self.dag.history;
         Ok(!history.has_resolved(&events) && history.merge_work(&events, limit) > limit)
     }
 
@@ -288,9 +291,8 @@ impl<L: Log> Room<L> {
 
     /// A state's hash.
     pub fn state_hash(&mut self, state: StateId) -> Hash {
-        let dag = &mut self.dag;
-        dag.history.tidy();
-        dag.commitments.roots(&mut dag.history, &dag.seals, state).state
+        self.dag.history.tidy();
+        self.roots(state).state
     }
 
     /// How many entries a state has.
@@ -306,7 +308,10 @@ impl<L: Log> Room<L> {
         limit: usize,
     ) -> Option<Vec<(String, String)>> {
         self.dag.history.tidy();
-        let states = states.map(|state| self.dag.history.snapshot(state));
+        let states = states.map(|state| {
+            self.recall(state);
+            self.dag.history.snapshot(state)
+        });
         let (history, mut keys) = (&self.dag.history, Vec::new());
         history.are_within(states, limit).then_some(())?;
         history.visit_differing_entries(states, |key, _| {
@@ -449,6 +454,7 @@ impl<L: Log> Room<L> {
 
     pub(crate) fn snapshot(&mut self, state: StateId) -> Snapshot {
         self.dag.history.tidy();
+        self.recall(state);
         self.dag.history.snapshot(state)
     }
 }

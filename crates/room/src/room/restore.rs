@@ -1,6 +1,7 @@
 //! Getting a room back from its log, without checking a signature or resolving a merge.
 
 use std::io;
+use std::ops::Range;
 
 use hashbrown::HashMap;
 use roomstate_event::EventId;
@@ -8,32 +9,29 @@ use roomstate_event::codec::DecodeError;
 use roomstate_resolve::Event;
 
 use super::Dag;
-use crate::entry;
-use crate::{Log, Room, RoomError};
+use super::checkpoints::Checkpoints;
+use super::summary::{self, Item, Items, Summaries};
+use crate::{Log, Room, RoomError, entry};
+
+/// A room on its way back.
+struct Restoring {
+    dag: Dag,
+    /// The places of the waiting events.
+    waiting: Vec<u64>,
+    /// The events that a second record, with a whole copy, may follow.
+    redacted: HashMap<EventId, Event>,
+}
 
 impl<L: Log> Room<L> {
-    /// The room that wrote `log`.
+    /// The room that wrote `log`. Most records are not read, but taken from their summaries.
     pub fn restore(mut log: L) -> Result<Self, RoomError> {
-        let (mut dag, mut waiting) = (None::<Dag>, Vec::new());
-        let mut redacted = HashMap::new();
-        log.scan(&mut |place, record| {
-            let restored = match &mut dag {
-                None => entry::read_header(record).map(|create| dag = Some(Dag::new(&create))),
-                Some(_) if record.first() == Some(&entry::WAITING) => {
-                    waiting.push(place);
-                    Ok(())
-                }
-                Some(dag) if record.first() == Some(&entry::JUDGEMENT) => {
-                    let judgement = entry::read_judgement(record, &dag.history);
-                    judgement.map(|it| dag.note_judgement(it)).map_err(Into::into)
-                }
-                Some(dag) => dag.restore_resolved(place, record, &mut redacted),
-            };
-            restored.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
-        })?;
-        let dag = dag.filter(|dag| !dag.history.is_empty());
-        let mut room =
-            Self { log, dag: dag.ok_or(DecodeError("the log holds no room"))?, buffer: Vec::new() };
+        // Summaries only save time. If they are of no use, the records themselves have the last word.
+        let Restoring { dag, waiting, .. } =
+            Restoring::from_summaries(&mut log).or_else(|_| Restoring::from_records(&mut log))?;
+        if dag.history.is_empty() {
+            return Err(NO_ROOM.into());
+        }
+        let mut room = Self { log, dag, buffer: Vec::new() };
         room.dag.history.finish_restoring();
         for place in waiting {
             let pdu = room.read_waiting(place)?;
@@ -49,25 +47,115 @@ impl<L: Log> Room<L> {
     }
 }
 
-impl Dag {
-    /// `redacted` holds the events that a second record, with a whole copy, may follow.
-    fn restore_resolved(
-        &mut self,
-        place: u64,
-        record: &[u8],
-        redacted: &mut HashMap<EventId, Event>,
-    ) -> Result<(), RoomError> {
-        let (entry, body) = entry::read_resolved(record, &self.history)?;
-        if let Some(event) = redacted.remove(&entry.link.id) {
-            let pdu = entry.unpack_for_rules(body, &self.history)?;
-            self.note_copy(event, place, &pdu);
-            return Ok(());
+/// After a repair, the header may not be in the very first place.
+const HEADER_PLACES: Range<u64> = 0..4;
+const NO_ROOM: DecodeError = DecodeError("the log holds no room");
+
+impl Restoring {
+    fn new(header: &[u8]) -> Result<Self, RoomError> {
+        let dag = Dag::new(&entry::read_header(header)?);
+        Ok(Self { dag, waiting: Vec::new(), redacted: HashMap::new() })
+    }
+
+    fn from_records(log: &mut impl Log) -> Result<Self, RoomError> {
+        let mut room = None::<Self>;
+        log.scan(&mut |place, record| {
+            match &mut room {
+                None => Self::new(record).map(|new| room = Some(new)),
+                Some(room) => room.add_record(place, record),
+            }
+            .map_err(invalid_data)
+        })?;
+        Ok(room.ok_or(NO_ROOM)?)
+    }
+
+    fn from_summaries(log: &mut impl Log) -> Result<Self, RoomError> {
+        let (summaries, mut record) = (summary::find(log)?, Vec::new());
+        summaries.first().ok_or(NO_ROOM)?;
+        log.scan_range(HEADER_PLACES, &mut |_, found| {
+            if found.first() == Some(&entry::HEADER) {
+                record = found.into();
+            }
+            Ok(())
+        })?;
+        let mut room = Self::new(&record)?;
+        for (place, link) in summaries {
+            log.read(place, &mut record)?;
+            room.add_summary(&record, link, log)?;
         }
-        let pdu = entry.unpack_for_rules(body, &self.history)?;
-        let event = self.history.restore(&pdu, &entry.edges, entry.saved)?;
-        self.ancient.largest = self.ancient.largest.max(entry.roots.entries);
-        self.note(event, entry.link.seal, place, &pdu);
-        redacted.extend((!pdu.is_whole()).then(|| (pdu.id(), event)));
+        log.scan_range(room.dag.summaries.end..u64::MAX, &mut |place, record| {
+            room.add_record(place, record).map_err(invalid_data)
+        })?;
+        Ok(room)
+    }
+
+    fn add_summary(
+        &mut self,
+        record: &[u8],
+        link: u64,
+        log: &mut impl Log,
+    ) -> Result<(), RoomError> {
+        let (mut items, end, largest) = Items::open(record, &mut self.dag.history)?;
+        let names = self.dag.history.names().mark();
+        while let Some((place, item)) = items.next(&self.dag.history)? {
+            let dag = &mut self.dag;
+            match item {
+                Item::Resolved { id, seal, timestamp, auth_fields } => {
+                    let Items { edges, saved, .. } = &items;
+                    let event =
+                        dag.history.restore_fields(id, timestamp, auth_fields, edges, saved)?;
+                    dag.seals.push(seal);
+                    dag.places.set(event, place);
+                }
+                Item::Checkpoint { kind, event } => dag.checkpoints.note(kind, event, place),
+                Item::Other => {
+                    let mut added = Ok(());
+                    log.scan_range(place..place.saturating_add(1), &mut |_, record| {
+                        added = self.add_record(place, record);
+                        Ok(())
+                    })?;
+                    added?;
+                }
+            }
+        }
+        let dag = &mut self.dag;
+        dag.ancient.largest = dag.ancient.largest.max(largest);
+        dag.summaries = Summaries { link, end, events: dag.history.len(), names };
         Ok(())
     }
+
+    fn add_record(&mut self, place: u64, record: &[u8]) -> Result<(), RoomError> {
+        let dag = &mut self.dag;
+        match record.first() {
+            Some(&entry::WAITING) => self.waiting.push(place),
+            Some(&entry::JUDGEMENT) => {
+                dag.note_judgement(entry::read_judgement(record, &dag.history)?)
+            }
+            Some(&(entry::SUMMARY | entry::SUMMARY_LINK)) => {}
+            Some(&kind @ (entry::SAVED_STATE | entry::TOP)) => {
+                dag.checkpoints.note(kind, Checkpoints::event_of(record, &dag.history)?, place)
+            }
+            _ => self.add_resolved(place, record)?,
+        }
+        Ok(())
+    }
+
+    fn add_resolved(&mut self, place: u64, record: &[u8]) -> Result<(), RoomError> {
+        let dag = &mut self.dag;
+        let (entry, body) = entry::read_resolved(record, &dag.history)?;
+        let pdu = entry.unpack_for_rules(body, &dag.history)?;
+        if let Some(event) = self.redacted.remove(&entry.link.id) {
+            dag.note_copy(event, place, &pdu);
+            return Ok(());
+        }
+        let event = dag.history.restore(&pdu, &entry.edges, &entry.saved)?;
+        dag.ancient.largest = dag.ancient.largest.max(entry.roots.entries);
+        dag.note(event, entry.link.seal, place, &pdu);
+        self.redacted.extend((!pdu.is_whole()).then(|| (pdu.id(), event)));
+        Ok(())
+    }
+}
+
+fn invalid_data(error: RoomError) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error)
 }

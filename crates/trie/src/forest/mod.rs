@@ -1,9 +1,11 @@
 //! Many versions of a large trie, in little memory.
 
+mod folding;
 mod view;
 
 use std::hint::black_box;
 
+pub use self::folding::{Prefix, TopEntry};
 pub use self::view::{Change, Leaves, View};
 use crate::Hash;
 
@@ -24,6 +26,8 @@ pub struct Forest {
     pools: [Pool; 2],
     /// By branch of the first pool. Walking and freeing never read these.
     hashes: Vec<Hash>,
+    /// Whether any subtree was ever folded.
+    has_folded: bool,
 }
 
 /// A subtree in a [`Forest`].
@@ -45,6 +49,7 @@ struct Pool {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Branch {
+    /// A folded branch has its prefix in both places, as if it were a leaf.
     children: [Root; 2],
     users: u32,
 }
@@ -52,7 +57,7 @@ struct Branch {
 impl Default for Forest {
     fn default() -> Self {
         let pool = || Pool { branches: vec![Branch::default()], free: Vec::new() };
-        Self { pools: [pool(), pool()], hashes: vec![Hash::EMPTY] }
+        Self { pools: [pool(), pool()], hashes: vec![Hash::EMPTY], has_folded: false }
     }
 }
 
@@ -110,6 +115,32 @@ impl Forest {
         children.into_iter().for_each(|child| self.keep(child));
         let leaves = children[0].few_leaves() + children[1].few_leaves();
         let kind = Root(if leaves <= TWIG_LEAVES { leaves << Root::INDEX_BITS } else { 0 });
+        self.add_of_kind(kind, children)
+    }
+
+    /// Adds a branch of which only the hash is known.
+    fn add_folded(&mut self, Prefix(prefix): Prefix, hash: Hash) -> Root {
+        let branch = self.add_of_kind(Root(0), [Root::of_leaf(prefix); 2]);
+        self.set_hash(branch, hash);
+        self.has_folded = true;
+        branch
+    }
+
+    /// Where a branch is, if it is folded.
+    #[inline]
+    fn folded(&self, root: Root) -> Option<Prefix> {
+        let [left, right] = self.children(root);
+        left.leaf().filter(|_| left == right).map(Prefix)
+    }
+
+    /// Gives a folded branch the children of `planted`, a new branch that nothing uses.
+    fn unfold(&mut self, folded: Root, planted: Root) {
+        self.pools[0].branches[folded.index()].children = self.children(planted);
+        self.pools[planted.pool()].free.push(planted.index() as u32);
+    }
+
+    #[inline]
+    fn add_of_kind(&mut self, kind: Root, children: [Root; 2]) -> Root {
         let pool = &mut self.pools[kind.pool()];
         let index = pool.free.pop().unwrap_or_else(|| {
             pool.branches.push(Branch::default());

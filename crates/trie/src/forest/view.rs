@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::hint::black_box;
 
-use crate::{Forest, Hash, Node, Nodes, Path, Root};
+use crate::{Forest, Hash, Node, Nodes, Path, Prefix, Root};
 
 /// How many changes are made together. All that they touch should fit in the cache.
 const BATCH: usize = 256;
@@ -22,12 +22,17 @@ pub trait Leaves {
     fn contents(&self, leaf: u32) -> Self::Contents;
     /// Its hash, from [`Hash::leaf`].
     fn hash(&self, contents: &Self::Contents) -> Hash;
+    /// All the trie's leaves whose paths have this prefix, in any order. Only a trie that was
+    /// [planted from its top](View::plant_top) is asked.
+    fn within(&self, _prefix: Prefix) -> Vec<u32> {
+        Vec::new()
+    }
 }
 
 /// A forest together with the meaning of one trie's leaves.
 #[derive(Debug)]
 pub struct View<'a, L> {
-    forest: &'a mut Forest,
+    pub(super) forest: &'a mut Forest,
     leaves: L,
     /// While a batch of changes is made: its new branches that keep a hash, children first.
     unhashed: Option<Vec<Root>>,
@@ -37,7 +42,7 @@ pub struct View<'a, L> {
 pub type Change = (u32, bool);
 
 /// A change after the first bits of its path. Whole paths would take too much memory.
-type Placed = (u32, Change);
+pub(super) type Placed = (u32, Change);
 
 impl Forest {
     /// The forest as [`Nodes`]. A root made through those must be [`kept`](Self::keep).
@@ -53,8 +58,9 @@ impl<L: Leaves> View<'_, L> {
     }
 
     /// What [`update`](crate::update) makes, but faster, and already [kept](Forest::keep).
-    pub fn update(&mut self, root: Root, changes: Vec<Change>) -> Root {
-        let mut changes = self.place(changes);
+    pub fn update(&mut self, root: Root, unplaced: Vec<Change>) -> Root {
+        let mut changes = self.place(&unplaced);
+        drop(unplaced);
         if root != Root::EMPTY {
             return self.update_placed(root, &changes);
         }
@@ -67,16 +73,16 @@ impl<L: Leaves> View<'_, L> {
     /// The same, given two tries and the changes that turn each into the wanted one. Wherever
     /// either needs no change, its subtree is shared. After a merge, that is nearly everywhere.
     pub fn blend(&mut self, roots: [Root; 2], changes: [Vec<Change>; 2]) -> Root {
-        let (changes, mut left_over) = (changes.map(|changes| self.place(changes)), Vec::new());
+        let (changes, mut left_over) = (changes.map(|changes| self.place(&changes)), Vec::new());
         let grafted =
             self.build(|view| view.graft(roots, [&changes[0], &changes[1]], 0, &mut left_over));
         self.update_placed(grafted, &left_over)
     }
 
-    fn place(&self, changes: Vec<Change>) -> Vec<Placed> {
+    pub(super) fn place(&self, changes: &[Change]) -> Vec<Placed> {
         let prefix = |Path([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]);
-        let placed = |change: Change| (prefix(self.leaves.path(change.0)), change);
-        let mut changes: Vec<_> = changes.into_iter().map(placed).collect();
+        let placed = |&change: &Change| (prefix(self.leaves.path(change.0)), change);
+        let mut changes: Vec<_> = changes.iter().map(placed).collect();
         changes.sort_unstable_by_key(|&(prefix, _)| prefix);
         changes
     }
@@ -107,7 +113,14 @@ impl<L: Leaves> View<'_, L> {
             let children = halves.map(|half| self.plant(half, depth + 1));
             return self.join(children);
         }
-        let leaves = leaves.iter().map(|&(_, (leaf, _))| leaf);
+        self.plant_unordered(leaves.iter().map(|&(_, (leaf, _))| leaf), depth)
+    }
+
+    pub(super) fn plant_unordered(
+        &mut self,
+        leaves: impl Iterator<Item = u32> + Clone,
+        depth: u32,
+    ) -> (Root, Hash) {
         let contents: Vec<_> = leaves.clone().map(|leaf| self.leaves.contents(leaf)).collect();
         let paths: Vec<_> = leaves.clone().map(|leaf| self.leaves.path(leaf)).collect();
         let hashed =
@@ -127,7 +140,7 @@ impl<L: Leaves> View<'_, L> {
         self.join(children)
     }
 
-    fn join(&mut self, [left, right]: [(Root, Hash); 2]) -> (Root, Hash) {
+    pub(super) fn join(&mut self, [left, right]: [(Root, Hash); 2]) -> (Root, Hash) {
         let (branch, hash) = (self.forest.add([left.0, right.0]), Hash::branch(&[left.1, right.1]));
         if branch.keeps_hash() {
             self.forest.set_hash(branch, hash);
@@ -144,7 +157,10 @@ impl<L: Leaves> View<'_, L> {
         depth: u32,
         left_over: &mut Vec<Placed>,
     ) -> Root {
-        if changes[0].is_empty() || roots.iter().any(|root| !root.is_branch()) || depth == u32::BITS
+        if changes[0].is_empty()
+            || roots.iter().any(|root| !root.is_branch())
+            || !changes[1].is_empty() && self.forest.folded(roots[1]).is_some()
+            || depth == u32::BITS
         {
             left_over.extend(changes[0]);
             return roots[0];
@@ -235,7 +251,7 @@ impl<L: Leaves> View<'_, L> {
 }
 
 /// The changes that go left at `depth`, and those that go right.
-fn split(changes: &[Placed], depth: u32) -> (&[Placed], &[Placed]) {
+pub(super) fn split(changes: &[Placed], depth: u32) -> (&[Placed], &[Placed]) {
     changes.split_at(changes.partition_point(|(prefix, _)| prefix << depth >> 31 == 0))
 }
 
@@ -247,6 +263,7 @@ impl<L: Leaves> Nodes for View<'_, L> {
     const EMPTY: Root = Root::EMPTY;
 
     fn open(&mut self, node: Root, _depth: usize) -> Result<Node<Root, u32>, Infallible> {
+        self.unfold(node);
         Ok(match node.leaf() {
             None if node.is_branch() => Node::Branch(self.forest.children(node)),
             leaf => leaf.map_or(Node::Empty, Node::Leaf),

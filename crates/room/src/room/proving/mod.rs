@@ -106,8 +106,9 @@ impl<L: Log> Room<L> {
 
     /// The entries of `state` in `range`, proven. `None` if they must be asked for in halves.
     pub fn chunk(&mut self, state: StateId, range: Range) -> Result<Option<Vec<u8>>, RoomError> {
+        self.dag.history.tidy();
+        self.recall_tries(state);
         let dag = &mut self.dag;
-        dag.history.tidy();
         let (mut trie, root) =
             dag.commitments.open(&mut dag.history, &dag.seals, state, Trie::State);
         let Ok((node, proof)) = subtree(&mut trie, root, range.path(), range.depth());
@@ -136,7 +137,9 @@ impl<L: Log> Room<L> {
 
     /// The hash of the members' half of the state at `at`. With it, the other entries can be checked alone.
     pub fn members_hash(&mut self, at: &At) -> Result<Hash, RoomError> {
-        let (state, dag) = (self.state_at(at)?, &mut self.dag);
+        let state = self.state_at(at)?;
+        self.recall_tries(state);
+        let dag = &mut self.dag;
         let (mut trie, root) =
             dag.commitments.open(&mut dag.history, &dag.seals, state, Trie::State);
         let Ok((_, proof)) = subtree(&mut trie, root, &Default::default(), 1);
@@ -195,6 +198,6 @@ impl<L: Log> Room<L> {
 
     fn roots_after(&mut self, heads: &[EventId]) -> Result<Roots, RoomError> {
         let state = self.state_after(heads)?;
-        Ok(self.dag.commitments.roots(&mut self.dag.history, &self.dag.seals, state))
+        Ok(self.roots(state))
     }
 }

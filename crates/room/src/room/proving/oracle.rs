@@ -105,8 +105,10 @@ impl<L: Log> Source for Oracle<'_, L> {
     }
 
     fn node(&mut self, hash: &Hash) -> Option<TrieNode> {
-        let (place, dag) = (self.places.remove(hash)?, &mut self.room.dag);
-        dag.history.tidy();
+        let place = self.places.remove(hash)?;
+        self.room.dag.history.tidy();
+        self.room.recall_tries(place.state);
+        let dag = &mut self.room.dag;
         let (mut trie, root) =
             dag.commitments.open(&mut dag.history, &dag.seals, place.state, place.trie);
         let Ok(node) = descend(&mut trie, root, &place.path, place.depth);

@@ -144,7 +144,9 @@ impl<L: Log> Room<L> {
         mut budget: Budget,
     ) -> Result<(), RoomError> {
         let anchors = self.all_resolved(since)?;
-        let (targets, history) = (self.events_at(at)?, &mut self.dag.history);
+        let targets = self.events_at(at)?;
+        self.recall_states_after(&anchors);
+        let history = &mut self.dag.history;
         budget.spend(anchors.len().max(targets.len()) * Budget::RECORD)?;
         budget.spend_on_merge(history, &targets)?;
         Route::find(history, anchors, &targets, budget).map(drop)
@@ -160,6 +162,7 @@ impl<L: Log> Room<L> {
             anchored.push(event);
         }
         let targets = self.events_at(at)?;
+        self.recall_states_after(&anchored);
         let route = Route::find(&mut self.dag.history, anchored, &targets, Budget::UNLIMITED)?;
         let history = &self.dag.history;
         anchors.retain(|anchor| {

@@ -1,5 +1,7 @@
 //! What the rules need to know of one event.
 
+mod stored;
+
 use std::sync::Arc;
 
 use roomstate_event::{EventId, Pdu, server_of};

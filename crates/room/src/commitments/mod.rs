@@ -1,12 +1,18 @@
 //! The Merkle tries of recent states. Those of any other are made on demand, from the nearest.
 
+mod by_prefix;
+
 use hashbrown::HashMap;
 use roomstate_event::EventId;
 use roomstate_resolve::{
     ClosureLeaf, Event, History, Roots, Snapshot, StateId, World, closure_path, state_leaf,
     state_path,
 };
-use roomstate_trie::{Change, Forest, Hash, Leaves, Nodes, Path, Root, View};
+use roomstate_rules::Key;
+use roomstate_trie::{Change, Forest, Hash, Leaves, Nodes, Path, Prefix, Root, TopEntry, View};
+
+use self::by_prefix::ByPrefix;
+pub use self::by_prefix::top_depth;
 
 /// How many states are committed to between two looks at which are still wanted.
 const BATCH: usize = 256;
@@ -22,6 +28,8 @@ const SAMPLE: usize = 32;
 #[derive(Debug, Default)]
 pub struct Commitments {
     forest: Forest,
+    /// By trie. It is brought up to date only in a room that saves or reads tops.
+    by_prefix: [ByPrefix; 2],
     committed: HashMap<StateId, Committed>,
     clock: u64,
     /// How many states may be committed to before some are let go.
@@ -30,9 +38,18 @@ pub struct Commitments {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Committed {
-    tries: [Root; 2],
+    tries: Tries,
     roots: Roots,
     last_used: u64,
+}
+
+/// A state's two tries.
+pub type Tries = [Root; 2];
+
+/// The hashes of one trie's subtrees at one depth, by their prefixes and in order.
+pub struct Top {
+    pub depth: u32,
+    pub hashes: Vec<(u32, Hash)>,
 }
 
 /// One of a state's two tries.
@@ -49,6 +66,7 @@ pub struct Meaning<'a> {
     state: Snapshot,
     history: &'a History,
     seals: &'a [Hash],
+    by_prefix: &'a [ByPrefix; 2],
 }
 
 /// What a leaf of either trie holds. An entry has its type and state key, and not yet its path:
@@ -74,7 +92,89 @@ impl Commitments {
     ) -> (View<'a, Meaning<'a>>, Root) {
         let root = self.commit(history, seals, state).tries[trie as usize];
         let state = history.snapshot(state);
-        (self.forest.view(Meaning { trie, state, history, seals }), root)
+        (self.view(history, seals, state, trie), root)
+    }
+
+    /// Whether the tries of `state` are in memory.
+    pub fn has(&self, state: StateId) -> bool {
+        self.committed.contains_key(&state)
+    }
+
+    /// Whether no state's are.
+    pub fn is_empty(&self) -> bool {
+        self.committed.is_empty()
+    }
+
+    /// Whether the tries of `state` can be made with at most `limit` changed entries.
+    pub fn has_within(&self, history: &mut History, state: StateId, limit: usize) -> bool {
+        let pair = [self.nearest(history, state), state].map(|it| history.snapshot(it));
+        history.are_within(pair, limit)
+    }
+
+    /// The tries of `state`, which stay in memory until they are [released](Self::release_tries).
+    pub fn keep_tries(&mut self, history: &mut History, seals: &[Hash], state: StateId) -> Tries {
+        let tries = self.commit(history, seals, state).tries;
+        tries.into_iter().for_each(|root| self.forest.keep(root));
+        tries
+    }
+
+    pub fn release_tries(&mut self, tries: Tries) {
+        self.forest.release(tries);
+    }
+
+    /// What turns the tops of `old` into those of `state`.
+    pub fn top_changes(
+        &mut self,
+        history: &mut History,
+        seals: &[Hash],
+        (old, state): (Tries, StateId),
+        depths: [u32; 2],
+    ) -> [Vec<TopEntry>; 2] {
+        // Kept up to date here, the index does not delay the first question about an old state.
+        self.index(history);
+        Trie::BOTH.map(|trie| {
+            let (mut view, new) = self.open(history, seals, state, trie);
+            view.top_changes([old[trie as usize], new], depths[trie as usize])
+        })
+    }
+
+    /// Makes the tries of `state` from their tops, unless those do not lead to `roots`.
+    pub fn plant_tops(
+        &mut self,
+        history: &mut History,
+        seals: &[Hash],
+        (state, roots): (StateId, Roots),
+        tops: &[Top; 2],
+    ) {
+        self.index(history);
+        self.release(|other, _| other == state || !history.is_live(other));
+        let snapshot = history.snapshot(state);
+        let planted = Trie::BOTH.map(|trie| {
+            let Top { depth, hashes } = &tops[trie as usize];
+            let mut view = self.view(history, seals, snapshot, trie);
+            let root = view.plant_top(hashes, *depth);
+            (root, view.hash(root))
+        });
+        let tries = planted.map(|(root, _)| root);
+        if planted.map(|(_, hash)| hash) == [roots.state, roots.closure] {
+            self.committed.insert(state, Committed { tries, roots, last_used: self.clock });
+        } else {
+            self.forest.release(tries);
+        }
+    }
+
+    fn index(&mut self, history: &History) {
+        Trie::BOTH.into_iter().for_each(|trie| self.by_prefix[trie as usize].update(history, trie));
+    }
+
+    fn view<'a>(
+        &'a mut self,
+        history: &'a History,
+        seals: &'a [Hash],
+        state: Snapshot,
+        trie: Trie,
+    ) -> View<'a, Meaning<'a>> {
+        self.forest.view(Meaning { trie, state, history, seals, by_prefix: &self.by_prefix })
     }
 
     fn commit(&mut self, history: &mut History, seals: &[Hash], state: StateId) -> Committed {
@@ -87,23 +187,20 @@ impl Commitments {
         self.make_room(history, start);
         let (start, wanted) = (history.snapshot(start), history.snapshot(state));
         let donor = self.donor(history, start, wanted);
-        let [(state_trie, state_root), (closure_trie, closure)] =
-            [Trie::State, Trie::Closure].map(|trie| {
-                let root = |from: Snapshot| {
-                    self.committed
-                        .get(&from.id())
-                        .map_or(Root::EMPTY, |from| from.tries[trie as usize])
-                };
-                let changes = |from| trie.changes(history, [from, wanted]);
-                let mut view = self.forest.view(Meaning { trie, state: wanted, history, seals });
-                let root = match donor {
-                    Some(donor) => {
-                        view.blend([start, donor].map(root), [start, donor].map(changes))
-                    }
-                    None => view.update(root(start), changes(start)),
-                };
-                (root, view.hash(root))
-            });
+        let [(state_trie, state_root), (closure_trie, closure)] = Trie::BOTH.map(|trie| {
+            let root = |from: Snapshot| {
+                self.committed.get(&from.id()).map_or(Root::EMPTY, |from| from.tries[trie as usize])
+            };
+            let way_from = |from| (root(from), trie.changes(history, [from, wanted]));
+            let ((root, changes), donor) = (way_from(start), donor.map(way_from));
+            self.view(history, seals, start, trie).unfold_for(root, &changes);
+            let mut view = self.view(history, seals, wanted, trie);
+            let root = match donor {
+                Some((donor, its_changes)) => view.blend([root, donor], [changes, its_changes]),
+                None => view.update(root, changes),
+            };
+            (root, view.hash(root))
+        });
 
         let tries = [state_trie, closure_trie];
         let roots = Roots { state: state_root, closure, entries: wanted.entries() };
@@ -192,6 +289,8 @@ impl Commitments {
 }
 
 impl Trie {
+    pub const BOTH: [Self; 2] = [Self::State, Self::Closure];
+
     /// What turns this trie of one state into that of another.
     pub fn changes(self, history: &History, states: [Snapshot; 2]) -> Vec<Change> {
         let mut changes = Vec::new();
@@ -239,6 +338,21 @@ impl<'a> Leaves for Meaning<'a> {
         match self.trie {
             Trie::State => Value::Entry(self.name(event), self.history.id(event)),
             Trie::Closure => Value::Member(self.path(leaf), self.closure_leaf(event)),
+        }
+    }
+
+    fn within(&self, prefix: Prefix) -> Vec<u32> {
+        let (history, state) = (self.history, self.state);
+        let candidates = self.by_prefix[self.trie as usize].within(prefix);
+        match self.trie {
+            Trie::State => {
+                let entry = |key| history.get(state, Key::from_index(key as usize));
+                candidates.filter_map(entry).map(|event| event.index() as u32).collect()
+            }
+            Trie::Closure => {
+                let count = |event| history.count_in(state, Event::from_index(event as usize));
+                candidates.filter(|&event| count(event) > 0).collect()
+            }
         }
     }
 

@@ -1,0 +1,278 @@
+//! What the log holds so that an old state is quick to read and to prove.
+//!
+//! Now and then it gets a *saved state*, from which the states near it are worked out. Far more
+//! often it gets the *tops* of a state's two tries, mostly as the changes to an earlier top. The
+//! tries of a state near that one are then made by hashing only the subtrees in which the two differ.
+//!
+//! ```text
+//! saved state = kind event state
+//! top         = kind event previous changes changes       the state trie's, then the closure's
+//! changes     = depth count (prefix [hash])*              the prefix's lowest bit tells if a hash follows
+//! ```
+//!
+//! Each is about the state before its `event`. `previous` is the place of the top that the changes
+//! apply to, or 0. A top counts only if it leads to the roots in its event's own record. Whatever
+//! cannot be read here is worked out the slow way, with the same result.
+
+use std::io;
+use std::ops::RangeInclusive;
+
+use roomstate_event::codec::{DecodeError, Write};
+use roomstate_resolve::{Event, History, Roots, StateId};
+use roomstate_trie::{Hash, Root, TopEntry};
+
+use crate::commitments::{Top, Tries, top_depth};
+use crate::{Log, Room, RoomError, entry};
+
+/// Every so many events a state is saved: an eighth of the room, within these bounds.
+const STATE_INTERVAL: RangeInclusive<usize> = 32..=16_384;
+/// The same for tops.
+const TOP_INTERVAL: RangeInclusive<usize> = 16..=128;
+/// A top is of no use for a state that is more changes away than this.
+const MOST_CHANGES: usize = 2048;
+/// How many tops on each side of a state are considered. Some may be on other branches of the room.
+const TOPS_CONSIDERED: usize = 4;
+/// Making tries from their tops costs about as much as changing this many entries.
+const COST_OF_TOPS: usize = 128;
+/// A chain ends once its changes take this many times the bytes of its first top.
+const CHAIN_GROWTH: usize = 2;
+/// A chain ends once this many tops in a row have passed it by.
+const CHAIN_PATIENCE: usize = 32;
+/// While other chains go on, so many tops must pass between two new ones.
+const TOPS_BETWEEN_CHAINS: usize = 4;
+
+#[derive(Debug, Default)]
+pub(crate) struct Checkpoints {
+    /// The event and the place of each saved state, in order.
+    states: Vec<(Event, u64)>,
+    /// The same for tops.
+    tops: Vec<(Event, u64)>,
+    /// One for each branch of the room that has grown lately.
+    chains: Vec<Chain>,
+    tops_since_new_chain: usize,
+}
+
+/// A whole top, and the changes that have followed it.
+#[derive(Debug)]
+struct Chain {
+    /// Of its last top.
+    state: StateId,
+    tries: Tries,
+    place: u64,
+    depths: [u32; 2],
+    bytes_left: usize,
+    passed_by: usize,
+}
+
+impl Checkpoints {
+    /// Notes a saved state or a top that is in the log.
+    pub fn note(&mut self, kind: u8, event: Event, place: u64) {
+        if kind == entry::TOP { &mut self.tops } else { &mut self.states }.push((event, place));
+    }
+
+    /// The event of a saved state or a top.
+    pub fn event_of(record: &[u8], history: &History) -> Result<Event, DecodeError> {
+        let kind = record.first().copied().unwrap_or_default();
+        entry::read_event(&mut entry::open(record, kind)?, history)
+    }
+}
+
+impl<L: Log> Room<L> {
+    /// The commitment to a state.
+    pub(crate) fn roots(&mut self, state: StateId) -> Roots {
+        self.recall_tries(state);
+        self.dag.commitments.roots(&mut self.dag.history, &self.dag.seals, state)
+    }
+
+    /// Reads a saved state if that makes `state` cheaper to get ready.
+    pub(crate) fn recall(&mut self, state: StateId) {
+        let history = &self.dag.history;
+        let Some(event) = history.origin(state).filter(|_| !history.is_live(state)) else { return };
+        let (saved, wanted) = (&self.dag.checkpoints.states, history.before(event));
+        let distance = |event| history.before(event).distance(wanted) as usize;
+        let Some(&(event, place)) = around(saved, event, 1).iter().min_by_key(|it| distance(it.0))
+        else {
+            return;
+        };
+        // Reading it costs about as much as following a change for every 128 events.
+        let at_hand = [state, wanted].map(|it| history.nearest_live(it).distance(it) as usize);
+        if distance(event) + event.index() / 128 < at_hand[0].min(at_hand[1]) {
+            let _ = self.read_saved_state(event, place);
+        }
+    }
+
+    /// The same for the states after some events.
+    pub(crate) fn recall_states_after(&mut self, events: &[Event]) {
+        // The parents of an event are nearly always close to each other.
+        for &event in events.iter().take(TOPS_CONSIDERED) {
+            self.recall(self.dag.history.after(event));
+        }
+    }
+
+    /// Reads what makes the tries of `state` cheaper to get ready.
+    pub(crate) fn recall_tries(&mut self, state: StateId) {
+        self.recall(state);
+        let (history, commitments) = (&self.dag.history, &self.dag.commitments);
+        let is_new = |event: Event| event.index() + COST_OF_TOPS >= history.len();
+        let is_old = || !history.origin(state).is_none_or(is_new);
+        if commitments.is_empty() || !commitments.has(state) && is_old() {
+            self.read_tops_near(state);
+        }
+    }
+
+    /// Makes the tries of the nearest top, and says whether it did. It does not if others that are
+    /// in memory are as good a start.
+    fn read_tops_near(&mut self, state: StateId) -> bool {
+        let (history, commitments) = (&mut self.dag.history, &self.dag.commitments);
+        let Some(event) = history.origin(state) else { return false };
+        let tops = around(&self.dag.checkpoints.tops, event, TOPS_CONSIDERED).iter();
+        let tops = tops.filter_map(|&(event, place)| {
+            let changes = history.changes_between([history.before(event), state], MOST_CHANGES)?;
+            Some((changes, event, place))
+        });
+        let Some((changes, event, place)) = tops.min() else { return false };
+        let limit = changes + COST_OF_TOPS;
+        (commitments.is_empty() || !commitments.has_within(history, state, limit))
+            && self.read_tops(event, place).is_ok()
+    }
+
+    /// Saves what is due for the newest event.
+    pub(super) fn save_checkpoints(&mut self) -> io::Result<()> {
+        let len = self.dag.history.len();
+        let Some(event) = len.checked_sub(1).map(Event::from_index) else { return Ok(()) };
+        let phase = |bounds: RangeInclusive<usize>| {
+            len % (len / 8).next_power_of_two().clamp(*bounds.start(), *bounds.end())
+        };
+        // Never both for one event, since either can take some milliseconds.
+        if phase(STATE_INTERVAL) == STATE_INTERVAL.start() - 1 {
+            let state = self.snapshot(self.dag.history.before(event));
+            self.begin_checkpoint(entry::SAVED_STATE, event);
+            self.dag.history.write_state(state, &mut self.buffer);
+            self.end_checkpoint(event)?;
+        } else if phase(TOP_INTERVAL) == 0 {
+            self.save_tops(event)?;
+        }
+        Ok(())
+    }
+
+    fn save_tops(&mut self, event: Event) -> io::Result<()> {
+        let state = self.dag.history.before(event);
+        let chain = self.take_chain_near(state);
+        let Checkpoints { chains, tops_since_new_chain, .. } = &mut self.dag.checkpoints;
+        *tops_since_new_chain += 1;
+        if chain.is_none() && !chains.is_empty() && *tops_since_new_chain < TOPS_BETWEEN_CHAINS {
+            return Ok(());
+        }
+        let entries = self.roots(state).entries as usize;
+        let (previous, dag) = (chain.as_ref().filter(|it| it.bytes_left > 0), &mut self.dag);
+        let (old, depths) = previous.map_or_else(
+            || ([Root::EMPTY; 2], [entries, dag.history.len()].map(top_depth)),
+            |chain| (chain.tries, chain.depths),
+        );
+        let changes =
+            dag.commitments.top_changes(&mut dag.history, &dag.seals, (old, state), depths);
+        self.begin_checkpoint(entry::TOP, event);
+        self.buffer.put_varint(previous.map_or(0, |chain| chain.place));
+        (0..2).for_each(|trie| write_changes(&mut self.buffer, depths[trie], &changes[trie]));
+        let place = self.end_checkpoint(event)?;
+
+        let (bytes, dag) = (self.buffer.len(), &mut self.dag);
+        let bytes_left =
+            previous.map_or(CHAIN_GROWTH * bytes, |chain| chain.bytes_left.saturating_sub(bytes));
+        if previous.is_none() {
+            dag.checkpoints.tops_since_new_chain = 0;
+        }
+        let tries = dag.commitments.keep_tries(&mut dag.history, &dag.seals, state);
+        chain.inspect(|chain| dag.commitments.release_tries(chain.tries));
+        dag.checkpoints.chains.push(Chain {
+            state,
+            tries,
+            place,
+            depths,
+            bytes_left,
+            passed_by: 0,
+        });
+        Ok(())
+    }
+
+    /// Takes out the chain whose last top is nearest, and ends those that have long been passed by.
+    fn take_chain_near(&mut self, state: StateId) -> Option<Chain> {
+        let (history, chains) = (&self.dag.history, &mut self.dag.checkpoints.chains);
+        chains.iter_mut().for_each(|chain| chain.passed_by += 1);
+        for ended in chains.extract_if(.., |chain| chain.passed_by > CHAIN_PATIENCE) {
+            self.dag.commitments.release_tries(ended.tries);
+        }
+        let distances = chains.iter().enumerate().filter_map(|(index, chain)| {
+            Some((history.changes_between([chain.state, state], 2 * MOST_CHANGES)?, index))
+        });
+        distances.min().map(|(_, index)| chains.remove(index))
+    }
+
+    fn begin_checkpoint(&mut self, kind: u8, event: Event) {
+        self.buffer.clear();
+        self.buffer.push(kind);
+        self.buffer.put_varint(event.index() as u64);
+    }
+
+    fn end_checkpoint(&mut self, event: Event) -> io::Result<u64> {
+        let place = self.log.append(&self.buffer)?;
+        self.dag.checkpoints.note(self.buffer[0], event, place);
+        Ok(place)
+    }
+
+    fn read_saved_state(&mut self, event: Event, place: u64) -> Result<(), RoomError> {
+        self.log.read(place, &mut self.buffer)?;
+        let (mut input, history) =
+            (entry::open(&self.buffer, entry::SAVED_STATE)?, &mut self.dag.history);
+        entry::read_event(&mut input, history)?;
+        Ok(history.read_state(history.before(event), &mut input)?)
+    }
+
+    /// Follows a chain back from `place`. The newest word on each subtree counts.
+    fn read_tops(&mut self, event: Event, mut place: u64) -> Result<(), RoomError> {
+        const MALFORMED: DecodeError = DecodeError("a top is malformed");
+        let deepest = [self.dag.history.names().len(), self.dag.history.len()].map(top_depth);
+        let mut subtrees: [Vec<Option<Option<Hash>>>; 2] = Default::default();
+        while place > 0 {
+            self.log.read(place, &mut self.buffer)?;
+            let mut input = entry::open(&self.buffer, entry::TOP)?;
+            entry::read_event(&mut input, &self.dag.history)?;
+            place = Some(input.varint()?).filter(|&previous| previous < place).ok_or(MALFORMED)?;
+            for (subtrees, deepest) in subtrees.iter_mut().zip(deepest) {
+                let depth = Some(u32::from(input.byte()?)).filter(|&it| it <= deepest);
+                subtrees.resize(1 << depth.ok_or(MALFORMED)?, None);
+                for _ in 0..input.count(usize::MAX)? {
+                    let number = input.varint()? as usize;
+                    let hash = (number % 2 == 1).then(|| input.array().map(Hash)).transpose()?;
+                    subtrees.get_mut(number / 2).ok_or(MALFORMED)?.get_or_insert(hash);
+                }
+            }
+        }
+        let tops = subtrees.map(|subtrees| Top {
+            depth: subtrees.len().max(1).ilog2(),
+            hashes: (0..).zip(subtrees).filter_map(|(bits, it)| Some((bits, it??))).collect(),
+        });
+        let (roots, dag) = (self.read_entry(event)?.roots, &mut self.dag);
+        let state = dag.history.before(event);
+        dag.commitments.plant_tops(&mut dag.history, &dag.seals, (state, roots), &tops);
+        Ok(dag.commitments.has(state).then_some(()).ok_or(MALFORMED)?)
+    }
+}
+
+fn write_changes(out: &mut Vec<u8>, depth: u32, changes: &[TopEntry]) {
+    out.push(depth as u8);
+    out.put_varint(changes.len() as u64);
+    for (bits, hash) in changes {
+        out.put_varint(2 * u64::from(*bits) + u64::from(hash.is_some()));
+        hash.inspect(|hash| out.extend(hash.0));
+    }
+}
+
+/// Up to `count` checkpoints on each side of `event`.
+fn around(checkpoints: &[(Event, u64)], event: Event, count: usize) -> &[(Event, u64)] {
+    let index = checkpoints.partition_point(|(other, _)| *other < event);
+    &checkpoints[index.saturating_sub(count)..checkpoints.len().min(index + count)]
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,164 @@
+//! A room with summaries and checkpoints, against one that has neither.
+
+use std::ops::Range;
+
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use roomstate_certificate::steps::Anchor;
+use roomstate_certificate::{At, Kind};
+use roomstate_event::{EventId, Keys, Pdu, RoomVersion};
+use roomstate_testkit::generate::{Recipe, Shape, generate};
+use roomstate_testkit::{hostile, partition};
+
+use super::*;
+use crate::{MemoryLog, Visit};
+
+/// Counts the records of resolved events that are read.
+#[derive(Clone, Default)]
+struct TestLog<const IS_SCRATCH: bool> {
+    log: MemoryLog,
+    events_read: usize,
+}
+
+impl<const IS_SCRATCH: bool> Log for TestLog<IS_SCRATCH> {
+    const IS_SCRATCH: bool = IS_SCRATCH;
+
+    fn append(&mut self, record: &[u8]) -> io::Result<u64> {
+        self.log.append(record)
+    }
+
+    fn read(&mut self, at: u64, record: &mut Vec<u8>) -> io::Result<()> {
+        self.log.read(at, record)
+    }
+
+    fn replace(&mut self, at: u64, record: &[u8]) -> io::Result<()> {
+        self.log.replace(at, record)
+    }
+
+    fn remove(&mut self, at: u64) -> io::Result<()> {
+        self.log.remove(at)
+    }
+
+    fn scan(&mut self, visit: &mut Visit) -> io::Result<()> {
+        self.scan_range(0..u64::MAX, visit)
+    }
+
+    fn scan_range(&mut self, places: Range<u64>, visit: &mut Visit) -> io::Result<()> {
+        self.log.scan_range(places, &mut |at, record| {
+            self.events_read += usize::from(record[0] == entry::RESOLVED);
+            visit(at, record)
+        })
+    }
+
+    fn find_last(&mut self, kind: u8) -> io::Result<Option<u64>> {
+        self.log.find_last(kind)
+    }
+}
+
+type Plain = Room<TestLog<true>>;
+type Saving = Room<TestLog<false>>;
+
+fn room_of<L: Log + Default>(events: &[Pdu]) -> Room<L> {
+    let mut room = Room::create(events[0].clone(), L::default()).unwrap();
+    events.iter().for_each(|event| _ = room.insert(event).unwrap());
+    room
+}
+
+fn restarted(room: &Saving) -> Saving {
+    Room::restore(TestLog { events_read: 0, ..room.log.clone() }).unwrap()
+}
+
+fn harbor() -> Vec<Pdu> {
+    generate(&Recipe::new(Shape::Harbor, RoomVersion::V12, 0.003, 1)).unwrap().events
+}
+
+/// The certificate of the step to an event, and the proof of its sender's membership before it.
+fn proofs(room: &mut Room<impl Log>, event: &Pdu) -> [Vec<u8>; 2] {
+    let anchor = |id: &EventId| {
+        let claim = room.statement(&At::Event(*id)).unwrap().claim;
+        Anchor { claim, signatures: Vec::new() }
+    };
+    let mut parents = event.prev_events().to_vec();
+    parents.sort_unstable();
+    parents.dedup();
+    let (anchors, at) = (parents.iter().map(anchor).collect(), At::Event(event.id()));
+    let sender = hostile::signing_key("a.test");
+    let step = room.prove_steps(Kind::Checkpoint, &at, anchors, &Keys::default(), &sender);
+    let state = room.state_before(&event.id()).unwrap();
+    [step.unwrap(), room.prove_entry(state, "m.room.member", event.sender()).unwrap()]
+}
+
+#[test]
+fn restarts_and_questions_about_old_states_change_no_byte_of_any_answer() {
+    let hostile = (0..3).map(|seed| hostile::long_room(seed, hostile::version_of(seed), 6).pdus);
+    for (seed, events) in (0..).zip(hostile.chain([partition::room(1, 40, 750), harbor()])) {
+        let (mut room, mut plain): (Saving, Plain) = (room_of(&events[..1]), room_of(&events[..1]));
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        for batch in events.chunks(events.len() / 30) {
+            // Events wait for each other, and some come as redacted copies first.
+            let mut batch = batch.to_vec();
+            let redacted = batch.iter().step_by(9).filter(|it| !it.needs_whole());
+            batch.extend(Vec::from_iter(redacted.map(Pdu::redacted)));
+            batch.shuffle(random);
+            for event in &batch {
+                assert_eq!(room.insert(event).unwrap(), plain.insert(event).unwrap());
+                if random.random_ratio(1, 2 * batch.len() as u32) {
+                    room = restarted(&room);
+                }
+            }
+            for _ in 0..4 {
+                let old = &events[random.random_range(1..room.len())];
+                assert!(proofs(&mut room, old) == proofs(&mut plain, old), "seed {seed}");
+            }
+        }
+        let mut room = restarted(&room);
+        assert_eq!(room.heads(), plain.heads());
+        assert!(room.redacted().eq(plain.redacted()));
+        for event in &events {
+            assert_eq!(room.answer(&event.id()).unwrap(), plain.answer(&event.id()).unwrap());
+        }
+    }
+}
+
+#[test]
+fn a_restart_reads_few_events_and_no_state_needs_its_whole_tries() {
+    let events = harbor();
+    let (room, mut plain): (Saving, Plain) = (room_of(&events), room_of(&events));
+    for event in events.iter().rev().take(events.len() * 3 / 4).step_by(211) {
+        let mut room = restarted(&room);
+        assert!(room.log.events_read < events.len() / 5, "{} events", room.log.events_read);
+        let state = room.state_before(&event.id()).unwrap();
+        room.recall(state);
+        assert!(room.read_tops_near(state), "no top leads to the state before {}", event.id());
+        let expected = plain.state_before(&event.id()).unwrap();
+        assert_eq!(room.roots(state), plain.roots(expected));
+    }
+}
+
+#[test]
+fn summaries_and_tops_that_make_no_sense_only_cost_time() {
+    let events = partition::room(2, 40, 300);
+    let (room, mut plain): (Saving, Plain) = (room_of(&events), room_of(&events));
+    let spoil_hash = |record: &mut Vec<u8>| *record.last_mut().unwrap() ^= 0x10;
+    let cut_short = |record: &mut Vec<u8>| record.truncate(record.len() / 2);
+    let damages = [
+        (entry::TOP, spoil_hash as fn(&mut Vec<u8>)),
+        (entry::TOP, cut_short),
+        (entry::SAVED_STATE, cut_short),
+        (entry::SUMMARY, |record| record.truncate(3)),
+    ];
+    for (kind, damage) in damages {
+        let mut log = room.log.clone();
+        let mut spoil = |at, record: &[u8]| {
+            let mut record = record.to_vec();
+            (record[0] == kind).then(|| damage(&mut record));
+            log.replace(at, &record)
+        };
+        room.log.clone().scan(&mut spoil).unwrap();
+        for event in events[1..].iter().step_by(53) {
+            let mut room = Room::restore(log.clone()).unwrap();
+            assert!(proofs(&mut room, event) == proofs(&mut plain, event), "kind {kind}");
+        }
+    }
+}

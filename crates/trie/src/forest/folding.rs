@@ -1,0 +1,121 @@
+//! Tries of which only the top is in memory.
+//!
+//! The *top* of a trie is the hash of each subtree at one depth. It is small enough to save often,
+//! and a trie can be made from it without reading a leaf. Each of its subtrees is then *folded*: a
+//! hash and no more. It is unfolded from [`Leaves::within`] when somebody first looks inside.
+
+use super::view::{Placed, split};
+use crate::{Change, Hash, Leaves, Path, Root, View};
+
+/// The paths that begin with the same few bits. As a number, it is those bits after a leading 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Prefix(pub(super) u32);
+
+/// One subtree of a top: the bits of its prefix, and its hash. It has none if it has so few leaves
+/// that they are simply read again.
+pub type TopEntry = (u32, Option<Hash>);
+
+impl Prefix {
+    /// No top lies deeper.
+    pub const MAX_DEPTH: u32 = 16;
+
+    const ALL: Self = Self(1);
+
+    /// The first `depth` bits of a path.
+    pub fn of(Path([a, b, ..]): &Path, depth: u32) -> Self {
+        Self(u32::from_be_bytes([0, 1, *a, *b]) >> (Self::MAX_DEPTH - depth))
+    }
+
+    /// How many bits it has.
+    pub fn depth(self) -> u32 {
+        self.0.ilog2()
+    }
+
+    /// Its bits, as a number.
+    pub fn bits(self) -> u32 {
+        self.0 ^ 1 << self.depth()
+    }
+
+    fn halves(self) -> [Self; 2] {
+        [Self(2 * self.0), Self(2 * self.0 + 1)]
+    }
+}
+
+impl<L: Leaves> View<'_, L> {
+    /// What turns the top of `old` into that of `new`, in order. The view must be that of `new`.
+    /// From [`Root::EMPTY`], it is the whole top.
+    pub fn top_changes(&mut self, [old, new]: [Root; 2], depth: u32) -> Vec<TopEntry> {
+        let (mut changes, mut pending) = (Vec::new(), vec![(Prefix::ALL, old, new)]);
+        while let Some((prefix, old, new)) = pending.pop() {
+            if old == new || !(old.keeps_hash() || new.keeps_hash()) {
+                continue;
+            }
+            if prefix.depth() == depth {
+                let hash = new.keeps_hash().then(|| *self.forest.kept_hash(new));
+                changes.push((prefix.bits(), hash));
+                continue;
+            }
+            self.unfold(new);
+            // Nothing is known of what a folded subtree held, so all below it counts as changed.
+            let old = self.forest.folded(old).map_or(self.forest.children(old), |_| [old; 2]);
+            let (halves, new) = (prefix.halves(), self.forest.children(new));
+            pending.extend([1, 0].map(|side| (halves[side], old[side], new[side])));
+        }
+        changes
+    }
+
+    /// The trie with this top, already [kept](crate::Forest::keep). `top` must be in order.
+    pub fn plant_top(&mut self, top: &[(u32, Hash)], depth: u32) -> Root {
+        let (root, _) = self.plant_top_within(Prefix::ALL, top, depth);
+        self.forest.keep(root);
+        root
+    }
+
+    /// Unfolds the subtrees that these changes fall into. The view must be that of `root`, and this
+    /// must come before they are made.
+    pub fn unfold_for(&mut self, root: Root, changes: &[Change]) {
+        if self.forest.has_folded {
+            self.unfold_along(root, &self.place(changes), 0);
+        }
+    }
+
+    /// # Panics
+    /// If the leaves are not the ones that the hash covers. No answer may be built on those.
+    pub(super) fn unfold(&mut self, node: Root) {
+        let Some(prefix) = self.forest.folded(node) else { return };
+        let (planted, hash) = self.plant_within(prefix);
+        assert_eq!(hash, *self.forest.kept_hash(node), "a folded subtree has other leaves");
+        self.forest.unfold(node, planted);
+    }
+
+    fn unfold_along(&mut self, node: Root, changes: &[Placed], depth: u32) {
+        if changes.is_empty() || !node.keeps_hash() || depth > Prefix::MAX_DEPTH {
+            return;
+        }
+        self.unfold(node);
+        let ([left, right], (lefts, rights)) = (self.forest.children(node), split(changes, depth));
+        self.unfold_along(left, lefts, depth + 1);
+        self.unfold_along(right, rights, depth + 1);
+    }
+
+    fn plant_top_within(
+        &mut self,
+        prefix: Prefix,
+        top: &[(u32, Hash)],
+        depth: u32,
+    ) -> (Root, Hash) {
+        let Some(&(_, hash)) = top.first() else { return self.plant_within(prefix) };
+        let Some(shift) = depth.checked_sub(prefix.depth() + 1) else {
+            return (self.forest.add_folded(prefix, hash), hash);
+        };
+        let parts: [_; 2] = top.split_at(top.partition_point(|it| it.0 >> shift & 1 == 0)).into();
+        let halves = prefix.halves();
+        let children = [0, 1].map(|side| self.plant_top_within(halves[side], parts[side], depth));
+        self.join(children)
+    }
+
+    fn plant_within(&mut self, prefix: Prefix) -> (Root, Hash) {
+        let leaves = self.leaves().within(prefix);
+        self.plant_unordered(leaves.into_iter(), prefix.depth())
+    }
+}
