@@ -12,8 +12,10 @@ mod error;
 mod log;
 mod places;
 mod position;
+pub mod reconstruction;
 mod room;
 mod servers;
+mod view;
 
 pub use alone::{auth_keys_of, check_with};
 pub use entry::Reach;
@@ -29,3 +31,4 @@ pub use room::{Inserted, Room};
 pub use roomstate_resolve::{HistoryError, RULE_SET, StateId, Verdict, begins_room};
 pub use roomstate_rules::Membership;
 pub use roomstate_trie::Hash;
+pub use view::{Footing, RoomView};

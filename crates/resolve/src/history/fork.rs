@@ -12,8 +12,7 @@ use super::{History, HistoryError, Snapshot, StateId};
 use crate::step::{derive_facts, verdict};
 use crate::{Edges, Event, Events, Outcome, World, apply};
 
-/// It can be read as a [`History`], but never becomes one. Seals and proofs need a history that
-/// they may change, so none can be made from this.
+/// It can be read as a [`History`], but no room is ever made of it, so it has no seals or proofs.
 #[derive(Debug)]
 pub struct Fork(History);
 
@@ -24,6 +23,8 @@ pub enum Past {
     Parents(Events),
     /// It is this. Each event must be accepted, and have its key.
     Given(HashMap<Key, Event>),
+    /// It is this state of the fork.
+    State(StateId),
     /// There is none. The event is judged by its `auth_events` alone, so that others can cite it.
     Unknown,
 }
@@ -45,6 +46,28 @@ impl Fork {
 
     /// Adds an event of this room. Any copy will do.
     pub fn add(&mut self, pdu: &Pdu, auth: Events, past: Past) -> Result<Event, HistoryError> {
+        self.add_with(pdu, auth, past, false)
+    }
+
+    /// The same for a redacted copy of an event that a homeserver accepted while it was whole.
+    /// It is rejected only if it cites a rejected event.
+    pub fn add_accepted(
+        &mut self,
+        pdu: &Pdu,
+        auth: Events,
+        past: Past,
+    ) -> Result<Event, HistoryError> {
+        let cites_accepted = auth.iter().all(|&cited| self.verdict(cited).is_ok());
+        self.add_with(pdu, auth, past, cites_accepted)
+    }
+
+    fn add_with(
+        &mut self,
+        pdu: &Pdu,
+        auth: Events,
+        past: Past,
+        is_accepted: bool,
+    ) -> Result<Event, HistoryError> {
         let history = &mut self.0;
         history.check_size()?;
         let (auth_fields, mut edges) =
@@ -56,9 +79,11 @@ impl Fork {
                 history.state_after(&edges.prev).map(Some)
             }
             Past::Given(entries) => Ok(Some(make_state(history, &entries))),
+            Past::State(state) => Ok(Some(history.snapshot(state))),
             Past::Unknown => Ok(None),
         };
         let Ok(verdict) = verdict(history, &auth_fields, &edges.auth, before, &mut ());
+        let verdict = if is_accepted { Ok(()) } else { verdict };
         let Ok(facts) = derive_facts(history, &auth_fields, verdict, &edges.auth);
         if let Some(before) = before {
             return Ok(history.push(pdu, auth_fields, &edges, Outcome { before, verdict, facts }));
@@ -75,6 +100,19 @@ impl Fork {
         self.0.tidy();
         let Ok(state) = self.0.state_after(events);
         state.id()
+    }
+
+    /// `base` with these entries set or removed. Each event must be accepted, and have its key.
+    pub fn derive(&mut self, base: StateId, entries: HashMap<Key, Option<Event>>) -> StateId {
+        let [base] = self.snapshots([base]);
+        let Ok(state) = apply(&mut self.0, base, entries);
+        state.id()
+    }
+
+    /// The fork as a history, for looking into the resolver's work. Reading an old state takes
+    /// `&mut`; events must come in through [`Self::add`] alone.
+    pub fn history(&mut self) -> &mut History {
+        &mut self.0
     }
 
     /// Makes states ready to read, until the next call that changes the fork.

@@ -1,7 +1,10 @@
 //! The hashes of a fork's states. It keeps one state trie, and moves it to whichever is asked for.
 
+use std::collections::BTreeMap;
+
+use hashbrown::HashMap;
 use roomstate_event::EventId;
-use roomstate_resolve::{Event, Fork, History, StateId, World, state_leaf, state_path};
+use roomstate_resolve::{Change, Event, Fork, History, StateId, World, state_leaf, state_path};
 use roomstate_trie::{Forest, Hash, Leaves, Nodes, Path, Root};
 
 use crate::commitments::Trie;
@@ -25,6 +28,39 @@ impl Hasher {
         (self.root, self.state) = (root, state);
         hash
     }
+}
+
+/// The hashes of many states, each at the cost of its changes to the state that it was made from.
+pub fn state_hashes(history: &History, wanted: &[StateId]) -> HashMap<StateId, Hash> {
+    // For each state on the way to a wanted one: how many of those are made from it.
+    let mut users = BTreeMap::<StateId, u32>::new();
+    for &state in wanted {
+        let mut is_base = false;
+        for state in history.lineage(state) {
+            let is_known = users.contains_key(&state);
+            *users.entry(state).or_default() += u32::from(std::mem::replace(&mut is_base, true));
+            if is_known {
+                break;
+            }
+        }
+    }
+    let (mut forest, mut open) = (Forest::default(), HashMap::<StateId, (Root, u32)>::new());
+    let mut hashes = HashMap::with_capacity(users.len());
+    for (state, users) in users {
+        let (base, changes) = history.derivation(state);
+        let leaf = |&[old, new]: &Change| Some((new.or(old)?.index() as u32, new.is_some()));
+        let (from, left) = open.remove(&base).unwrap_or((Root::EMPTY, 1));
+        let mut view = forest.view(Entries(history));
+        let root = view.update(from, changes.iter().filter_map(leaf).collect());
+        hashes.insert(state, view.hash(root));
+        for (state, root, users) in [(base, from, left - 1), (state, root, users)] {
+            match users {
+                0 => forest.release([root]),
+                _ => drop(open.insert(state, (root, users))),
+            }
+        }
+    }
+    hashes
 }
 
 impl Leaves for Entries<'_> {

@@ -3,7 +3,7 @@
 //! Nothing here changes the [`Room`]. The work is done in a *shadow*: a copy of the room's history
 //! that has no seals and no log, and that is thrown away whenever what it rests on changes.
 
-mod hashing;
+pub(crate) mod hashing;
 mod shadow;
 
 use std::collections::BTreeMap;

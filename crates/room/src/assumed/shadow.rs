@@ -234,7 +234,7 @@ impl Shadow {
         let basis = match &past {
             Past::Parents(prev) => self.basis(own, auth.iter().chain(prev)),
             Past::Given(entries) => self.basis(own, auth.iter().chain(entries.values())),
-            Past::Unknown => self.basis(own, &auth),
+            Past::State(_) | Past::Unknown => self.basis(own, &auth),
         };
         let is_outlier = matches!(past, Past::Unknown);
         let event = self.fork.add(pdu, auth, past)?;
