@@ -94,6 +94,9 @@ pub struct RoomOverview {
 /// What only the room itself can tell. Each list has at most 20 IDs.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RoomDetail {
+    /// Its name, or else its canonical alias. Whoever has the power chooses those freely.
+    #[serde(default)]
+    pub name: Option<String>,
     /// How many heads it has.
     pub head_count: usize,
     /// Its heads.

@@ -24,7 +24,7 @@ pub struct Selection {
 pub struct Shown {
     pub key: Key,
     pub winner: Option<Event>,
-    pub setback: Option<RolledBackKey>,
+    pub rollback: Option<RolledBackKey>,
 }
 
 /// What became of a candidate.
@@ -42,7 +42,7 @@ impl Selection {
         wanted: impl Fn(Key, bool) -> bool,
         limit: usize,
     ) -> Result<Self, NotCopied> {
-        let (mut selection, mut setbacks) = (Self::default(), RolledBackKeys::new(replay)?);
+        let (mut selection, mut rollbacks) = (Self::default(), RolledBackKeys::new(replay)?);
         for turn in &replay.turns {
             selection.power_phase += usize::from(matches!(turn.rank, Rank::Power { .. }));
             selection.refused += usize::from(turn.check.verdict.is_err());
@@ -50,16 +50,16 @@ impl Selection {
         for &(key, winner) in &replay.entries {
             let held = replay.held(key)?;
             let is_contested = held.iter().any(|&entry| entry != winner);
-            let setback = setbacks.at(&held, winner)?;
+            let rollback = rollbacks.at(&held, winner)?;
             selection.contested += usize::from(is_contested);
-            selection.resets += usize::from(setback.is_some_and(|it| it.overruled_by.is_none()));
+            selection.resets += usize::from(rollback.is_some_and(|it| it.overruled_by.is_none()));
             if wanted(key, is_contested) {
-                selection.shown.push(Shown { key, winner, setback });
+                selection.shown.push(Shown { key, winner, rollback });
             }
         }
         selection.shown.sort_by_cached_key(|it| {
             let mut candidates = replay.candidates(it.key);
-            let kind = it.setback.map(|setback| setback.kind());
+            let kind = it.rollback.map(|rollback| rollback.kind());
             let all_passed = candidates.clone().all(|at| replay.turns[at].check.verdict.is_ok());
             let (first, second) = (candidates.next(), candidates.next());
             (kind != Some(RollbackKind::Reset), kind.is_none(), all_passed, second.is_none(), first)

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roomstate_event::EventId;
 use roomstate_resolve::{self as resolve, Event, Rank, World, trace_verdict};
-use roomstate_room::{Log, Position, Room};
+use roomstate_room::{Footing, RoomView};
 use roomstate_rules::{Key, sender_power};
 
 use crate::contest::{Fate, Selection, Shown};
 use crate::question::Subject;
 use crate::replay::Replay;
 use crate::rollback::RolledBackKey;
+use crate::sentences;
 use crate::summary::summarise;
 use crate::{
     Against, Candidate, Check, Contest, Entry, EventSummary, ExplainError, Explanation, Loss,
@@ -21,14 +22,14 @@ use crate::{
 const FEW_CANDIDATES: usize = 6;
 
 /// Writes one explanation, and keeps track of the events that it names.
-pub struct ExplanationWriter<'a, L> {
-    room: &'a mut Room<L>,
+pub struct ExplanationWriter<'a, R> {
+    room: &'a mut R,
     subject: &'a Subject,
     named: BTreeSet<Event>,
 }
 
-impl<'a, L: Log> ExplanationWriter<'a, L> {
-    pub fn new(room: &'a mut Room<L>, subject: &'a Subject) -> Self {
+impl<'a, R: RoomView> ExplanationWriter<'a, R> {
+    pub fn new(room: &'a mut R, subject: &'a Subject) -> Self {
         Self { room, subject, named: subject.parents.iter().copied().collect() }
     }
 
@@ -38,22 +39,26 @@ impl<'a, L: Log> ExplanationWriter<'a, L> {
         (entry, lost): (Option<Event>, Option<Loss>),
     ) -> Result<Explanation, ExplainError> {
         let Subject { question, event, .. } = self.subject;
-        let finding = event.map(|_| self.room.finding(&question.at)).transpose()?;
+        let before = event.map(|event| self.room.hash_before(event)).transpose()?;
+        let is_accepted = event.map(|event| self.room.events().verdict(event).is_ok());
+        let verdict = is_accepted.map(|it| if it { "accepted" } else { "rejected" }.to_owned());
+        let mut places = event.iter().chain(&self.subject.parents);
+        let is_assumed = places.any(|&it| self.room.footing(it) != Footing::Resolved);
         let checks = event.map(|event| self.checks(event)).unwrap_or_default();
         let shown = merge.map_or(&[][..], |(_, selection)| &selection.shown);
         let contradicts_store = event.is_some_and(|event| self.contradicts(event, &checks, shown));
         let of_loss = lost.iter().flat_map(|loss| [loss.event_id, loss.at]);
-        self.named.extend(of_loss.filter_map(|id| self.room.history().find(&id)));
+        self.named.extend(of_loss.filter_map(|id| self.room.states().find(&id)));
         Ok(Explanation {
             event_id: event.map(|event| self.name(event)),
             heads: event.is_none().then(|| question.at.events().into()),
             waiting: None,
             unmerged: None,
-            status: finding
-                .as_ref()
-                .map(|it| if it.accepted { "accepted" } else { "rejected" }.into()),
-            state_hash: finding.as_ref().map(|it| it.state_hash.to_string()),
-            entries: finding.map(|it| it.entries),
+            status: if is_assumed { Some("assumed".into()) } else { verdict.clone() },
+            verdict: verdict.filter(|_| is_assumed),
+            after_gap: event.is_some_and(|event| self.room.footing(event) == Footing::AfterGap),
+            state_hash: before.map(|(hash, _)| hash.to_string()),
+            entries: before.map(|(_, entries)| entries),
             checks,
             merge: merge.map(|(replay, selection)| self.merge(replay, selection)).transpose()?,
             entry: question.key.clone().map(|(event_type, state_key)| Entry {
@@ -68,7 +73,7 @@ impl<'a, L: Log> ExplanationWriter<'a, L> {
     }
 
     fn checks(&mut self, event: Event) -> Vec<Check> {
-        let history = self.room.history();
+        let history = self.room.states();
         let (auth_fields, auth) = (history.auth_fields_at(event), history.auth_of(event).to_vec());
         let before = history.snapshot(history.before(event));
         let Ok(mut checks) = trace_verdict(history, &auth_fields, &auth, before);
@@ -88,9 +93,11 @@ impl<'a, L: Log> ExplanationWriter<'a, L> {
     }
 
     fn contradicts(&mut self, event: Event, checks: &[Check], shown: &[Shown]) -> bool {
-        let history = self.room.history();
+        // A redacted copy that is assumed to do has the verdict that the whole event had.
+        let is_own_verdict = self.room.footing(event) == Footing::Resolved;
+        let (history, passes) = (self.room.states(), checks.iter().all(|it| it.failed.is_none()));
         let before = history.snapshot(history.before(event));
-        history.verdict(event).is_ok() != checks.iter().all(|check| check.failed.is_none())
+        (is_own_verdict && history.verdict(event).is_ok() != passes)
             || shown.iter().any(|it| history.get(before, it.key) != it.winner)
     }
 
@@ -103,8 +110,12 @@ impl<'a, L: Log> ExplanationWriter<'a, L> {
             None => (0..replay.turns.len().min(question.limit)).collect(),
         };
         Ok(Merge {
-            algorithm: if self.room.version().state_resolution_v2_1() { "v2.1" } else { "v2" }
-                .into(),
+            algorithm: if self.room.events().version().state_resolution_v2_1() {
+                "v2.1"
+            } else {
+                "v2"
+            }
+            .into(),
             parents: parents.iter().map(|&parent| self.name(parent)).collect(),
             contested: selection.contested,
             replayed: replay.turns.len(),
@@ -117,11 +128,11 @@ impl<'a, L: Log> ExplanationWriter<'a, L> {
     }
 
     fn contest(&mut self, replay: &Replay, shown: &Shown) -> Result<Contest, ExplainError> {
-        let &Shown { key, winner, setback } = shown;
+        let &Shown { key, winner, rollback } = shown;
         let Subject { question, parents, .. } = self.subject;
         let mut held = Vec::new();
         for &parent in parents {
-            let parent = replay.excerpt.parent(self.room.history().after(parent))?;
+            let parent = replay.excerpt.parent(self.room.states().after(parent))?;
             held.push(replay.excerpt.get(parent, key)?);
         }
         let agreed = winner.is_some() && held.iter().all(|&entry| entry == winner);
@@ -138,7 +149,7 @@ impl<'a, L: Log> ExplanationWriter<'a, L> {
             event_type,
             state_key,
             winner: winner.map(|event| self.name(event)),
-            rollback: setback.map(|setback| self.rollback(replay, setback, winner)),
+            rollback: rollback.map(|it| self.rollback(replay, it, winner)).transpose()?,
             held: held.into_iter().map(|entry| entry.map(|event| self.name(event))).collect(),
             more_candidates: replay.candidates(key).count() - candidates.len(),
             candidates,
@@ -169,34 +180,16 @@ impl<'a, L: Log> ExplanationWriter<'a, L> {
     fn rollback(
         &mut self,
         replay: &Replay,
-        setback: RolledBackKey,
+        rollback: RolledBackKey,
         winner: Option<Event>,
-    ) -> Rollback {
-        let (lost, number) = (&replay.turns[setback.lost], setback.lost + 1);
-        let step = |event| replay.place(event).map(|place| format!("#{}", place + 1));
-        let what = match winner.and_then(step) {
-            None => format!("#{number} is gone, and nothing takes its place"),
-            Some(winner) if setback.is_revived => {
-                format!("#{number} gives way to {winner}, which no parent has any more")
-            }
-            Some(winner) => format!("#{number} gives way to {winner}, which it had replaced"),
-        };
-        let cause = match (setback.overruled_by, lost.check.verdict) {
-            (Some(cause), _) => {
-                let cause = step(cause).unwrap_or_else(|| self.name(cause).to_string());
-                format!("It was overruled from another branch, by {cause}")
-            }
-            (None, Ok(())) => "It broke no rule: only the order of replay is against it".into(),
-            (None, Err(_)) => "It breaks a rule only because the replay checks it against another \
-                               moment of its own branch"
-                .into(),
-        };
-        Rollback {
-            kind: setback.kind(),
-            lost: self.name(lost.event),
-            by: setback.overruled_by.map(|cause| self.name(cause)),
-            why: format!("{what}. {cause}."),
-        }
+    ) -> Result<Rollback, ExplainError> {
+        let undone = rollback.undone(replay, winner);
+        Ok(Rollback {
+            kind: rollback.kind(),
+            lost: self.name(undone.lost),
+            by: rollback.overruled_by.map(|cause| self.name(cause)),
+            why: sentences::why_undone(self.room, undone)?,
+        })
     }
 
     fn step(&mut self, replay: &Replay, place: usize) -> Step {
@@ -211,7 +204,7 @@ impl<'a, L: Log> ExplanationWriter<'a, L> {
 
     /// What the rules read when they checked `event`.
     fn read(&mut self, event: Event, read: &resolve::Read) -> Read {
-        let history = &*self.room.history();
+        let history = &*self.room.states();
         // The create event is the room's first.
         let mut state = |key| match key {
             Key::CREATE => Some(history.auth_fields_at(Event::from_index(0))),
@@ -226,28 +219,28 @@ impl<'a, L: Log> ExplanationWriter<'a, L> {
     }
 
     fn spell(&mut self, key: Key) -> (String, String) {
-        let (event_type, state_key) = self.room.history().names().name(key);
+        let (event_type, state_key) = self.room.states().names().name(key);
         (event_type.into(), state_key.into())
     }
 
     fn name(&mut self, event: Event) -> EventId {
         self.named.insert(event);
-        self.room.history().id(event)
+        self.room.states().id(event)
     }
 
     fn summaries(self) -> Result<BTreeMap<EventId, EventSummary>, ExplainError> {
         let (room, mut summaries) = (self.room, BTreeMap::new());
         for event in self.named {
-            let (pdu, history) = (room.event_at(Position::of(event))?, room.history());
-            let replaced = history.replaced(event);
-            let levels = replaced.filter(|&it| history.key_at(it) == Some(Key::POWER_LEVELS));
-            let levels = levels.map(|it| room.event_at(Position::of(it))).transpose()?;
+            let pdu = room.pdu(event)?;
+            let is_levels = room.events().key_at(event) == Some(Key::POWER_LEVELS);
+            let levels = sentences::predecessor(room.events(), event).filter(|_| is_levels);
+            let levels = levels.map(|it| room.pdu(it)).transpose()?;
             let summary = EventSummary {
                 event_type: pdu.event_type().into(),
                 state_key: pdu.state_key().map(Into::into),
                 sender: pdu.sender().into(),
                 origin_server_ts: pdu.origin_server_ts(),
-                accepted: room.verdict_at(Position::of(event)).is_ok(),
+                accepted: room.events().verdict(event).is_ok(),
                 summary: summarise(&pdu, levels.as_ref()),
             };
             summaries.insert(pdu.id(), summary);

@@ -18,9 +18,17 @@ pub struct Explanation {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<String>>)]
     pub heads: Option<Vec<EventId>>,
-    /// The event's verdict: "accepted" or "rejected".
+    /// The event's verdict: "accepted" or "rejected". It is "assumed" if the explanation rests on
+    /// an assumption, which only that of an offline command does.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub status: Option<String>,
+    /// The verdict of an event whose status is "assumed".
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub verdict: Option<String>,
+    /// Whether the event lies right after a gap, so that the state before it is not resolved from
+    /// its `prev_events` but taken on another server's word.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub after_gap: bool,
     /// The hash of the state before the event.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub state_hash: Option<String>,

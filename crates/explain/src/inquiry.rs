@@ -2,7 +2,7 @@
 
 use roomstate_certificate::At;
 use roomstate_resolve::{Event, StateId};
-use roomstate_room::{Log, Room, RoomError};
+use roomstate_room::RoomView;
 
 use crate::Explanation;
 use crate::contest::Selection;
@@ -11,12 +11,11 @@ use crate::excerpt::Excerpt;
 use crate::loss::Search;
 use crate::question::{ExplainError, MAX_HEADS, Question, Subject};
 use crate::replay::Replay;
+use crate::rollback::Undone;
 
 /// Answers a question about a room that nobody else is waiting for.
-pub fn explain(room: &mut Room<impl Log>, question: Question) -> Result<Explanation, ExplainError> {
-    let mut inquiry = Inquiry::new(room, question)?;
-    while !inquiry.gather(room) {}
-    let mut findings = inquiry.resolve()?;
+pub fn explain(room: &mut impl RoomView, question: Question) -> Result<Explanation, ExplainError> {
+    let mut findings = Inquiry::new(room, question)?.finish(room)?;
     while !findings.search(room) {}
     findings.describe(room)
 }
@@ -41,12 +40,19 @@ impl Inquiry {
     pub const MAX_HEADS: usize = MAX_HEADS;
 
     /// Begins.
-    pub fn new(room: &mut Room<impl Log>, mut question: Question) -> Result<Self, ExplainError> {
+    pub fn new(room: &mut impl RoomView, mut question: Question) -> Result<Self, ExplainError> {
         question.limit = question.limit.clamp(1, Question::MAX_LIMIT);
-        let history = room.history();
-        let named = question.at.events().iter();
-        let named = named.map(|id| history.find(id).ok_or(RoomError::Unresolved(*id)));
-        let named = named.collect::<Result<Vec<_>, _>>()?;
+        Self::begin(room, question)
+    }
+
+    /// Begins to trace a merge for all its [resets](crate::ResetSearch::describe), however many.
+    pub fn for_resets(room: &mut impl RoomView, at: At) -> Result<Self, ExplainError> {
+        Self::begin(room, Question { at, key: None, limit: usize::MAX })
+    }
+
+    fn begin(room: &mut impl RoomView, question: Question) -> Result<Self, ExplainError> {
+        let named = question.at.events().iter().map(|id| room.with_state(id));
+        let (named, history) = (named.collect::<Result<Vec<_>, _>>()?, room.events());
         let (event, parents) = match question.at {
             At::Event(_) => (Some(named[0]), history.edges(named[0]).prev.to_vec()),
             At::Heads(_) if (1..=MAX_HEADS).contains(&named.len()) => (None, named),
@@ -62,9 +68,15 @@ impl Inquiry {
     }
 
     /// Pays the room a short visit. Returns whether it was the last that is needed.
-    pub fn gather(&mut self, room: &mut Room<impl Log>) -> bool {
-        room.history().tidy();
-        self.excerpt.as_mut().is_none_or(|excerpt| excerpt.copy(room.history()))
+    pub fn gather(&mut self, room: &mut impl RoomView) -> bool {
+        room.states().tidy();
+        self.excerpt.as_mut().is_none_or(|excerpt| excerpt.copy(room.states()))
+    }
+
+    /// Gathers all and resolves it, for a room that nobody else is waiting for.
+    pub fn finish(mut self, room: &mut impl RoomView) -> Result<Findings, ExplainError> {
+        while !self.gather(room) {}
+        self.resolve()
     }
 
     /// Runs the resolver, which is most of the work and needs no room.
@@ -85,24 +97,39 @@ impl Inquiry {
 
 impl Findings {
     /// Pays the room a short visit, to look for a lost change. Returns whether it was the last.
-    pub fn search(&mut self, room: &mut Room<impl Log>) -> bool {
-        let (Some(key), history) = (self.subject.key, room.history()) else { return true };
+    pub fn search(&mut self, room: &mut impl RoomView) -> bool {
+        let (Some(key), history) = (self.subject.key, room.states()) else { return true };
         if let Some((_, search)) = &mut self.entry {
             return search.advance(history);
         }
         let resolved = self.merge.as_ref().and_then(|(replay, _)| replay.resolved(key));
         let entry = resolved.unwrap_or_else(|| {
-            let state = history.snapshot(history.after(*self.subject.parents.first()?));
+            let of_parent = self.subject.parents.first().map(|&parent| history.after(parent));
+            let state = of_parent.or(self.subject.event.map(|event| history.before(event)))?;
+            let state = history.snapshot(state);
             history.get(state, key)
         });
         self.entry = Some((entry, Search::new(history, &self.subject.parents, key, entry)));
         false
     }
 
+    /// The keys that the merge sets back, in the order in which their lost events were replayed.
+    pub(crate) fn rollbacks(&self) -> Vec<Undone> {
+        let Some((replay, selection)) = &self.merge else { return Vec::new() };
+        let keys = selection.shown.iter().filter_map(|it| Some((it.rollback?, it.winner)));
+        let mut keys = Vec::from_iter(keys);
+        keys.sort_unstable_by_key(|(rollback, _)| rollback.lost);
+        keys.into_iter().map(|(rollback, winner)| rollback.undone(replay, winner)).collect()
+    }
+
+    /// The event that was asked about, unless heads were.
+    pub(crate) fn event(&self) -> Option<Event> {
+        self.subject.event
+    }
+
     /// Puts it all into words, in one last visit.
-    pub fn describe(&self, room: &mut Room<impl Log>) -> Result<Explanation, ExplainError> {
-        let entry =
-            self.entry.as_ref().map(|(entry, search)| (*entry, search.loss(room.history())));
+    pub fn describe(&self, room: &mut impl RoomView) -> Result<Explanation, ExplainError> {
+        let entry = self.entry.as_ref().map(|(entry, search)| (*entry, search.loss(room.states())));
         ExplanationWriter::new(room, &self.subject)
             .explanation(self.merge.as_ref(), entry.unwrap_or_default())
     }

@@ -13,9 +13,12 @@ mod explanation;
 mod inquiry;
 mod loss;
 mod question;
+mod repair;
 mod replay;
+mod resets;
 mod rollback;
 mod seals;
+mod sentences;
 mod summary;
 
 pub use explanation::{
@@ -24,4 +27,7 @@ pub use explanation::{
 };
 pub use inquiry::{Findings, Inquiry, explain};
 pub use question::{ExplainError, Question};
+pub use repair::Repair;
+pub use resets::{Reset, ResetKind, ResetSearch, resets};
 pub use seals::{SealPage, keys_of, seals_of};
+pub use sentences::{describe, room_name};

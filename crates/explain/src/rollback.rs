@@ -7,7 +7,7 @@
 
 use hashbrown::HashMap;
 use roomstate_resolve::{Event, World};
-use roomstate_rules::{Key, check};
+use roomstate_rules::{Key, Rule, check};
 
 use crate::RollbackKind;
 use crate::excerpt::NotCopied;
@@ -18,11 +18,29 @@ use crate::replay::{Replay, Turn};
 pub struct RolledBackKey {
     /// When the lost entry was replayed.
     pub lost: usize,
-    /// Whether the winner comes from a fork that had lost before, and not from the lost entry's
-    /// past.
-    pub is_revived: bool,
     /// The event on another branch that forbids it.
     pub overruled_by: Option<Event>,
+}
+
+/// An entry that gave way to an older one, or to none.
+#[derive(Clone, Copy)]
+pub struct Undone {
+    pub lost: Event,
+    pub winner: Option<Event>,
+    pub cause: Cause,
+}
+
+/// Why an entry was undone.
+#[derive(Clone, Copy)]
+pub enum Cause {
+    /// This event on another branch forbids it.
+    AnotherBranch(Event),
+    /// It broke a rule, when it was checked against another entry than the one that it cites.
+    OwnBranch(Option<Event>, Rule),
+    /// It passed, and the winner was replayed after it.
+    Order,
+    /// The stored state after a gap lacks it.
+    Gap,
 }
 
 /// Finds the keys of one merge that went backwards.
@@ -38,16 +56,29 @@ impl RolledBackKey {
     pub fn kind(&self) -> RollbackKind {
         self.overruled_by.map_or(RollbackKind::Reset, |_| RollbackKind::Overruled)
     }
+
+    /// What happened, in a form that needs the replay no longer.
+    pub fn undone(&self, replay: &Replay, winner: Option<Event>) -> Undone {
+        let turn = &replay.turns[self.lost];
+        let cited = replay.excerpt.row(turn.event).map_or(&[][..], |row| &row.auth);
+        let mut found = turn.check.reads.iter().filter_map(|read| read.entry);
+        let cause = match (self.overruled_by, turn.check.verdict) {
+            (Some(cause), _) => Cause::AnotherBranch(cause),
+            (None, Ok(())) => Cause::Order,
+            (None, Err(rule)) => Cause::OwnBranch(found.rfind(|it| !cited.contains(it)), rule),
+        };
+        Undone { lost: turn.event, winner, cause }
+    }
 }
 
 impl<'a> RolledBackKeys<'a> {
     pub fn new(replay: &'a Replay) -> Result<Self, NotCopied> {
-        let mut setbacks = Self { replay, overruled: HashMap::new(), known: HashMap::new() };
+        let mut rollbacks = Self { replay, overruled: HashMap::new(), known: HashMap::new() };
         for turn in replay.turns.iter().filter(|turn| turn.check.verdict.is_err()) {
-            let cause = setbacks.cause_on_another_branch(turn)?;
-            setbacks.overruled.extend(cause.map(|cause| (turn.event, cause)));
+            let cause = rollbacks.cause_on_another_branch(turn)?;
+            rollbacks.overruled.extend(cause.map(|cause| (turn.event, cause)));
         }
-        Ok(setbacks)
+        Ok(rollbacks)
     }
 
     /// The worst that happened to a key whose parents `held` these entries.
@@ -69,7 +100,7 @@ impl<'a> RolledBackKeys<'a> {
         let found = if is_revived { unrelated } else { undone }.into_iter().filter_map(|event| {
             let (lost, overruled_by) =
                 (self.replay.place(event)?, self.overruled.get(&event).copied());
-            Some(RolledBackKey { lost, is_revived, overruled_by })
+            Some(RolledBackKey { lost, overruled_by })
         });
         Ok(found.min_by_key(|it| (it.kind(), std::cmp::Reverse(it.lost))))
     }

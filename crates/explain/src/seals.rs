@@ -4,7 +4,7 @@
 //! its events without a child in the page, has every event of the page, and agrees on them all.
 
 use roomstate_event::EventId;
-use roomstate_room::{Log, Position, Room};
+use roomstate_room::{Log, Position, Room, RoomView};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -41,8 +41,8 @@ pub fn seals_of(room: &Room<impl Log>, ids: &[EventId]) -> Vec<Option<String>> {
 }
 
 /// The type and state key of each of these events that is a resolved state event.
-pub fn keys_of(room: &mut Room<impl Log>, ids: &[EventId]) -> Vec<Option<(String, String)>> {
-    let history = room.history();
+pub fn keys_of(room: &impl RoomView, ids: &[EventId]) -> Vec<Option<(String, String)>> {
+    let history = room.events();
     let name = |id| {
         let (event_type, state_key) = history.names().name(history.key_at(history.find(id)?)?);
         Some((event_type.into(), state_key.into()))

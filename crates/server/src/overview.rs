@@ -100,7 +100,9 @@ async fn room_overview(server: &Arc<Server>, room: &RoomHandle) -> RoomOverview 
         let (postponed, redacted) = (room.postponed().len(), room.redacted().len());
         let mut restrictions = room.present().restrictions()?;
         restrictions.truncate(MOST_NAMED);
+        let state = room.present().state()?;
         Ok(RoomDetail {
+            name: roomstate_explain::room_name(&mut **room, state)?,
             head_count,
             heads,
             missing,

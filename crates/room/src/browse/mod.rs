@@ -10,11 +10,11 @@ mod vicinity;
 
 pub use self::search::{Filter, Search};
 pub use self::seek::{Landmark, Seek};
-pub use self::vicinity::{Spot, Vicinity};
-use crate::{Log, Room};
+pub use self::vicinity::{Fold, Spot, Vicinity};
+use crate::RoomView;
 
 /// Work on a room that is done in slices. Events may be added between them.
 pub trait Scan {
     /// Looks at about `budget` events, and returns whether the scan is finished.
-    fn advance<L: Log>(&mut self, room: &Room<L>, budget: usize) -> bool;
+    fn advance(&mut self, room: &impl RoomView, budget: usize) -> bool;
 }

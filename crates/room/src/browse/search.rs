@@ -5,7 +5,7 @@ use roomstate_resolve::{Event, History, StateId, World};
 use roomstate_rules::Membership;
 
 use super::Scan;
-use crate::{Log, Room};
+use crate::RoomView;
 
 /// Which entries a [`Search`] is for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -67,8 +67,8 @@ impl Search {
 }
 
 impl Scan for Search {
-    fn advance<L: Log>(&mut self, room: &Room<L>, budget: usize) -> bool {
-        let history = &room.dag.history;
+    fn advance(&mut self, room: &impl RoomView, budget: usize) -> bool {
+        let history = room.events();
         self.met.resize(history.names().len().div_ceil(64), 0);
         for _ in 0..budget {
             if self.state == StateId::EMPTY || self.found.len() == self.limit {

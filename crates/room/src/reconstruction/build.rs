@@ -246,7 +246,8 @@ impl<L: Log> Builder<'_, L> {
         let is_loose = self.room.stored.extremities.is_empty()
             && self.room.on_footing(Footing::AfterGap).next().is_none();
         let Some(group) = self.room.stored.current.filter(|_| is_loose) else { return };
-        let (difference, base) = (self.room.stored.groups.difference(self.last.0, group), self.last.1);
+        let (difference, base) =
+            (self.room.stored.groups.difference(self.last.0, group), self.last.1);
         let entries = self.changes(&difference).entries;
         self.room.loose_state = Some(self.fork().derive(base, entries));
     }

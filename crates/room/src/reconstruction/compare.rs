@@ -74,7 +74,8 @@ impl<L: Log> Reconstruction<L> {
             let is_inherited = parents.iter().any(|it| Arc::ptr_eq(&it.wrong, &comparison.wrong));
             let news = comparison.wrong.keys().take_while(|_| !is_inherited).filter(is_new);
             let entries = self.describe_wrong(&comparison, &Vec::from_iter(news.copied()));
-            let shares = |it: &&&Comparison| comparison.wrong.keys().any(|k| it.wrong.contains_key(k));
+            let shares =
+                |it: &&&Comparison| comparison.wrong.keys().any(|k| it.wrong.contains_key(k));
             comparison.discrepancy = parents.iter().find(shares).and_then(|it| it.discrepancy);
             if !entries.is_empty() {
                 comparison.discrepancy = Some(found.len() as u32);
@@ -89,7 +90,8 @@ impl<L: Log> Reconstruction<L> {
             let comparison = self.compare(&last, stored, right);
             let wrong = Vec::from_iter(comparison.wrong.keys().copied());
             let entries = self.describe_wrong(&comparison, &wrong);
-            found.extend((!wrong.is_empty()).then_some(Discrepancy { events: Vec::new(), entries }));
+            found
+                .extend((!wrong.is_empty()).then_some(Discrepancy { events: Vec::new(), entries }));
         }
         Ok(found)
     }

@@ -10,7 +10,7 @@ mod stored;
 
 use std::sync::Arc;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{Event, Events, Fork, History, StateId, World};
 use roomstate_trie::Hash;
@@ -196,7 +196,7 @@ impl<L: Log> Reconstruction<L> {
     /// Where history forks, one gap may take several.
     pub fn gaps(&mut self, id: EventId) -> Result<Vec<EventId>, RoomError> {
         let (mut pending, mut found) = (vec![id], Vec::new());
-        let mut seen = hashbrown::HashSet::new();
+        let mut seen = HashSet::new();
         while let Some(id) = pending.pop() {
             let is_open = self.with_state(&id).is_err() && seen.insert(id);
             let Some(event) = self.copy_of(&id)?.filter(|_| is_open) else { continue };
@@ -238,7 +238,7 @@ impl<L: Log> Reconstruction<L> {
         let heads = self.events().heads().filter(|&it| self.footing(it) != Footing::Outlier);
         let mut heads = Vec::from_iter(heads);
         let gaps = self.detached.iter().filter(|(_, it)| it.has_state);
-        let cited = hashbrown::HashSet::<_>::from_iter(gaps.clone().flat_map(|it| &it.1.known_prev));
+        let cited: HashSet<_> = gaps.clone().flat_map(|it| &it.1.known_prev).copied().collect();
         heads.retain(|head| !cited.contains(head));
         let accepted = gaps.map(|it| *it.0).filter(|&it| self.events().verdict(it).is_ok());
         let gaps = Vec::from_iter(accepted);

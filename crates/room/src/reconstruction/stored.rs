@@ -147,7 +147,8 @@ impl StateGroups {
         while from != to {
             // A group's base has a smaller number, so this ends at their common ancestor.
             let (group, sign) = if from.0 > to.0 { (&mut from, -1) } else { (&mut to, 1) };
-            let signed = |&(entry, is_added): &(_, bool)| (entry, if is_added { sign } else { -sign });
+            let signed =
+                |&(entry, is_added): &(_, bool)| (entry, if is_added { sign } else { -sign });
             steps.extend(self.changes(*group).iter().map(signed));
             *group = self.rows[group.0 as usize].base;
         }

@@ -9,19 +9,21 @@ use axum::extract::{Path, Query, State};
 use roomstate_event::{EventId, Pdu};
 use roomstate_federation::MatrixError;
 use roomstate_node::keys::RoomKeys;
-use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
-use roomstate_room::browse::{Filter, Landmark, Scan, Search, Seek, Spot, Vicinity};
-use roomstate_room::{Membership, Position};
+use roomstate_resolve::{Event, World};
+use roomstate_room::browse::{self, Filter, Landmark, Search, Seek, Spot, Vicinity};
+use roomstate_room::{Footing, Membership, Position, RoomError, RoomView, StateId};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Error;
 use super::answer::NotYetResolvable;
-use super::place::{Located, Place, Present, parse_event_id};
+use super::place::{Located, Place, Present};
+use super::reader::{LiveReader, RoomReader};
 use crate::Server;
 
-const EVENTS_PER_SLICE: usize = 16_384;
+/// `$` and five characters, which few events of a room share.
+const SHORTEST_ID: usize = 6;
 const DEFAULT_LIMIT: usize = 50;
 const MAX_LIMIT: usize = 200;
 const MAX_CONTENT_BYTES: usize = 1024;
@@ -29,7 +31,8 @@ const MAX_CONTENT_BYTES: usize = 1024;
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct Focus {
-    /// The event in the middle. By default, the one that was resolved last.
+    /// The event in the middle, or the first six or more characters of its ID. By default, the
+    /// one that was resolved last.
     at: Option<String>,
     /// Or the one that this server resolved after so many others.
     position: Option<usize>,
@@ -40,6 +43,10 @@ pub(super) struct Focus {
     newer: Option<bool>,
     /// How many resolved events, from 1 to 200. The default is 50.
     limit: Option<usize>,
+    /// `true` passes over long straight runs of events, and lists them as `folds`.
+    fold: Option<bool>,
+    /// `true` gives the nearest events of the auth chain instead.
+    auth_chain: Option<bool>,
 }
 
 #[derive(Clone, Copy, Deserialize, ToSchema)]
@@ -48,6 +55,7 @@ enum SeekTarget {
     Rejected,
     Merge,
     Power,
+    Gap,
     Waiting,
 }
 
@@ -60,6 +68,26 @@ pub(super) struct Graph {
     resolved: usize,
     /// The resolved events, ancestors first, and then some that wait.
     events: Vec<Node>,
+    /// The runs of events that are left out.
+    folds: Vec<Fold>,
+}
+
+/// A straight run of accepted events between two that are listed.
+#[derive(Serialize, ToSchema)]
+struct Fold {
+    #[schema(value_type = String)]
+    newer: EventId,
+    #[schema(value_type = String)]
+    older: EventId,
+    /// The `prev_events` of `newer` that lie in the run.
+    #[schema(value_type = Vec<String>)]
+    tips: Vec<EventId>,
+    /// An event from the middle of the run.
+    #[schema(value_type = String)]
+    middle: EventId,
+    events: usize,
+    /// How many of its events set power levels or join rules, or kick or ban.
+    power_events: usize,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -68,12 +96,18 @@ struct Node {
     event: Outline,
     /// "accepted", "rejected" or "not_yet_resolvable".
     status: &'static str,
+    /// Only under `roomstate inspect`, where a room has gaps: "assumed", "after_gap" or "outlier".
+    #[serde(skip_serializing_if = "Option::is_none")]
+    footing: Option<&'static str>,
     /// The rule that rejects it.
     reason: Option<String>,
     /// How many events this server resolved before it.
     position: Option<usize>,
     #[schema(value_type = Vec<String>)]
     prev_events: Vec<EventId>,
+    /// In room version 12, with the create event that they imply.
+    #[schema(value_type = Vec<String>)]
+    auth_events: Vec<EventId>,
     /// How many resolved events have it among their `prev_events`, whether listed here or not.
     children: usize,
     /// Those of its `prev_events` and `auth_events` that have not come.
@@ -149,18 +183,7 @@ pub(super) async fn graph(
     Path(room_id): Path<String>,
     Query(focus): Query<Focus>,
 ) -> Result<Json<Graph>, MatrixError> {
-    let (visit, limit) = (RoomReader::begin(server.room(&room_id)?).await?, bounded(focus.limit));
-    let at = focus.find(&visit).await?;
-    let begin = move |room: &mut LiveRoom| {
-        Vicinity::of(room, at, limit)?.ok_or_else(|| room.unknown_event())
-    };
-    let vicinity = visit.scan(visit.run(begin).await?).await?;
-    let keys = visit.room.keys().clone();
-    let describe = move |room: &mut LiveRoom| {
-        let events = vicinity.spots(room)?.iter().map(|spot| Node::of(spot, room, &keys)).collect();
-        Ok(Json(Graph { at, resolved: room.len(), events }))
-    };
-    visit.run(describe).await
+    focus.graph(&LiveReader::begin(server.room(&room_id)?).await?).await.map(Json)
 }
 
 /// Search a state
@@ -179,70 +202,81 @@ pub(super) async fn search(
     Query(terms): Query<SearchQuery>,
 ) -> Result<Json<Matches>, MatrixError> {
     let Located { room, at, present, .. } = place.resolve(&server, &room_id).await?;
-    let visit = RoomReader::begin(room).await?;
-    let state = visit.run(move |room| Ok(room.state_at(&at)?));
-    let filter = terms.only.map(Filter::from).unwrap_or_default();
-    let (skip, limit) = (terms.skip.unwrap_or(0), bounded(terms.limit));
-    let search = Search::new(state.await?, terms.text.unwrap_or_default(), filter, skip, limit + 1);
-    let found = visit.scan(search).await?.found;
-    let keys = visit.room.keys().clone();
-    let describe = move |room: &mut LiveRoom| {
-        let entries =
-            found.iter().take(limit).map(|id| room.held(id).map(|it| Outline::of(&it, &keys)));
-        let next = (found.len() > limit).then(|| skip + limit);
-        Ok(Json(Matches { entries: entries.collect::<Result<_, _>>()?, next, present }))
-    };
-    visit.run(describe).await
+    let reader = LiveReader::begin(room).await?;
+    let state = reader.run(move |room| Ok(room.state_at(&at)?)).await?;
+    Ok(Json(Matches { present, ..terms.search(&reader, state).await? }))
 }
 
 fn bounded(limit: Option<usize>) -> usize {
     limit.unwrap_or(DEFAULT_LIMIT).clamp(1, MAX_LIMIT)
 }
 
-/// Jobs that pass positions from one to the next.
-struct RoomReader {
-    room: RoomHandle,
-    incarnation: u64,
-}
-
-impl RoomReader {
-    async fn begin(room: RoomHandle) -> Result<Self, MatrixError> {
-        let incarnation = room.run(Priority::Bulk, |room| Ok(room.incarnation())).await?;
-        Ok(Self { room, incarnation })
-    }
-
-    async fn run<T: Send + 'static>(
-        &self,
-        job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
-    ) -> Result<T, MatrixError> {
-        let incarnation = self.incarnation;
-        let job = move |room: &mut LiveRoom| {
-            room.require_incarnation(incarnation)?;
-            job(room)
-        };
-        Ok(self.room.run_admitted(Priority::Bulk, 1, job).await?)
-    }
-
-    async fn scan<S: Scan + Send + 'static>(&self, mut scan: S) -> Result<S, MatrixError> {
-        let mut is_finished = false;
-        while !is_finished {
-            let slice = move |room: &mut LiveRoom| Ok((scan.advance(room, EVENTS_PER_SLICE), scan));
-            (is_finished, scan) = self.run(slice).await?;
-        }
-        Ok(scan)
+impl SearchQuery {
+    /// One page of the matching entries of a state.
+    pub async fn search(
+        self,
+        reader: &impl RoomReader,
+        state: StateId,
+    ) -> Result<Matches, MatrixError> {
+        let filter = self.only.map(Filter::from).unwrap_or_default();
+        let (skip, limit) = (self.skip.unwrap_or(0), bounded(self.limit));
+        let search = Search::new(state, self.text.unwrap_or_default(), filter, skip, limit + 1);
+        let (found, keys) = (reader.scan(search).await?.found, reader.keys());
+        let describe = reader.run(move |room| {
+            let mut entries = Vec::new();
+            for id in found.iter().take(limit) {
+                entries.extend(room.copy_of(id)?.map(|it| Outline::of(&it, keys.as_ref())));
+            }
+            Ok(Matches {
+                entries,
+                next: (found.len() > limit).then(|| skip + limit),
+                present: None,
+            })
+        });
+        describe.await
     }
 }
 
 impl Focus {
-    async fn find(self, visit: &RoomReader) -> Result<EventId, MatrixError> {
-        let at = self.at.as_deref().map(parse_event_id).transpose()?;
-        let start = move |room: &mut LiveRoom| {
-            let given = self.position.unwrap_or(usize::MAX).min(room.len() - 1);
-            let id = at.unwrap_or_else(|| room.id_at(Position::new(given)));
-            Ok((id, room.position(&id).unwrap_or(room.end()), room.waiting().next()))
+    /// The events around the one that the query leads to.
+    pub async fn graph(self, reader: &impl RoomReader) -> Result<Graph, MatrixError> {
+        let (at, limit, keys) = (self.find(reader).await?, bounded(self.limit), reader.keys());
+        let Some(vicinity) = reader.run(move |room| Ok(Vicinity::of(room, at, limit)?)).await?
+        else {
+            return Err(reader.unknown_event().await);
         };
-        let (id, position, waiting) = visit.run(start).await?;
-        let none = || MatrixError::not_found("there is no such event in that direction");
+        let vicinity = match self.auth_chain {
+            Some(true) => None,
+            _ => Some(reader.scan(vicinity.folding(self.fold == Some(true))).await?),
+        };
+        let describe = reader.run(move |room| {
+            let folds =
+                vicinity.iter().flat_map(Vicinity::folds).cloned().map(Fold::from).collect();
+            let spots = match (vicinity, room.events().find(&at)) {
+                (Some(vicinity), _) => vicinity.spots(room)?,
+                (None, event) => {
+                    Spot::auth_chain(room, event.ok_or(RoomError::Unresolved(at))?, limit)?
+                }
+            };
+            let events = spots.iter().map(|spot| Node::of(spot, room, keys.as_ref())).collect();
+            Ok(Graph { at, resolved: room.events().len(), events, folds })
+        });
+        describe.await
+    }
+
+    async fn find(&self, reader: &impl RoomReader) -> Result<EventId, MatrixError> {
+        let at = match self.at.as_deref() {
+            Some(text) => Some(find_by_id(reader, text).await?),
+            None => None,
+        };
+        let given = self.position.unwrap_or(usize::MAX);
+        let start = reader.run(move |room| {
+            let (history, end) = (room.events(), room.events().len());
+            let id = at.unwrap_or_else(|| history.id(Event::from_index(given.min(end - 1))));
+            let position = history.find(&id).map_or(Position::new(end), Position::of);
+            Ok((id, position, room.unjudged().next()))
+        });
+        let (id, position, waiting) = start.await?;
         let landmark = match self.seek {
             None => return Ok(id),
             Some(SeekTarget::Waiting) => {
@@ -251,18 +285,37 @@ impl Focus {
             Some(SeekTarget::Rejected) => Landmark::Rejected,
             Some(SeekTarget::Merge) => Landmark::Merge,
             Some(SeekTarget::Power) => Landmark::Power,
+            Some(SeekTarget::Gap) => Landmark::Gap,
         };
         let seek = if self.newer == Some(true) { Seek::after } else { Seek::before };
-        let found = visit.scan(seek(position, landmark)).await?.found.ok_or_else(none)?;
-        visit.run(move |room| Ok(room.id_at(found))).await
+        let none = || MatrixError::not_found("there is no such event in that direction");
+        found_by(reader, seek(position, landmark)).await?.ok_or_else(none)
     }
 }
 
+/// The event with this ID, or else the newest whose ID begins so. The inspector shows IDs
+/// shortened with an ellipsis, which may be copied along.
+async fn find_by_id(reader: &impl RoomReader, text: &str) -> Result<EventId, MatrixError> {
+    if let Ok(id) = text.parse() {
+        return Ok(id);
+    }
+    let prefix = format!("${}", text.trim_start_matches('$').trim_end_matches(['…', '.']));
+    let seek = Seek::before(Position::new(u32::MAX as usize), Landmark::Prefix(prefix.clone()));
+    let found = if prefix.len() < SHORTEST_ID { None } else { found_by(reader, seek).await? };
+    found.ok_or_else(|| MatrixError::not_found("that is not the ID of any event"))
+}
+
+async fn found_by(reader: &impl RoomReader, seek: Seek) -> Result<Option<EventId>, MatrixError> {
+    let found = reader.scan(seek).await?.found;
+    reader.run(move |room| Ok(found.map(|it| room.events().id(it.event())))).await
+}
+
 impl Node {
-    fn of(Spot { pdu, position, children }: &Spot, room: &LiveRoom, keys: &RoomKeys) -> Self {
-        let verdict = position.map(|position| room.verdict_at(position));
-        let cited = pdu.prev_events().iter().chain(pdu.auth_events());
-        let missing = cited.filter(|id| room.position(id).is_none() && !room.is_waiting(id));
+    fn of(spot: &Spot, room: &impl RoomView, keys: Option<&RoomKeys>) -> Self {
+        let (Spot { pdu, event, children }, history) = (spot, room.events());
+        let verdict = event.map(|event| history.verdict(event));
+        let missing = pdu.prev_events().iter().chain(pdu.auth_events()).filter(|id| !room.has(id));
+        let auth_of = |event| history.auth_of(event).iter().map(|&it| history.id(it)).collect();
         Self {
             event: Outline::of(pdu, keys),
             status: match verdict {
@@ -270,9 +323,16 @@ impl Node {
                 Some(Err(_)) => "rejected",
                 None => "not_yet_resolvable",
             },
+            footing: event.and_then(|event| match room.footing(event) {
+                Footing::Resolved => None,
+                Footing::Assumed => Some("assumed"),
+                Footing::AfterGap => Some("after_gap"),
+                Footing::Outlier => Some("outlier"),
+            }),
             reason: verdict.and_then(Result::err).map(|rule| rule.to_string()),
-            position: position.map(Position::index),
+            position: event.map(Event::index),
             prev_events: pdu.prev_events().to_vec(),
+            auth_events: event.map_or_else(|| pdu.auth_events().to_vec(), auth_of),
             children: *children,
             missing: missing.copied().collect(),
         }
@@ -280,10 +340,10 @@ impl Node {
 }
 
 impl Outline {
-    fn of(event: &Pdu, keys: &RoomKeys) -> Self {
+    fn of(event: &Pdu, keys: Option<&RoomKeys>) -> Self {
         let content = Some(event.content()).filter(|it| it.len() <= MAX_CONTENT_BYTES);
         Self {
-            key_contradicted: keys.is_contradicted(event),
+            key_contradicted: keys.is_some_and(|keys| keys.is_contradicted(event)),
             event_id: event.id(),
             r#type: event.event_type().into(),
             state_key: event.state_key().map(Into::into),
@@ -291,6 +351,14 @@ impl Outline {
             origin_server_ts: event.origin_server_ts(),
             content: content.and_then(|it| RawValue::from_string(it.into()).ok()),
         }
+    }
+}
+
+impl From<browse::Fold> for Fold {
+    fn from(
+        browse::Fold { newer, older, tips, middle, events, power_events }: browse::Fold,
+    ) -> Self {
+        Self { newer, older, tips, middle, events, power_events }
     }
 }
 

@@ -102,7 +102,7 @@ pub(super) async fn state_keys(
     body: Body,
 ) -> Result<impl IntoResponse, MatrixError> {
     let ids = event_ids(body).await?;
-    let look_up = move |room: &mut LiveRoom| Ok(keys_of(room, &ids));
+    let look_up = move |room: &mut LiveRoom| Ok(keys_of(&**room, &ids));
     server.room(&room_id)?.run(Priority::Bulk, look_up).await.map(Json).map_err(Into::into)
 }
 

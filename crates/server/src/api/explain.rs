@@ -4,18 +4,29 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use roomstate_explain::{ExplainError, Explanation, Inquiry, Question};
+use roomstate_certificate::At;
+use roomstate_explain::{
+    ExplainError, Explanation, Findings, Inquiry, Question, Reset, ResetSearch,
+};
 use roomstate_federation::MatrixError;
 use roomstate_node::pace::Pace;
-use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, errors};
-use serde::Deserialize;
-use utoipa::IntoParams;
+use roomstate_node::{JobError, LiveRoom, Priority, errors};
+use roomstate_room::RoomView;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
+use utoipa::{IntoParams, ToSchema};
 
 use super::Error;
 use super::answer::NotYetResolvable;
 use super::place::{Located, Place, parse_event_id};
+use super::reader::{EVENTS_PER_SLICE, LiveReader, RoomReader};
 use super::state::resolved;
 use crate::Server;
+
+const MOST_RESETS: usize = 500;
+
+/// One of the few places that a server has for explanations. `roomstate inspect` needs none.
+type Turn = Option<Arc<OwnedSemaphorePermit>>;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -47,8 +58,7 @@ pub(super) async fn explain(
     Query(place): Query<Place>,
     Query(focus): Query<Focus>,
 ) -> Result<Json<Explanation>, MatrixError> {
-    let turn = server.explanations.clone().try_acquire_owned();
-    let turn = turn.map_err(|_| errors::overloaded("other explanations are being worked out"))?;
+    let turn = take_turn(&server)?;
     if let Some(id) = &place.at {
         resolved(&server, &room_id, parse_event_id(id)?).await?;
     }
@@ -57,49 +67,108 @@ pub(super) async fn explain(
         place = place.on_chosen_parents().await?;
     }
     let Located { room, at, present, .. } = place;
-    let begin = move |room: &mut LiveRoom| {
-        let key = focus.r#type.map(|it| (it, focus.state_key.unwrap_or_default()));
-        let limit = focus.limit.unwrap_or(Question::USUAL_LIMIT);
-        let question = Question { at, key, limit };
-        Ok((Inquiry::new(room, question).map_err(job_error)?, room.incarnation()))
-    };
-    let (inquiry, incarnation) = room.run(Priority::Bulk, begin).await?;
-    let inquiry = visit(&room, incarnation, inquiry, |it, room| it.gather(room)).await?;
-    // The turn goes along, since this work goes on even if the client hangs up.
-    let resolve = move || Ok((Pace::Polite.run(|| inquiry.resolve()), turn));
-    let (findings, _turn) = errors::blocking(resolve).await?;
-    let findings = findings.map_err(job_error)?;
-    let findings = visit(&room, incarnation, findings, |it, room| it.search(room)).await?;
-    let describe = move |room: &mut LiveRoom| {
-        room.require_incarnation(incarnation)?;
-        // The findings go back too: freeing a large trace is no work for the room.
-        Ok((findings.describe(room).map_err(job_error)?, findings))
-    };
-    let (explanation, _) = room.run(Priority::Bulk, describe).await?;
+    let explanation = focus.explain(&LiveReader::begin(room).await?, at, turn).await?;
     let (waiting, unmerged) = present.map(|it| (it.waiting, it.unmerged)).unzip();
     Ok(Json(Explanation { waiting, unmerged, ..explanation }))
 }
 
-/// Takes short turns with the room, behind all other work, until one says that it was the last.
-async fn visit<T: Send + 'static>(
-    room: &RoomHandle,
-    incarnation: u64,
-    mut visitor: T,
-    advance: fn(&mut T, &mut LiveRoom) -> bool,
-) -> Result<T, MatrixError> {
-    loop {
-        let job = move |room: &mut LiveRoom| {
-            room.require_incarnation(incarnation)?;
-            Ok((advance(&mut visitor, room), visitor))
-        };
-        match room.run_admitted(Priority::Bulk, 1, job).await? {
-            (true, done) => return Ok(done),
-            (false, unfinished) => visitor = unfinished,
-        }
+/// The room's state resets
+///
+/// Every entry that a merge has set back, with the reason and the events that would put it right.
+/// It goes through the whole room at the lowest priority, which takes a while in a large one.
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms/{room_id}/resets",
+    params(("room_id" = String, Path)),
+    responses((status = 200, body = Resets), (status = 404, body = Error))
+)]
+pub(super) async fn resets(
+    State(server): State<Arc<Server>>,
+    Path(room_id): Path<String>,
+) -> Result<Json<Resets>, MatrixError> {
+    let (turn, room) = (take_turn(&server)?, server.room(&room_id)?);
+    let reader = LiveReader::begin(room.clone()).await?;
+    let present = |room: &mut LiveRoom| Ok((room.present().parents()?, room.present().state()?));
+    let (parents, state) = room.run(Priority::Bulk, present).await?;
+    let (mut search, mut is_finished) = (ResetSearch::new(state), false);
+    while !is_finished {
+        let parents = parents.clone();
+        let advance = reader.run(move |room| {
+            let is_finished = search.is_finished(room);
+            let heads = Vec::from_iter(parents.iter().filter_map(|id| room.events().find(id)));
+            let inquiry = match is_finished {
+                true => search.look_at_present(room, &heads),
+                false => search.advance(room, EVENTS_PER_SLICE),
+            };
+            Ok((inquiry.map_err(job_error)?, search, is_finished))
+        });
+        let inquiry;
+        (inquiry, search, is_finished) = advance.await?;
+        let Some(inquiry) = inquiry else { continue };
+        let findings = trace(&reader, inquiry, turn.clone()).await?;
+        let describe = reader
+            .run(move |room| Ok((search.describe(&findings, room).map(|()| search)?, findings)));
+        (search, _) = describe.await?;
+    }
+    Ok(Json(Resets::of(search.found())))
+}
+
+/// A room's state resets, the newest first.
+#[derive(Clone, Serialize, ToSchema)]
+pub(super) struct Resets {
+    /// At most 500.
+    resets: Vec<Reset>,
+    /// How many there are in all.
+    total: usize,
+}
+
+impl Resets {
+    /// Takes them ancestors first.
+    pub fn of(all: &[Reset]) -> Self {
+        Self { resets: all.iter().rev().take(MOST_RESETS).cloned().collect(), total: all.len() }
     }
 }
 
-fn job_error(error: ExplainError) -> JobError {
+impl Focus {
+    /// Works the explanation out in short visits to the room.
+    pub async fn explain(
+        self,
+        reader: &impl RoomReader,
+        at: At,
+        turn: Turn,
+    ) -> Result<Explanation, MatrixError> {
+        let key = self.r#type.map(|it| (it, self.state_key.unwrap_or_default()));
+        let question = Question { at, key, limit: self.limit.unwrap_or(Question::USUAL_LIMIT) };
+        let inquiry = reader.run(|room| Inquiry::new(room, question).map_err(job_error)).await?;
+        let findings = trace(reader, inquiry, turn.clone()).await?;
+        let findings = reader.repeat(findings, |it, room| it.search(room)).await?;
+        // The findings go back too: freeing a large trace is no work for the room.
+        let describe =
+            reader.run(|room| Ok((findings.describe(room).map_err(job_error)?, findings)));
+        Ok(describe.await?.0)
+    }
+}
+
+fn take_turn(server: &Server) -> Result<Turn, MatrixError> {
+    let turn = server.explanations.clone().try_acquire_owned();
+    Ok(Some(
+        turn.map_err(|_| errors::overloaded("other explanations are being worked out"))?.into(),
+    ))
+}
+
+/// Copies what a merge reads, and runs the resolver away from the room.
+async fn trace(
+    reader: &impl RoomReader,
+    inquiry: Inquiry,
+    turn: Turn,
+) -> Result<Findings, MatrixError> {
+    let inquiry = reader.repeat(inquiry, |it, room| it.gather(room)).await?;
+    // The turn goes along, since this work goes on even if the client hangs up.
+    let resolve = move || Ok((Pace::Polite.run(|| inquiry.resolve()), turn));
+    Ok(errors::blocking(resolve).await?.0.map_err(job_error)?)
+}
+
+pub(super) fn job_error(error: ExplainError) -> JobError {
     match error {
         ExplainError::Room(error) => error.into(),
         ExplainError::Heads => MatrixError::invalid_param(error).into(),

@@ -20,6 +20,7 @@ mod member;
 mod members;
 mod overview;
 mod place;
+mod reader;
 mod rooms;
 mod state;
 mod status;
@@ -102,6 +103,7 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(backup::backup))
         .routes(routes!(losses::accept_losses))
         .routes(routes!(explain::explain))
+        .routes(routes!(explain::resets))
         .routes(routes!(compare::seal_page, compare::seals))
         .routes(routes!(compare::state_ids))
         .routes(routes!(compare::state_keys))
