@@ -18,10 +18,6 @@ const NAMES_PER_ADDRESS: u32 = 2;
 /// A server pays this fraction of the cost of other servers' events that it relays. An honest relay
 /// must be able to pass on all that a hostile address gets in at its end, and the honest events too.
 const RELAY_DIVISOR: u32 = 2 * NAMES_PER_ADDRESS;
-/// The rest after a costly merge, as a multiple of the time that it took: for all origins together,
-/// and for the event's own.
-const SHARED_MERGE_REST: u32 = 9;
-const ORIGIN_MERGE_REST: u32 = 39;
 
 /// What some work has cost.
 #[derive(Clone, Copy, Debug, Default)]
@@ -113,30 +109,6 @@ fn accounts(sender: &Sender) -> impl Iterator<Item = Account> {
     [Account::Name(sender.name.clone())].into_iter().chain(sender.address.map(Account::Address))
 }
 
-/// One room's budget for merges with ancient parents, each of which can hold a large room for
-/// seconds. They take turns with a rest after each, and get a tenth of the room's time at most.
-#[derive(Default)]
-pub struct MergeBudget {
-    next_turn: Time,
-    resting: HashMap<ServerName, Time>,
-}
-
-impl MergeBudget {
-    /// How long a costly event that `origin` has signed has to wait, if it has to.
-    pub fn wait(&self, now: Time, origin: &str) -> Option<Duration> {
-        let turn = self.next_turn.max(self.resting.get(origin).copied().unwrap_or_default());
-        (turn > now).then(|| turn.since(now))
-    }
-
-    /// Charges for a costly event that has just been resolved.
-    pub fn charge(&mut self, now: Time, origin: &str, took: Duration, timers: &Timers) {
-        self.next_turn = now + took * SHARED_MERGE_REST;
-        self.resting.retain(|_, until| *until > now);
-        let rest = timers.shortest_merge_rest.max(took * ORIGIN_MERGE_REST);
-        self.resting.insert(origin.into(), now + rest);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -217,15 +189,5 @@ mod tests {
             Budget::new(Rates { cpu_percent: 0, bytes_per_second: 0 }, &Timers::DEFAULT);
         budget.charge(Time::ZERO, &sender("one", 1), Cost { time: 9 * BURST, bytes: 1 << 40 });
         assert_eq!(budget.wait(Time::ZERO, &sender("one", 1)), None);
-    }
-
-    #[test]
-    fn the_origin_of_a_costly_merge_rests_longer_than_the_others() {
-        let (mut budget, second) = (MergeBudget::default(), Duration::from_secs(1));
-        assert_eq!(budget.wait(Time::ZERO, "a"), None);
-        budget.charge(Time::ZERO, "a", second, &Timers::DEFAULT);
-        assert_eq!(budget.wait(Time::ZERO, "b"), Some(9 * second));
-        assert_eq!(budget.wait(Time::ZERO + 9 * second, "b"), None);
-        assert_eq!(budget.wait(Time::ZERO + 9 * second, "a"), Some(30 * second));
     }
 }

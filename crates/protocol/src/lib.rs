@@ -16,6 +16,7 @@ mod backoff;
 pub mod budget;
 pub mod feed;
 pub mod history_streams;
+pub mod merges;
 pub mod readiness;
 
 pub mod replicas;

@@ -61,7 +61,10 @@ timers! {
     // Admission and budgets.
     /// A sender may use this much of its future budget at once, which is enough for a heal's backlog.
     budget_burst: Duration = secs(60),
-    /// The origin of a merge with ancient parents waits at least this long for its next one.
+    /// About how long the merge of a partition's two sides takes in a large room. A request that
+    /// needs it is told to come back then.
+    large_merge: Duration = millis(300),
+    /// The origin of a large merge waits at least this long for its next one.
     shortest_merge_rest: Duration = secs(1),
     /// A job stops taking in events after this long, so that joins get their turn.
     delivery_slice: Duration = millis(10),
@@ -91,7 +94,9 @@ timers! {
     longest_merge_series: Duration = secs(120),
     /// A merge that is due is left for this long to events whose state no witness has to sign.
     merge_overdue: Duration = secs(3),
-    /// Branches that cost as much as the whole room to merge are left to gather for this long.
+    /// While another server's large merge is being worked out, ours waits this long for it.
+    foreign_merge: Duration = secs(2),
+    /// New events keep off a remote server's costly merge for this long.
     costly_deferral: Duration = secs(600),
     /// A backlog of which nothing has come for this long has stalled, and is not waited for.
     backlog_silence: Duration = secs(3),

@@ -1,7 +1,7 @@
 //! Resolving very many forward extremities without holding up their room.
 //!
-//! Any member can make thousands of them. Their merge is worked out on a copy of the room's
-//! history, and the room then only takes in the result.
+//! Any member can make thousands of them. Their merge is worked out on another
+//! thread, and the room then only takes in the result.
 
 use std::sync::Arc;
 
@@ -16,9 +16,7 @@ const WORK_IN_ROOM: usize = 50_000;
 
 /// Whether the state after `heads` should be worked out [beside](Proving::merge_beside) the room.
 pub fn is_costly(room: &mut LiveRoom, heads: &[EventId]) -> Result<bool, JobError> {
-    // The copy is made on the room's thread too, so it only pays for a merge that costs more.
-    let limit = WORK_IN_ROOM.max(room.len());
-    Ok(room.is_merge_above(heads, limit)?)
+    Ok(room.is_merge_above(heads, WORK_IN_ROOM)?)
 }
 
 impl Proving {

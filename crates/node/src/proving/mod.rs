@@ -29,7 +29,7 @@ pub struct Proving {
     notes: Notes,
     client: Client,
     streams: Arc<Mutex<HistoryStreams<HistoryProver>>>,
-    /// A merge beside a room needs a copy of that room's history, so there is one at a time.
+    /// A merge of all forward extremities can take hundreds of megabytes, so there is one at a time.
     detached_merge: Arc<Semaphore>,
 }
 

@@ -83,6 +83,8 @@ pub struct Summary {
     pub waiting: usize,
     /// Those of them that only wait for their turn, as a costly merge or in their sender's budget.
     pub postponed: usize,
+    /// How many large merges have been worked out beside the room since it was read.
+    pub merges_adopted: u64,
     /// Whether its files may still hold remains of content that a redaction has erased.
     pub needs_scrub: bool,
     /// Whether part of its log has yet to be checked for damage since it was loaded.
@@ -146,6 +148,7 @@ impl RoomHandle {
             resolved: 0,
             waiting: 0,
             postponed: 0,
+            merges_adopted: 0,
             needs_scrub: false,
             has_unchecked_records: false,
         };

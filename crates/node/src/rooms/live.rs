@@ -177,6 +177,7 @@ impl LiveRoom {
             resolved,
             waiting,
             postponed: self.postponed().len(),
+            merges_adopted: self.door.merges_adopted,
             needs_scrub: self.room.log().needs_scrub(),
             has_unchecked_records: self.room.log().has_unchecked_records(),
         }

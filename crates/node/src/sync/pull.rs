@@ -12,6 +12,7 @@ use roomstate_protocol::sync::chunk::MAX_EVENTS;
 use roomstate_protocol::sync::pull::{Answer, Ending, Fetched, NEARBY, Pull, Step};
 use roomstate_protocol::sync::wire::{Heads, SHARED_CONTACTS};
 use roomstate_protocol::sync::{Input, Report, Request};
+use roomstate_room::Inserted;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::client::{Remote, priority};
@@ -216,7 +217,7 @@ impl<'a> Driver<'a> {
                 Step::Sample { part, step } => {
                     let samples = self.leader.log(part, step).await?;
                     let count = move |room: &mut LiveRoom| {
-                        Ok(samples.iter().take_while(|id| room.position(id).is_some()).count())
+                        Ok(samples.iter().take_while(|id| is_held(room, id)).count())
                     };
                     Answer::Sampled(self.sync.room.run(Priority::Live, count).await?)
                 }
@@ -235,7 +236,12 @@ impl<'a> Driver<'a> {
 
     async fn compare(&self, lists_all: bool) -> Result<Answer, StepError> {
         let heads = self.theirs.heads.clone();
-        let compare = move |room: &mut LiveRoom| Ok((keep_lacking(room, heads), log::tally(room)));
+        let theirs = self.theirs.log;
+        let compare = move |room: &mut LiveRoom| {
+            // Postponed events are not in our log yet, so its digest says nothing of what we lack.
+            let is_comparable = room.postponed().is_empty() || room.require_caught_up().is_err();
+            Ok((keep_lacking(room, heads), if is_comparable { log::tally(room) } else { theirs }))
+        };
         let (mut lacking, ours) = self.sync.room.run(Priority::Live, compare).await?;
         let mut after = None;
         for _ in 0..if lists_all && lacking.is_empty() { MAX_PAGES } else { 0 } {
@@ -417,8 +423,13 @@ impl<'a> Driver<'a> {
     }
 }
 
+/// An event that only waits for a turn is not fetched again, unless the room has yet to catch up.
+fn is_held(room: &LiveRoom, id: &EventId) -> bool {
+    room.position(id).is_some() || room.is_held_up(id) && room.require_caught_up().is_ok()
+}
+
 fn keep_lacking(room: &LiveRoom, mut ids: Vec<EventId>) -> Vec<EventId> {
-    ids.retain(|id| room.position(id).is_none());
+    ids.retain(|id| !is_held(room, id));
     ids
 }
 
@@ -460,6 +471,7 @@ impl Intake {
                     return Ok(Some(absent));
                 }
                 None => match self.delivery.admit(room, event)? {
+                    Ok(Inserted::Waiting) => self.inserted += 1,
                     Ok(_) | Err(JobError::Refused(_)) => self.inserted += room.len() - before,
                     Err(error) if error.retry_after().is_some() => return Err(error),
                     Err(_) => drop(self.unusable.insert(id)),

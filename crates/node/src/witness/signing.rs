@@ -150,8 +150,9 @@ impl Witness {
         let waiting = async {
             let (mut priority, mut pauses) = (Priority::Join, Backoff::new(&timers.witness_looks));
             loop {
-                let at = at.clone();
+                let (at, asker) = (at.clone(), payer.clone());
                 let job = move |room: &mut LiveRoom| match is_for_feed {
+                    _ if awaits_merge(room, &at, asker) => Ok(Outcome::Unresolved),
                     true => try_to_observe_for_feed(room, &at, priority),
                     false => try_to_observe(room, &at, priority),
                 };
@@ -183,6 +184,12 @@ impl Witness {
         *next = now + Timers::DEFAULT.rest_after_ancient_question;
         Ok(Priority::Bulk)
     }
+}
+
+/// Whether the state after these heads has yet to be worked out beside the room.
+fn awaits_merge(room: &mut LiveRoom, at: &At, asker: Option<Sender>) -> bool {
+    let asker = asker.unwrap_or_else(|| room.context.settings.name.as_str().into());
+    matches!(at, At::Heads(heads) if matches!(room.require_merged(heads, asker), Err(JobError::Overloaded { .. })))
 }
 
 fn try_to_observe_for_feed(

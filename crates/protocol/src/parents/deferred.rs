@@ -21,8 +21,12 @@ pub(super) enum Reason {
     OtherSide,
     /// It lags, and is merged together with others that do.
     Lagging,
-    /// Its merge costs as much as the whole room, and anybody could have made it.
+    /// It is a merge that has cost as much as the whole room, and others may not have had time for it.
     Costly,
+    /// Merging it would cost as much as the whole room. Anybody can make such a branch, and every
+    /// server would merge it at the same time, each in a shape of its own. So no user's event does,
+    /// unless there is a restriction on it.
+    Ancient,
 }
 
 /// The forward extremities that are left for later.
@@ -37,6 +41,8 @@ pub(super) struct Deferred {
     lagging_since: Option<Time>,
     /// Until when a backlog is expected, or when the last one ended.
     backlog_until: Time,
+    /// Until when another server's merge is expected to resolve.
+    foreign_merge_until: Time,
     /// When somebody last merged a far branch, or was given the parents to do so.
     merged_at: Time,
     /// This server's own quiet period.
@@ -52,6 +58,7 @@ impl Deferred {
             costly_since: None,
             lagging_since: None,
             backlog_until: Time::ZERO,
+            foreign_merge_until: Time::ZERO,
             merged_at: Time::ZERO,
             quiet_period: random.random_range(timers.merge_quiet_period.clone()),
             random,
@@ -62,7 +69,7 @@ impl Deferred {
         match reason {
             Reason::Costly => _ = self.costly_since.get_or_insert(now),
             Reason::Lagging => _ = self.lagging_since.get_or_insert(now),
-            Reason::OtherSide => {}
+            Reason::OtherSide | Reason::Ancient => {}
         }
         self.tips.insert(tip, (reason, oldest));
     }
@@ -106,6 +113,10 @@ impl Deferred {
         self.quiet_period = self.random.random_range(self.timers.merge_quiet_period.clone());
     }
 
+    pub fn expect_merge(&mut self, now: Time) {
+        self.foreign_merge_until = now + self.timers.foreign_merge;
+    }
+
     pub fn note_backlog(&mut self, now: Time, more: bool) {
         self.backlog_until = if more { now + self.timers.backlog_silence } else { now };
     }
@@ -147,7 +158,7 @@ impl Deferred {
         if let Some(since) = self.lagging_since.filter(|_| !has_restriction && !has_other_side) {
             deadline = deadline.max(self.merged_at.min(since + self.timers.longest_merge_series));
         }
-        Some(wanted.min(deadline + self.quiet_period))
+        Some(wanted.max(self.foreign_merge_until).min(deadline + self.quiet_period))
     }
 
     fn mergeable_with_details(
@@ -157,6 +168,10 @@ impl Deferred {
         let takes_costly =
             self.costly_since.is_some_and(|it| now.since(it) >= self.timers.costly_deferral);
         let tips = self.tips.iter().map(|(tip, details)| (*tip, *details));
-        tips.filter(move |(_, (reason, _))| takes_costly || *reason != Reason::Costly)
+        tips.filter(move |(_, (reason, _))| match reason {
+            Reason::OtherSide | Reason::Lagging => true,
+            Reason::Costly => takes_costly,
+            Reason::Ancient => false,
+        })
     }
 }

@@ -317,7 +317,7 @@ impl Parents {
         let reason = match comparison.branch(tip, branch) {
             Branch::Near => return false,
             Branch::OtherSide => Reason::OtherSide,
-            Branch::Lagging if room.is_ancient(event) => Reason::Costly,
+            Branch::Lagging if room.is_ancient(event) => Reason::Ancient,
             Branch::Lagging => Reason::Lagging,
         };
         let oldest = comparison.oldest_added(tip, choice).unwrap_or(event);
@@ -363,6 +363,12 @@ impl Parents {
         if !self.merged.contains(merge) {
             self.deferred.insert(now, merge, Reason::Costly, merge);
         }
+    }
+
+    /// Says that another server's large merge has arrived, and is not resolved yet. It most likely
+    /// takes in the far branches, so ours can wait.
+    pub fn expect_merge(&mut self, now: Time) {
+        self.deferred.expect_merge(now);
     }
 
     /// Says that many events are about to arrive at once.

@@ -290,7 +290,7 @@ fn one_template_merges_a_lagging_branch_but_all_do_if_it_has_a_ban() {
 }
 
 #[test]
-fn an_ancient_branch_waits_for_minutes_but_a_restriction_on_it_does_not() {
+fn no_user_s_event_merges_an_ancient_branch_unless_a_restriction_is_on_it() {
     let mut server = Server::new(1);
     let main = server.room.chain(&[TIP], 5000);
     let [message, ban] =
@@ -300,7 +300,7 @@ fn an_ancient_branch_waits_for_minutes_but_a_restriction_on_it_does_not() {
     server.wait(*TIMERS.merge_quiet_period.end());
     assert_eq!(server.for_event(), [main, ban]);
     server.wait(TIMERS.costly_deferral);
-    assert_eq!(server.for_event(), [main, message, ban]);
+    assert_eq!(server.for_event(), [main, ban]);
 }
 
 #[test]

@@ -1,19 +1,23 @@
-//! Resolving very many states on a copy of the history, so that the original stays free.
+//! Working out a large merge on another thread, so that the history stays free meanwhile.
 
-use roomstate_rules::Key;
+use roomstate_rules::{Key, Names};
 use smallvec::SmallVec;
 
-use super::{Fork, History, StateId};
+use super::reuse::{Kept, Reuse};
+use super::{History, StateId};
 use crate::{Event, apply};
 
 /// What making one parent's state ready to read costs, in differing entries.
 const WORK_PER_PARENT: usize = 32;
+/// Moving a kept merge costs this many times more for each difference than a new merge does.
+const DEARER_SHIFT: usize = 8;
 
-/// A resolution that has yet to be worked out. It holds a copy of the whole history.
+/// A resolution that has yet to be worked out.
 #[derive(Debug)]
 pub struct Detached {
-    fork: Fork,
-    events: Vec<Event>,
+    /// It has no names and cannot find an event by its ID, since a merge needs neither.
+    history: History,
+    parents: SmallVec<[StateId; 4]>,
 }
 
 /// The result of a [`Detached`] resolution, for the history that it was taken from.
@@ -23,6 +27,7 @@ pub struct Resolution {
     /// A state that the original has too.
     base: StateId,
     changes: Vec<(Key, Option<Event>)>,
+    kept: Option<Kept>,
 }
 
 impl History {
@@ -43,37 +48,60 @@ impl History {
         work
     }
 
-    /// Whether the resolution of the states after `events` is remembered.
+    /// Whether the resolution of the states after `events` is remembered, or they are all one state.
     pub fn has_resolved(&self, events: &[Event]) -> bool {
         let parents = self.states_after(events);
-        self.reuse.as_ref().is_some_and(|reuse| reuse.result(&parents).is_some())
+        parents.len() < 2
+            || self.reuse.as_ref().is_some_and(|reuse| reuse.result(&parents).is_some())
     }
 
-    /// Copies the history, to resolve the states after `events` elsewhere.
-    pub fn detach(&self, events: Vec<Event>) -> Detached {
-        Detached { fork: Fork::of(self), events }
+    /// Whether resolving the states after `events` takes more work than comparing `limit` entries,
+    /// and no merge that is kept is similar enough to start from.
+    pub fn is_large_merge(&mut self, events: &[Event], limit: usize) -> bool {
+        !self.has_resolved(events)
+            && self.merge_work(events, limit) > limit
+            && !self.keeps_similar(&self.states_after(events), limit / DEARER_SHIFT)
+    }
+
+    /// Prepares to resolve the states after `events` on another thread. That shares the events and
+    /// the tree of states with this history, and copies only the states that are ready to read.
+    pub fn detach(&mut self, events: &[Event]) -> Detached {
+        let parents = self.states_after(events);
+        let history = History {
+            room_id: String::new(),
+            names: Names::default(),
+            events: self.events.share(),
+            states: self.states.share(),
+            arrays: self.arrays.clone(),
+            reuse: Some(Reuse::default()),
+            conflicts_met: 0,
+            ..*self
+        };
+        Detached { history, parents }
     }
 
     /// Remembers a resolution that was [detached](Self::detach) from this very history.
-    pub fn adopt(&mut self, Resolution { parents, base, changes }: Resolution) {
+    pub fn adopt(&mut self, Resolution { parents, base, changes, kept }: Resolution) {
         self.tidy();
         let base = self.snapshot(base);
         let Ok(resolved) = apply(self, base, changes);
         if let Some(reuse) = &mut self.reuse {
-            reuse.adopt(parents, resolved.id());
+            reuse.adopt(parents, resolved.id(), kept);
         }
     }
 }
 
 impl Detached {
     /// Does the work.
-    pub fn resolve(mut self) -> Resolution {
-        let (parents, fork) = (self.fork.states_after(&self.events), &mut self.fork);
-        let resolved = fork.state_after(&self.events);
-        let base = fork.lineage(resolved).find(|state| parents.binary_search(state).is_ok());
-        let base = base.unwrap_or(StateId::EMPTY);
-        let (pair, mut changes) = (fork.snapshots([base, resolved]), Vec::new());
-        fork.visit_differing_entries(pair, |key, [_, new]| changes.push((key, new)));
-        Resolution { parents, base, changes }
+    pub fn resolve(self) -> Resolution {
+        let Self { mut history, parents } = self;
+        let newest_shared = history.states.newest();
+        let resolved = history.resolution_of(&parents);
+        let base = history.lineage(resolved.id()).find(|state| *state <= newest_shared);
+        let base = history.snapshot(base.unwrap_or_default());
+        let mut changes = Vec::new();
+        history.visit_differing_entries([base, resolved], |key, [_, new]| changes.push((key, new)));
+        let kept = history.reuse.and_then(Reuse::into_newest);
+        Resolution { parents, base: base.id(), changes, kept }
     }
 }

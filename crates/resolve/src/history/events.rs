@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use foldhash::fast::RandomState;
 use hashbrown::{HashMap, HashTable};
@@ -9,21 +10,22 @@ use roomstate_event::EventId;
 use roomstate_rules::{AuthFields, Key, PackedAuthFields, Patterns};
 
 use super::StateId;
+use super::column::Column;
 use crate::merge::SETTINGS;
 use crate::{Edges, Event, Facts, Verdict};
 
 /// Events in an order that has ancestors first, at about 90 bytes each.
 #[derive(Clone, Debug, Default)]
 pub struct EventTable {
-    ids: Vec<EventId>,
+    ids: Column<EventId>,
     by_id: HashTable<Event>,
     hasher: RandomState,
-    rows: Vec<Row>,
+    rows: Column<Row>,
     patterns: Patterns,
     /// The timestamp and height of each event whose row is too narrow for one of them.
     outsized: HashMap<Event, (i64, u32)>,
     /// For each event, its `prev_events` and then its `auth_events`.
-    edges: Vec<Event>,
+    edges: Column<Event>,
     /// The depth and skip pointer of each accepted power-levels event.
     mainlines: HashMap<Event, (u32, Option<Event>)>,
     heads: BTreeSet<Event>,
@@ -54,7 +56,24 @@ pub struct Row {
     /// Or [`OUTSIZED`].
     height: u16,
     /// Above the marks, which of its `auth_events` are the power levels, from 1 up.
-    marks: u8,
+    marks: Marks,
+}
+
+/// The only part of a row that changes later. One thread sets marks, and none is ever cleared.
+#[derive(Debug)]
+struct Marks(AtomicU8);
+
+impl Marks {
+    #[inline]
+    fn get(&self) -> u8 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+impl Clone for Marks {
+    fn clone(&self) -> Self {
+        Self(self.get().into())
+    }
 }
 
 const _: () = assert!(size_of::<Row>() == 32);
@@ -72,23 +91,37 @@ const MARK_BITS: u32 = 4;
 impl Row {
     /// Whether the state after it was made for it, from the one before. If not, they are the same.
     pub fn changes_state(&self) -> bool {
-        self.marks & CHANGES_STATE != 0
+        self.marks.get() & CHANGES_STATE != 0
     }
 
     /// Reads fields far enough apart to bring the whole row into the cache.
     pub fn touch(&self) -> u32 {
-        self.auth_fields.sender.index() as u32 ^ self.edges_start ^ u32::from(self.marks)
+        self.auth_fields.sender.index() as u32 ^ self.edges_start ^ u32::from(self.marks.get())
     }
 
     /// Returns whether the mark is new.
-    fn mark(&mut self, mark: u8) -> bool {
-        let is_new = self.marks & mark == 0;
-        self.marks |= mark;
-        is_new
+    fn mark(&self, mark: u8) -> bool {
+        let marks = self.marks.get();
+        self.marks.0.store(marks | mark, Ordering::Relaxed);
+        marks & mark == 0
     }
 }
 
 impl EventTable {
+    /// A table with the same events, for another thread. No event may be added to it, and it has no
+    /// index by ID.
+    pub fn share(&mut self) -> Self {
+        Self {
+            ids: self.ids.share(),
+            rows: self.rows.share(),
+            edges: self.edges.share(),
+            patterns: self.patterns.clone(),
+            outsized: self.outsized.clone(),
+            mainlines: self.mainlines.clone(),
+            ..Self::default()
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.ids.len()
     }
@@ -99,9 +132,8 @@ impl EventTable {
     }
 
     pub fn find(&self, id: &EventId) -> Option<Event> {
-        let indexed = self.by_id.len();
-        match self.ids[indexed..].iter().rposition(|newest| newest == id) {
-            Some(at) => Some(Event::from_index(indexed + at)),
+        match (self.by_id.len()..self.len()).rfind(|&newest| self.ids[newest] == *id) {
+            Some(at) => Some(Event::from_index(at)),
             None => {
                 self.by_id.find(self.hasher.hash_one(id), |&event| self.id(event) == *id).copied()
             }
@@ -138,19 +170,24 @@ impl EventTable {
     pub fn parents(&self, event: Event) -> &[Event] {
         let row = self.row(event);
         let len = usize::from(row.prev_len) + usize::from(row.auth_len);
-        &self.edges[row.edges_start as usize..][..len]
+        self.edges_at(row.edges_start as usize, len)
     }
 
     #[inline]
     pub fn prev(&self, event: Event) -> &[Event] {
         let row = self.row(event);
-        &self.edges[row.edges_start as usize..][..row.prev_len.into()]
+        self.edges_at(row.edges_start as usize, row.prev_len.into())
     }
 
     #[inline]
     pub fn auth(&self, event: Event) -> &[Event] {
         let row = self.row(event);
-        &self.edges[row.edges_start as usize + usize::from(row.prev_len)..][..row.auth_len.into()]
+        self.edges_at(row.edges_start as usize + usize::from(row.prev_len), row.auth_len.into())
+    }
+
+    #[inline]
+    fn edges_at(&self, start: usize, len: usize) -> &[Event] {
+        &self.edges[start..start + len]
     }
 
     /// Inlined, since most callers want one field, and each may cost a wait for memory.
@@ -164,16 +201,16 @@ impl EventTable {
             OUTSIZED => self.outsized[&event].1,
             height => height.into(),
         };
-        let place = usize::from(row.marks >> MARK_BITS).checked_sub(1);
+        let place = usize::from(row.marks.get() >> MARK_BITS).checked_sub(1);
         Facts { height, power_levels: place.map(|at| self.auth(event)[at]), depth, skip }
     }
 
     pub fn involves_others(&self, event: Event) -> bool {
-        self.row(event).marks & INVOLVES_OTHERS != 0
+        self.row(event).marks.get() & INVOLVES_OTHERS != 0
     }
 
     pub fn underlies_settings(&self, event: Event) -> bool {
-        self.row(event).marks & UNDERLIES_SETTINGS != 0
+        self.row(event).marks.get() & UNDERLIES_SETTINGS != 0
     }
 
     pub fn heads(&self) -> &BTreeSet<Event> {
@@ -206,10 +243,9 @@ impl EventTable {
             auth_len: edges.auth.len() as u8,
             timestamp: narrow,
             height,
-            marks: levels.map_or(0, |at| at as u8 + 1) << MARK_BITS,
+            marks: Marks((levels.map_or(0, |at| at as u8 + 1) << MARK_BITS).into()),
         });
-        self.edges.extend_from_slice(&edges.prev);
-        self.edges.extend_from_slice(&edges.auth);
+        self.edges.extend(edges.iter());
         self.ids.push(id);
         self.derive_hints(event);
         event
@@ -230,11 +266,12 @@ impl EventTable {
         }
     }
 
-    /// For an event that changes the state.
-    pub fn set_after(&mut self, event: Event, after: StateId) {
-        let row = &mut self.rows[event.index()];
-        row.after = after;
-        row.mark(CHANGES_STATE);
+    /// Says that the event which was just pushed changes the state.
+    pub fn set_after(&mut self, after: StateId) {
+        if let Some(row) = self.rows.last_mut() {
+            row.after = after;
+            row.mark(CHANGES_STATE);
+        }
     }
 
     fn derive_hints(&mut self, event: Event) {
@@ -251,7 +288,7 @@ impl EventTable {
         }
         let involves_others = |cited: &Row| match cited.auth_fields.key {
             Some(other) if other != key => !SETTINGS.contains(&other),
-            _ => cited.marks & INVOLVES_OTHERS != 0,
+            _ => cited.marks.get() & INVOLVES_OTHERS != 0,
         };
         if self.auth(event).iter().any(|&cited| involves_others(self.row(cited))) {
             self.rows[event.index()].mark(INVOLVES_OTHERS);
@@ -263,7 +300,7 @@ impl EventTable {
     fn cover(&mut self, parents: &[Event]) {
         let mut pending = crate::Events::from_slice(parents);
         while let Some(event) = pending.pop() {
-            let row = &mut self.rows[event.index()];
+            let row = self.row(event);
             if !row.mark(HAS_ACCEPTED_DESCENDANT) {
                 continue;
             }

@@ -53,9 +53,8 @@ impl Hosted {
         states.dedup();
         self.0.tidy();
         match states[..] {
-            [] => StateId::EMPTY,
             [only] => only,
-            _ => self.0.merge(&states).id(),
+            _ => self.0.resolution_of(&states).id(),
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod arrays;
 mod checkpoint;
+mod column;
 mod detached;
 mod events;
 mod fork;
@@ -165,7 +166,7 @@ impl History {
             let Ok(counts) = recount(self, before, &entries);
             let after = self.states.add_after(before.id, replaced, event);
             self.write(after, before, &entries, &counts);
-            self.events.set_after(event, after);
+            self.events.set_after(after);
         }
         event
     }

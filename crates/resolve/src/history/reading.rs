@@ -54,6 +54,16 @@ impl History {
         states
     }
 
+    /// The resolution of any number of distinct states, which are in order.
+    #[inline]
+    pub(super) fn resolution_of(&mut self, states: &[StateId]) -> Snapshot {
+        match states {
+            [] => Snapshot::default(),
+            [only] => self.snapshot(*only),
+            _ => self.merge(states),
+        }
+    }
+
     /// Visits, in order, every event whose count differs between two closures, with both counts.
     pub fn visit_differing_counts(
         &self,
@@ -110,12 +120,7 @@ impl World for History {
     }
 
     fn state_after(&mut self, events: &[Event]) -> Result<Snapshot, Infallible> {
-        let states = self.states_after(events);
-        Ok(match states[..] {
-            [] => Snapshot::default(),
-            [only] => self.snapshot(only),
-            _ => self.merge(&states),
-        })
+        Ok(self.resolution_of(&self.states_after(events)))
     }
 
     fn expect(&self, events: impl Iterator<Item = Event> + Clone, cited: bool) {

@@ -64,12 +64,15 @@ impl History {
 
     /// Counts the whole closure afresh. Citers come after what they cite, so one pass will do.
     fn sweep(&mut self, id: StateId, route: &Route) -> Snapshot {
-        let mut entries = vec![0; self.names.len()];
-        self.visit_differing_entries([Snapshot::default(), route.start], |key, [_, event]| {
+        let mut entries = Vec::with_capacity(self.names.len());
+        let mut set = |key: Key, event| {
+            entries.resize(entries.len().max(key.index() + 1), 0);
             entries[key.index()] = Event::encode(event);
+        };
+        self.visit_differing_entries([Snapshot::default(), route.start], |key, [_, event]| {
+            set(key, event)
         });
-        self.entries_along(route)
-            .for_each(|(key, event)| entries[key.index()] = Event::encode(event));
+        self.entries_along(route).for_each(|(key, event)| set(key, event));
 
         let (mut counts, mut len) = (vec![0; self.len()], 0);
         for event in entries.iter().filter_map(|&entry| Event::decode(entry)) {

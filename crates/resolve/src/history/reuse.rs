@@ -21,7 +21,7 @@ const MOST_EVENTS_KEPT: usize = 400_000;
 /// About what one event costs in a kept merge.
 const BYTES_PER_EVENT: usize = 150;
 const MOST_RESULTS: usize = 1024;
-const MOST_ADOPTED: usize = 4;
+const MOST_ADOPTED: usize = 16;
 /// Pairing up old and new parents is quadratic.
 const MOST_PARENTS: usize = 20;
 
@@ -36,7 +36,7 @@ pub struct Reuse {
 }
 
 #[derive(Debug)]
-struct Kept {
+pub struct Kept {
     merge: Merge,
     parents: Vec<StateId>,
     resolved: StateId,
@@ -68,9 +68,22 @@ impl Reuse {
         self.kept.iter().map(|kept| kept.merge.size() * BYTES_PER_EVENT).sum()
     }
 
-    pub fn adopt(&mut self, parents: SmallVec<[StateId; 4]>, resolved: StateId) {
+    pub fn adopt(
+        &mut self,
+        parents: SmallVec<[StateId; 4]>,
+        resolved: StateId,
+        kept: Option<Kept>,
+    ) {
         self.adopted.insert(0, (parents, resolved));
         self.adopted.truncate(MOST_ADOPTED);
+        if let Some(kept) = kept {
+            self.keep(Kept { resolved, ..kept });
+        }
+    }
+
+    /// The merge that was kept last.
+    pub fn into_newest(mut self) -> Option<Kept> {
+        self.kept.pop()
     }
 
     fn keep(&mut self, kept: Kept) {
@@ -109,7 +122,8 @@ impl History {
             self.conflicts_met += merge.size() as u64;
             return resolved;
         };
-        let (merge, parents, resolved) = match self.find_similar(&reuse.kept, &parents) {
+        let (merge, parents, resolved) = match self.find_similar(&reuse.kept, &parents, usize::MAX)
+        {
             Some((at, Shift { parents, keys, events })) => {
                 let Kept { mut merge, resolved, .. } = reuse.kept.remove(at);
                 let resolved = self.snapshot(resolved);
@@ -132,9 +146,23 @@ impl History {
         resolved
     }
 
-    /// Looks ever further afield, until starting afresh would be no more work.
-    fn find_similar(&mut self, kept: &[Kept], parents: &[Snapshot]) -> Option<(usize, Shift)> {
-        let largest = kept.iter().map(|kept| kept.merge.size()).max()?;
+    /// Whether a merge is kept whose parents are each within `most` changes of one of these.
+    pub(super) fn keeps_similar(&mut self, states: &[StateId], most: usize) -> bool {
+        let parents: Vec<_> = states.iter().rev().map(|&state| self.snapshot(state)).collect();
+        let Some(reuse) = self.reuse.take() else { return false };
+        let is_found = self.find_similar(&reuse.kept, &parents, most).is_some();
+        self.reuse = Some(reuse);
+        is_found
+    }
+
+    /// Looks ever further afield, up to `most` changes, until starting afresh would be no more work.
+    fn find_similar(
+        &mut self,
+        kept: &[Kept],
+        parents: &[Snapshot],
+        most: usize,
+    ) -> Option<(usize, Shift)> {
+        let largest = kept.iter().map(|kept| kept.merge.size()).max()?.min(most);
         let mut limit = SMALLEST_KEPT / 2;
         while limit < largest && parents.len() <= MOST_PARENTS {
             let is_small = |&other| {

@@ -114,7 +114,7 @@ impl History {
             self.events.push(Arrival { id, auth_fields, timestamp, verdict, facts, before }, edges);
         self.states.claim(before, event);
         if changes_state {
-            self.events.set_after(event, self.states.add_after(before, saved.replaced, event));
+            self.events.set_after(self.states.add_after(before, saved.replaced, event));
         }
         Ok(event)
     }

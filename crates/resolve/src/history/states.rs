@@ -3,6 +3,7 @@
 use hashbrown::{HashMap, HashSet};
 
 use super::arrays::Array;
+use super::column::Column;
 use crate::Event;
 
 /// A state is old once this many others have been made since.
@@ -41,10 +42,10 @@ pub struct Moment {
 /// A tree of states. The root is the empty state, and a state's base has a smaller ID.
 #[derive(Clone, Debug)]
 pub struct States {
-    rows: Vec<Row>,
+    rows: Column<Row>,
     others: Vec<Other>,
     /// Those of `others`.
-    changes: Vec<Change>,
+    changes: Column<Change>,
     live: HashMap<StateId, Live>,
     clock: u64,
 }
@@ -112,9 +113,9 @@ impl Row {
 impl Default for States {
     fn default() -> Self {
         Self {
-            rows: vec![Row { base: StateId::EMPTY, change: [None; 2] }],
+            rows: vec![Row { base: StateId::EMPTY, change: [None; 2] }].into(),
             others: vec![Other::default()],
-            changes: Vec::new(),
+            changes: Column::default(),
             live: HashMap::new(),
             clock: 0,
         }
@@ -122,6 +123,22 @@ impl Default for States {
 }
 
 impl States {
+    /// A tree with the same states, for another thread. The two grow apart.
+    pub fn share(&mut self) -> Self {
+        Self {
+            rows: self.rows.share(),
+            others: self.others.clone(),
+            changes: self.changes.share(),
+            live: self.live.clone(),
+            clock: self.clock,
+        }
+    }
+
+    /// The state that was made last.
+    pub fn newest(&self) -> StateId {
+        StateId(self.rows.len() as u32 - 1)
+    }
+
     pub fn add(&mut self, base: StateId, changes: impl IntoIterator<Item = Change>) -> StateId {
         self.changes.extend(changes);
         let place = Event::decode(self.others.len() as u32);
@@ -136,7 +153,7 @@ impl States {
 
     fn push(&mut self, row: Row) -> StateId {
         self.rows.push(row);
-        StateId(self.rows.len() as u32 - 1)
+        self.newest()
     }
 
     /// Whether the 32-bit offsets leave room for any one more step.
@@ -146,7 +163,7 @@ impl States {
 
     /// Roughly how much memory the tree takes.
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.rows[..]) + size_of_val(&self.others[..]) + size_of_val(&self.changes[..])
+        self.rows.bytes() + size_of_val(&self.others[..]) + self.changes.bytes()
     }
 
     pub fn base(&self, state: StateId) -> StateId {

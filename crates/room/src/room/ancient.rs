@@ -4,10 +4,13 @@
 //! conflict. A room can postpone such events, so that its owner decides when each is worked out.
 //! They wait in the log like any other, and get the same answer whenever that is.
 
-use roomstate_event::EventId;
+use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{Edges, Event};
 
-use crate::{Log, Room, RoomError};
+use crate::{Inserted, Log, Room, RoomError};
+
+/// A merge is large if it compares more entries and counts than this. It then takes about 20 ms.
+const LARGE_MERGE: usize = 16_384;
 
 #[derive(Debug, Default)]
 pub struct Ancient {
@@ -60,9 +63,51 @@ impl<L: Log> Room<L> {
     /// Whether building on these resolved events is costly: their states are far apart in size,
     /// or one is both ancient and no longer in memory. A long fork that goes on is neither.
     pub fn is_costly(&mut self, parents: &[EventId]) -> Result<bool, RoomError> {
-        let find = |id: &EventId| self.dag.history.find(id).ok_or(RoomError::Unresolved(*id));
-        let prev = parents.iter().map(find).collect::<Result<_, _>>()?;
+        let prev = self.all_resolved(parents)?.into();
         self.should_postpone(&Edges { prev, ..Edges::default() })
+    }
+
+    /// Whether merging these resolved events is worth [detaching](Self::detach_merge). It no longer
+    /// is once the result has been adopted.
+    pub fn is_large_merge(&mut self, parents: &[EventId]) -> Result<bool, RoomError> {
+        let prev = self.all_resolved(parents)?.into();
+        self.is_large(&Edges { prev, ..Edges::default() })
+    }
+
+    /// Whether these resolved events have more than one state after them.
+    pub fn is_merge(&self, parents: &[EventId]) -> bool {
+        let history = &self.dag.history;
+        let mut states =
+            parents.iter().filter_map(|id| history.find(id)).map(|it| history.after(it));
+        states.next().is_some_and(|first| states.any(|other| other != first))
+    }
+
+    /// Whether the event waits, directly or through other waiting events, for one that is postponed.
+    /// Nobody needs to send anything for it until that one has had its turn.
+    pub fn is_held_up(&self, id: &EventId) -> bool {
+        self.dag.waiting.is_held_up(id)
+    }
+
+    /// Like [`insert`](Self::insert), but even an event that lacks nothing is left to
+    /// [`resume`](Self::resume).
+    pub fn insert_postponed(&mut self, pdu: &Pdu) -> Result<Inserted, RoomError> {
+        self.insert_or_postpone(pdu, true)
+    }
+
+    pub(crate) fn should_postpone_woken(&mut self, edges: &Edges) -> Result<bool, RoomError> {
+        Ok(self.dag.ancient.postpones_woken
+            || self.should_postpone(edges)?
+            || self.is_large(edges)?)
+    }
+
+    fn is_large(&mut self, edges: &Edges) -> Result<bool, RoomError> {
+        if self.dag.ancient.limit.is_none() || self.dag.history.has_resolved(&edges.prev) {
+            return Ok(false);
+        }
+        // Measuring an ancient state means recalling it, which is better done beside the room too.
+        Ok(self.should_postpone(edges)?
+            || 2 * self.len() > LARGE_MERGE
+                && self.dag.history.is_large_merge(&edges.prev, LARGE_MERGE))
     }
 
     pub(crate) fn should_postpone(&mut self, edges: &Edges) -> Result<bool, RoomError> {

@@ -92,6 +92,10 @@ impl<L: Log> Room<L> {
 
     /// Takes an event in, and resolves all that then can be.
     pub fn insert(&mut self, pdu: &Pdu) -> Result<Inserted, RoomError> {
+        self.insert_or_postpone(pdu, false)
+    }
+
+    fn insert_or_postpone(&mut self, pdu: &Pdu, postpones: bool) -> Result<Inserted, RoomError> {
         self.dag.history.check_copy(pdu)?;
         if let Some(event) = self.dag.history.find(&pdu.id()) {
             self.keep_better_copy(event, pdu)?;
@@ -108,7 +112,7 @@ impl<L: Log> Room<L> {
         let erased = self.erased_copy(pdu);
         let pdu = erased.as_ref().unwrap_or(pdu);
         match self.dag.history.find_edges(pdu) {
-            Ok(edges) if self.should_postpone(&edges)? => {
+            Ok(edges) if postpones || self.should_postpone(&edges)? => {
                 let place = self.write_waiting(pdu)?;
                 self.dag.postpone(pdu.id(), place);
                 Ok(Inserted::Waiting)
@@ -175,9 +179,7 @@ impl<L: Log> Room<L> {
         while let Some(place) = woken.pop() {
             let pdu = self.read_waiting(place)?;
             match self.dag.history.find_edges(&pdu) {
-                Ok(edges)
-                    if self.dag.ancient.postpones_woken || self.should_postpone(&edges)? =>
-                {
+                Ok(edges) if self.should_postpone_woken(&edges)? => {
                     self.dag.postpone(pdu.id(), place);
                 }
                 Ok(edges) => {
@@ -243,7 +245,7 @@ impl Dag {
     }
 
     pub fn postpone(&mut self, id: EventId, place: u64) {
-        self.waiting.move_to(&id, place);
+        self.waiting.postpone(&id, place);
         self.ancient.postponed.push(id);
     }
 

@@ -274,13 +274,13 @@ impl<L: Log> Room<L> {
     pub fn is_merge_above(&mut self, ids: &[EventId], limit: usize) -> Result<bool, RoomError> {
         let events = self.all_resolved(ids)?;
         self.recall_states_after(&events);
-        let history = &mut self.dag.history;
-        Ok(!history.has_resolved(&events) && history.merge_work(&events, limit) > limit)
+        Ok(self.dag.history.is_large_merge(&events, limit))
     }
 
-    /// Copies the room's history, so that another thread can resolve the states after these events.
-    pub fn detach_merge(&self, ids: &[EventId]) -> Result<Detached, RoomError> {
-        Ok(self.dag.history.detach(self.all_resolved(ids)?))
+    /// Lets another thread resolve the states after these events, while the room goes on.
+    pub fn detach_merge(&mut self, ids: &[EventId]) -> Result<Detached, RoomError> {
+        let events = self.all_resolved(ids)?;
+        Ok(self.dag.history.detach(&events))
     }
 
     /// Takes in the result, so that [`Self::state_after`] finds it. The room must not have been

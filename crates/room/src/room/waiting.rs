@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::fast::RandomState;
-use hashbrown::{HashMap, HashTable};
+use hashbrown::{HashMap, HashSet, HashTable};
 use roomstate_event::EventId;
 
 use crate::{Log, Room, RoomError};
@@ -26,6 +26,8 @@ pub struct Waiting {
     hasher: RandomState,
     /// The slots of events that are waited for, and are not here even to wait.
     absent: BTreeSet<u32>,
+    /// The events that are postponed, and those that wait for one of these.
+    held_up: HashSet<EventId>,
     /// By place in the log, the missing ancestors that have been worked out since the last change.
     named: HashMap<u64, Arc<[EventId]>>,
 }
@@ -64,6 +66,32 @@ impl Waiting {
         let (waiter, awaited) = (self.move_to(&id, place), self.slot(&missing));
         let next = std::mem::replace(&mut self.slots[awaited as usize].first_waiter, waiter);
         self.slots[waiter as usize].next_waiter = next;
+        self.set_held_up(waiter, self.is_held_up(&missing));
+    }
+
+    /// Notes that an event waits for nothing but its turn.
+    pub fn postpone(&mut self, id: &EventId, place: u64) {
+        let slot = self.move_to(id, place);
+        self.set_held_up(slot, true);
+    }
+
+    pub fn is_held_up(&self, id: &EventId) -> bool {
+        self.held_up.contains(id)
+    }
+
+    /// Marks an event and all that wait for it.
+    fn set_held_up(&mut self, slot: u32, is_held_up: bool) {
+        let mut unvisited = vec![slot];
+        while let Some(slot) = unvisited.pop() {
+            let Slot { id, first_waiter, .. } = self.slots[slot as usize];
+            let has_changed =
+                if is_held_up { self.held_up.insert(id) } else { self.held_up.remove(&id) };
+            if has_changed {
+                let present = |waiter: u32| (waiter != END).then_some(waiter);
+                let next = |&waiter: &u32| present(self.slots[waiter as usize].next_waiter);
+                unvisited.extend(std::iter::successors(present(first_waiter), next));
+            }
+        }
     }
 
     /// Notes where the log has an event. Returns its slot.
@@ -82,6 +110,7 @@ impl Waiting {
             self.by_id.find_entry(self.hasher.hash_one(id), |&s| self.slots[s as usize].id == *id);
         let Ok(entry) = entry else { return };
         let slot = entry.remove().0;
+        self.held_up.remove(id);
         let mut waiter = self.slots[slot as usize].first_waiter;
         while let Some(slot) = self.slots.get(waiter as usize) {
             woken.push(slot.place);
@@ -131,6 +160,7 @@ impl Waiting {
         self.slots.truncate(kept);
         self.slots.shrink_to_fit();
         self.free = Vec::new();
+        self.held_up.shrink_to_fit();
 
         let moved = |slot: u32| moved_to.get(slot as usize).copied().unwrap_or(END);
         for slot in &mut self.slots {

@@ -40,9 +40,6 @@ pub(super) struct Entry {
     pub is_acknowledged: bool,
     /// The event of a server outside the room is dropped if it turns out to be rejected.
     pub must_be_accepted: bool,
-    /// A postponed event is not looked at again before its turn can have come.
-    #[serde(skip)]
-    pub not_before: Time,
 }
 
 pub(super) struct Ledger {
@@ -82,12 +79,6 @@ impl Ledger {
 
     pub fn get(&self, id: &EventId) -> Option<&Entry> {
         self.entries.get(id).map(|(entry, _)| entry)
-    }
-
-    pub fn put_off(&mut self, id: &EventId, until: Time) {
-        if let Some((entry, _)) = self.entries.get_mut(id) {
-            entry.not_before = until;
-        }
     }
 
     /// The time at which the next entry expires.
@@ -179,7 +170,7 @@ pub(super) fn insert_waiting(
     if !is_charged {
         return Err(JobError::overloaded("too many events are waiting for their ancestors"));
     }
-    let inserted = room.room.insert(event);
+    let inserted = room.room.insert_postponed(event);
     if matches!(inserted, Ok(Inserted::Waiting)) {
         let is_expiring = !entry.is_acknowledged;
         let expiry = room.door.ledger.put(&mut room.room, id, entry)?;

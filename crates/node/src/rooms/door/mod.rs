@@ -6,11 +6,13 @@
 #![expect(clippy::disallowed_methods, reason = "only the door inserts and resumes events")]
 
 mod allowance;
+mod beside;
 mod dropped;
 mod ledger;
 mod postponed;
 mod roles;
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +22,8 @@ use roomstate_federation::now;
 use roomstate_protocol::admission::{
     self, Candidate, OwnMembership, Refusal, Role, Sender, Source,
 };
-use roomstate_protocol::budget::{Cost, MergeBudget};
+use roomstate_protocol::budget::Cost;
+use roomstate_protocol::merges::{Lane, MergeLanes, Need};
 use roomstate_protocol::{Time, Timers};
 use roomstate_room::{Inserted, Room};
 use roomstate_store::Database;
@@ -31,7 +34,7 @@ use self::dropped::Dropped;
 pub use self::ledger::Gaps;
 use self::ledger::{Entry, Ledger};
 pub use self::postponed::keep_resuming;
-use self::postponed::resume_new;
+use self::postponed::{Turn, resume_new};
 use self::roles::Roles;
 pub use self::roles::{add_join_contact, role_as_source};
 pub(crate) use self::roles::{is_in_room, join_contacts};
@@ -44,10 +47,13 @@ const TIMERS: Timers = Timers::DEFAULT;
 /// What a room remembers about those who deliver to it.
 pub(super) struct Door {
     ledger: Ledger,
-    merges: MergeBudget,
+    lanes: MergeLanes,
+    /// How many merges have been worked out beside the room.
+    pub merges_adopted: u64,
     roles: Roles,
     /// The room's first so many postponed events have been found to need their turn.
     queued: usize,
+    turns: HashMap<EventId, Turn>,
     /// When a postponed event may next get its turn, or a waiting one expires.
     pub due: Option<Time>,
     /// The time that all deliveries together have taken.
@@ -58,15 +64,32 @@ impl Door {
     pub fn load(room: &mut Room<Database>, context: &Arc<Context>) -> io::Result<Self> {
         room.postpone_ancient(context.settings.limits.ancient_entries);
         let ledger = Ledger::load(room, context.clone())?;
-        let (merges, roles, queued) =
-            (MergeBudget::default(), Roles::load(room)?, room.postponed().len());
+        let queued = room.postponed().len();
         let due = if queued > 0 { Some(now().time) } else { ledger.expiry() };
-        Ok(Self { ledger, merges, roles, queued, due, time_spent: Duration::ZERO })
+        Ok(Self {
+            ledger,
+            lanes: MergeLanes::default(),
+            merges_adopted: 0,
+            roles: Roles::load(room)?,
+            queued,
+            turns: HashMap::new(),
+            due,
+            time_spent: Duration::ZERO,
+        })
     }
 
     /// Whether a waiting event came from a remote server, and so counts against its allowance.
     pub fn is_charged(&self, waiting: &EventId) -> bool {
         self.ledger.get(waiting).is_some()
+    }
+
+    fn look_again_at<'a>(&mut self, ids: impl Iterator<Item = &'a EventId>) {
+        for id in ids {
+            if let Some(turn @ Turn::At(_)) = self.turns.get_mut(id) {
+                *turn = Turn::At(Time::ZERO);
+                self.wake_at(Some(now().time));
+            }
+        }
     }
 
     fn wake_at(&mut self, time: Option<Time>) {
@@ -100,8 +123,8 @@ impl Delivery {
         Self { source, kind: Kind::AnyOrder, dropped: Dropped::default(), bytes_stored: 0 }
     }
 
-    /// Events that come after their ancestors. A costly merge is resolved at once if it is its
-    /// turn, and is otherwise refused with a retry hint.
+    /// Events that come after their ancestors. A large or costly merge waits in the room if we have
+    /// fetched it, and is otherwise refused with a retry hint until it has had its turn.
     pub fn in_order(source: Source) -> Self {
         Self { kind: Kind::InOrder, ..Self::new(source) }
     }
@@ -135,7 +158,7 @@ impl Delivery {
             Err(error @ JobError::Storage(_)) => return Err(error),
             outcome => outcome,
         };
-        resume_new(room, began)?;
+        resume_new(room, began, &self.source)?;
         room.note_delivery(first, &self.source);
         room.door.time_spent += now().since(began);
         Ok(outcome)
@@ -146,9 +169,12 @@ impl Delivery {
         self.source.sender()
     }
 
-    /// An event that `event` cites, which has neither resolved nor been part of this delivery.
+    /// An event that `event` cites, which has not resolved, does not just wait for a turn, and has
+    /// not been part of this delivery.
     pub fn first_unknown(&self, room: &LiveRoom, event: &Pdu) -> Option<EventId> {
-        cited(event).find(|id| room.position(id).is_none() && !self.dropped.has_seen(id)).copied()
+        let is_known =
+            |id| room.position(id).is_some() || room.is_held_up(id) || self.dropped.has_seen(id);
+        cited(event).find(|id| !is_known(id)).copied()
     }
 
     /// Refuses an event that the room would not take even with good signatures, so that nobody
@@ -284,19 +310,21 @@ impl Delivery {
                 let bytes = if room.is_waiting(&id) { 0 } else { event.to_json().len() };
                 let is_acknowledged = self.kind == Kind::Parked
                     || admission::acknowledges_waiting(&self.source, role);
-                let entry = Entry {
-                    sender,
-                    bytes,
-                    is_acknowledged,
-                    must_be_accepted,
-                    not_before: Time::ZERO,
-                };
+                let entry = Entry { sender, bytes, is_acknowledged, must_be_accepted };
                 let inserted = self.enter_metered(room, role, event, entry)?;
                 self.bytes_stored += bytes;
                 inserted
             }
+            _ if self.source.sender().is_some() && needs_merge_beside(room, event)? => {
+                room.door.ledger.remove(&mut room.room, &id)?;
+                room.room.insert_postponed(event)?
+            }
             _ => resolve_now(room, event)?,
         };
+        // The event may have given one that is postponed a better claim to a turn.
+        if inserted == Inserted::Waiting && room.is_held_up(&id) {
+            room.door.look_again_at(cited(event));
+        }
         event.keep_keys();
         if self.kind == Kind::InOrder && room.position(&id).is_none() {
             self.dropped.note_waiting(id);
@@ -313,9 +341,15 @@ impl Delivery {
     ) -> Result<Inserted, JobError> {
         let is_complete = cited(event).all(|id| room.position(id).is_some());
         let is_costly = is_complete && room.is_costly(event.prev_events())?;
-        let may_queue = matches!(self.kind, Kind::AnyOrder | Kind::Ancestors | Kind::Parked);
-        if is_complete && !(is_costly && may_queue) {
-            if let Some(retry_after) = merge_wait(room, event, is_costly) {
+        let may_queue = matches!(self.kind, Kind::AnyOrder | Kind::Ancestors | Kind::Parked)
+            || matches!(self.source, Source::Fetched(_));
+        let is_queued = may_queue && (is_costly || needs_merge_beside(room, event)?);
+        if is_complete && !is_queued {
+            if !may_queue {
+                room.require_merged(event.prev_events(), entry.sender.clone())?;
+            }
+            let retry_after = ancient_rest(room, event, is_costly);
+            if !retry_after.is_zero() {
                 let reason = "merges with ancient parents take turns".into();
                 return Err(JobError::Overloaded { reason, retry_after });
             }
@@ -348,8 +382,18 @@ fn resolve_now(room: &mut LiveRoom, event: &Pdu) -> Result<Inserted, JobError> {
     Ok(inserted)
 }
 
-fn merge_wait(room: &LiveRoom, event: &Pdu, is_costly: bool) -> Option<Duration> {
-    is_costly.then(|| room.door.merges.wait(now().time, event.origin()))?
+fn needs_merge_beside(room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError> {
+    let is_resolved = |id: &EventId| room.position(id).is_some();
+    let is_next = cited(event).all(is_resolved) && !is_resolved(&event.id());
+    Ok(is_next && beside::is_needed(room, event.prev_events())?)
+}
+
+/// How long an event on one ancient parent has to wait. A merge has had its turn beside the room.
+fn ancient_rest(room: &LiveRoom, event: &Pdu, is_costly: bool) -> Duration {
+    match is_costly && !(room.is_merge(event.prev_events()) && room.require_caught_up().is_ok()) {
+        true => room.door.lanes.rest(now().time, Lane::Ancient, Need::Event, event.origin()),
+        false => Duration::ZERO,
+    }
 }
 
 /// Runs the work that resolves an event, and charges the merge budget if the event is costly.
@@ -361,7 +405,13 @@ fn in_merge_budget<T>(
 ) -> T {
     let (began, outcome) = (now().time, work(room));
     if is_costly {
-        room.door.merges.charge(now().time, event.origin(), now().since(began), &TIMERS);
+        room.door.lanes.charge(
+            now().time,
+            Lane::Ancient,
+            event.origin(),
+            now().since(began),
+            &TIMERS,
+        );
         room.present().hold_back(event);
     }
     outcome

@@ -6,14 +6,39 @@
 
 use std::time::Duration;
 
-use roomstate_event::EventId;
+use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{now, sleep_until};
 use roomstate_protocol::Time;
-use roomstate_protocol::admission::OwnMembership;
+use roomstate_protocol::admission::{OwnMembership, Sender, Source};
 use roomstate_protocol::budget::Cost;
+use roomstate_protocol::merges::Need;
 
-use super::{Entry, TIMERS, check_against_own_past, in_merge_budget, merge_wait};
+use super::beside::{self, Begun};
+use super::{Entry, TIMERS, ancient_rest, check_against_own_past, in_merge_budget};
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
+
+/// When a postponed event is next worth a look.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Turn {
+    At(Time),
+    /// When a merge beside the room has ended, which may be its own.
+    AfterMerge,
+}
+
+impl Turn {
+    fn after(wait: Duration) -> Self {
+        Self::At(now().time + wait)
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Occasion {
+    /// The operator is told that all which its events have woken is resolved, whatever that costs.
+    Operator,
+    Delivery,
+    /// A job of its own, behind all live ones.
+    OwnJob,
+}
 
 /// Gives postponed events their turns and lets waiting ones expire, behind all live jobs.
 pub async fn keep_resuming(room: RoomHandle) {
@@ -23,10 +48,9 @@ pub async fn keep_resuming(room: RoomHandle) {
         tokio::select! {
             biased;
             _ = due.changed() => {}
-            () = sleep_until(time) => {
-                if room.run_admitted(Priority::Backlog, 1, resume_all).await.is_err() {
-                    sleep_until(Some(now().time + TIMERS.retry_hint)).await;
-                }
+            () = sleep_until(time) => match room.run_admitted(Priority::Backlog, 1, resume_all).await {
+                Ok(begun) => begun.into_iter().for_each(|it| room.spawn(beside::finish(room.clone(), it))),
+                Err(_) => sleep_until(Some(now().time + TIMERS.retry_hint)).await,
             }
         }
     }
@@ -34,48 +58,70 @@ pub async fn keep_resuming(room: RoomHandle) {
 
 /// Resolves the events that were postponed since the last look, as far as they are cheap and fit
 /// into a job that `began` then.
-pub(super) fn resume_new(room: &mut LiveRoom, began: Time) -> Result<(), JobError> {
-    resume(room, began, false)
+pub(super) fn resume_new(
+    room: &mut LiveRoom,
+    began: Time,
+    source: &Source,
+) -> Result<(), JobError> {
+    let is_operator = matches!(source, Source::Operator);
+    resume(room, began, if is_operator { Occasion::Operator } else { Occasion::Delivery })
 }
 
-fn resume_all(room: &mut LiveRoom) -> Result<(), JobError> {
-    room.door.ledger.expire(&mut room.room, now().time)?;
-    (room.door.queued, room.door.due) = (0, room.door.ledger.expiry());
-    resume(room, now().time, true)
+fn resume_all(room: &mut LiveRoom) -> Result<Vec<Begun>, JobError> {
+    let LiveRoom { door, room: inner, .. } = room;
+    door.ledger.expire(inner, now().time)?;
+    door.turns.retain(|id, _| inner.is_waiting(id));
+    (door.queued, door.due) = (0, door.ledger.expiry());
+    resume(room, now().time, Occasion::OwnJob)?;
+    beside::begin(room)
 }
 
-fn resume(room: &mut LiveRoom, began: Time, is_turn: bool) -> Result<(), JobError> {
+fn resume(room: &mut LiveRoom, began: Time, occasion: Occasion) -> Result<(), JobError> {
     while let Some(&id) = room.postponed().get(room.door.queued) {
-        let wait = match room.door.ledger.get(&id).cloned() {
-            None => room.room.resume(&id).map(|()| None)?,
-            Some(entry) if entry.not_before > began => Some(entry.not_before.since(now().time)),
-            Some(_) if now().since(began) >= TIMERS.delivery_slice => Some(Duration::ZERO),
-            Some(entry) => {
-                let (looked_at, wait) = (now().time, resume_charged(room, &id, &entry, is_turn)?);
+        let turn = match (room.door.turns.remove(&id), room.door.ledger.get(&id).cloned()) {
+            (Some(Turn::At(time)), _) if time > began => Some(Turn::At(time)),
+            (Some(Turn::AfterMerge), _) => Some(Turn::AfterMerge),
+            (_, None) if occasion == Occasion::Operator => room.room.resume(&id).map(|()| None)?,
+            (_, None) => resume_trusted(room, &id)?,
+            _ if now().since(began) >= TIMERS.delivery_slice => Some(Turn::after(Duration::ZERO)),
+            (_, Some(entry)) => {
+                let (looked_at, turn) = (now().time, resume_charged(room, &id, &entry, occasion)?);
                 room.context.charge(&entry.sender, Cost { time: now().since(looked_at), bytes: 0 });
-                wait
+                turn
             }
         };
-        if let Some(wait) = wait {
+        if let Some(turn) = turn {
             room.door.queued += 1;
-            let turn = now().time + wait;
-            room.door.ledger.put_off(&id, turn);
-            room.door.wake_at(Some(turn));
-            room.context.metrics.postponed_events.inc_by((!is_turn).into());
+            room.door.turns.insert(id, turn);
+            if let Turn::At(time) = turn {
+                room.door.wake_at(Some(time));
+            }
+            room.context.metrics.postponed_events.inc_by((occasion != Occasion::OwnJob).into());
         }
     }
     Ok(())
 }
 
-/// Resolves or drops a remote server's event, or returns how long it has to wait.
+/// Resolves an event for which no remote server answers, or returns when to look at it again.
+fn resume_trusted(room: &mut LiveRoom, id: &EventId) -> Result<Option<Turn>, JobError> {
+    let event = room.held(id)?;
+    if beside::is_needed(room, event.prev_events())? {
+        return ask_for_merge(room, &event, None).map(Some);
+    }
+    let is_costly = room.require_caught_up().is_ok() && room.is_costly(event.prev_events())?;
+    in_merge_budget(room, &event, is_costly, |room| room.room.resume(id))?;
+    Ok(None)
+}
+
+/// Resolves or drops a remote server's event, or returns when to look at it again.
 fn resume_charged(
     room: &mut LiveRoom,
     id: &EventId,
     entry: &Entry,
-    is_turn: bool,
-) -> Result<Option<Duration>, JobError> {
+    occasion: Occasion,
+) -> Result<Option<Turn>, JobError> {
     if let Some(wait) = room.context.budget.lock().wait(now().time, &entry.sender) {
-        return Ok(Some(wait));
+        return Ok(Some(Turn::after(wait)));
     }
     let (event, is_cited) = (room.held(id)?, room.is_awaited(id));
     // The room took it while it could not tell who is in it, and its deliverer has turned out not to be.
@@ -84,10 +130,13 @@ fn resume_charged(
         && !room.has_heard_of(&entry.sender.name);
     let is_invalid = is_from_stranger
         || !is_cited && matches!(room.check_against_auth_events(&event), Some(Err(_)));
+    if !is_invalid && beside::is_needed(room, event.prev_events())? {
+        return ask_for_merge(room, &event, Some(&entry.sender)).map(Some);
+    }
     let is_costly = !is_invalid && room.is_costly(event.prev_events())?;
-    let wait = merge_wait(room, &event, is_costly);
-    if let Some(wait) = wait.or((is_costly && !is_turn).then_some(Duration::ZERO)) {
-        return Ok(Some(wait));
+    let rest = ancient_rest(room, &event, is_costly);
+    if !rest.is_zero() || is_costly && occasion != Occasion::OwnJob {
+        return Ok(Some(Turn::after(rest)));
     }
     in_merge_budget(room, &event, is_costly, |room| {
         let must_be_accepted = entry.must_be_accepted && !is_cited;
@@ -100,4 +149,21 @@ fn resume_charged(
     })?;
     room.door.ledger.remove(&mut room.room, id)?;
     Ok(None)
+}
+
+/// The event's origin pays for the merge, and so does its address if it is the `deliverer` too.
+fn ask_for_merge(
+    room: &mut LiveRoom,
+    event: &Pdu,
+    deliverer: Option<&Sender>,
+) -> Result<Turn, JobError> {
+    let need = match deliverer {
+        _ if room.is_awaited(&event.id()) => Need::AwaitedEvent,
+        None => Need::TrustedEvent,
+        Some(_) => Need::Event,
+    };
+    let origin = deliverer.filter(|it| it.name == *event.origin()).cloned();
+    let wait =
+        beside::ask(room, event.prev_events(), origin.unwrap_or(event.origin().into()), need)?;
+    Ok(if wait.is_zero() { Turn::AfterMerge } else { Turn::after(wait) })
 }

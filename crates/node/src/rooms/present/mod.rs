@@ -182,6 +182,11 @@ impl Present<'_> {
         }
     }
 
+    /// Says that another server's large merge is about to be worked out.
+    pub fn expect_merge(&mut self) {
+        self.memory.parents.expect_merge(now().time);
+    }
+
     /// Says that many events are about to come at once.
     pub fn expect_backlog(&mut self) {
         match (self.is_caught_up, self.parts()) {

@@ -1,0 +1,94 @@
+//! Large merges, which are worked out on another thread while the room goes on.
+//!
+//! The merge of two sides of a partition takes some hundred milliseconds in a large room, and one
+//! with an ancient parent takes seconds. Whatever needs such a merge asks for it here, and tries
+//! again when the room has adopted the result. `protocol::merges` decides whose turn it is.
+
+use std::time::Duration;
+
+use roomstate_event::EventId;
+use roomstate_federation::now;
+use roomstate_protocol::admission::Sender;
+use roomstate_protocol::budget::Cost;
+use roomstate_protocol::merges::{Lane, Need, Request};
+use roomstate_room::Detached;
+
+use super::{TIMERS, Turn};
+use crate::pace::Pace;
+use crate::{JobError, LiveRoom, Priority, RoomHandle, blocking};
+
+impl LiveRoom {
+    /// Refuses with a retry hint while the state after `parents` is a large merge that has yet to
+    /// be worked out, and has that begun if it is the turn of `asker`.
+    pub fn require_merged(&mut self, parents: &[EventId], asker: Sender) -> Result<(), JobError> {
+        if !is_needed(self, parents)? {
+            return Ok(());
+        }
+        let retry_after = ask(self, parents, asker, Need::Question)?.max(TIMERS.large_merge);
+        Err(JobError::Overloaded { reason: "large merges take turns".into(), retry_after })
+    }
+}
+
+/// Whether this merge belongs beside the room. A room that is catching up keeps nobody waiting.
+pub(super) fn is_needed(room: &mut LiveRoom, parents: &[EventId]) -> Result<bool, JobError> {
+    Ok(parents.len() > 1 && room.require_caught_up().is_ok() && room.is_large_merge(parents)?)
+}
+
+/// Asks for a merge, and returns how long it cannot have a turn. With zero it may be the next.
+pub(super) fn ask(
+    room: &mut LiveRoom,
+    parents: &[EventId],
+    origin: Sender,
+    need: Need,
+) -> Result<Duration, JobError> {
+    let lane = if room.is_costly(parents)? { Lane::Ancient } else { Lane::Ordinary };
+    if let Some(wait) = room.context.budget.lock().wait(now().time, &origin) {
+        return Ok(wait);
+    }
+    let request = Request { lane, need, origin, parents: parents.to_vec() };
+    let wait = room.door.lanes.ask(now().time, request);
+    if room.door.lanes.has_next() {
+        room.door.wake_at(Some(now().time));
+    }
+    if lane == Lane::Ordinary && need != Need::Question && wait.is_zero() {
+        room.present().expect_merge();
+    }
+    Ok(wait)
+}
+
+/// A merge whose turn has come.
+pub(super) struct Begun {
+    request: Request,
+    detached: Detached,
+    incarnation: u64,
+}
+
+/// Begins the merges that have been asked for in the lanes that are free.
+pub(super) fn begin(room: &mut LiveRoom) -> Result<Vec<Begun>, JobError> {
+    let mut begun = Vec::new();
+    while let Some(request) = room.door.lanes.begin_next() {
+        let detached = room.detach_merge(&request.parents)?;
+        begun.push(Begun { request, detached, incarnation: room.incarnation() });
+    }
+    Ok(begun)
+}
+
+/// Works out a merge, and has the room adopt it and look at its postponed events again.
+pub(super) async fn finish(room: RoomHandle, Begun { request, detached, incarnation }: Begun) {
+    let began = now().time;
+    // New events wait for the merges of a heal, so those compete on equal terms.
+    let pace = if request.lane == Lane::Ancient { Pace::Polite } else { Pace::Full };
+    let resolution = blocking::spawn(move || pace.run(|| detached.resolve())).await;
+    let took = now().since(began);
+    tracing::debug!(room = room.room_id(), %request.origin.name, ?request.lane, ?request.need, ?took, "merged beside the room");
+    let adopt = move |room: &mut LiveRoom| {
+        room.require_incarnation(incarnation)?;
+        room.door.lanes.end(now().time, &request, took, &TIMERS);
+        room.context.charge(&request.origin, Cost { time: took, bytes: 0 });
+        room.door.turns.retain(|_, turn| *turn != Turn::AfterMerge);
+        room.door.wake_at(Some(now().time));
+        room.door.merges_adopted += 1;
+        resolution.map(|it| room.adopt_merge(it)).map_err(JobError::internal)
+    };
+    let _ = room.run_admitted(Priority::Live, 1, adopt).await;
+}

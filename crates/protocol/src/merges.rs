@@ -1,0 +1,169 @@
+//! Whose turn it is for a merge that takes long.
+//!
+//! Whoever sends an event chooses its parents, so anybody in a room can ask for seconds of work. A
+//! room has two lanes, and works on one merge at a time in each. The merges of a heal therefore
+//! never wait for one with an ancient parent.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use roomstate_event::{EventId, ServerName};
+
+use crate::admission::Sender;
+use crate::{Time, Timers};
+
+/// How far apart the parents of a large merge are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// As far as the two sides of a partition.
+    Ordinary,
+    /// So far that the merge costs about as much as the whole room.
+    Ancient,
+}
+
+/// What needs a merge, with the least urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// A request, which its sender can repeat.
+    Question,
+    /// An event that a remote server has delivered.
+    Event,
+    /// An event that a replica has resolved. That replica has made it wait for a turn already.
+    TrustedEvent,
+    /// An event that others wait for. Honest servers may have built on it, so it gets no rest.
+    AwaitedEvent,
+}
+
+/// A merge that somebody needs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    /// Its lane.
+    pub lane: Lane,
+    /// What needs it.
+    pub need: Need,
+    /// The server that signed the event, or asked the question.
+    pub origin: Sender,
+    /// The events to merge.
+    pub parents: Vec<EventId>,
+}
+
+/// One room's lanes.
+#[derive(Debug, Default)]
+pub struct MergeLanes([Turns; 2]);
+
+#[derive(Debug, Default)]
+struct Turns {
+    is_busy: bool,
+    next: Option<Request>,
+    /// Until when the lane rests, and each origin that it has served lately.
+    rests_until: Time,
+    resting: HashMap<ServerName, Time>,
+}
+
+impl Lane {
+    /// The rest after a merge, as a multiple of the time that it took: for all origins together,
+    /// and for the merge's own.
+    fn rests(self) -> [u32; 2] {
+        match self {
+            Self::Ordinary => [0, 3],
+            Self::Ancient => [9, 39],
+        }
+    }
+}
+
+impl MergeLanes {
+    /// How long a merge in this lane has to wait because of earlier ones. Zero if it does not.
+    pub fn rest(&self, now: Time, lane: Lane, need: Need, origin: &str) -> Duration {
+        let turns = &self.0[lane as usize];
+        let own = turns.resting.get(origin).copied().unwrap_or_default();
+        match need {
+            Need::Question | Need::Event => turns.rests_until.max(own).since(now),
+            Need::TrustedEvent => own.since(now),
+            Need::AwaitedEvent => Duration::ZERO,
+        }
+    }
+
+    /// Makes a request the next in its lane, unless the lane is busy, a more urgent one is next, or
+    /// it has to [rest](Self::rest) for the time that is returned. Among equals the last one wins,
+    /// so that an honest merge need not wait for a flood that came before it.
+    pub fn ask(&mut self, now: Time, request: Request) -> Duration {
+        let rest = self.rest(now, request.lane, request.need, &request.origin.name);
+        let turns = &mut self.0[request.lane as usize];
+        let is_outranked = turns.next.as_ref().is_some_and(|next| next.need > request.need);
+        if rest.is_zero() && !turns.is_busy && !is_outranked {
+            turns.next = Some(request);
+        }
+        rest
+    }
+
+    /// Whether [`begin_next`](Self::begin_next) has a merge to give.
+    pub fn has_next(&self) -> bool {
+        self.0.iter().any(|turns| turns.next.is_some())
+    }
+
+    /// A merge to work out now. Its lane is busy until [`end`](Self::end).
+    pub fn begin_next(&mut self) -> Option<Request> {
+        let turns = self.0.iter_mut().find(|turns| turns.next.is_some())?;
+        turns.is_busy = true;
+        turns.next.take()
+    }
+
+    /// Frees the lane of a merge that has been worked out.
+    pub fn end(&mut self, now: Time, request: &Request, took: Duration, timers: &Timers) {
+        self.0[request.lane as usize].is_busy = false;
+        self.charge(now, request.lane, &request.origin.name, took, timers);
+    }
+
+    /// Begins the rests after some work.
+    pub fn charge(&mut self, now: Time, lane: Lane, origin: &str, took: Duration, timers: &Timers) {
+        let (turns, [shared, own]) = (&mut self.0[lane as usize], lane.rests());
+        turns.rests_until = turns.rests_until.max(now + took * shared);
+        turns.resting.retain(|_, until| *until > now);
+        let until = turns.resting.entry(origin.into()).or_default();
+        *until = (*until).max(now + timers.shortest_merge_rest.max(took * own));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn request(lane: Lane, need: Need, origin: &str) -> Request {
+        Request { lane, need, origin: origin.into(), parents: Vec::new() }
+    }
+
+    #[test]
+    fn ancient_merges_take_a_tenth_of_the_time_and_one_origin_a_fortieth() {
+        let (mut lanes, now) = (MergeLanes::default(), Time::ZERO);
+        lanes.charge(now, Lane::Ancient, "eve", SECOND, &Timers::DEFAULT);
+        // Later work that was quick does not shorten the rest.
+        lanes.charge(now, Lane::Ancient, "eve", Duration::ZERO, &Timers::DEFAULT);
+        let rests = |need| ["eve", "ada"].map(|it| lanes.rest(now, Lane::Ancient, need, it));
+        assert_eq!([rests(Need::Question), rests(Need::Event)], [[39 * SECOND, 9 * SECOND]; 2]);
+        assert_eq!(rests(Need::TrustedEvent), [39 * SECOND, Duration::ZERO]);
+        assert_eq!(rests(Need::AwaitedEvent), [Duration::ZERO; 2]);
+        assert_eq!(lanes.ask(now, request(Lane::Ancient, Need::Event, "ada")), 9 * SECOND);
+        assert!(!lanes.has_next());
+    }
+
+    #[test]
+    fn a_heal_waits_neither_for_an_ancient_merge_nor_for_an_earlier_flood() {
+        let (mut lanes, now) = (MergeLanes::default(), Time::ZERO);
+        let ancient = request(Lane::Ancient, Need::Event, "eve");
+        lanes.ask(now, ancient.clone());
+        assert_eq!(lanes.begin_next().as_ref(), Some(&ancient));
+
+        let heal = request(Lane::Ordinary, Need::Event, "ada");
+        lanes.ask(now, request(Lane::Ancient, Need::AwaitedEvent, "mallory"));
+        lanes.ask(now, request(Lane::Ordinary, Need::Event, "eve"));
+        lanes.ask(now, heal.clone());
+        lanes.ask(now, request(Lane::Ordinary, Need::Question, "mallory"));
+        assert_eq!([lanes.begin_next(), lanes.begin_next()], [Some(heal), None]);
+
+        lanes.end(now, &ancient, SECOND, &Timers::DEFAULT);
+        lanes.ask(now, request(Lane::Ancient, Need::AwaitedEvent, "mallory"));
+        assert!(lanes.has_next());
+    }
+}
