@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use roomstate_event::RoomId;
 use roomstate_federation::escape;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -60,13 +61,13 @@ impl Api {
     }
 
     /// The server's status, in all its rooms or in one.
-    pub fn overview(&self, room_id: Option<&str>) -> Result<Overview> {
+    pub fn overview(&self, room_id: Option<&RoomId>) -> Result<Overview> {
         let query = room_id.map(|id| format!("?room_id={}", escape(id))).unwrap_or_default();
         self.get(&format!("/_roomstate/v1/status{query}"))
     }
 
     /// The room to take when none was named.
-    pub fn only_room(&self) -> Result<String> {
+    pub fn only_room(&self) -> Result<RoomId> {
         match &self.overview(None)?.rooms[..] {
             [] => bail!("{} holds no room", self.url),
             [only] => Ok(only.room_id.clone()),

@@ -1,6 +1,6 @@
 //! All that an operator wants to know of a server, at a glance.
 
-use roomstate_event::{EventId, RoomVersion};
+use roomstate_event::{EventId, RoomId, RoomVersion};
 use roomstate_federation::KeyName;
 use roomstate_node::Standing;
 use roomstate_node::join::JoinStatus;
@@ -51,7 +51,8 @@ pub struct Overview {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KnownLoss {
     /// The room whose file it concerns. Null if anything on the server may be affected.
-    pub room_id: Option<String>,
+    #[schema(value_type = Option<String>)]
+    pub room_id: Option<RoomId>,
     /// `damaged`, `commits_missing`, `old_disk`, `restored` or `signing_key`.
     #[schema(value_type = String)]
     pub cause: Cause,
@@ -65,7 +66,7 @@ pub struct KnownLoss {
 
 impl From<Loss> for KnownLoss {
     fn from(Loss { room_id, cause, detail, noticed_ms, recovered, .. }: Loss) -> Self {
-        Self { room_id: room_id.map(|it| it.to_string()), cause, detail, noticed_ms, recovered }
+        Self { room_id, cause, detail, noticed_ms, recovered }
     }
 }
 
@@ -73,7 +74,8 @@ impl From<Loss> for KnownLoss {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RoomOverview {
     /// Its ID.
-    pub room_id: String,
+    #[schema(value_type = String)]
+    pub room_id: RoomId,
     /// Its version.
     #[schema(value_type = String)]
     pub room_version: RoomVersion,
@@ -138,7 +140,8 @@ pub struct RoomDetail {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct MembershipOverview {
     /// Its ID.
-    pub room_id: String,
+    #[schema(value_type = String)]
+    pub room_id: RoomId,
     /// Its version.
     #[schema(value_type = String)]
     pub room_version: RoomVersion,
@@ -163,7 +166,8 @@ pub struct ReplicaOverview {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct JoinOverview {
     /// The room.
-    pub room_id: String,
+    #[schema(value_type = String)]
+    pub room_id: RoomId,
     /// Null while stage 1 is under way. The evidence is left out.
     pub status: Option<JoinStatus>,
 }

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use roomstate_api::overview::KnownLoss;
+use roomstate_event::RoomId;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -27,7 +28,7 @@ pub struct Args {
     server: LocalApi,
     /// Accept only the losses of this room's own file.
     #[arg(long, value_name = "ROOM_ID")]
-    room: Option<String>,
+    room: Option<RoomId>,
     /// Print one JSON object.
     #[arg(long)]
     json: bool,

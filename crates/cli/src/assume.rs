@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_node::sync::room_path;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -41,16 +41,16 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     /// List the events at which states have to be assumed for this one to get an answer.
-    Gaps { room_id: String, event_id: EventId },
+    Gaps { room_id: RoomId, event_id: EventId },
     /// Assume the state before an event that lies after a gap.
     State(AssumeArgs),
     /// Assume that a redacted copy will do, of an event that counts only as a whole copy.
     Copy(AssumeArgs),
     /// Show a room's assumptions, and what has become of them.
-    List { room_id: String },
+    List { room_id: RoomId },
     /// Take an assumption back.
     Withdraw {
-        room_id: String,
+        room_id: RoomId,
         #[arg(value_parser = ["state", "copy"])]
         kind: String,
         event_id: EventId,
@@ -60,7 +60,7 @@ enum Action {
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("source").required(true))]
 struct AssumeArgs {
-    room_id: String,
+    room_id: RoomId,
     event_id: EventId,
     /// Take it from this server, with the events that it needs.
     #[arg(long, value_name = "SERVER", group = "source")]
@@ -89,7 +89,7 @@ struct Fields {
 }
 
 pub fn run(Args { action, server, json }: Args) -> Result<ExitCode> {
-    let (server, all) = (server.open(), |room_id: &str| room_path(room_id, "assumptions"));
+    let (server, all) = (server.open(), |room_id: &RoomId| room_path(room_id, "assumptions"));
     let make = |kind: &str, claim: &AssumeArgs| {
         let path = format!("{}/{kind}/{}", all(&claim.room_id), claim.event_id);
         server.call::<Value>("PUT", &path, &claim.body(kind)?.to_string())

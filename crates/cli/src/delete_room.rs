@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
+use roomstate_event::RoomId;
 use roomstate_federation::escape;
 use serde_json::Value;
 
@@ -22,7 +23,7 @@ Examples:
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     /// The room's ID.
-    room_id: String,
+    room_id: RoomId,
     #[command(flatten)]
     server: LocalApi,
     /// Stop refusing a deleted room, so that it can be posted again or come back from a replica.

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
+use roomstate_event::RoomId;
 use roomstate_federation::escape;
 use roomstate_node::member::MemberStatus;
 use serde::{Deserialize, Serialize};
@@ -28,7 +29,7 @@ const POLL_MS: u64 = 5000;
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     /// The room's ID.
-    room: String,
+    room: RoomId,
     /// Begin with this many of the newest events.
     #[arg(long, value_name = "N", default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..=500))]
     last: u16,

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
+use roomstate_event::RoomId;
 use roomstate_federation::escape;
 use serde_json::Value;
 
@@ -20,7 +21,7 @@ Example:
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     /// The room's ID.
-    room: String,
+    room: RoomId,
     #[command(flatten)]
     server: LocalApi,
 }

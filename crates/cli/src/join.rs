@@ -8,6 +8,7 @@ use std::{fmt, fs};
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
+use roomstate_event::RoomId;
 use roomstate_node::join::{JoinRequest, JoinStatus, Stage};
 use roomstate_server::{Server, Settings};
 use serde::Serialize;
@@ -27,7 +28,7 @@ use crate::serve;
 )]
 pub struct Args {
     /// The room's ID.
-    room: String,
+    room: RoomId,
     /// A server that holds the room. It need not be trusted. May be repeated.
     #[arg(long, value_name = "HOST:PORT", required = true)]
     via: Vec<String>,
@@ -102,7 +103,7 @@ fn trial_address(data: &Path) -> Result<SocketAddr> {
 /// Prints each stage as it passes, and progress in between.
 async fn follow(
     server: &Arc<Server>,
-    room: &str,
+    room: &RoomId,
     request: JoinRequest,
     json: bool,
 ) -> Result<ExitCode> {

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use console::style;
+use roomstate_event::RoomId;
 use roomstate_federation::escape;
 use roomstate_node::keys::KeyStatus;
 use serde_json::{Value, json};
@@ -42,12 +43,12 @@ enum Action {
         choice: KeyChoice,
         /// Appoint it in this room alone.
         #[arg(long, value_name = "ROOM_ID")]
-        room: Option<String>,
+        room: Option<RoomId>,
     },
     /// Give a room appointments and key documents, one a line.
     Add {
         /// The room.
-        room_id: String,
+        room_id: RoomId,
         /// What `roomstate keys appoint` has printed, or what another server has exported.
         file: PathBuf,
     },
@@ -74,7 +75,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     match &args.action {
         Action::Approve(choice) => println!("{}", post("keys/approve", &choice.request(None))?),
         Action::Appoint { choice, room } => {
-            let answer = post("keys/appoint", &choice.request(room.as_deref()))?;
+            let answer = post("keys/appoint", &choice.request(room.as_ref()))?;
             answer["appointments"].as_array().into_iter().flatten().for_each(|it| println!("{it}"));
             tell(format_args!(
                 "The residents of {} rooms held here are being told. For any other room, give the \
@@ -91,7 +92,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 impl KeyChoice {
-    fn request(&self, room_id: Option<&str>) -> String {
+    fn request(&self, room_id: Option<&RoomId>) -> String {
         let Self { name, key_id, key, from } = self;
         json!({"server": name, "key_id": key_id, "key": key, "from": from, "room_id": room_id})
             .to_string()

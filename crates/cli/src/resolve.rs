@@ -4,7 +4,7 @@ use std::fmt::{self, Display};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use roomstate_event::{EventId, RoomVersion};
+use roomstate_event::{EventId, RoomId, RoomVersion};
 use roomstate_room::assumed::Assumptions;
 use roomstate_room::{Answer, Position, Room};
 use roomstate_store::FileLog;
@@ -157,7 +157,7 @@ enum Present {
 /// The resolution of the states after the resolved events' forward extremities.
 #[derive(Serialize)]
 struct AfterHeads {
-    room_id: String,
+    room_id: RoomId,
     room_version: RoomVersion,
     heads: Vec<EventId>,
     #[serde(flatten)]

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_federation::escape;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -28,7 +28,7 @@ const TRIES: usize = 3;
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     /// The room's ID.
-    room: String,
+    room: RoomId,
     /// The text of a message.
     #[arg(required_unless_present = "content", conflicts_with = "content")]
     text: Option<String>,

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use roomstate_certificate::At;
-use roomstate_event::{EventId, Pdu, RoomVersion};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion};
 use roomstate_explain::{Explanation, Question, SealPage, explain, keys_of, seals_of};
 use roomstate_federation::escape;
 use roomstate_node::sync::room_path;
@@ -35,7 +35,7 @@ pub struct Access {
     threads: Option<NonZeroUsize>,
     /// For a server: the room [default: its only one].
     #[arg(long, value_name = "ROOM_ID")]
-    pub room: Option<String>,
+    pub room: Option<RoomId>,
     /// For a server: its api_token. With two servers that have different ones, give both in order.
     #[arg(long, env = "ROOMSTATE_API_TOKEN", hide_env_values = true)]
     token: Vec<String>,
@@ -43,12 +43,12 @@ pub struct Access {
 
 pub enum Source {
     File(Box<Imported<FileLog>>),
-    Server(Api, String),
+    Server(Api, RoomId),
 }
 
 /// The room as a source holds it.
 pub struct Holding {
-    pub room_id: String,
+    pub room_id: RoomId,
     pub version: RoomVersion,
     pub resolved: usize,
     /// Events that it has, and cannot resolve yet.
@@ -66,12 +66,12 @@ pub struct Answer {
 
 impl Access {
     /// Opens a file or a URL. If it is a server, it is the `nth` that was named.
-    pub fn open(&self, argument: &str, nth: usize, room: Option<&str>) -> Result<Source> {
+    pub fn open(&self, argument: &str, nth: usize, room: Option<&RoomId>) -> Result<Source> {
         if Api::is_url(argument) {
             let token = self.token.get(nth).or(self.token.first());
             let api = Api::new(argument, token.map(String::as_str));
-            let room = self.room.as_deref().or(room);
-            let room = room.map_or_else(|| api.only_room(), |room| Ok(room.into()))?;
+            let room = self.room.as_ref().or(room);
+            let room = room.map_or_else(|| api.only_room(), |room| Ok(room.clone()))?;
             return Ok(Source::Server(api, room));
         }
         let keys = self.keys.clone().with_context(|| format!("to read {argument}, give --keys"))?;
@@ -247,7 +247,7 @@ fn room_of(imported: &mut Imported<FileLog>) -> Result<&mut Room<FileLog>> {
     imported.room.as_mut().context("the export has no create event under a known key")
 }
 
-fn holds(api: &Api, room: &str) -> Result<bool> {
+fn holds(api: &Api, room: &RoomId) -> Result<bool> {
     Ok(!api.overview(Some(room))?.rooms.is_empty())
 }
 

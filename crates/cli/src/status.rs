@@ -9,6 +9,7 @@ use console::style;
 use roomstate_api::overview::{
     JoinOverview, MemberStatus, MembershipOverview, Overview, ParkedOverview, RoomOverview,
 };
+use roomstate_event::RoomId;
 use roomstate_node::Standing;
 use roomstate_node::join::Stage;
 use roomstate_node::sync::{Agreement, ServerAgreement, room_path};
@@ -38,7 +39,7 @@ pub struct Args {
     server: LocalApi,
     /// Show this room alone.
     #[arg(long, value_name = "ROOM_ID")]
-    room: Option<String>,
+    room: Option<RoomId>,
     /// Do not have it ask other servers whether they agree, which it does in the first 8 rooms.
     #[arg(long)]
     local: bool,
@@ -54,12 +55,12 @@ struct Report {
     /// How many saved events cannot be resolved yet, in the rooms listed and among the parked.
     waiting: usize,
     /// By room, what other servers have just said.
-    agreement: BTreeMap<String, Vec<ServerAgreement>>,
+    agreement: BTreeMap<RoomId, Vec<ServerAgreement>>,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let api = args.server.open();
-    let server = api.overview(args.room.as_deref())?;
+    let server = api.overview(args.room.as_ref())?;
     let knows_room = server.rooms.len() + server.parked.len() + server.joins.len() > 0;
     ensure!(args.room.is_none() || knows_room, "{} knows nothing of that room", api.url());
 

@@ -96,7 +96,7 @@ fn main() -> Result<()> {
         database.pdus.insert(id, serde_json::from_str(&pdu.to_json())?);
     }
 
-    let room_id = <&RoomId>::try_from(script.fixture.room.room_id())?;
+    let room_id = <&RoomId>::try_from(script.fixture.room.room_id().as_str())?;
     let mut resolver = Resolver::new(room_id, &RoomVersionId::V12)?;
     let changes = resolver.resolve(&database, &[pdus.len() - 2, pdus.len() - 1])?;
     println!("The merge changes Bob's fork by {changes:#?}");

@@ -204,7 +204,7 @@ impl Rogue {
             truth.get_mut(middle).into_iter().for_each(|byte| *byte ^= 1);
             return Ok(truth.into_response());
         }
-        let (room, endpoint) = (self.server.room(&room_id)?, endpoint.to_owned());
+        let (room, endpoint) = (self.server.room(&room_id.as_str().into())?, endpoint.to_owned());
         let job = move |room: &mut LiveRoom| Ok(self.retell(room, &endpoint, &asked, &truth));
         Ok(room.run(Priority::Join, job).await??.into_response())
     }

@@ -130,7 +130,8 @@ impl Feed {
             }
             Ok(room.pack_frame(at.events(), events, Age::New)?)
         };
-        update.frame = self.server.room(&self.room_id)?.run(Priority::Live, job).await?;
+        update.frame =
+            self.server.room(&self.room_id.as_str().into())?.run(Priority::Live, job).await?;
         Ok(())
     }
 }

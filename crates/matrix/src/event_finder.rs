@@ -39,7 +39,7 @@ impl EventFinder {
         let is_replica = rooms.context().is_replica(&asker.name);
         let is_reader = |room: &RoomHandle| is_replica || self.is_reader(room, &asker.name);
         let (mut all, last) = (rooms.all(), self.last_room.lock().clone());
-        all.sort_by_cached_key(|room| (!is_reader(room), Some(room.room_id()) != last.as_deref()));
+        all.sort_by_cached_key(|room| (!is_reader(room), Some(room.room_id()) != last.as_ref()));
         for room in all {
             if !is_reader(&room) {
                 self.update_readers(&room).await;

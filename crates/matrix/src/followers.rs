@@ -12,7 +12,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use roomstate_event::{EventId, server_of};
+use roomstate_event::{EventId, RoomId, server_of};
 use roomstate_federation::{HostPort, MatrixError, Signed};
 use roomstate_node::sync::{self, room_path};
 use roomstate_node::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source, errors};
@@ -176,7 +176,7 @@ struct List {
 /// Takes a resident's list, and answers with ours.
 pub(super) async fn swap(
     State(matrix): State<Matrix>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Json<Vec<String>>, MatrixError> {
     let room = matrix.room(&room_id)?;

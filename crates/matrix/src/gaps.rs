@@ -45,7 +45,7 @@ async fn bridge(matrix: Matrix, room: RoomHandle, holder: String) {
     let lock = |room: &mut LiveRoom| Ok(room.slot::<GapLock>().0.0.clone().try_lock_owned());
     let Ok(Ok(_alone)) = room.run(Priority::Live, lock).await else { return };
     if let Err(error) = Backfill::new(&matrix, &room, &holder).bridge().await {
-        tracing::info!(room = room.room_id(), holder, %error, "cannot fill a long gap");
+        tracing::info!(room = room.room_id().as_str(), holder, %error, "cannot fill a long gap");
     }
     matrix.sync.room(&room).tell_partners();
     // A gap that cannot be filled is not walked all the time.

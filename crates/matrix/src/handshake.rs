@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::{ClientError, MatrixError, Request, now_ms};
 use roomstate_node::join::client::ask_for_template;
 use roomstate_node::{Priority, RoomHandle, Source};
@@ -29,7 +29,7 @@ const MAX_RECEIPT_BYTES: usize = 64 << 20;
 pub(crate) struct Handshake<'a> {
     pub matrix: &'a Matrix,
     pub resident: &'a str,
-    pub room_id: &'a str,
+    pub room_id: &'a RoomId,
     pub user: &'a str,
     pub change: Change,
 }
@@ -56,7 +56,7 @@ pub(crate) struct Receipt {
 pub async fn change_through(
     matrix: &Matrix,
     residents: &[String],
-    room_id: &str,
+    room_id: &RoomId,
     user: &str,
     change: Change,
     content: Map<String, Value>,
@@ -96,7 +96,7 @@ pub async fn change_through(
 }
 
 /// Whether one of our users is joined to the room, which we hold or are a member of.
-pub async fn is_in(matrix: &Matrix, room_id: &str) -> Result<bool, MatrixError> {
+pub async fn is_in(matrix: &Matrix, room_id: &RoomId) -> Result<bool, MatrixError> {
     if matrix.members.taking_part(room_id).is_some() {
         return Ok(true);
     }

@@ -37,7 +37,7 @@ pub(super) async fn backfill(
     State(matrix): State<Matrix>,
     Incoming(request, asker): Incoming<get_backfill::Request>,
 ) -> Result<Outgoing<get_backfill::Response>, MatrixError> {
-    let (room, from) = (matrix.room(request.room_id.as_str())?, event_ids(&request.v)?);
+    let (room, from) = (matrix.room(&request.room_id.as_str().into())?, event_ids(&request.v)?);
     let walk = move |room: &mut LiveRoom| walk_back(room, &from, &HashSet::new(), request.limit);
     let pdus = copies(&room, asker.sender(), Priority::Bulk, walk).await?;
     let (origin, time) = origin_and_time(&matrix).map_err(MatrixError::internal)?;
@@ -48,7 +48,7 @@ pub(super) async fn missing_events(
     State(matrix): State<Matrix>,
     Incoming(request, asker): Incoming<get_missing_events::Request>,
 ) -> Result<Outgoing<get_missing_events::Response>, MatrixError> {
-    let room = matrix.room(request.room_id.as_str())?;
+    let room = matrix.room(&request.room_id.as_str().into())?;
     let (earliest, latest) =
         (event_ids(&request.earliest_events)?, event_ids(&request.latest_events)?);
     let walk = move |room: &mut LiveRoom| {

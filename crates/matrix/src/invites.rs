@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use parking_lot::Mutex;
-use roomstate_event::{EventId, Pdu, RoomVersion, json, server_of};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, json, server_of};
 use roomstate_federation::{ClientError, MatrixError, now_ms};
 use roomstate_node::{
     Draft, JobError, LiveRoom, Memberships, Priority, Records, RoomHandle, Source, errors,
@@ -39,7 +39,8 @@ const WITHDRAWAL_PAUSES_S: [u64; 4] = [0, 2, 10, 60];
 /// An invite of one of this server's users that has not been answered.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct Invite {
-    room_id: String,
+    #[schema(value_type = String)]
+    room_id: RoomId,
     #[schema(value_type = String)]
     room_version: RoomVersion,
     user_id: String,
@@ -72,7 +73,8 @@ pub(crate) struct Invites(Mutex<BTreeMap<Key, Invite>>);
 
 impl Invite {
     fn key(&self) -> Key {
-        [&self.room_id, &self.user_id, server_of(&self.sender).unwrap_or_default()].map(Into::into)
+        [self.room_id.as_str(), &self.user_id, server_of(&self.sender).unwrap_or_default()]
+            .map(Into::into)
     }
 }
 
@@ -89,10 +91,12 @@ impl Invites {
     }
 
     /// The servers that have invited a user to a room.
-    pub fn inviters(&self, room_id: &str, user: &str) -> Vec<String> {
+    pub fn inviters(&self, room_id: &RoomId, user: &str) -> Vec<String> {
         let (invites, first) = (self.0.lock(), [room_id, user, ""].map(String::from));
         let keys = invites.range(first..).map(|(key, _)| key);
-        keys.take_while(|key| key[0] == room_id && key[1] == user).map(|it| it[2].clone()).collect()
+        keys.take_while(|key| key[0] == room_id.as_str() && key[1] == user)
+            .map(|it| it[2].clone())
+            .collect()
     }
 }
 
@@ -119,13 +123,13 @@ pub(super) async fn receive(
     if event.origin() != request.origin || event.origin() == matrix.name() {
         return Err(MatrixError::forbidden("that is not a user of your server"));
     }
-    if let Ok(room) = matrix.room(&room_id) {
+    if let Ok(room) = matrix.room(&room_id.as_str().into()) {
         let origin = request.origin.clone();
         room.run(Priority::Live, move |room| room.present().check_acl(&origin)).await?;
     }
     matrix.rooms.context().keys.own_sources().verify_seeking(&event, None).await?;
     let invite = Invite {
-        room_id,
+        room_id: room_id.into(),
         room_version: version,
         user_id: user.into(),
         sender: event.sender().into(),
@@ -172,7 +176,7 @@ async fn keep_invite(matrix: &Matrix, invite: Invite) -> Result<(), MatrixError>
 /// Says that a user has answered all invites to a room.
 pub(crate) async fn close_invites(
     matrix: &Matrix,
-    room_id: &str,
+    room_id: &RoomId,
     user: &str,
 ) -> Result<(), MatrixError> {
     let inviters = matrix.invites.inviters(room_id, user).into_iter();

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use bytes::Bytes;
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::join::resident::{Asker, Change, MatrixRelay, offer_template, take_membership};
 use roomstate_node::rooms::restricted;
@@ -35,7 +35,7 @@ impl MatrixRelay for Matrix {
 
 pub(super) async fn make_join(
     State(matrix): State<Matrix>,
-    Path((room_id, user)): Path<(String, String)>,
+    Path((room_id, user)): Path<(RoomId, String)>,
     Query(query): Query<Vec<(String, String)>>,
     request: Signed,
 ) -> Result<Json<TemplateResponse>, MatrixError> {
@@ -58,7 +58,7 @@ pub(super) async fn send_join(
     State(matrix): State<Matrix>,
     Incoming(sent, request): Incoming<send_join::Request>,
 ) -> Result<Response, MatrixError> {
-    let (room, omit_members) = (matrix.room(sent.room_id.as_str())?, sent.omit_members);
+    let (room, omit_members) = (matrix.room(&sent.room_id.as_str().into())?, sent.omit_members);
     let (join, key) = (read_event(&request.body, &room, &sent.event_id)?, matrix.signing_key());
     let join = restricted::countersign((&matrix.rooms, key), &room, join).await?;
     let turn = (!omit_members).then(|| large_turn(&matrix)).transpose()?;

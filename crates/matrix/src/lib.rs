@@ -32,7 +32,7 @@ use axum::extract::FromRef;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
-use roomstate_event::{Pdu, SigningKey};
+use roomstate_event::{Pdu, RoomId, SigningKey};
 use roomstate_federation::{Client, Keyring, MatrixError};
 use roomstate_node::directory::Directory;
 use roomstate_node::join::Joins;
@@ -141,13 +141,13 @@ impl Matrix {
     }
 
     /// The servers that have invited a user to a room.
-    pub fn inviters(&self, room_id: &str, user: &str) -> Vec<String> {
+    pub fn inviters(&self, room_id: &RoomId, user: &str) -> Vec<String> {
         self.invites.inviters(room_id, user)
     }
 
     /// The room that a request names. A member that is fetching the history does not say that it is
     /// unavailable, which would make Synapse leave it alone in all rooms.
-    fn room(&self, room_id: &str) -> Result<RoomHandle, JobError> {
+    fn room(&self, room_id: &RoomId) -> Result<RoomHandle, JobError> {
         match self.members.taking_part(room_id) {
             Some(_) => Err(JobError::not_found("this server is only a member of that room")),
             None => self.directory.room(room_id),
@@ -167,7 +167,7 @@ impl Matrix {
     }
 
     /// Forgets a deleted room.
-    pub fn forget(&self, room_id: &str) {
+    pub fn forget(&self, room_id: &RoomId) {
         self.outbox.forget(room_id);
     }
 

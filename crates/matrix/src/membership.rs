@@ -35,7 +35,7 @@ pub(super) async fn make_leave(
     State(matrix): State<Matrix>,
     Incoming(request, asker): Incoming<make_leave::Request>,
 ) -> Result<Outgoing<make_leave::Response>, MatrixError> {
-    let room = matrix.room(request.room_id.as_str())?;
+    let room = matrix.room(&request.room_id.as_str().into())?;
     let (version, event) =
         make(&room, asker, Change::Leave.draft(request.user_id.as_str())).await?;
     Ok(Outgoing(make_leave::Response::new(Some(version), event)))
@@ -45,7 +45,7 @@ pub(super) async fn make_knock(
     State(matrix): State<Matrix>,
     Incoming(request, asker): Incoming<make_knock::Request>,
 ) -> Result<Outgoing<make_knock::Response>, MatrixError> {
-    let room = matrix.room(request.room_id.as_str())?;
+    let room = matrix.room(&request.room_id.as_str().into())?;
     require_version(&room, request.ver.iter().map(RoomVersionId::as_str))?;
     let (version, event) =
         make(&room, asker, Change::Knock.draft(request.user_id.as_str())).await?;
@@ -68,7 +68,7 @@ pub(super) async fn send_leave(
     State(matrix): State<Matrix>,
     Incoming(request, sender): Incoming<send_leave::Request>,
 ) -> Result<Outgoing<send_leave::Response>, MatrixError> {
-    let room = matrix.room(request.room_id.as_str())?;
+    let room = matrix.room(&request.room_id.as_str().into())?;
     take(&matrix, &room, &request.event_id, Change::Leave, &sender).await?;
     Ok(Outgoing(send_leave::Response::new()))
 }
@@ -77,7 +77,7 @@ pub(super) async fn send_knock(
     State(matrix): State<Matrix>,
     Incoming(request, sender): Incoming<send_knock::Request>,
 ) -> Result<Outgoing<send_knock::Response>, MatrixError> {
-    let room = matrix.room(request.room_id.as_str())?;
+    let room = matrix.room(&request.room_id.as_str().into())?;
     take(&matrix, &room, &request.event_id, Change::Knock, &sender).await?;
     let preview =
         |room: &mut LiveRoom| room.present().state().and_then(|it| preview(room, it, None));

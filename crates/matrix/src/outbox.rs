@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roomstate_event::{EventId, base64, server_of};
+use roomstate_event::{EventId, RoomId, base64, server_of};
 use roomstate_federation::ClientError;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::Timers;
@@ -34,7 +34,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 /// The tasks that send, one for each room and follower.
 #[derive(Default)]
 pub(super) struct Outbox {
-    rooms: Mutex<HashMap<String, Senders>>,
+    rooms: Mutex<HashMap<RoomId, Senders>>,
     lines: Mutex<HashMap<String, Weak<Line>>>,
 }
 
@@ -70,7 +70,7 @@ impl Outbox {
     }
 
     /// Forgets a deleted room, whose tasks have ended with it.
-    pub fn forget(&self, room_id: &str) {
+    pub fn forget(&self, room_id: &RoomId) {
         self.rooms.lock().remove(room_id);
     }
 
@@ -175,7 +175,7 @@ impl Sender {
                 Some(TransactionOutcome::RunsRoomstate)
             }
             Err(error) => {
-                tracing::info!(room = room.room_id(), server = name, %error, "cannot send a transaction");
+                tracing::info!(room = room.room_id().as_str(), server = name, %error, "cannot send a transaction");
                 None
             }
         }

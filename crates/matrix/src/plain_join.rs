@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use roomstate_certificate::At;
-use roomstate_event::{Pdu, ServerName};
+use roomstate_event::{Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, HostPort, MatrixError};
 use roomstate_node::join::resident::Change;
 use roomstate_node::join::{Join, PlainJoins, Saved, Stage, Vouched};
@@ -31,7 +31,7 @@ const MOST_NAMED: usize = 16;
 impl PlainJoins for Matrix {
     fn begin<'a>(
         &'a self,
-        room_id: &'a str,
+        room_id: &'a RoomId,
         user: &'a str,
         contacts: &'a [String],
     ) -> BoxFuture<'a, Result<Saved, MatrixError>> {
@@ -48,7 +48,7 @@ impl PlainJoins for Matrix {
 
     fn note_joined<'a>(
         &'a self,
-        room_id: &'a str,
+        room_id: &'a RoomId,
         user: &'a str,
     ) -> BoxFuture<'a, Result<(), MatrixError>> {
         super::invites::close_invites(self, room_id, user).boxed()
@@ -57,7 +57,7 @@ impl PlainJoins for Matrix {
 
 async fn begin(
     matrix: &Matrix,
-    room_id: &str,
+    room_id: &RoomId,
     user: &str,
     contacts: &[String],
 ) -> Result<Saved, MatrixError> {
@@ -145,7 +145,7 @@ async fn finish(matrix: &Matrix, join: &Join, saved: &Saved) -> Result<(), Matri
                 Ok::<_, ClientError>(())
             };
             if let Err(error) = fetching.await {
-                tracing::info!(room = room.room_id(), %holder, %error, "cannot fetch history");
+                tracing::info!(room = room.room_id().as_str(), %holder, %error, "cannot fetch history");
             }
             if conclude(matrix, join, &room, &event, &saved.status.sender).await? {
                 return Ok(());
@@ -195,7 +195,7 @@ async fn conclude(
     super::followers::become_gateway(matrix, room, contact, id).await?;
     super::followers::enrol_everyone(matrix, room).await?;
     let events = room.summary().resolved as u64;
-    tracing::info!(room = room.room_id(), events, "computed the state at the join");
+    tracing::info!(room = room.room_id().as_str(), events, "computed the state at the join");
     let record = |Saved { status, .. }: &mut Saved| {
         (status.state_hash, status.entries) = (finding.state_hash.to_string(), finding.entries);
         (status.basis, status.events_fetched) = ("recomputed".into(), events);

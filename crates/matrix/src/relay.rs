@@ -9,6 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::stream;
+use roomstate_event::RoomId;
 use roomstate_federation::{Keyring, MatrixError, Relay};
 use roomstate_node::Priority;
 use roomstate_node::member::Member;
@@ -18,7 +19,7 @@ use super::Matrix;
 /// The layer in front of every `make_…` and `send_…` endpoint.
 pub(super) async fn through_members(
     State(matrix): State<Matrix>,
-    Path((room_id, _)): Path<(String, String)>,
+    Path((room_id, _)): Path<(RoomId, String)>,
     request: Request,
     next: Next,
 ) -> Result<Response, MatrixError> {

@@ -44,7 +44,7 @@ async fn list(
     [state_field, chain_field]: [&str; 2],
     form: fn(Ids) -> Piece,
 ) -> Result<Response, MatrixError> {
-    let (room, turn) = (matrix.room(room_id)?, large_turn(matrix)?);
+    let (room, turn) = (matrix.room(&room_id.into())?, large_turn(matrix)?);
     let reader = reader.to_owned();
     let list = move |room: &mut LiveRoom| {
         room.present().admit_to(&reader, &event_id)?;
@@ -69,7 +69,7 @@ pub(super) async fn event_auth(
     Incoming(request, Signed { origin, .. }): Incoming<get_event_authorization::v1::Request>,
 ) -> Result<Response, MatrixError> {
     let event_id = event_id(&request.event_id)?;
-    let (room, turn) = (matrix.room(request.room_id.as_str())?, large_turn(&matrix)?);
+    let (room, turn) = (matrix.room(&request.room_id.as_str().into())?, large_turn(&matrix)?);
     let walk = move |room: &mut LiveRoom| {
         room.present().admit_to(&origin, &event_id)?;
         state_before(room, &event_id)?;

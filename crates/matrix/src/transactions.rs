@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use axum::Json;
 use axum::extract::State;
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Source, errors, sync};
 use roomstate_protocol::Timers;
@@ -48,13 +48,13 @@ pub(super) async fn receive(
     Ok(Json(json!({"pdus": serde_json::Map::from_iter(results), "roomstate": true})))
 }
 
-type ByRoom = BTreeMap<String, (RoomHandle, Vec<Pdu>)>;
+type ByRoom = BTreeMap<RoomId, (RoomHandle, Vec<Pdu>)>;
 
 /// An event that is malformed, or of a room that is not held, has no ID to report it under.
 fn by_room(matrix: &Matrix, pdus: &[Box<RawValue>]) -> Result<ByRoom, MatrixError> {
     #[derive(Deserialize)]
     struct Addressed {
-        room_id: String,
+        room_id: RoomId,
     }
 
     let mut rooms = ByRoom::new();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roomstate_event::Pdu;
+use roomstate_event::{Pdu, RoomId};
 use roomstate_protocol::join::Referral;
 
 use crate::member::Members;
@@ -26,7 +26,7 @@ impl Directory {
     }
 
     /// The room, or `NotFound`. A server that may be back from a lost disk says `Unavailable`.
-    pub fn room(&self, room_id: &str) -> Result<RoomHandle, JobError> {
+    pub fn room(&self, room_id: &RoomId) -> Result<RoomHandle, JobError> {
         self.rooms.get(room_id).ok_or_else(|| match self.replicas.has_room_list() {
             _ if self.rooms.context().room_files.is_deleted(room_id) => {
                 JobError::not_found("this server's operator has deleted that room")
@@ -40,7 +40,7 @@ impl Directory {
     }
 
     /// The residents that a newcomer should turn to, if this server is only a member of the room.
-    pub fn referral(&self, room_id: &str) -> Option<Referral> {
+    pub fn referral(&self, room_id: &RoomId) -> Option<Referral> {
         self.members.taking_part(room_id).map(|member| member.referral())
     }
 

@@ -5,6 +5,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use axum::routing::post;
 use axum::{Json, Router};
+use roomstate_event::RoomId;
 use roomstate_federation::{Authorization, Keyring, MatrixError, Signed, unescape};
 use roomstate_protocol::{Backoff, Timers};
 
@@ -77,7 +78,8 @@ pub async fn prepare_for_join(
 ) -> Response {
     let (parts, body) = request.into_parts();
     if let Some(rest) = parts.uri.path().strip_prefix("/_matrix/federation/v1/make_join/")
-        && let Some(room) = rest.split('/').next().and_then(|room_id| rooms.get(&unescape(room_id)))
+        && let Some(room) =
+            rest.split('/').next().and_then(|room_id| rooms.get(&unescape(room_id).as_ref().into()))
         && let Some(((server, key_id), stapled)) = Authorization::key_of(&parts.headers)
     {
         room.keys().prepare_for(MissingKey::from((server.into(), key_id)), stapled).await;
@@ -88,7 +90,7 @@ pub async fn prepare_for_join(
 /// The documents show which servers are in the room, so only those who may read it get them.
 async fn serve_documents(
     State(exchange): State<KeyExchange>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Json<DocumentPage>, MatrixError> {
     let (room, mut query) = (exchange.directory.room(&room_id)?, request.json::<DocumentQuery>()?);

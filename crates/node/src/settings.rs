@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use roomstate_certificate::Policy;
-use roomstate_event::ServerName;
+use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::HostPort;
 use roomstate_protocol::Timers;
 use roomstate_protocol::budget::Rates;
@@ -78,7 +78,7 @@ pub struct FederationSettings {
     /// Whether a room's events need, and need only, keys signed by the notaries that it names.
     pub believe_room_notaries: bool,
     /// The IDs of rooms in which this server uses its own sources of keys all the same.
-    pub ignore_notaries_in: Vec<String>,
+    pub ignore_notaries_in: Vec<RoomId>,
     /// Whether, without notaries, replicas and witnesses may vouch for a vanished server's keys.
     pub borrow_keys: bool,
     /// Whether a join may go through a server that speaks only Matrix, and so has no certificates.

@@ -60,7 +60,7 @@ impl WriteBatches {
     ) -> Option<oneshot::Receiver<Result<Saved, JobError>>> {
         let [event] = events else { return None };
         (priority == Priority::Live && event.len() <= MAX_EVENT_BYTES).then_some(())?;
-        let (room_id, (caller, outcome)) = (RoomId::from(room_id_of(event)?), oneshot::channel());
+        let (room_id, (caller, outcome)) = (room_id_of(event)?, oneshot::channel());
         match self.gathering.lock().entry(room_id.clone()) {
             Entry::Occupied(batch) if batch.get().len() >= MAX_EVENTS => return None,
             Entry::Occupied(batch) => batch.into_mut().push((event.clone(), caller)),

@@ -8,6 +8,7 @@ use roomstate_api::overview::{
     Convicted, JoinOverview, KnownLoss, MembershipOverview, Overview, ReplicaOverview, RoomDetail,
     RoomOverview,
 };
+use roomstate_event::RoomId;
 use roomstate_node::join::JoinStatus;
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Summary};
 use tokio::time::timeout;
@@ -22,8 +23,8 @@ const MOST_NAMED: usize = 20;
 const PATIENCE: Duration = Duration::from_secs(3);
 
 /// How it is doing, in all its rooms or in the one that is named.
-pub(crate) async fn overview(server: &Arc<Server>, only: Option<&str>) -> Overview {
-    let wanted = |room_id: &str| only.is_none_or(|only| only == room_id);
+pub(crate) async fn overview(server: &Arc<Server>, only: Option<&RoomId>) -> Overview {
+    let wanted = |room_id: &RoomId| only.is_none_or(|only| only == room_id);
     let mut rooms = server.rooms();
     rooms.retain(|room| wanted(room.room_id()));
     rooms.sort_by_cached_key(|room| {
@@ -39,7 +40,7 @@ pub(crate) async fn overview(server: &Arc<Server>, only: Option<&str>) -> Overvi
         name: replica.name.to_string(),
     });
     let joins = server.joins.all().into_iter().map(|join| JoinOverview {
-        room_id: join.room_id.to_string(),
+        room_id: join.room_id.clone(),
         status: join.status().map(JoinStatus::without_evidence),
     });
     let mut joins = Vec::from_iter(joins.filter(|join| wanted(&join.room_id)));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result};
 use axum::extract::FromRef;
-use roomstate_event::{Pdu, SigningKey};
+use roomstate_event::{Pdu, RoomId, SigningKey};
 use roomstate_federation::{Carrier, Client, Keyring, MatrixError};
 use roomstate_node::author::{Author, AuthorError};
 use roomstate_node::directory::Directory;
@@ -185,7 +185,7 @@ impl Server {
     }
 
     /// A room, or 404. A server that may be back from a lost disk says 503 instead.
-    pub fn room(&self, room_id: &str) -> Result<RoomHandle, MatrixError> {
+    pub fn room(&self, room_id: &RoomId) -> Result<RoomHandle, MatrixError> {
         Ok(self.directory.room(room_id)?)
     }
 
@@ -211,7 +211,7 @@ impl Server {
     /// withdrawn join is made anew, and so is an unverified one whose contact is no longer named.
     pub async fn join(
         self: &Arc<Self>,
-        room_id: &str,
+        room_id: &RoomId,
         request: join::JoinRequest,
     ) -> Result<impl futures::Stream<Item = join::JoinStatus> + use<>, MatrixError> {
         Ok(self.joins.join(Arc::new(self.matrix.clone()), room_id, request).await?)
@@ -228,7 +228,7 @@ impl Server {
     }
 
     /// For a server that is about to leave for good. Nobody can check its join without its key.
-    pub async fn leave_key_behind(&self, room_id: &str) {
+    pub async fn leave_key_behind(&self, room_id: &RoomId) {
         self.joins.leave_key_behind(room_id).await;
     }
 

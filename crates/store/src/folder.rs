@@ -17,6 +17,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use roomstate_event::RoomId;
 use sha2::{Digest, Sha256};
 
 use crate::files::{self, remove_if_there};
@@ -65,19 +66,19 @@ impl Folder {
     }
 
     /// A room's database. A room ID can hold any character, so the file is named by its hash.
-    pub fn room_file(&self, room_id: &str) -> PathBuf {
+    pub fn room_file(&self, room_id: &RoomId) -> PathBuf {
         let name: String =
-            Sha256::digest(room_id)[..16].iter().map(|it| format!("{it:02x}")).collect();
+            Sha256::digest(room_id.as_str())[..16].iter().map(|it| format!("{it:02x}")).collect();
         self.0.join("rooms").join(name + ".db")
     }
 
     /// The state at this server's join of a room.
-    pub fn state_file(&self, room_id: &str) -> PathBuf {
+    pub fn state_file(&self, room_id: &RoomId) -> PathBuf {
         self.joins().join(self.room_file(room_id).file_stem().unwrap_or_default())
     }
 
     /// A member's copy of the current state of a room.
-    pub fn current_state_file(&self, room_id: &str) -> PathBuf {
+    pub fn current_state_file(&self, room_id: &RoomId) -> PathBuf {
         self.states().join(self.room_file(room_id).file_name().unwrap_or_default())
     }
 

@@ -80,7 +80,7 @@ impl Losses {
     }
 
     /// The outstanding losses of a room's own file, and those of the whole server.
-    pub fn outstanding_in(&self, room_id: &str) -> Vec<Loss> {
+    pub fn outstanding_in(&self, room_id: &RoomId) -> Vec<Loss> {
         let concerns = |loss: &&Loss| loss.room_id.as_ref().is_none_or(|it| it == room_id);
         self.list.borrow().iter().filter(|loss| !loss.recovered).filter(concerns).cloned().collect()
     }
@@ -91,7 +91,7 @@ impl Losses {
     }
 
     /// Logs and records a loss. It takes the place of an earlier one of that room and cause.
-    pub fn record(&self, room_id: Option<&str>, cause: Cause, detail: String) -> io::Result<()> {
+    pub fn record(&self, room_id: Option<&RoomId>, cause: Cause, detail: String) -> io::Result<()> {
         self.change(|records| record_in(records, room_id, cause, detail))
     }
 
@@ -131,14 +131,16 @@ impl Losses {
 /// [`Losses::record`] for a `server.db` that is still being opened. The caller commits.
 pub(crate) fn record_in(
     records: &mut Database,
-    room_id: Option<&str>,
+    room_id: Option<&RoomId>,
     cause: Cause,
     detail: String,
 ) -> io::Result<()> {
-    tracing::error!(room = room_id, "known loss: {detail}");
+    tracing::error!(room = room_id.map(RoomId::as_str), "known loss: {detail}");
     let serial = read::<u64>(records, LAST_SERIAL)? + 1;
     let mut list: Vec<Loss> = read(records, LIST)?;
-    list.retain(|loss| (loss.room_id.as_deref(), loss.cause) != (room_id, cause));
+    list.retain(|loss| {
+        (loss.room_id.as_deref(), loss.cause) != (room_id.map(|it| it.as_str()), cause)
+    });
     list.push(Loss {
         serial,
         room_id: room_id.map(RoomId::from),

@@ -59,7 +59,7 @@ impl RoomFiles {
     /// even if its room was once deleted: only the operator can have put it there.
     pub fn find(&self) -> io::Result<Vec<Pdu>> {
         let mut creates = self.records.transact(stored_creates)?;
-        let file_of = |create: &Pdu| self.folder.room_file(create.room_id());
+        let file_of = |create: &Pdu| self.folder.room_file(&create.room_id().into());
         let listed: HashSet<_> = creates.iter().map(file_of).collect();
         for file in self.folder.room_files("db")?.iter().filter(|file| !listed.contains(*file)) {
             let in_file = |error| io::Error::other(format!("{}: {error}", file.display()));
@@ -76,14 +76,14 @@ impl RoomFiles {
     /// Lists a room durably. Its database is made when it is first [loaded](Self::load).
     pub fn add(&self, create: &Pdu) -> io::Result<()> {
         // The count comes first, so that a listed room without one has lost it.
-        CommitCount::begin(&self.folder.room_file(create.room_id()))?;
-        self.undelete(create.room_id())?;
+        CommitCount::begin(&self.folder.room_file(&create.room_id().into()))?;
+        self.undelete(&create.room_id().into())?;
         self.records.transact(|records| store_create(records, create))
     }
 
     /// Deletes a room, which must not be open, and remembers that it did. Whatever was known to be
     /// lost of the room is accepted.
-    pub fn delete(&self, room_id: &str) -> io::Result<()> {
+    pub fn delete(&self, room_id: &RoomId) -> io::Result<()> {
         self.records.transact(|records| {
             records.delete(CREATE_TABLE, room_id.as_bytes())?;
             records.put(DELETED_TABLE, room_id.as_bytes(), FILES_REMAIN)
@@ -93,12 +93,12 @@ impl RoomFiles {
     }
 
     /// Whether the operator has deleted this room, so that nobody else may bring it back.
-    pub fn is_deleted(&self, room_id: &str) -> bool {
+    pub fn is_deleted(&self, room_id: &RoomId) -> bool {
         self.deleted.read().contains(room_id)
     }
 
     /// Forgets that a room was deleted, and says whether it was. Its events do not come back by this.
-    pub fn undelete(&self, room_id: &str) -> io::Result<bool> {
+    pub fn undelete(&self, room_id: &RoomId) -> io::Result<bool> {
         if !self.is_deleted(room_id) {
             return Ok(false);
         }
@@ -106,7 +106,7 @@ impl RoomFiles {
         Ok(self.deleted.write().remove(room_id))
     }
 
-    fn remove_files(&self, room_id: &str) -> io::Result<()> {
+    fn remove_files(&self, room_id: &RoomId) -> io::Result<()> {
         let file = self.folder.room_file(room_id);
         remove_database(&file)?;
         remove_database(&file.with_extension("rescued"))?;
@@ -126,7 +126,7 @@ impl RoomFiles {
         remove_if_there(&unfinished)?;
         let result =
             build(Database::open_unsynced(&unfinished)?).and_then(|(create, mut built)| {
-                let file = self.folder.room_file(create.room_id());
+                let file = self.folder.room_file(&create.room_id().into());
                 if file.exists() {
                     let room = create.room_id();
                     let hint =
@@ -151,7 +151,7 @@ impl RoomFiles {
     pub fn load(&self, create: &Pdu) -> io::Result<Room<Database>> {
         match self.restore(create) {
             Err(damage) if is_damage(&damage) => {
-                self.set_aside(create.room_id(), &damage)?;
+                self.set_aside(&create.room_id().into(), &damage)?;
                 // Twice in a row is not chance, and trying again would never end.
                 self.restore(create).map_err(io::Error::other)
             }
@@ -160,18 +160,18 @@ impl RoomFiles {
     }
 
     /// Records damage as a known loss, and repairs the room's file. The room must not be open.
-    pub fn set_aside(&self, room_id: &str, damage: &io::Error) -> io::Result<()> {
+    pub fn set_aside(&self, room_id: &RoomId, damage: &io::Error) -> io::Result<()> {
         let file = self.folder.room_file(room_id);
         self.losses.record(Some(room_id), Cause::Damaged, self.describe(&file, damage))?;
         repair(&self.folder, &file, |_| Ok(()))
     }
 
     fn restore(&self, create: &Pdu) -> io::Result<Room<Database>> {
-        let file = self.folder.room_file(create.room_id());
+        let file = self.folder.room_file(&create.room_id().into());
         let (mut database, count) = (Database::open_checked(&file)?, CommitCount::open(&file)?);
         if let Some(shortfall) = count.shortfall(database.commits()) {
             let detail = format!("{} {shortfall}", self.folder.within(&file).display());
-            self.losses.record(Some(create.room_id()), Cause::CommitsMissing, detail)?;
+            self.losses.record(Some(&create.room_id().into()), Cause::CommitsMissing, detail)?;
         }
         // Store format 1 counted no commits, and left deleted content in the file's free space.
         if database.commits() == 0 && database.records() > 0 {

@@ -186,10 +186,10 @@ fn an_accepted_loss_stays_accepted_and_a_newer_one_is_not_recovered_with_an_olde
 
     let store = open(folder.path());
     let older = store.losses.all().remove(0);
-    store.losses.record(older.room_id.as_deref(), older.cause, "again".into()).unwrap();
+    store.losses.record(older.room_id.as_ref(), older.cause, "again".into()).unwrap();
     store.losses.mark_recovered(older.serial).unwrap();
-    assert_eq!(store.losses.outstanding_in(events[0].room_id()).len(), 1);
-    assert_eq!(store.losses.outstanding_in("!other").len(), 0);
+    assert_eq!(store.losses.outstanding_in(&events[0].room_id().into()).len(), 1);
+    assert_eq!(store.losses.outstanding_in(&"!other".into()).len(), 0);
     store.losses.accept(|_| true).unwrap();
     drop(store);
     assert_eq!(inspect(folder.path(), &events), (false, vec![]));

@@ -1,7 +1,7 @@
 //! The room that a certificate is about.
 
 use roomstate_event::codec::{DecodeError, Write};
-use roomstate_event::{EventId, Pdu, RoomVersion, json};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, json};
 use roomstate_resolve::{begins_room, check_copy};
 
 use super::{Decoder, Encoder};
@@ -16,7 +16,7 @@ pub struct RoomRef {
     /// The room's version.
     pub version: RoomVersion,
     /// The room's ID.
-    pub room_id: String,
+    pub room_id: RoomId,
 }
 
 impl RoomRef {

@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use console::style;
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId};
 use serde::Serialize;
 
 use crate::output::{Count, KeyName, Missing, Printable, Waiting};
@@ -14,7 +14,7 @@ const LETTERS: [char; 2] = ['A', 'B'];
 #[derive(Serialize)]
 pub struct Report {
     pub status: Finding,
-    room_id: String,
+    room_id: RoomId,
     /// How many events the two sides hold and cannot resolve yet. Those are not compared.
     waiting: usize,
     sides: [Side; 2],
@@ -96,7 +96,7 @@ impl Side {
 }
 
 impl Report {
-    pub fn new(room_id: &str, sides: [Side; 2]) -> Self {
+    pub fn new(room_id: &RoomId, sides: [Side; 2]) -> Self {
         let waiting = sides.iter().filter_map(|side| side.waiting).sum();
         let is_lacking = waiting > 0 || sides.iter().any(|side| side.lacks.is_some());
         Self {

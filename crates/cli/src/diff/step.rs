@@ -6,7 +6,7 @@
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use roomstate_certificate::{At, Checkpoint, Link, Trust, verify};
-use roomstate_event::{EventId, Keys, RoomVersion};
+use roomstate_event::{EventId, Keys, RoomId, RoomVersion};
 use roomstate_node::sync::room_path;
 use serde_json::Value;
 
@@ -46,7 +46,7 @@ fn parents(source: &mut Source, id: EventId, version: RoomVersion) -> Result<Che
     Ok(Checkpoint { create, seals: seals.context("a resolved event's parent has no seal")? })
 }
 
-fn take_step(api: &Api, room: &str, id: EventId, agreed: &Checkpoint) -> Result<String> {
+fn take_step(api: &Api, room: &RoomId, id: EventId, agreed: &Checkpoint) -> Result<String> {
     let since = Vec::from_iter(agreed.seals.iter().map(|link| link.id.to_string())).join(",");
     let answer: Value = api.get(&room_path(room, &format!("state/{id}?since={since}")))?;
     let certificate = answer["certificate"].as_str().context("it gives no certificate")?;

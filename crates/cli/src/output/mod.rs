@@ -7,7 +7,7 @@ use std::fmt::{self, Display};
 use std::io::{self, BufWriter, StdoutLock, Write};
 
 use roomstate_certificate::{At, Finding};
-use roomstate_event::{EventId, SignatureError};
+use roomstate_event::{EventId, RoomId, SignatureError};
 use roomstate_room::Resolved;
 use roomstate_store::import::Lack;
 use serde::{Deserialize, Serialize};
@@ -101,7 +101,7 @@ pub struct Found {
     subject: Subject,
     #[serde(flatten)]
     pub state: State,
-    room_id: String,
+    room_id: RoomId,
 }
 
 #[derive(Serialize)]

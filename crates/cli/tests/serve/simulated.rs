@@ -28,7 +28,7 @@ async fn add_user(cast: &Cast, rogue: &Rogue) -> Result<EventId, MatrixError> {
         state_key: Some(user),
         content: r#"{"membership":"join"}"#.into(),
     };
-    let room = server.room(&cast.room.manifest.room_id)?;
+    let room = server.room(&cast.room.manifest.room_id.as_str().into())?;
     Ok(server.send(&room, draft, None).await?.id())
 }
 

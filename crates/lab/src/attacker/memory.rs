@@ -94,7 +94,7 @@ impl Memory {
 /// The room's events in the body of any request or answer that carries some.
 pub fn events_in(bytes: &[u8], Target { room_id, version, .. }: &Target) -> Vec<Pdu> {
     let Ok(json) = serde_json::from_slice::<Value>(bytes) else {
-        return chunk::unpack(bytes, *version, room_id).unwrap_or_default();
+        return chunk::unpack(bytes, *version, &room_id.into()).unwrap_or_default();
     };
     let lists = ["pdus", "events", "state", "auth_chain"].map(|field| json[field].as_array());
     let events = lists.into_iter().flatten().flatten();

@@ -67,7 +67,7 @@ pub fn run(harbor: &Harbor, report: &mut Report) -> Result<()> {
 fn explain(harbor: &Harbor, events: &[Pdu], server: &Server, report: &mut Report) -> Result<()> {
     let partition = harbor.manifest.partition.as_ref().context("the room has no partition")?;
     let ask = |query: &str| -> Result<Explanation> {
-        let path = room_path(&harbor.manifest.room_id, &format!("explain?{query}"));
+        let path = room_path(&harbor.manifest.room_id.as_str().into(), &format!("explain?{query}"));
         Ok(serde_json::from_str(&server.get(&path)?)?)
     };
     let heal = first_heal(partition, events).context("the sides never meet")?;
@@ -83,7 +83,8 @@ fn explain(harbor: &Harbor, events: &[Pdu], server: &Server, report: &mut Report
         ("a head with an ancient event", format!("heads={ancient},{head}")),
     ];
     // What a join would wait for: the room's thread, and the server's one core.
-    let probe = room_path(&harbor.manifest.room_id, &format!("state/{head}?inline=false"));
+    let probe =
+        room_path(&harbor.manifest.room_id.as_str().into(), &format!("state/{head}?inline=false"));
     for (name, query) in questions {
         let (began, mut waits) = (Instant::now(), Vec::new());
         let (explanation, took) = thread::scope(|scope| {

@@ -58,12 +58,12 @@ impl Workload {
             let (mut room, events) = (begin(&generated.events)?, &generated.events);
             fill(&mut room, events)?;
             let state = room.state_after(&room.heads())?;
-            workload.finals.push((room.room_id().to_owned(), room.state_hash(state).to_string()));
+            workload.finals.push((room.room_id().to_string(), room.state_hash(state).to_string()));
             for (server, key_id, key) in keys.iter() {
                 workload.keys.insert(server, key_id, *key);
             }
             timeline.extend(events.iter().enumerate().map(|(at, event)| {
-                ((at << 32) / events.len(), (room.room_id().to_owned(), event.to_json()))
+                ((at << 32) / events.len(), (room.room_id().to_string(), event.to_json()))
             }));
             workload.rooms.push(room);
         }

@@ -122,7 +122,7 @@ impl<'a> Scene<'a> {
                 let (state, liar) = (scene.true_state(room)?, scene.liar.embedded.server());
                 let members = scene.admin.call("GET", &room.path("joined_members"), None)?;
                 ensure!(members["joined"].as_object().is_some_and(|it| it.len() == 4));
-                ensure!(liar.room(&room.id)?.summary().standing.is_serving());
+                ensure!(liar.room(&room.id.as_str().into())?.summary().standing.is_serving());
                 scene.witnesses.iter().try_for_each(|witness| {
                     (witness.state(&room.id)? == state).then_some(()).context("it is behind")
                 })

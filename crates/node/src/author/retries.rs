@@ -12,7 +12,7 @@ use std::collections::{HashMap, VecDeque};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use parking_lot::Mutex;
-use roomstate_event::{EventError, EventId, Pdu, server_of};
+use roomstate_event::{EventError, EventId, Pdu, RoomId, server_of};
 use roomstate_federation::now;
 use roomstate_protocol::{Time, Timers};
 use roomstate_room::Position;
@@ -68,12 +68,12 @@ impl Transaction {
 
 /// What tells a retry of a request to send: its transaction, or else a hash of the request.
 pub(crate) fn identify(
-    room_id: &str,
+    room_id: &RoomId,
     draft: &Draft,
     txn_id: Option<&str>,
 ) -> Result<(Option<Transaction>, Option<Digest>), JobError> {
     let Draft { sender, event_type, state_key, content } = draft;
-    let scope = [room_id, sender, event_type];
+    let scope = [room_id.as_str(), sender, event_type];
     let transaction = txn_id.map(|id| Transaction::named(&scope, id)).transpose()?;
     // A state event needs no such memory, since the state shows whether it was sent.
     let is_remembered = txn_id.is_none() && state_key.is_none();

@@ -70,7 +70,7 @@ impl Feeds {
             .with_state(self.clone())
     }
 
-    fn room(&self, room_id: &str) -> Result<RoomHandle, JobError> {
+    fn room(&self, room_id: &RoomId) -> Result<RoomHandle, JobError> {
         self.rooms
             .get(room_id)
             .ok_or_else(|| JobError::not_found("this server is no resident there"))

@@ -14,7 +14,7 @@ use futures::{StreamExt, stream};
 use roomstate_certificate::At;
 use roomstate_certificate::chunk::Range;
 use roomstate_event::codec::Write;
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::{Sender, Source};
@@ -45,7 +45,7 @@ const MAX_NEW_CONFLICT: usize = 1 << 15;
 /// Streams the feed, for as long as the member reads it and may.
 pub(super) async fn feed(
     State(feeds): State<Feeds>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<impl IntoResponse, MatrixError> {
     let Subscription { join, held, witnesses, threshold } = request.json()?;
@@ -90,7 +90,7 @@ pub(super) async fn feed(
 /// Answers with a frame of old events.
 pub(super) async fn page(
     State(feeds): State<Feeds>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
     let (page, room): (PageRequest, _) = (request.json()?, feeds.room(&room_id)?);
@@ -108,7 +108,7 @@ pub(super) async fn page(
 /// Answers with proofs of entries or ranges of a state. One that is too large is empty.
 pub(super) async fn chunks(
     State(feeds): State<Feeds>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
     let (ChunksRequest { at, ranges }, room) = (request.json()?, feeds.room(&room_id)?);
@@ -134,7 +134,7 @@ pub(super) async fn chunks(
 /// Names the entries in which two states differ, for a member that keeps the whole state.
 pub(super) async fn changes(
     State(feeds): State<Feeds>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Json<Changes>, MatrixError> {
     let (ChangesRequest { from, to }, room) = (request.json()?, feeds.room(&room_id)?);
@@ -157,7 +157,7 @@ pub(super) async fn changes(
 /// Streams a certificate on the `history` basis, for the link in one of a member's answers.
 pub(super) async fn history(
     State(feeds): State<Feeds>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Body, MatrixError> {
     let (at, room) = (At::from(request.json::<Question>()?), feeds.room(&room_id)?);
@@ -173,7 +173,7 @@ pub(super) async fn history(
 /// Tells a member whether it is still in the room, and who else could feed it.
 pub(super) async fn place(
     State(feeds): State<Feeds>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Json<Place>, MatrixError> {
     let (PlaceRequest { join }, room) = (request.json()?, feeds.room(&room_id)?);
@@ -195,7 +195,7 @@ pub(super) async fn place(
 pub(super) async fn deliver(
     State(feeds): State<Feeds>,
     Extension(relay): Extension<Arc<dyn MatrixRelay>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Json<Receipt>, MatrixError> {
     let (wire::Delivery { events }, room) = (request.json()?, feeds.room(&room_id)?);

@@ -234,7 +234,7 @@ impl Intake {
         priority: Priority,
         event: &Pdu,
     ) -> Result<(), JobError> {
-        let Some(room) = self.rooms.get(event.room_id()) else { return Ok(()) };
+        let Some(room) = self.rooms.get(&event.room_id().into()) else { return Ok(()) };
         let (event, sender) = (event.clone(), delivery.sender().cloned());
         let check = move |room: &mut LiveRoom| delivery.check_unverified(room, &event);
         room.run_admitted_as(sender, priority, 1, check).await

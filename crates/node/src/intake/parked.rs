@@ -33,7 +33,7 @@ pub(crate) type Name = [u8; 32];
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Awaits {
     Key(MissingKey),
-    Room(String),
+    Room(RoomId),
 }
 
 pub struct ParkedEvent {
@@ -83,10 +83,11 @@ struct Entry {
 }
 
 /// The parked events of one room.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ParkedOverview {
     /// The room, which the server need not hold.
-    pub room_id: String,
+    #[schema(value_type = String)]
+    pub room_id: RoomId,
     /// How many there are.
     pub events: usize,
     /// Whether some wait for the room's create event.
@@ -190,7 +191,7 @@ impl Parked {
     }
 
     /// The names of one room's events.
-    pub fn of_room(&self, room_id: &str) -> Vec<Name> {
+    pub fn of_room(&self, room_id: &RoomId) -> Vec<Name> {
         let index = self.index.lock();
         index
             .entries
@@ -258,7 +259,7 @@ impl Parked {
         }
     }
 
-    fn keys_of(&self, room_id: &str) -> RoomKeys {
+    fn keys_of(&self, room_id: &RoomId) -> RoomKeys {
         let room = self.rooms.get(room_id);
         room.map_or_else(|| self.context.keys.own_sources(), |room| room.keys().clone())
     }
@@ -308,13 +309,18 @@ impl Parked {
     /// What is parked for up to `most_rooms` of the `wanted` rooms, with `most_keys` keys for each.
     pub fn overview(
         &self,
-        wanted: impl Fn(&str) -> bool,
+        wanted: impl Fn(&RoomId) -> bool,
         most_rooms: usize,
         most_keys: usize,
     ) -> Vec<ParkedOverview> {
         let (index, mut rooms) = (self.index.lock(), BTreeMap::<_, ParkedOverview>::new());
         for entry in index.entries.values().filter(|entry| wanted(&entry.room_id)) {
-            let room = rooms.entry(&entry.room_id).or_default();
+            let room = rooms.entry(&entry.room_id).or_insert_with(|| ParkedOverview {
+                room_id: entry.room_id.clone(),
+                events: 0,
+                needs_create: false,
+                missing_keys: Vec::new(),
+            });
             room.events += 1;
             match entry.awaits.key() {
                 None => room.needs_create = true,
@@ -325,18 +331,16 @@ impl Parked {
             }
         }
         let rooms = rooms.into_iter().take(most_rooms);
-        rooms
-            .map(|(room_id, room)| ParkedOverview { room_id: room_id.to_string(), ..room })
-            .collect()
+        rooms.map(|(room_id, room)| ParkedOverview { room_id: room_id.into(), ..room }).collect()
     }
 
     /// Whether an event of this room is parked.
-    pub fn holds(&self, room_id: &str, id: &EventId) -> bool {
+    pub fn holds(&self, room_id: &RoomId, id: &EventId) -> bool {
         self.index.lock().entry(room_id, id).is_some()
     }
 
     /// Follows events through the parked ones among them to what is not parked. It blocks.
-    pub fn lacks(&self, room_id: &str, mut stack: Vec<EventId>) -> Lacks {
+    pub fn lacks(&self, room_id: &RoomId, mut stack: Vec<EventId>) -> Lacks {
         let index = self.index.lock();
         let (mut lacks, mut seen) = (Lacks::default(), HashSet::new());
         while let Some(id) = stack.pop() {
@@ -363,7 +367,7 @@ impl Awaits {
 }
 
 impl Index {
-    fn entry(&self, room_id: &str, id: &EventId) -> Option<&Entry> {
+    fn entry(&self, room_id: &RoomId, id: &EventId) -> Option<&Entry> {
         self.entries.get(self.by_id.get(id)?.first()?).filter(|entry| entry.room_id == *room_id)
     }
 

@@ -96,11 +96,14 @@ impl Intake {
             Ok(event) => event,
             Err(error) => return Ok(Screened::Refused(error)),
         };
-        if let Err(deleted) = self.rooms.require_not_deleted(event.room_id()) {
+        if let Err(deleted) = self.rooms.require_not_deleted(&event.room_id().into()) {
             return Ok(Screened::Refused(deleted));
         }
         // If the room came while we parsed under a guess, the event is parked and released at once.
-        let room = self.rooms.get(event.room_id()).filter(|room| room.version() == event.version());
+        let room = self
+            .rooms
+            .get(&event.room_id().into())
+            .filter(|room| room.version() == event.version());
         if let Some(room) = room.as_ref().filter(|_| priority != Priority::Bulk) {
             room.check_queue(priority, source.sender())?;
         }
@@ -154,7 +157,7 @@ impl Intake {
         let canonical = json::canonical_with_any_numbers(event)?;
         let text = |field| json::get(&canonical, field).and_then(json::string);
         let room_id = text("room_id");
-        if let Some(room) = room_id.as_deref().and_then(|room_id| self.rooms.get(room_id)) {
+        if let Some(room) = room_id.as_deref().and_then(|room_id| self.rooms.get(&room_id.into())) {
             return Ok(vec![room.version()]);
         }
         let is_empty = |field| json::get(&canonical, field) == Some("[]");

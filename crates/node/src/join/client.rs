@@ -2,7 +2,7 @@
 
 use axum::http::StatusCode;
 use roomstate_certificate::{Invalid, Signed};
-use roomstate_event::Pdu;
+use roomstate_event::{Pdu, RoomId};
 use roomstate_federation::{
     Client, ClientError, Keyring, Lane, MatrixError, Request, Response, escape,
 };
@@ -21,7 +21,7 @@ pub(crate) const MISSING: &str = "missing";
 pub async fn ask_for_template(
     client: &Client,
     resident: &str,
-    (membership, room_id, user): (&str, &str, &str),
+    (membership, room_id, user): (&str, &RoomId, &str),
     query: &TemplateQuery,
 ) -> Result<TemplateResponse, ClientError> {
     let (room_id, user) = (escape(room_id), escape(user));

@@ -104,7 +104,7 @@ impl Joins {
     }
 
     /// The join of a room.
-    pub fn get(&self, room_id: &str) -> Result<Arc<Join>, JoinError> {
+    pub fn get(&self, room_id: &RoomId) -> Result<Arc<Join>, JoinError> {
         self.by_room.lock().get(room_id).cloned().ok_or(JoinError::NotFound)
     }
 
@@ -114,7 +114,7 @@ impl Joins {
     }
 
     /// Whether a join of the room may have been taken already, although the room is not held yet.
-    pub fn is_beginning(&self, room_id: &str) -> bool {
+    pub fn is_beginning(&self, room_id: &RoomId) -> bool {
         self.get(room_id).is_ok_and(|join| join.status().is_none_or(|it| it.is_unverified()))
     }
 
@@ -123,7 +123,7 @@ impl Joins {
     pub async fn join(
         self: &Arc<Self>,
         plain: Arc<dyn PlainJoins>,
-        room_id: &str,
+        room_id: &RoomId,
         request: JoinRequest,
     ) -> Result<impl Stream<Item = JoinStatus> + use<>, JoinError> {
         let wish = request.until;
@@ -156,7 +156,7 @@ impl Joins {
 
     /// Stops a join and deletes what is stored of it, so that the next request starts afresh. The
     /// user does not leave the room by this, and a room that has caught up stays.
-    pub async fn forget(&self, room_id: &str) -> Result<(), JoinError> {
+    pub async fn forget(&self, room_id: &RoomId) -> Result<(), JoinError> {
         let join = self.by_room.lock().remove(room_id);
         if let Some(join) = &join {
             join.update(|saved| saved.status.error = Some("the join is forgotten".into()));
@@ -190,7 +190,7 @@ impl Joins {
 
     /// Refuses if state resolution has undone the join by which this server got the room. Residents
     /// then tell it nothing more, so its newest state would pass for the current one for ever.
-    pub async fn require_not_resolved_away(&self, room_id: &str) -> Result<(), JoinError> {
+    pub async fn require_not_resolved_away(&self, room_id: &RoomId) -> Result<(), JoinError> {
         let status = self.get(room_id).ok().and_then(|join| join.status());
         let status = status.filter(|status| status.withdrawn == Some(Withdrawal::ResolvedAway));
         let Some(reason) = status.and_then(|status| status.error) else { return Ok(()) };
@@ -212,7 +212,7 @@ impl Joins {
     }
 
     /// For a server that is about to leave for good. Nobody can check its join without its key.
-    pub async fn leave_key_behind(&self, room_id: &str) {
+    pub async fn leave_key_behind(&self, room_id: &RoomId) {
         let Some(saved) = self.get(room_id).ok().and_then(|join| join.saved()) else { return };
         let mut keepers = self.rooms.context().settings.federation.notaries.clone();
         keepers.extend(saved.residents.iter().map(ToString::to_string));
@@ -224,7 +224,7 @@ impl Joins {
     fn find_or_begin(
         self: &Arc<Self>,
         plain: Arc<dyn PlainJoins>,
-        room_id: &str,
+        room_id: &RoomId,
         user: &str,
         request: JoinRequest,
     ) -> Result<Arc<Join>, JoinError> {

@@ -228,7 +228,7 @@ impl JoinContext {
             threshold: policy.threshold(),
             wants_signed,
         });
-        let (subject, query) = (("join", &*self.room_id, &*self.user), query.unwrap_or_default());
+        let (subject, query) = (("join", &self.room_id, &*self.user), query.unwrap_or_default());
         let response = client::ask_for_template(&self.parts.client, &server, subject, &query).await;
         let template = response.map_err(failure).and_then(|response| {
             let content = [("membership".into(), "join".into())].into_iter().collect();

@@ -5,7 +5,7 @@ use std::io;
 
 use ::base64::prelude::{BASE64_STANDARD, Engine};
 use roomstate_certificate::{At, Basis, Finding, Link, RoomRef, Signed};
-use roomstate_event::{Pdu, RoomVersion, ServerName};
+use roomstate_event::{Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -159,14 +159,14 @@ pub(super) fn all(records: &Records) -> Result<Vec<Saved>, JobError> {
 
 /// The rooms whose history a join is still fetching. They have yet to catch up, whether or not this
 /// server has replicas, and since that may never end, they do not keep it from being ready.
-pub fn unfinished_rooms(records: &Records) -> Result<HashSet<String>, JobError> {
+pub fn unfinished_rooms(records: &Records) -> Result<HashSet<RoomId>, JobError> {
     let mut joins = all(records)?;
     joins.retain(|it| it.until == Stage::Resident && it.status.stage < Stage::Resident);
     Ok(joins.into_iter().map(|it| it.status.room_id).collect())
 }
 
 /// Deletes all that is stored of a room's joins. Says whether there was anything.
-pub(super) fn delete(records: &mut Database, room_id: &str) -> io::Result<bool> {
+pub(super) fn delete(records: &mut Database, room_id: &RoomId) -> io::Result<bool> {
     let mut was_there = false;
     for table in [JOINS_TABLE, SIGNED_TABLE] {
         was_there |= records.get(table, room_id.as_bytes())?.is_some();
@@ -178,7 +178,7 @@ pub(super) fn delete(records: &mut Database, room_id: &str) -> io::Result<bool> 
 /// The user's join events that earlier requests have signed.
 pub(super) async fn signed_joins(
     records: &Records,
-    room_id: &str,
+    room_id: &RoomId,
     user: &str,
 ) -> Result<Vec<Pdu>, JobError> {
     let room_id = room_id.to_owned();
@@ -190,7 +190,7 @@ pub(super) async fn signed_joins(
 /// Replaces those, durably.
 pub(super) async fn set_signed_joins(
     records: &Records,
-    room_id: &str,
+    room_id: &RoomId,
     user: &str,
     joins: Vec<Pdu>,
 ) -> Result<(), JobError> {
@@ -207,7 +207,7 @@ pub(super) async fn set_signed_joins(
     records.run(replace).await
 }
 
-fn read_signed_joins(records: &mut Database, room_id: &str) -> io::Result<Vec<Pdu>> {
+fn read_signed_joins(records: &mut Database, room_id: &RoomId) -> io::Result<Vec<Pdu>> {
     let stored = records.get(SIGNED_TABLE, room_id.as_bytes())?.unwrap_or_default();
     let stored: Vec<(RoomVersion, String)> = serde_json::from_slice(&stored).unwrap_or_default();
     Ok(stored.iter().filter_map(|(version, it)| Pdu::parse(it.as_bytes(), *version).ok()).collect())

@@ -159,7 +159,9 @@ async fn signed_create(parts: &Parts, join: &Join, verified: &VerifiedJoin) -> P
             return copy;
         }
         tracing::warn!(room = copy.room_id(), "the create event's signature cannot be checked yet");
-        join.update(|saved| saved.status.missing_keys = parts.keys.missing(Some(copy.room_id())));
+        join.update(|saved| {
+            saved.status.missing_keys = parts.keys.missing(Some(&copy.room_id().into()))
+        });
         sleep(Timers::DEFAULT.create_event_retry).await;
         if let Ok(welcome) =
             client::send_join(&parts.client, resident.unwrap_or_default(), &verified.join).await

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use futures::future::BoxFuture;
-use roomstate_event::ServerName;
+use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::MatrixError;
 use roomstate_protocol::join::{Failure, NotJoined, Refusal};
 use roomstate_protocol::{Backoff, Timers};
@@ -27,7 +27,7 @@ pub trait PlainJoins: Send + Sync {
     /// Has the first of the contacts that speaks only Matrix, and will, take the user's join.
     fn begin<'a>(
         &'a self,
-        room_id: &'a str,
+        room_id: &'a RoomId,
         user: &'a str,
         contacts: &'a [String],
     ) -> BoxFuture<'a, Result<Saved, MatrixError>>;
@@ -42,7 +42,7 @@ pub trait PlainJoins: Send + Sync {
     /// Closes the user's invites to a room that the user has joined in either way.
     fn note_joined<'a>(
         &'a self,
-        room_id: &'a str,
+        room_id: &'a RoomId,
         user: &'a str,
     ) -> BoxFuture<'a, Result<(), MatrixError>>;
 }

@@ -1,7 +1,7 @@
 //! What is asked of a join, and what it reports.
 
 use roomstate_certificate::Finding;
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::KeyName;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -60,7 +60,8 @@ pub struct JoinStatus {
     /// The last stage that has passed.
     pub stage: Stage,
     /// The room.
-    pub room_id: String,
+    #[schema(value_type = String)]
+    pub room_id: RoomId,
     /// The user.
     pub user: String,
     /// The join event.

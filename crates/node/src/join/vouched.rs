@@ -1,7 +1,7 @@
 //! Stage 1 of a join that a server without certificates takes. The witnesses prove it instead.
 
 use roomstate_certificate::{At, Basis, Claim, Finding, JoinProof, Policy, RoomRef, is_state};
-use roomstate_event::Pdu;
+use roomstate_event::{Pdu, RoomId};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::first_entries;
 
@@ -24,7 +24,8 @@ impl<'a> Vouched<'a> {
         join: &Pdu,
     ) -> Option<Self> {
         let parents = At::heads(join.prev_events().iter().copied());
-        let proofs = witnesses.join_proofs(policy, inquiry(join, &parents, contact)).await?;
+        let room_id = join.room_id().into();
+        let proofs = witnesses.join_proofs(policy, inquiry(&room_id, &parents, contact)).await?;
         Some(Self { witnesses, policy, contact, proofs })
     }
 
@@ -40,9 +41,9 @@ impl<'a> Vouched<'a> {
     /// Asks for the join's own seal and verdict, once the contact has passed it on to the witnesses.
     /// `state` is one that [`is_state`](Self::is_state) has accepted.
     pub async fn verify(self, join: &Pdu, create: &Pdu, state: &[Pdu]) -> Option<VerifiedJoin> {
-        let (at, policy) = (At::heads([join.id()]), self.policy);
+        let (room_id, at, policy) = (join.room_id().into(), At::heads([join.id()]), self.policy);
         let asking =
-            self.witnesses.until_upheld(policy, inquiry(join, &at, self.contact), |_| true);
+            self.witnesses.until_upheld(policy, inquiry(&room_id, &at, self.contact), |_| true);
         let statements = Vec::from_iter(self.proofs.into_iter().map(|proof| proof.signed));
         let (Claim::Resolution { roots: before, .. }, Claim::Resolution { parents, roots: after }) =
             (statements[0].statement.claim.clone(), asking.await.0?.pop()?.signed.statement.claim)
@@ -79,7 +80,7 @@ impl<'a> Vouched<'a> {
     }
 }
 
-fn inquiry<'a>(join: &'a Pdu, at: &'a At, via: &'a str) -> Inquiry<'a> {
+fn inquiry<'a>(room_id: &'a RoomId, at: &'a At, via: &'a str) -> Inquiry<'a> {
     let timeout = Timers::DEFAULT.witness_patience + Timers::DEFAULT.vouching;
-    Inquiry { room_id: join.room_id(), at, via, timeout }
+    Inquiry { room_id, at, via, timeout }
 }

@@ -135,7 +135,7 @@ impl<'a> Download<'a> {
     ) -> (&'a str, Range, Result<Result<u64, Miss>, JobError>) {
         let join = &self.verified.join;
         let endpoint = format!("state/{}/chunk?range={range}", escape(&join.id().to_string()));
-        let request = self.parts.client.get(source, room_path(join.room_id(), &endpoint));
+        let request = self.parts.client.get(source, room_path(&join.room_id().into(), &endpoint));
         let request = request
             .lane(Lane::Bulk)
             .timeout(Timers::DEFAULT.state_chunk)

@@ -45,7 +45,7 @@ struct Store {
     client: Client,
     records: Records,
     believes_room_notaries: bool,
-    rooms_on_own_sources: Vec<String>,
+    rooms_on_own_sources: Vec<RoomId>,
     /// Those that a room which we create names, beside ourselves.
     default_notaries: Vec<ServerName>,
     /// By create event, the rooms whose keys somebody holds.
@@ -141,7 +141,7 @@ impl KeyStore {
     }
 
     /// The keys for want of which events of one room, or of any room, cannot be taken in.
-    pub fn missing(&self, room_id: Option<&str>) -> Vec<(String, String)> {
+    pub fn missing(&self, room_id: Option<&RoomId>) -> Vec<(String, String)> {
         let mut rooms = self.all_rooms();
         rooms.retain(|room| room_id.is_none_or(|wanted| room.room_id() == Some(wanted)));
         if room_id.is_none() || rooms.is_empty() {

@@ -160,7 +160,7 @@ async fn follow(
         }
         Err(error) => (error.to_string(), Vec::new()),
     };
-    tracing::debug!(room = member.room_id(), %feeder, reason, "a feed has ended");
+    tracing::debug!(room = member.room_id().as_str(), %feeder, reason, "a feed has ended");
     Outcome::Input(Input::Ended(feeder, member.others(referrals)))
 }
 

@@ -186,7 +186,7 @@ impl Members {
 
     /// Makes this server a member, unless it is one already by this join or has no witnesses.
     pub async fn begin(&self, beginning: Beginning) -> Result<Option<Member>, MemberError> {
-        let earlier = self.get(beginning.create.room_id());
+        let earlier = self.get(&beginning.create.room_id().into());
         if let Some(member) = earlier.clone().filter(|it| it.join() == beginning.join.id()) {
             return Ok(Some(member));
         }
@@ -209,23 +209,23 @@ impl Members {
     }
 
     /// Ends a membership, and erases all that was kept of it.
-    pub async fn forget(&self, room_id: &str) -> Result<bool, MemberError> {
+    pub async fn forget(&self, room_id: &RoomId) -> Result<bool, MemberError> {
         let Some(member) = self.by_room.write().remove(room_id) else { return Ok(false) };
         member.erase().await.map(|_| true)
     }
 
     /// The membership of a room, also one that has ended.
-    pub fn get(&self, room_id: &str) -> Option<Member> {
+    pub fn get(&self, room_id: &RoomId) -> Option<Member> {
         self.by_room.read().get(room_id).cloned()
     }
 
     /// The membership that answers for a room, which it does until this server is a resident.
-    pub fn in_charge(&self, room_id: &str) -> Option<Member> {
+    pub fn in_charge(&self, room_id: &RoomId) -> Option<Member> {
         self.get(room_id).filter(|member| !matches!(member.ending(), Some(Ending::Resident(_))))
     }
 
     /// The membership by which this server is in a room right now.
-    pub fn taking_part(&self, room_id: &str) -> Option<Member> {
+    pub fn taking_part(&self, room_id: &RoomId) -> Option<Member> {
         self.get(room_id).filter(|member| member.ending().is_none())
     }
 
@@ -274,8 +274,8 @@ impl Member {
     }
 
     /// The room's ID.
-    pub fn room_id(&self) -> &str {
-        self.create.room_id()
+    pub fn room_id(&self) -> &RoomId {
+        &self.room.room_id
     }
 
     /// The room's create event.

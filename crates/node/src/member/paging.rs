@@ -234,7 +234,7 @@ fn narrow_gap(
 /// witness has said which those are.
 pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<EventId>>) {
     tracing::warn!(
-        room = member.room_id(),
+        room = member.room_id().as_str(),
         "the witnesses say that this server is no longer in the room"
     );
     last_readable.retain(|last| (1..=MAX_QUESTION_HEADS).contains(&last.len()));

@@ -85,7 +85,11 @@ impl Member {
                 Ok(())
             };
             if let Err(Miss(error)) = following.await {
-                tracing::warn!(room = self.room_id(), error, "the copy of the state is held up");
+                tracing::warn!(
+                    room = self.room_id().as_str(),
+                    error,
+                    "the copy of the state is held up"
+                );
                 let pause = backoff.fail(&mut rand::rng());
                 sleep(pause).await;
             }

@@ -12,7 +12,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use roomstate_certificate::{OriginNote, Signature};
 use roomstate_event::codec::{DecodeError, Reader, Write};
-use roomstate_event::{EventId, Keys, server_of};
+use roomstate_event::{EventId, Keys, RoomId, server_of};
 use roomstate_federation::{Client, ClientError, Keyring, Lane, MatrixError, Signed, escape, now};
 use roomstate_protocol::{Time, Timers};
 use roomstate_room::{Log, Position, Room};
@@ -218,7 +218,7 @@ fn unpack(room: &Room<impl Log>, bytes: &[u8]) -> Result<OriginNote, DecodeError
 
 async fn serve_own_note(
     State(notes): State<Notes>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Signed { origin, .. }: Signed,
 ) -> Result<Json<OriginNote>, MatrixError> {
     let room = notes.rooms.get(&room_id).ok_or_else(|| JobError::not_found("no such room here"))?;

@@ -8,7 +8,7 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use roomstate_event::{EventId, Pdu, ServerName, json};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName, json};
 use roomstate_federation::{ClientError, Lane, MatrixError, Signed, escape, now, sleep_until};
 use roomstate_protocol::replicas::{Placement, PlacementAction, PlacementInput};
 use roomstate_protocol::{Time, Timers};
@@ -190,8 +190,8 @@ async fn save(
             .map_err(|_| not_listed())?;
     }
     let documents = documents.and_then(|line| serde_json::from_slice(line).ok());
-    for (room_id, documents) in documents.unwrap_or_else(Vec::<(String, Vec<String>)>::new) {
-        let is_allowed = is_replica || room.as_ref().is_some_and(|it| it.room_id() == room_id);
+    for (room_id, documents) in documents.unwrap_or_else(Vec::<(RoomId, Vec<String>)>::new) {
+        let is_allowed = is_replica || room.as_ref().is_some_and(|it| *it.room_id() == room_id);
         if let Some(room) = replicas.0.rooms.get(&room_id).filter(|_| is_allowed) {
             room.keys().offer(&documents).await;
         }
@@ -224,9 +224,9 @@ fn not_listed() -> MatrixError {
 }
 
 /// The room that an event names, without parsing all of it.
-pub(crate) fn room_id_of(event: &[u8]) -> Option<String> {
+pub(crate) fn room_id_of(event: &[u8]) -> Option<RoomId> {
     let event = json::canonical_with_any_numbers(event).ok()?;
-    json::get(&event, "room_id").and_then(json::string).map(Into::into)
+    json::get(&event, "room_id").and_then(json::string).map(|it| it.as_ref().into())
 }
 
 /// Waits for events that gossip is probably bringing, and then for a pull from their sender.

@@ -225,8 +225,8 @@ async fn hold_rooms_of(
 /// Returns whether every create event's signature could be checked.
 async fn hold_listed(replicas: &Replicas, replica: &str, page: &Page, standing: Standing) -> bool {
     let mut creates = Vec::from_iter(page.creates.iter().filter_map(|it| parse_create(it)));
-    creates.retain(|create| replicas.0.rooms.get(create.room_id()).is_none());
-    creates.retain(|create| replicas.0.rooms.require_not_deleted(create.room_id()).is_ok());
+    creates.retain(|create| replicas.0.rooms.get(&create.room_id().into()).is_none());
+    creates.retain(|create| replicas.0.rooms.require_not_deleted(&create.room_id().into()).is_ok());
     creates.is_empty() || replicas.host().hold_rooms(replica, creates, standing).await
 }
 
@@ -293,8 +293,9 @@ async fn serve_rooms(
         let new = run.zip(tick).map(|(run, tick)| DiskGeneration { run, tick });
         page.generation = generations.swap(origin.clone(), new).await?;
     }
-    rooms
-        .retain(|room| room.room_id() > after.as_str() && (seen == UNSEEN || seen != page.version));
+    rooms.retain(|room| {
+        room.room_id().as_str() > after.as_str() && (seen == UNSEEN || seen != page.version)
+    });
     for room in rooms {
         let name = sender.name.clone();
         let may_read = move |room: &mut LiveRoom| Ok(room.present().admit(&name).is_ok());

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
-use roomstate_event::{Pdu, RoomVersion};
+use roomstate_event::{Pdu, RoomId, RoomVersion};
 use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::admission::Sender;
@@ -60,7 +60,7 @@ impl Standing {
     }
 
     /// The standing of a room that has just been read from a disk, which cannot tell its own age.
-    pub(super) fn after_restart(self, context: &Context, room_id: &str) -> Self {
+    pub(super) fn after_restart(self, context: &Context, room_id: &RoomId) -> Self {
         let is_alone = context.settings.replica_names().is_empty();
         match self {
             Self::Joining => Self::Joining,
@@ -100,6 +100,7 @@ impl Summary {
 
 pub(super) struct Shared {
     pub context: Arc<Context>,
+    pub room_id: RoomId,
     pub create: Pdu,
     pub keys: RoomKeys,
     pub inbox: Mutex<Inbox>,
@@ -154,6 +155,7 @@ impl RoomHandle {
         };
         let summary = watch::Sender::new(summary);
         Self(Arc::new(Shared {
+            room_id: create.room_id().into(),
             closed: context.stop.child_token(),
             is_removed: AtomicBool::new(false),
             commits: watch::Sender::default(),
@@ -181,8 +183,8 @@ impl RoomHandle {
     }
 
     /// The room ID.
-    pub fn room_id(&self) -> &str {
-        self.0.create.room_id()
+    pub fn room_id(&self) -> &RoomId {
+        &self.0.room_id
     }
 
     /// The room version.

@@ -94,7 +94,7 @@ impl LiveRoom {
     /// Declares that the room has caught up.
     pub fn mark_caught_up(&mut self) {
         if !self.standing.is_caught_up() {
-            tracing::info!(room = self.room_id(), events = self.len(), "caught up");
+            tracing::info!(room = self.room_id().as_str(), events = self.len(), "caught up");
             self.standing = Standing::Current;
         }
     }

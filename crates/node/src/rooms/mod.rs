@@ -74,14 +74,14 @@ impl Rooms {
         for create in rooms.context.room_files.find()? {
             let is_joining = is_joining(create.room_id());
             let standing = if is_joining { Standing::Joining } else { Standing::Consulting };
-            let standing = standing.after_restart(&rooms.context, create.room_id());
+            let standing = standing.after_restart(&rooms.context, &create.room_id().into());
             rooms.insert(create, standing);
         }
         Ok(rooms)
     }
 
     /// The room, if it is held.
-    pub fn get(&self, room_id: &str) -> Option<RoomHandle> {
+    pub fn get(&self, room_id: &RoomId) -> Option<RoomHandle> {
         self.registry.read().handles.get(room_id).cloned()
     }
 
@@ -117,17 +117,17 @@ impl Rooms {
     /// Closes a room, which ends its tasks and refuses its jobs, and deletes its files. It cannot
     /// be [added](Self::add) again until it is [undeleted](roomstate_store::RoomFiles::undelete).
     /// It blocks.
-    pub fn delete(&self, room_id: &str) -> Result<(), JobError> {
+    pub fn delete(&self, room_id: &RoomId) -> Result<(), JobError> {
         let _adding = self.adding.lock();
         let room = self.registry.write().handles.remove(room_id);
         room.iter().for_each(RoomHandle::close);
         self.context.room_files.delete(room_id).map_err(|error| self.fail(room_id, &error))?;
-        tracing::info!(room = room_id, "deleted a room");
+        tracing::info!(room = room_id.as_str(), "deleted a room");
         Ok(())
     }
 
     /// Refuses a room that the operator has deleted.
-    pub fn require_not_deleted(&self, room_id: &str) -> Result<(), JobError> {
+    pub fn require_not_deleted(&self, room_id: &RoomId) -> Result<(), JobError> {
         match self.context.room_files.is_deleted(room_id) {
             true => Err(JobError::forbidden("this server's operator has deleted that room")),
             false => Ok(()),
@@ -147,10 +147,10 @@ impl Rooms {
     /// The room with this create event's room ID, added durably if it is new. It blocks.
     pub fn add(&self, create: Pdu, standing: Standing) -> Result<RoomHandle, JobError> {
         let _adding = self.adding.lock();
-        if let Some(handle) = self.get(create.room_id()) {
+        if let Some(handle) = self.get(&create.room_id().into()) {
             return Ok(handle);
         }
-        self.require_not_deleted(create.room_id())?;
+        self.require_not_deleted(&create.room_id().into())?;
         if !can_start_room(&create) {
             return Err(JobError::invalid("that is not a valid create event"));
         }
@@ -162,13 +162,13 @@ impl Rooms {
         self.context
             .room_files
             .add(&create)
-            .map_err(|error| self.fail(create.room_id(), &error))?;
+            .map_err(|error| self.fail(&create.room_id().into(), &error))?;
         tracing::info!(room = create.room_id(), "holding a new room");
         Ok(self.insert(create, standing))
     }
 
     /// Stops the server after a failed write.
-    fn fail(&self, room_id: &str, error: &std::io::Error) -> JobError {
+    fn fail(&self, room_id: &RoomId, error: &std::io::Error) -> JobError {
         self.context.stop.fail(format!("room {room_id}: {error}"));
         JobError::unavailable("the server is stopping")
     }

@@ -77,7 +77,7 @@ async fn check_conditions(
 ) -> Result<(), MatrixError> {
     let named = room.run(Priority::Join, allowed_rooms).await?.ok_or(if_unrestricted)?;
     let mut checked = 0;
-    for other in named.iter().filter_map(|room_id| rooms.get(room_id)).take(MAX_TRIED) {
+    for other in named.iter().filter_map(|room_id| rooms.get(&room_id.into())).take(MAX_TRIED) {
         let (own_name, user) = (rooms.context().settings.name.clone(), user.to_owned());
         let look = move |room: &mut LiveRoom| {
             room.require_caught_up()?;

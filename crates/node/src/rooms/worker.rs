@@ -80,7 +80,13 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
         judge_redactions(room);
         if start.elapsed() > SLOW {
             let (took, conflicts) = (start.elapsed(), room.conflicts_met() - conflicts);
-            tracing::debug!(room = room.room_id(), job.name, ?took, conflicts, "a slow job");
+            tracing::debug!(
+                room = room.room_id().as_str(),
+                job.name,
+                ?took,
+                conflicts,
+                "a slow job"
+            );
         }
         metrics.queue_seconds.observe((start - job.queued_at).as_secs_f64());
         metrics.job_seconds.observe(start.elapsed().as_secs_f64());
@@ -115,7 +121,7 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
 }
 
 fn load(shared: &Shared) -> io::Result<LiveRoom> {
-    let (start, room_id) = (Instant::now(), shared.create.room_id());
+    let (start, room_id) = (Instant::now(), &shared.room_id);
     let mut room = shared.context.room_files.load(&shared.create)?;
     shared.keys.load(room.log_mut())?;
     if shared.context.losses.outstanding().iter().any(|it| it.room_id.as_deref() == Some(room_id)) {
@@ -128,7 +134,7 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
         room.state_hash(state);
     }
     let took_ms = start.elapsed().as_millis() as u64;
-    tracing::info!(room = room_id, events = room.len(), took_ms, "loaded");
+    tracing::info!(room = room_id.as_str(), events = room.len(), took_ms, "loaded");
     let mut room = LiveRoom::new(room, shared.summary.borrow().standing, shared.context.clone())?;
     judge_redactions(&mut room);
     Ok(room)
@@ -139,13 +145,13 @@ fn judge_redactions(room: &mut LiveRoom) {
     if !room.log_mut().has_failed()
         && let Err(error) = super::redactions::judge_new(room)
     {
-        tracing::warn!(room = room.room_id(), %error, "cannot judge a redaction yet");
+        tracing::warn!(room = room.room_id().as_str(), %error, "cannot judge a redaction yet");
     }
 }
 
 /// After a storage error, or with `None` after a panic.
 fn recover(shared: &Shared, error: Option<io::Error>) {
-    let room = shared.create.room_id();
+    let room = &shared.room_id;
     let result = match error {
         Some(error) if is_damage(&error) => {
             fall_behind(shared);
@@ -153,7 +159,10 @@ fn recover(shared: &Shared, error: Option<io::Error>) {
         }
         Some(error) => Err(error),
         None => {
-            tracing::error!(room, "a job panicked; the room will be read from disk again");
+            tracing::error!(
+                room = room.as_str(),
+                "a job panicked; the room will be read from disk again"
+            );
             Ok(())
         }
     };

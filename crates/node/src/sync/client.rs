@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::{ClientError, Lane, escape};
 use roomstate_protocol::sync::chunk::{self, Packer};
 use roomstate_protocol::sync::wire::{Heads, MAX_LISTED_IDS, pack_ids, unpack_ids};
@@ -18,7 +18,7 @@ const MAX_HEADS_BYTES: usize = 16 << 10;
 const SMALL: usize = 128;
 
 /// The path of one of roomstate's own endpoints for a room.
-pub fn room_path(room_id: &str, endpoint: &str) -> String {
+pub fn room_path(room_id: &RoomId, endpoint: &str) -> String {
     format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(room_id))
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use axum::extract::{Path, State};
-use roomstate_event::Pdu;
+use roomstate_event::{Pdu, RoomId};
 use roomstate_federation::{ClientError, MatrixError, Signed};
 use roomstate_protocol::admission::OwnMembership;
 use roomstate_protocol::sync::chunk;
@@ -79,7 +79,7 @@ pub(super) async fn offer_own_events(
 /// asked for its ancestors.
 pub(super) async fn take(
     State(syncing): State<Syncing>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<&'static str, MatrixError> {
     let room = syncing.held(&room_id, &request.origin)?;

@@ -67,7 +67,13 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     let (cursor, events) = (driver.pull.cursor(), driver.pull.inserted());
     if events > NEARBY {
         let took_ms = now().since(began.time).as_millis() as u64;
-        tracing::info!(room = room.room_id(), from = leader.name, events, took_ms, "pulled");
+        tracing::info!(
+            room = room.room_id().as_str(),
+            from = leader.name,
+            events,
+            took_ms,
+            "pulled"
+        );
     }
     Report { cursor, round_trip, was_far_ahead: events > NEARBY, ..Report::new(request, outcome) }
 }
@@ -181,7 +187,7 @@ impl<'a> Driver<'a> {
 
     fn unhelpful(&self, reason: &str) -> Outcome {
         tracing::info!(
-            room = self.sync.room.room_id(),
+            room = self.sync.room.room_id().as_str(),
             from = self.leader.name,
             reason,
             "cannot pull"

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
-use roomstate_event::ServerName;
+use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::{Gossip, HostPort, now, sleep_until};
 use roomstate_protocol::readiness::Need;
 use roomstate_protocol::sync::{self as protocol, Action, Contacts, Input, Report};
@@ -298,7 +298,7 @@ impl Drop for Driver {
 }
 
 /// The serial number of the newest outstanding loss in a room, or 0.
-fn newest_loss(losses: &Losses, room_id: &str) -> u64 {
+fn newest_loss(losses: &Losses, room_id: &RoomId) -> u64 {
     losses.outstanding_in(room_id).iter().map(|loss| loss.serial).max().unwrap_or(0)
 }
 

@@ -7,7 +7,7 @@ use axum::extract::{FromRef, Path, Query, State};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_federation::{Keyring, MatrixError, Signed, now};
 use roomstate_protocol::sync::chunk::{MAX_EVENTS, Packer};
 use roomstate_protocol::sync::wire::{
@@ -47,7 +47,7 @@ impl Syncing {
     }
 
     /// A room, or else 404. To a server that is recovering its list of rooms, 404 is only a guess.
-    pub(super) fn held(&self, room_id: &str, asker: &str) -> Result<RoomHandle, JobError> {
+    pub(super) fn held(&self, room_id: &RoomId, asker: &str) -> Result<RoomHandle, JobError> {
         self.rooms.get(room_id).ok_or_else(|| {
             self.host().unknown_room_mentioned_by(asker);
             match *self.replicas_heard.borrow() {
@@ -108,7 +108,7 @@ struct HeadsQuery {
 
 async fn serve_heads(
     State(syncing): State<Syncing>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(HeadsQuery { newest, as_removed }): Query<HeadsQuery>,
     request: Signed,
 ) -> Result<Json<Heads>, MatrixError> {
@@ -158,7 +158,7 @@ struct PageQuery {
 
 async fn serve_extremities(
     State(syncing): State<Syncing>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(PageQuery { after }): Query<PageQuery>,
     request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
@@ -170,7 +170,7 @@ async fn serve_extremities(
 
 async fn serve_waiting(
     State(syncing): State<Syncing>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(PageQuery { after }): Query<PageQuery>,
     request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
@@ -191,7 +191,7 @@ struct LogQuery {
 
 async fn serve_log(
     State(syncing): State<Syncing>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(LogQuery { from, to, step }): Query<LogQuery>,
     request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
@@ -219,7 +219,7 @@ async fn serve_log(
 
 async fn serve_packed(
     State(syncing): State<Syncing>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
     if request.body.len() > MAX_EVENTS * size_of::<EventId>() {
@@ -257,7 +257,7 @@ async fn serve_packed(
 
 async fn serve_gossip(
     State(syncing): State<Syncing>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Response, MatrixError> {
     let room = syncing.held(&room_id, &request.origin)?;

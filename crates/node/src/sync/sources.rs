@@ -145,7 +145,7 @@ impl Syncing {
     pub async fn keep_signed(&self, events: Vec<Pdu>, carrier: &str) -> Vec<Pdu> {
         let mut signed = Vec::new();
         for events in events.chunk_by(|a, b| a.room_id() == b.room_id()) {
-            let keys = match self.rooms.get(events[0].room_id()) {
+            let keys = match self.rooms.get(&events[0].room_id().into()) {
                 Some(room) => room.keys().clone(),
                 None => self.context().keys.for_unheld_room(&events[0]),
             };

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use roomstate_event::codec::{Reader, Write};
-use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, RoomVersion};
+use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, RoomId, RoomVersion};
 use roomstate_federation::{
     Gossip, GossipMessage, KeyDocument, MAX_MESSAGE_BYTES, Validation, now,
 };
@@ -125,7 +125,7 @@ fn write_messages(
 pub fn read_message(
     message: &[u8],
     version: RoomVersion,
-    room_id: &str,
+    room_id: &RoomId,
 ) -> Option<(Vec<KeyDocument>, Vec<Pdu>)> {
     let mut input = Reader::new(message);
     let count = input.count(MAX_DOCUMENTS).ok()?;

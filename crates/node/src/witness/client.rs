@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use parking_lot::RwLock;
 use roomstate_certificate::{At, JoinProof, Policy, Statement};
-use roomstate_event::{ServerName, base64};
+use roomstate_event::{RoomId, ServerName, base64};
 use roomstate_federation::{Client, ClientError, Keyring, Lane, escape, now};
 use roomstate_protocol::witness::{
     Clocks, JoinProofResponse, MAX_REPLY_BYTES, Question, WitnessReply,
@@ -29,7 +29,7 @@ pub struct WitnessClient {
 #[derive(Clone, Copy)]
 pub struct Inquiry<'a> {
     /// The room.
-    pub room_id: &'a str,
+    pub room_id: &'a RoomId,
     /// The event or the heads that the statement is to be about.
     pub at: &'a At,
     /// A resident that holds those events. A witness that lacks them pulls them from there.

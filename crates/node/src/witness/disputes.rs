@@ -7,7 +7,7 @@ use axum::extract::{FromRef, Path, State};
 use axum::routing::post;
 use roomstate_certificate::steps::{MAX_BYTES, room_of_fraud};
 use roomstate_certificate::{At, Hash, Signed, Testimony, check_fraud};
-use roomstate_event::{EventId, Keys};
+use roomstate_event::{EventId, Keys, RoomId};
 use roomstate_federation::{
     self as federation, Client, ClientError, Keyring, Lane, MatrixError, escape,
 };
@@ -80,7 +80,7 @@ impl Disputes {
     /// For a server that does not hold the room. Wherever the servers that were asked about the
     /// same events have signed different things, each side gets the chance to convict the other.
     /// None of them need be trusted, because a fraud proof speaks for itself.
-    pub async fn settle_disagreements(&self, room_id: &str, statements: &[(At, Signed)]) {
+    pub async fn settle_disagreements(&self, room_id: &RoomId, statements: &[(At, Signed)]) {
         let by_witnesses = statements.iter().map(|(_, signed)| signed);
         let by_witnesses =
             by_witnesses.filter(|it| self.convictions().is_witness(&it.signature.server));
@@ -96,7 +96,7 @@ impl Disputes {
         }
     }
 
-    async fn have_disputed(&self, room_id: &str, signed: &Signed, by: &str, rooms: &[EventId]) {
+    async fn have_disputed(&self, room_id: &RoomId, signed: &Signed, by: &str, rooms: &[EventId]) {
         let request = self.client.post(by, path(room_id, "dispute")).bytes(signed.to_bytes());
         let request =
             request.lane(Lane::Bulk).timeout(Timers::DEFAULT.dispute).max_response_bytes(MAX_BYTES);
@@ -174,7 +174,7 @@ impl Disputes {
     async fn ask_for_testimony(
         &self,
         accused: &str,
-        room_id: &str,
+        room_id: &RoomId,
         events: &[EventId],
     ) -> Result<Vec<Testimony>, ClientError> {
         let request = self.client.post(accused, path(room_id, "testimony")).json(&events);
@@ -198,7 +198,7 @@ impl Disputes {
         self.keyring.keys().only_of([server])
     }
 
-    fn room(&self, room_id: &str) -> Result<RoomHandle, JobError> {
+    fn room(&self, room_id: &RoomId) -> Result<RoomHandle, JobError> {
         let room = self.rooms.get(room_id);
         room.ok_or_else(|| JobError::not_found("this server does not hold that room"))
     }
@@ -219,13 +219,13 @@ impl From<NoProof> for MatrixError {
     }
 }
 
-fn path(room_id: &str, endpoint: &str) -> String {
+fn path(room_id: &RoomId, endpoint: &str) -> String {
     format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(room_id))
 }
 
 async fn serve_dispute(
     State(disputes): State<Disputes>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     request: federation::Signed,
 ) -> Result<Vec<u8>, MatrixError> {
     let signed = Signed::from_bytes(&request.body).map_err(MatrixError::invalid_param)?;
@@ -237,7 +237,7 @@ async fn serve_dispute(
 
 async fn serve_testimony(
     State(disputes): State<Disputes>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     request: federation::Signed,
 ) -> Result<Vec<u8>, MatrixError> {
     let events: Vec<EventId> = request.json()?;

@@ -1,6 +1,6 @@
 //! How an operator names a room that is to be joined.
 
-use roomstate_event::server_of;
+use roomstate_event::{RoomId, server_of};
 use serde::Deserialize;
 
 /// A room, and whom to ask about it.
@@ -21,7 +21,7 @@ pub enum RoomName<'a> {
 #[derive(Debug, Deserialize, PartialEq)]
 pub struct RoomAddress {
     /// The room.
-    pub room_id: String,
+    pub room_id: RoomId,
     /// Servers that hold it.
     pub servers: Vec<String>,
 }
@@ -36,7 +36,9 @@ impl<'a> RoomName<'a> {
         let (room_id, via) = text.split_once("?via=").or_else(|| Some((text, server_of(text)?)))?;
         let servers = via.split("&via=").map(|name| is_server(&name).then(|| name.to_owned()));
         let (room_id, servers) = (room_id.to_owned(), servers.collect::<Option<_>>()?);
-        room_id.starts_with('!').then_some(Self::Id(RoomAddress { room_id, servers }))
+        room_id
+            .starts_with('!')
+            .then_some(Self::Id(RoomAddress { room_id: room_id.into(), servers }))
     }
 }
 
@@ -46,7 +48,7 @@ mod tests {
 
     #[test]
     fn an_entry_must_say_whom_to_ask() {
-        let room = |room_id: &str, servers: &[&str]| {
+        let room = |room_id: &RoomId, servers: &[&str]| {
             let servers = servers.iter().map(ToString::to_string).collect();
             Some(RoomName::Id(RoomAddress { room_id: room_id.into(), servers }))
         };
@@ -55,8 +57,8 @@ mod tests {
                 "#a:b.org:8448",
                 Some(RoomName::Alias { alias: "#a:b.org:8448", server: "b.org:8448" }),
             ),
-            ("!a:b.org", room("!a:b.org", &["b.org"])),
-            ("!a?via=b.org&via=c.org", room("!a", &["b.org", "c.org"])),
+            ("!a:b.org", room(&"!a:b.org".into(), &["b.org"])),
+            ("!a?via=b.org&via=c.org", room(&"!a".into(), &["b.org", "c.org"])),
             ("!a", None),
             ("#a", None),
             ("!a?via=", None),

@@ -2,7 +2,7 @@
 
 use roomstate_certificate::{At, Signed};
 use roomstate_event::{
-    EventId, Pdu, RoomVersion, ServerName, SigningKey, Template, base64, server_of,
+    EventId, Pdu, RoomId, RoomVersion, ServerName, SigningKey, Template, base64, server_of,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -75,7 +75,7 @@ pub struct JoinTemplate {
 
 #[derive(Deserialize)]
 struct Offered {
-    room_id: String,
+    room_id: RoomId,
     sender: String,
     #[serde(rename = "type")]
     event_type: String,
@@ -134,7 +134,7 @@ impl TemplateResponse {
             content.insert(AUTHORISER.into(), authoriser.into());
         }
         let event = Template {
-            room_id: offered.room_id,
+            room_id: offered.room_id.to_string(),
             sender: offered.sender,
             event_type: offered.event_type,
             state_key: Some(offered.state_key),

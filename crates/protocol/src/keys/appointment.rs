@@ -62,7 +62,7 @@ impl Appointment {
     }
 
     /// Whether it is meant for this room, and one of the room's `notaries` has signed it.
-    pub fn holds_in(&self, room_id: &str, notaries: &Keys) -> bool {
+    pub fn holds_in(&self, room_id: &RoomId, notaries: &Keys) -> bool {
         let is_signed = |bytes| {
             let signature = Signature::new(&self.by, &self.by_key_id, &bytes);
             notaries.signer(signature, &self.message()).is_ok()

@@ -12,7 +12,7 @@
 use std::collections::HashMap;
 
 use roomstate_event::codec::{DecodeError, Reader, Write};
-use roomstate_event::{EventId, MAX_AUTH_EVENTS, MAX_PREV_EVENTS, Pdu, RoomVersion};
+use roomstate_event::{EventId, MAX_AUTH_EVENTS, MAX_PREV_EVENTS, Pdu, RoomId, RoomVersion};
 
 /// The most events in one chunk: a few milliseconds of a room's time, so that joins get theirs.
 pub const MAX_EVENTS: usize = 1024;
@@ -61,7 +61,11 @@ impl Packer {
 }
 
 /// Reads a chunk from anybody. The events' signatures are still to be checked.
-pub fn unpack(chunk: &[u8], version: RoomVersion, room_id: &str) -> Result<Vec<Pdu>, DecodeError> {
+pub fn unpack(
+    chunk: &[u8],
+    version: RoomVersion,
+    room_id: &RoomId,
+) -> Result<Vec<Pdu>, DecodeError> {
     let mut input = Reader::new(chunk);
     let (mut events, mut listed) = (Vec::new(), Vec::new());
     while !input.is_empty() {
@@ -130,7 +134,8 @@ mod tests {
         events.iter().for_each(|event| packer.push(event));
         let chunk = packer.finish();
         let as_json = |events: &[Pdu]| events.iter().map(Pdu::to_json).collect::<Vec<_>>();
-        let read = |chunk: &[u8]| unpack(chunk, RoomVersion::V11, ROOM).map(|it| as_json(&it));
+        let read =
+            |chunk: &[u8]| unpack(chunk, RoomVersion::V11, &ROOM.into()).map(|it| as_json(&it));
         assert_eq!(read(&chunk), Ok(as_json(&events)));
 
         for place in 0..chunk.len() {

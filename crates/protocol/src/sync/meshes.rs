@@ -26,7 +26,7 @@ impl Meshes {
     }
 
     /// Whether a room has a place.
-    pub fn has(&self, room_id: &str) -> bool {
+    pub fn has(&self, room_id: &RoomId) -> bool {
         self.holders.contains(room_id)
     }
 
@@ -47,12 +47,12 @@ impl Meshes {
     }
 
     /// Frees the place of a room that is no longer held.
-    pub fn remove(&mut self, room_id: &str) {
+    pub fn remove(&mut self, room_id: &RoomId) {
         self.holders.remove(room_id);
         self.activity.remove(room_id);
     }
 
-    fn activity_of(&self, now: Now, room_id: &str, timers: &Timers) -> f64 {
+    fn activity_of(&self, now: Now, room_id: &RoomId, timers: &Timers) -> f64 {
         let (activity, at) = self.activity.get(room_id).copied().unwrap_or_default();
         activity * 0.5f64.powf(now.since(at).div_duration_f64(timers.activity_half_life))
     }
@@ -78,11 +78,11 @@ mod tests {
             changes
         };
         talk(&mut meshes, &["first", "second", "busy"], 1);
-        assert!(!meshes.has("busy"));
+        assert!(!meshes.has(&"busy".into()));
         assert_eq!(talk(&mut meshes, &["second", "busy"], 10), 1);
-        assert!(meshes.has("busy") && meshes.has("second"));
+        assert!(meshes.has(&"busy".into()) && meshes.has(&"second".into()));
         assert_eq!(talk(&mut meshes, &["first", "second", "busy"], 1000), 0);
         assert_eq!(talk(&mut meshes, &["first", "busy"], 100), 1);
-        assert!(meshes.has("busy") && meshes.has("first"));
+        assert!(meshes.has(&"busy".into()) && meshes.has(&"first".into()));
     }
 }

@@ -68,7 +68,7 @@ impl History {
     pub fn detach(&mut self, events: &[Event]) -> Detached {
         let parents = self.states_after(events);
         let history = History {
-            room_id: String::new(),
+            room_id: String::new().into(),
             names: Names::default(),
             events: self.events.share(),
             states: self.states.share(),

@@ -21,7 +21,7 @@ mod states;
 use std::ops::RangeInclusive;
 
 use hashbrown::HashSet;
-use roomstate_event::{EventId, Pdu, RoomVersion};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion};
 use roomstate_rules::{AuthFields, Key, Names};
 
 use self::arrays::Arrays;
@@ -47,7 +47,7 @@ const PINNED_HEADS: usize = 8192;
 pub struct History {
     version: RoomVersion,
     create: EventId,
-    room_id: String,
+    room_id: RoomId,
     names: Names,
     events: EventTable,
     states: States,
@@ -257,7 +257,7 @@ impl History {
     }
 
     /// The room's ID.
-    pub fn room_id(&self) -> &str {
+    pub fn room_id(&self) -> &RoomId {
         &self.room_id
     }
 

@@ -1,6 +1,6 @@
 //! What a room can be asked.
 
-use roomstate_event::{EventId, Pdu, RoomVersion};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion};
 use roomstate_resolve::{Detached, Event, History, Resolution, Snapshot, StateId, Verdict, World};
 use roomstate_rules::{Key, Membership, check};
 use roomstate_trie::Hash;
@@ -42,7 +42,7 @@ impl<L: Log> Room<L> {
     }
 
     /// The room's ID.
-    pub fn room_id(&self) -> &str {
+    pub fn room_id(&self) -> &RoomId {
         self.dag.history.room_id()
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use roomstate_certificate::{At, Checkpoint};
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_federation::{KeyName, MatrixError};
 use roomstate_node::member::{MemberStatus, Proven};
 use roomstate_node::proving::{InlineError, Start};
@@ -169,7 +169,7 @@ impl Resolved {
     }
 
     /// The link to something else about the same state, which spells out its place.
-    pub fn link(&self, room_id: &str, endpoint: &str) -> String {
+    pub fn link(&self, room_id: &RoomId, endpoint: &str) -> String {
         link(room_id, endpoint, &self.at)
     }
 

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_federation::{MatrixError, read_body};
 use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_room::assumed::{Assumed, Place, Standing, Subject};
@@ -119,7 +119,7 @@ pub(super) struct AssumedQuery {
 )]
 pub(super) async fn list(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
 ) -> Result<Json<Assumptions>, MatrixError> {
     let job = |room: &mut LiveRoom| {
         crate::assumed::assumed_subjects(room)?
@@ -141,7 +141,7 @@ pub(super) async fn list(
 )]
 pub(super) async fn gaps(
     State(server): State<Arc<Server>>,
-    Path((room_id, event_id)): Path<(String, String)>,
+    Path((room_id, event_id)): Path<(RoomId, String)>,
 ) -> Result<Json<Gaps>, MatrixError> {
     let id = parse_event_id(&event_id)?;
     let job = move |room: &mut LiveRoom| {
@@ -170,7 +170,7 @@ pub(super) async fn gaps(
 )]
 pub(super) async fn make(
     State(server): State<Arc<Server>>,
-    Path((room_id, kind, event_id)): Path<(String, String, String)>,
+    Path((room_id, kind, event_id)): Path<(RoomId, String, String)>,
     body: Body,
 ) -> Result<Json<Assumption>, MatrixError> {
     let (room, subject) = (server.room(&room_id)?, parse_subject(&kind, &event_id)?);
@@ -198,12 +198,12 @@ pub(super) async fn make(
 )]
 pub(super) async fn withdraw(
     State(server): State<Arc<Server>>,
-    Path((room_id, kind, event_id)): Path<(String, String, String)>,
+    Path((room_id, kind, event_id)): Path<(RoomId, String, String)>,
 ) -> Result<Json<Value>, MatrixError> {
     let subject = parse_subject(&kind, &event_id)?;
     let job = move |room: &mut LiveRoom| crate::assumed::withdraw_assumption(room, subject);
     server.room(&room_id)?.run(Priority::Live, job).await?;
-    tracing::warn!(room = room_id, "no longer assuming {subject}");
+    tracing::warn!(room = room_id.as_str(), "no longer assuming {subject}");
     Ok(Json(json!({})))
 }
 
@@ -221,7 +221,7 @@ pub(super) async fn withdraw(
 )]
 pub(super) async fn state(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(AssumedQuery { at, with_state }): Query<AssumedQuery>,
 ) -> Result<(), MatrixError> {
     let at = at.as_deref().map(parse_event_id).transpose()?;
@@ -257,7 +257,7 @@ pub(super) async fn state(
 pub(super) async fn instead_of(
     waiting: MatrixError,
     server: &Server,
-    room_id: &str,
+    room_id: &RoomId,
     id: EventId,
 ) -> Result<MatrixError, MatrixError> {
     let job = move |room: &mut LiveRoom| {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::keys::RoomKeys;
 use roomstate_resolve::{Event, World};
@@ -180,7 +180,7 @@ pub(super) struct Matches {
 )]
 pub(super) async fn graph(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(focus): Query<Focus>,
 ) -> Result<Json<Graph>, MatrixError> {
     focus.graph(&LiveReader::begin(server.room(&room_id)?).await?).await.map(Json)
@@ -197,7 +197,7 @@ pub(super) async fn graph(
 )]
 pub(super) async fn search(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(place): Query<Place>,
     Query(terms): Query<SearchQuery>,
 ) -> Result<Json<Matches>, MatrixError> {

@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_explain::{SealPage, keys_of, seals_of};
 use roomstate_federation::{MatrixError, read_body};
 use roomstate_node::{LiveRoom, Priority, errors};
@@ -39,7 +39,7 @@ pub(super) struct Part {
 )]
 pub(super) async fn seal_page(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(Part { from, to, tips }): Query<Part>,
 ) -> Result<Json<SealPage>, MatrixError> {
     let list = move |room: &mut LiveRoom| Ok(SealPage::of(room, from..to, tips == Some(true)));
@@ -56,7 +56,7 @@ pub(super) async fn seal_page(
 )]
 pub(super) async fn seals(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     body: Body,
 ) -> Result<Json<Vec<Option<String>>>, MatrixError> {
     let ids = event_ids(body).await?;
@@ -73,7 +73,7 @@ pub(super) async fn seals(
 )]
 pub(super) async fn state_ids(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(place): Query<Place>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let place = place.locate(&server, &room_id).await?;
@@ -98,7 +98,7 @@ pub(super) async fn state_ids(
 )]
 pub(super) async fn state_keys(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     body: Body,
 ) -> Result<impl IntoResponse, MatrixError> {
     let ids = event_ids(body).await?;

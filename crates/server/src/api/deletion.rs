@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
 use roomstate_node::errors;
 use roomstate_node::join::JoinError;
@@ -29,7 +30,7 @@ use crate::Server;
 )]
 pub(super) async fn delete_room(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
 ) -> Result<Json<Value>, MatrixError> {
     errors::detached(async move {
         let has_join = match server.joins.forget(&room_id).await {
@@ -67,7 +68,7 @@ pub(super) async fn delete_room(
 )]
 pub(super) async fn undelete_room(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
 ) -> Result<Json<Value>, MatrixError> {
     if !undelete(&server, &room_id).await? {
         return Err(MatrixError::not_found("that room is not deleted"));
@@ -77,7 +78,7 @@ pub(super) async fn undelete_room(
 }
 
 /// Forgets that a room was deleted, and says whether it was.
-pub(super) async fn undelete(server: &Server, room_id: &str) -> Result<bool, MatrixError> {
+pub(super) async fn undelete(server: &Server, room_id: &RoomId) -> Result<bool, MatrixError> {
     let (files, room_id) = (server.rooms.context().room_files.clone(), room_id.to_owned());
     if !files.is_deleted(&room_id) {
         return Ok(false);

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use roomstate_certificate::RoomRef;
 use roomstate_certificate::chunk::{self, Range};
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::member::Chunk;
 use roomstate_node::{JobError, LiveRoom, Priority, errors};
@@ -87,7 +87,7 @@ pub(super) struct Page {
 )]
 pub(super) async fn one(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(EntryName { r#type, state_key }): Query<EntryName>,
     Query(place): Query<Place>,
     Query(wishes): Query<AnswerQuery>,
@@ -135,7 +135,7 @@ impl Entry {
 )]
 pub(super) async fn page(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(place): Query<Place>,
     Query(wishes): Query<PageWishes>,
 ) -> Result<Json<Page>, MatrixError> {

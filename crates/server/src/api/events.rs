@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::Priority;
 use roomstate_room::Position;
@@ -139,7 +139,7 @@ async fn acknowledge(
 )]
 pub(super) async fn export(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(Part { from }): Query<Part>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let room = server.room(&room_id)?;
@@ -171,7 +171,7 @@ pub(super) async fn export(
 )]
 pub(super) async fn one(
     State(server): State<Arc<Server>>,
-    Path((room_id, event_id)): Path<(String, String)>,
+    Path((room_id, event_id)): Path<(RoomId, String)>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let id = super::place::parse_event_id(&event_id)?;
     if let Some(member) = server.members.in_charge(&room_id) {

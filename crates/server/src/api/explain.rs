@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use roomstate_certificate::At;
+use roomstate_event::RoomId;
 use roomstate_explain::{
     ExplainError, Explanation, Findings, Inquiry, Question, Reset, ResetSearch,
 };
@@ -54,7 +55,7 @@ pub(super) struct Focus {
 )]
 pub(super) async fn explain(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(place): Query<Place>,
     Query(focus): Query<Focus>,
 ) -> Result<Json<Explanation>, MatrixError> {
@@ -84,7 +85,7 @@ pub(super) async fn explain(
 )]
 pub(super) async fn resets(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
 ) -> Result<Json<Resets>, MatrixError> {
     let (turn, room) = (take_turn(&server)?, server.room(&room_id)?);
     let reader = LiveReader::begin(room.clone()).await?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use roomstate_certificate::At;
 use roomstate_certificate::steps::Draft as Certificate;
-use roomstate_event::{Pdu, base64};
+use roomstate_event::{Pdu, RoomId, base64};
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{Change, MEMBER};
 use roomstate_node::join::JoinStatus;
@@ -17,7 +17,7 @@ use crate::Server;
 /// Lets the user in, unless that user is joined, and describes that join.
 pub(super) async fn join(
     server: &Arc<Server>,
-    room_id: &str,
+    room_id: &RoomId,
     user: &str,
 ) -> Result<JoinStatus, MatrixError> {
     let event = match membership(server, room_id, user).await? {
@@ -47,7 +47,7 @@ pub(super) async fn join(
 
 async fn membership(
     server: &Server,
-    room_id: &str,
+    room_id: &RoomId,
     user: &str,
 ) -> Result<Option<Pdu>, MatrixError> {
     if let Some(member) = server.members.in_charge(room_id) {

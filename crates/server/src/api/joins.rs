@@ -11,7 +11,7 @@ use axum::response::IntoResponse;
 use futures::StreamExt;
 use roomstate_api::overview::Convicted;
 use roomstate_certificate::chunk::Range;
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::errors;
 use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, Stage};
@@ -42,7 +42,7 @@ use crate::Server;
 )]
 pub(super) async fn join(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     body: Body,
 ) -> Result<impl IntoResponse, MatrixError> {
     super::deletion::undelete(&server, &room_id).await?;
@@ -72,7 +72,7 @@ pub(super) async fn join(
 )]
 pub(super) async fn status(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
 ) -> Result<Json<JoinStatus>, MatrixError> {
     server
         .joins
@@ -98,7 +98,7 @@ pub(super) async fn status(
 )]
 pub(super) async fn forget_join(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
 ) -> Result<Json<serde_json::Value>, MatrixError> {
     server.joins.forget(&room_id).await?;
     Ok(Json(serde_json::json!({})))
@@ -144,7 +144,7 @@ struct Entry {
 )]
 pub(super) async fn state(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Json<Page>, MatrixError> {
     let file = server.joins.get(&room_id)?.whole_state();

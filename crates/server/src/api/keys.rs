@@ -24,7 +24,8 @@ const MAX_DOCUMENTS_BYTES: usize = 32 << 20;
 #[derive(Deserialize, IntoParams)]
 pub(super) struct Scope {
     /// A room, to get the keys that count for its events. Never check witnesses with those.
-    room_id: Option<String>,
+    #[param(value_type = Option<String>)]
+    room_id: Option<RoomId>,
 }
 
 /// One server's key, and where to get it if it is not given.
@@ -52,7 +53,8 @@ pub(super) struct Appointed {
     #[schema(value_type = Vec<Object>)]
     appointments: Vec<Appointment>,
     /// The rooms held here that have gained a notary key, and whose residents are being told.
-    rooms: Vec<String>,
+    #[schema(value_type = Vec<String>)]
+    rooms: Vec<RoomId>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -147,7 +149,7 @@ pub(super) async fn appoint_notary(
 )]
 pub(super) async fn key_documents(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let room = loaded(&server, &room_id).await?;
     let mut documents = room.keys().documents(None, 0, usize::MAX);
@@ -168,7 +170,7 @@ pub(super) async fn key_documents(
 )]
 pub(super) async fn add_key_documents(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     body: Body,
 ) -> Result<Json<Added>, MatrixError> {
     let body = read_body(body, MAX_DOCUMENTS_BYTES).await?;
@@ -183,7 +185,10 @@ pub(super) async fn add_key_documents(
 }
 
 /// A room's key documents are read from its file by its first job.
-async fn loaded(server: &Server, room_id: &str) -> Result<roomstate_node::RoomHandle, MatrixError> {
+async fn loaded(
+    server: &Server,
+    room_id: &RoomId,
+) -> Result<roomstate_node::RoomHandle, MatrixError> {
     let room = server.room(room_id)?;
     if !room.summary().loaded {
         room.run(Priority::Live, |_| Ok(())).await?;

@@ -4,6 +4,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use roomstate_api::overview::KnownLoss;
+use roomstate_event::RoomId;
 use roomstate_federation::{MatrixError, read_body};
 use roomstate_node::errors;
 use roomstate_store::{Loss, Losses};
@@ -16,7 +17,8 @@ use super::MAX_JSON_BYTES;
 #[serde(deny_unknown_fields)]
 pub(super) struct Acceptance {
     /// Accepts only the losses of this room's own file.
-    room_id: Option<String>,
+    #[schema(value_type = Option<String>)]
+    room_id: Option<RoomId>,
 }
 
 #[derive(Serialize, ToSchema)]

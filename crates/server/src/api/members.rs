@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, State};
+use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{Change, Invite, MEMBER};
 use roomstate_node::{AuthorError, Draft};
@@ -59,7 +60,7 @@ pub(super) struct InviteList {
 )]
 pub(super) async fn change(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     body: Body,
 ) -> Result<Json<Sent>, MatrixError> {
     let ChangeMembership { user_id, membership, sender, reason, displayname, mut via, txn_id } =

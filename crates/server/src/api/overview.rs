@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use roomstate_api::overview::Overview;
+use roomstate_event::RoomId;
 use roomstate_federation::MatrixError;
 use roomstate_node::sync::ServerAgreement;
 use serde::Deserialize;
@@ -17,7 +18,8 @@ use crate::Server;
 #[into_params(parameter_in = Query)]
 pub(super) struct Only {
     /// Leaves out what concerns other rooms.
-    room_id: Option<String>,
+    #[param(value_type = Option<String>)]
+    room_id: Option<RoomId>,
 }
 
 /// Rooms, heads, what events wait for, replicas, joins and fraud proofs
@@ -26,7 +28,7 @@ pub(super) async fn overview(
     State(server): State<Arc<Server>>,
     Query(only): Query<Only>,
 ) -> Json<Overview> {
-    Json(crate::overview::overview(&server, only.room_id.as_deref()).await)
+    Json(crate::overview::overview(&server, only.room_id.as_ref()).await)
 }
 
 /// Whether other servers agree on a room
@@ -40,7 +42,7 @@ pub(super) async fn overview(
 )]
 pub(super) async fn peers(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
 ) -> Result<Json<Vec<ServerAgreement>>, MatrixError> {
     Ok(Json(server.sync().agreements(&server.room(&room_id)?).await))
 }

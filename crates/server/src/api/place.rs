@@ -2,7 +2,7 @@
 
 use axum::http::HeaderName;
 use roomstate_certificate::{At, Hash};
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_federation::{MatrixError, escape};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, proving};
 use roomstate_protocol::Timers;
@@ -81,7 +81,7 @@ impl Place {
     }
 
     /// The place. Its state may still be costly to work out.
-    pub async fn locate(self, server: &Server, room_id: &str) -> Result<Located, MatrixError> {
+    pub async fn locate(self, server: &Server, room_id: &RoomId) -> Result<Located, MatrixError> {
         // Parked events first: one leaves there only after it has entered its room.
         let parked = self.is_present().then(|| parked_in(server, room_id));
         let handle = server.room(room_id).map_err(|error| match parked {
@@ -104,7 +104,7 @@ impl Place {
     }
 
     /// A place whose state is at hand. For the present, that may be the chosen parents.
-    pub async fn resolve(self, server: &Server, room_id: &str) -> Result<Located, MatrixError> {
+    pub async fn resolve(self, server: &Server, room_id: &RoomId) -> Result<Located, MatrixError> {
         let located = self.locate(server, room_id).await?;
         if located.present.is_none() {
             return located.work_out(server).await.map(|()| located);
@@ -191,7 +191,7 @@ impl Located {
 }
 
 /// How many events of a room are saved outside it, for want of a key or of its create event.
-pub(super) fn parked_in(server: &Server, room_id: &str) -> usize {
+pub(super) fn parked_in(server: &Server, room_id: &RoomId) -> usize {
     server.intake().parked.overview(|id| id == room_id, 1, 0).iter().map(|it| it.events).sum()
 }
 
@@ -219,13 +219,13 @@ fn digest(heads: &[EventId]) -> Hash {
 }
 
 /// A link that spells out the place. Event IDs need no escaping in a query.
-pub(super) fn link(room_id: &str, endpoint: &str, at: &At) -> String {
+pub(super) fn link(room_id: &RoomId, endpoint: &str, at: &At) -> String {
     let name = if matches!(at, At::Event(_)) { "at" } else { "heads" };
     let ids = Vec::from_iter(at.events().iter().map(EventId::to_string)).join(",");
     format!("{}?{name}={ids}", path(room_id, endpoint))
 }
 
-fn path(room_id: &str, endpoint: &str) -> String {
+fn path(room_id: &RoomId, endpoint: &str) -> String {
     format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(room_id))
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, State};
-use roomstate_event::{EventId, Pdu, RoomVersion, ServerName};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{MEMBER, Stripped, change_as_member};
 use roomstate_node::member::MemberError;
@@ -29,7 +29,8 @@ pub(super) struct RoomList {
 
 #[derive(Serialize, ToSchema)]
 struct RoomSummary {
-    room_id: String,
+    #[schema(value_type = String)]
+    room_id: RoomId,
     #[schema(value_type = String)]
     room_version: RoomVersion,
     #[schema(value_type = String)]
@@ -74,7 +75,8 @@ pub(super) struct CreateRoom {
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct Created {
-    room_id: String,
+    #[schema(value_type = String)]
+    room_id: RoomId,
     /// The room's first events, in order.
     #[schema(value_type = Vec<String>)]
     events: Vec<EventId>,
@@ -174,7 +176,7 @@ pub(super) async fn create(
     let new = NewRoom { creator, version, join_rule, name, creation_content };
     let (room, events) = server.author().create_room(new, txn_id.as_deref()).await?;
     for warning in &warnings {
-        tracing::warn!(room = room.room_id(), "{warning}");
+        tracing::warn!(room = room.room_id().as_str(), "{warning}");
     }
     let (copies, notaries) = (server.replicas().required_copies(), room.keys().status().notaries);
     Ok(Json(Created { room_id: room.room_id().into(), events, copies, notaries, warnings }))
@@ -196,7 +198,7 @@ pub(super) async fn create(
 )]
 pub(super) async fn send(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     body: Body,
 ) -> Result<Json<Sent>, MatrixError> {
     let SendEvent { sender, event_type, state_key, content, txn_id } = json_body(body).await?;
@@ -206,7 +208,7 @@ pub(super) async fn send(
 
 pub(super) async fn send_draft(
     server: &Arc<Server>,
-    room_id: &str,
+    room_id: &RoomId,
     draft: Draft,
     txn_id: Option<&str>,
 ) -> Result<Json<Sent>, MatrixError> {
@@ -219,7 +221,7 @@ pub(super) async fn send_draft(
 /// and how many replicas have it.
 pub(super) async fn send_event(
     server: &Arc<Server>,
-    room_id: &str,
+    room_id: &RoomId,
     draft: Draft,
     txn_id: Option<&str>,
 ) -> Result<(Pdu, usize), MatrixError> {

@@ -8,7 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use roomstate_certificate::At;
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_federation::{MatrixError, read_body};
 use roomstate_node::proving::Reader;
 use roomstate_node::{LiveRoom, Priority, errors};
@@ -42,7 +42,7 @@ const MAX_HEADS_BYTES: usize = 64 << 20;
 )]
 pub(super) async fn current(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(place): Query<Place>,
     Query(wishes): Query<AnswerQuery>,
 ) -> Result<Json<Resolved>, MatrixError> {
@@ -71,7 +71,7 @@ pub(super) async fn current(
 )]
 pub(super) async fn at_event(
     State(server): State<Arc<Server>>,
-    Path((room_id, event_id)): Path<(String, String)>,
+    Path((room_id, event_id)): Path<(RoomId, String)>,
     Query(wishes): Query<AnswerQuery>,
 ) -> Result<Json<Resolved>, MatrixError> {
     if let Some(member) = server.members.in_charge(&room_id) {
@@ -85,7 +85,7 @@ pub(super) async fn at_event(
 /// The answer at an event, or else 409 with what it waits for.
 pub(super) async fn resolved(
     server: &Arc<Server>,
-    room_id: &str,
+    room_id: &RoomId,
     id: EventId,
 ) -> Result<Resolved, MatrixError> {
     for _ in 0..LOOKS {
@@ -114,7 +114,7 @@ struct Wait {
     has_assumptions: bool,
 }
 
-async fn find(server: &Server, room_id: &str, id: EventId) -> Result<Found, MatrixError> {
+async fn find(server: &Server, room_id: &RoomId, id: EventId) -> Result<Found, MatrixError> {
     // Parked first: an event leaves there only after it has entered its room, so it cannot slip
     // between the two looks.
     let was_parked = server.intake().parked.holds(room_id, &id);
@@ -150,7 +150,7 @@ async fn find(server: &Server, room_id: &str, id: EventId) -> Result<Found, Matr
 /// `None` if some of that has come meanwhile.
 async fn explain_wait(
     server: &Arc<Server>,
-    room_id: String,
+    room_id: RoomId,
     id: EventId,
     waits_for: Vec<EventId>,
 ) -> Result<Option<MatrixError>, MatrixError> {
@@ -206,7 +206,7 @@ async fn explain_wait(
 )]
 pub(super) async fn history(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(place): Query<Place>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let kind = [(header::CONTENT_TYPE, "application/octet-stream")];
@@ -235,7 +235,7 @@ pub(super) async fn history(
 )]
 pub(super) async fn history_after(
     server: State<Arc<Server>>,
-    room_id: Path<String>,
+    room_id: Path<RoomId>,
     body: Body,
 ) -> Result<impl IntoResponse, MatrixError> {
     let heads = serde_json::from_slice(&read_body(body, MAX_HEADS_BYTES).await?);

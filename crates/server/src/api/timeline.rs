@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use roomstate_certificate::frame::SealedEvent;
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::member::MemberStatus;
 use roomstate_node::timeline::{Batch, Timeline, Token};
@@ -87,7 +87,7 @@ struct TimelineEvent {
 )]
 pub(super) async fn follow(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(wanted): Query<Wanted>,
     Query(TimeoutQuery { timeout }): Query<TimeoutQuery>,
 ) -> Result<Json<Events>, MatrixError> {
@@ -130,7 +130,7 @@ pub(super) async fn follow(
 )]
 pub(super) async fn scroll_back(
     State(server): State<Arc<Server>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(wanted): Query<Wanted>,
 ) -> Result<Json<Events>, MatrixError> {
     let timeline = timeline_of(&server, &room_id)?;
@@ -138,7 +138,7 @@ pub(super) async fn scroll_back(
     wanted.answer(batch, &timeline).map(Json)
 }
 
-fn timeline_of(server: &Server, room_id: &str) -> Result<Timeline, MatrixError> {
+fn timeline_of(server: &Server, room_id: &RoomId) -> Result<Timeline, MatrixError> {
     Ok(match server.members.in_charge(room_id) {
         Some(member) => Timeline::Member(member),
         None => Timeline::Resident(server.room(room_id)?, server.members.get(room_id)),

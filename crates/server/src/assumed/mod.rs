@@ -90,7 +90,7 @@ pub(crate) async fn assume(
         }
     };
     let origin = Origin { from, made_at_ms: now_ms() };
-    tracing::warn!(room = room.room_id(), from = origin.from, "assuming {subject}");
+    tracing::warn!(room = room.room_id().as_str(), from = origin.from, "assuming {subject}");
     Ok(room.run(Priority::Bulk, move |room| keep(room, assumption, origin)).await?)
 }
 

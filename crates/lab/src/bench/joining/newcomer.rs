@@ -38,7 +38,7 @@ struct Place {
 pub async fn join(client: &Client, resident: &SigningKey, room: &RoomRef) -> Result<Claimed> {
     let (user, event) = offer(client, resident, room).await?;
     let template = Template {
-        room_id: room.room_id.clone(),
+        room_id: room.room_id.to_string(),
         sender: user.clone(),
         event_type: "m.room.member".into(),
         state_key: Some(user.clone()),

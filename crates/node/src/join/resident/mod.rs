@@ -14,7 +14,7 @@ use axum::{Json, Router};
 use roomstate_certificate::chunk::Range;
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Freshness, Kind};
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, RoomId};
 use roomstate_federation::{Client, KeyName, Keyring, MatrixError, Signed, Unchecked};
 use roomstate_protocol::join::{MAX_RESIDENTS, Welcome, first_entries};
 use serde::Deserialize;
@@ -96,7 +96,7 @@ impl Resident {
 /// for the request's: whoever else has the event has also seen all that the answer shows.
 async fn serve_join(
     State(resident): State<Arc<Resident>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Unchecked { origin, key_id, body, address }: Unchecked,
 ) -> Result<Vec<u8>, MatrixError> {
     if let Some(referral) = resident.directory.referral(&room_id) {
@@ -167,7 +167,7 @@ struct SignersQuery {
 /// come from their servers or from the verifier's notaries. The page after the last is empty.
 async fn serve_signers(
     State(resident): State<Arc<Resident>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(SignersQuery { from }): Query<SignersQuery>,
     request: Signed,
 ) -> Result<Json<Vec<KeyName>>, MatrixError> {
@@ -191,7 +191,7 @@ async fn serve_signers(
 
 async fn serve_history(
     State(resident): State<Arc<Resident>>,
-    Path((room_id, id)): Path<(String, EventId)>,
+    Path((room_id, id)): Path<(RoomId, EventId)>,
     request: Signed,
 ) -> Result<Body, MatrixError> {
     let room = resident.directory.room(&room_id)?;
@@ -207,7 +207,7 @@ struct ChunkQuery {
 
 async fn serve_chunk(
     State(Serving { resident, uploads }): State<Serving>,
-    Path((room_id, id)): Path<(String, EventId)>,
+    Path((room_id, id)): Path<(RoomId, EventId)>,
     Query(query): Query<ChunkQuery>,
     request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {

@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use roomstate_certificate::{At, JoinProof};
-use roomstate_event::base64;
+use roomstate_event::{RoomId, base64};
 use roomstate_federation::{ClientAddress, MatrixError, read_body};
 use roomstate_protocol::Timers;
 use roomstate_protocol::witness::{JoinProofResponse, MAX_QUESTION_BYTES, Question, WitnessReply};
@@ -27,7 +27,7 @@ pub(super) struct Hint {
 
 pub(super) async fn serve(
     State(resident): State<Arc<Resident>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(hint): Query<Hint>,
     asker: Option<Extension<ClientAddress>>,
     body: Body,
@@ -38,7 +38,7 @@ pub(super) async fn serve(
 /// A statement, and what else it takes to check another server's answer to `send_join`.
 pub(super) async fn serve_join_proof(
     State(resident): State<Arc<Resident>>,
-    Path(room_id): Path<String>,
+    Path(room_id): Path<RoomId>,
     Query(hint): Query<Hint>,
     asker: Option<Extension<ClientAddress>>,
     body: Body,
@@ -57,7 +57,7 @@ pub(super) async fn serve_join_proof(
 /// answer is only hashes about events whose IDs it already has.
 async fn answer(
     resident: &Resident,
-    room_id: &str,
+    room_id: &RoomId,
     hint: Hint,
     asker: Option<Extension<ClientAddress>>,
     body: Body,

@@ -107,7 +107,9 @@ async fn keep_statements(room: RoomHandle, client: WitnessClient) {
         match ask_named_witnesses(&room, &client).await {
             Ok(false) => return,
             Ok(true) => {}
-            Err(error) => tracing::debug!(room = room.room_id(), %error, "no statements are kept"),
+            Err(error) => {
+                tracing::debug!(room = room.room_id().as_str(), %error, "no statements are kept")
+            }
         }
         sleep_until(next_round).await;
     }

@@ -80,7 +80,7 @@ pub(super) async fn finish(room: RoomHandle, Begun { request, detached, incarnat
     let pace = if request.lane == Lane::Ancient { Pace::Polite } else { Pace::Full };
     let resolution = blocking::spawn(move || pace.run(|| detached.resolve())).await;
     let took = now().since(began);
-    tracing::debug!(room = room.room_id(), %request.origin.name, ?request.lane, ?request.need, ?took, "merged beside the room");
+    tracing::debug!(room = room.room_id().as_str(), %request.origin.name, ?request.lane, ?request.need, ?took, "merged beside the room");
     let adopt = move |room: &mut LiveRoom| {
         room.require_incarnation(incarnation)?;
         room.door.lanes.end(now().time, &request, took, &TIMERS);

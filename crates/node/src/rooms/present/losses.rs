@@ -117,7 +117,7 @@ impl Present<'_> {
             undone,
         };
         tracing::warn!(
-            room = self.room.room_id(),
+            room = self.room.room_id().as_str(),
             entries = reset.entries,
             undone = serde_json::to_string(&reset.undone).unwrap_or_default(),
             parents = serde_json::to_string(&reset.parents).unwrap_or_default(),

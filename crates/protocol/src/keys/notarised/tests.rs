@@ -37,7 +37,7 @@ fn signed(owner: &SigningKey, notary: &SigningKey) -> String {
     published(owner).countersigned(notary).unwrap().json().into()
 }
 
-fn appointing(new: &SigningKey, room_id: Option<&str>, by: &SigningKey) -> String {
+fn appointing(new: &SigningKey, room_id: Option<&RoomId>, by: &SigningKey) -> String {
     let new = (new.server(), new.key_id(), &new.verifying_key());
     Appointment::new(new, room_id.map(Into::into), by).to_json()
 }
@@ -87,14 +87,14 @@ fn an_event_needs_a_key_that_a_notary_key_has_signed() {
             "a chain of appointments",
             vec![
                 appointing(&next, None, &notary),
-                appointing(&heir, Some(ROOM), &next),
+                appointing(&heir, Some(&ROOM.into()), &next),
                 signed(&ada, &heir),
             ],
             true,
         ),
         (
             "an appointment for another room",
-            vec![appointing(&heir, Some("!x"), &notary), signed(&ada, &heir)],
+            vec![appointing(&heir, Some(&"!x".into()), &notary), signed(&ada, &heir)],
             false,
         ),
         ("a self-appointment", vec![appointing(&heir, None, &heir), signed(&ada, &heir)], false),
