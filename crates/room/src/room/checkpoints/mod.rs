@@ -17,6 +17,7 @@
 use std::io;
 use std::ops::RangeInclusive;
 
+use roomstate_certificate::At;
 use roomstate_event::codec::{DecodeError, Write};
 use roomstate_resolve::{Event, History, Roots, StateId};
 use roomstate_trie::{Hash, Root, TopEntry};
@@ -84,21 +85,45 @@ impl<L: Log> Room<L> {
         self.dag.commitments.roots(&mut self.dag.history, &self.dag.seals, state)
     }
 
-    /// Reads a saved state if that makes `state` cheaper to get ready.
-    pub(crate) fn recall(&mut self, state: StateId) {
+    /// Whether the state at `at` is so old that getting ready to prove it takes some milliseconds.
+    pub fn is_old(&self, at: &At) -> bool {
+        self.state_near(at).is_some_and(|state| self.lacks_tries_of_old(state))
+    }
+
+    /// Does the next part of that work, and says whether it was the last. Done in parts, the work
+    /// keeps nothing else waiting for long. No answer depends on it.
+    pub fn recall_in_part(&mut self, at: &At) -> bool {
+        let Some(state) = self.state_near(at) else { return true };
+        self.dag.history.tidy();
+        if !self.dag.history.is_live(state) {
+            if !self.recall(state) {
+                self.dag.history.snapshot(state);
+            }
+            return false;
+        }
+        if self.lacks_tries_of_old(state) && self.read_tops_near(state) {
+            return false;
+        }
+        self.dag.commitments.roots(&mut self.dag.history, &self.dag.seals, state);
+        true
+    }
+
+    /// Reads a saved state if that makes `state` cheaper to get ready, and says whether it did.
+    pub(crate) fn recall(&mut self, state: StateId) -> bool {
         let history = &self.dag.history;
-        let Some(event) = history.origin(state).filter(|_| !history.is_live(state)) else { return };
+        let Some(event) = history.origin(state).filter(|_| !history.is_live(state)) else {
+            return false;
+        };
         let (saved, wanted) = (&self.dag.checkpoints.states, history.before(event));
         let distance = |event| history.before(event).distance(wanted) as usize;
         let Some(&(event, place)) = around(saved, event, 1).iter().min_by_key(|it| distance(it.0))
         else {
-            return;
+            return false;
         };
         // Reading it costs about as much as following a change for every 128 events.
         let at_hand = [state, wanted].map(|it| history.nearest_live(it).distance(it) as usize);
-        if distance(event) + event.index() / 128 < at_hand[0].min(at_hand[1]) {
-            let _ = self.read_saved_state(event, place);
-        }
+        distance(event) + event.index() / 128 < at_hand[0].min(at_hand[1])
+            && self.read_saved_state(event, place).is_ok()
     }
 
     /// The same for the states after some events.
@@ -112,12 +137,22 @@ impl<L: Log> Room<L> {
     /// Reads what makes the tries of `state` cheaper to get ready.
     pub(crate) fn recall_tries(&mut self, state: StateId) {
         self.recall(state);
-        let (history, commitments) = (&self.dag.history, &self.dag.commitments);
-        let is_new = |event: Event| event.index() + COST_OF_TOPS >= history.len();
-        let is_old = || !history.origin(state).is_none_or(is_new);
-        if commitments.is_empty() || !commitments.has(state) && is_old() {
+        if self.dag.commitments.is_empty() || self.lacks_tries_of_old(state) {
             self.read_tops_near(state);
         }
+    }
+
+    fn lacks_tries_of_old(&self, state: StateId) -> bool {
+        let history = &self.dag.history;
+        let is_old = |event: Event| event.index() + COST_OF_TOPS < history.len();
+        !self.dag.commitments.has(state) && history.origin(state).is_some_and(is_old)
+    }
+
+    /// A state that is close to the one at `at`, and that takes no merge to find.
+    fn state_near(&self, at: &At) -> Option<StateId> {
+        let history = &self.dag.history;
+        let newest = at.events().iter().filter_map(|id| history.find(id)).max();
+        newest.map(|event| history.before(event))
     }
 
     /// Makes the tries of the nearest top, and says whether it did. It does not if others that are
