@@ -131,42 +131,35 @@ pub fn read_resolved<'a>(
         closure: Hash(input.array()?),
         entries: input.varint()?,
     };
-    let (mut edges, mut saved) = Default::default();
-    read_step(input, history.len(), &mut edges, &mut saved)?;
+    let (edges, saved) = read_step(input, history.len())?;
     Ok((Entry { link, roots, edges, saved }, reader))
 }
 
 /// Reads what [`write_step`] wrote for an event that has `earlier` events before it.
 #[inline]
-pub fn read_step(
-    input: &mut Reader,
-    earlier: usize,
-    edges: &mut Edges,
-    saved: &mut Saved,
-) -> Result<(), DecodeError> {
+pub fn read_step(input: &mut Reader, earlier: usize) -> Result<(Edges, Saved), DecodeError> {
     let event = |input: &mut Reader| match input.varint()? {
         number if number <= earlier as u64 => Ok(Event::decode(number as u32)),
         _ => Err(DecodeError("a record names an event that does not come before it")),
     };
-    saved.verdict = match input.byte()? {
+    let verdict = match input.byte()? {
         0 => Ok(()),
         code => Err(Rule::from_code(code).ok_or(DecodeError("unknown rule"))?),
     };
+    let mut edges = Edges::default();
     for events in [&mut edges.prev, &mut edges.auth] {
-        events.clear();
         for _ in 0..input.count(u8::MAX.into())? {
             events.push(event(input)?.ok_or(DecodeError("an edge leads nowhere"))?);
         }
     }
     let (base, flags) = (event(input)?, input.byte()?);
-    saved.base = base.map(|event| Moment { event, after: flags & AFTER_BASE != 0 });
-    saved.invite_signer = (flags & HAS_INVITE_SIGNER != 0).then(|| input.array()).transpose()?;
-    saved.changes.clear();
+    let base = base.map(|event| Moment { event, after: flags & AFTER_BASE != 0 });
+    let invite_signer = (flags & HAS_INVITE_SIGNER != 0).then(|| input.array()).transpose()?;
+    let mut changes = Vec::new();
     for _ in 0..input.count(usize::MAX)? {
-        saved.changes.push([event(input)?, event(input)?]);
+        changes.push([event(input)?, event(input)?]);
     }
-    saved.replaced = event(input)?;
-    Ok(())
+    Ok((edges, Saved { verdict, base, changes, replaced: event(input)?, invite_signer }))
 }
 
 pub fn write_judgement(out: &mut Vec<u8>, Judgement { redaction, target, reach }: &Judgement) {
@@ -192,7 +185,11 @@ pub fn read_judgement(record: &[u8], history: &History) -> Result<Judgement, Dec
 
 /// An event by its position.
 pub fn read_event(input: &mut Reader, history: &History) -> Result<Event, DecodeError> {
-    let position = usize::try_from(input.varint()?).ok().filter(|&it| it < history.len());
+    event_at(input.varint()?, history)
+}
+
+pub fn event_at(position: u64, history: &History) -> Result<Event, DecodeError> {
+    let position = usize::try_from(position).ok().filter(|&it| it < history.len());
     position.map(Event::from_index).ok_or(DecodeError("a record names an unknown event"))
 }
 

@@ -43,6 +43,9 @@ pub struct Arrays {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Array(u32);
 
+/// Some values in a row.
+pub type Leaf = [u32; WIDTH];
+
 /// One cache line.
 #[derive(Clone, Copy, Debug)]
 #[repr(align(64))]
@@ -86,7 +89,17 @@ impl Arrays {
 
     /// The array that starts with `values`. It shares what it can with `like`.
     pub fn assign(&mut self, like: Array, values: &[u32]) -> Array {
-        Array(self.assign_below(like.0, TOP_SHIFT, values))
+        let leaves = values.chunks(WIDTH).map(|part| {
+            let mut leaf = [0; WIDTH];
+            leaf[..part.len()].copy_from_slice(part);
+            leaf
+        });
+        self.assign_leaves(like, leaves)
+    }
+
+    /// The same for values that come a leaf at a time.
+    pub fn assign_leaves(&mut self, like: Array, mut leaves: impl Iterator<Item = Leaf>) -> Array {
+        Array(self.assign_below(like.0, TOP_SHIFT, &mut leaves).unwrap_or(0))
     }
 
     /// Visits, in order, every index at which two arrays differ, with the value on each side.
@@ -174,14 +187,30 @@ impl Arrays {
         add(self, copy, shift)
     }
 
-    fn assign_below(&mut self, node: u32, shift: u32, values: &[u32]) -> u32 {
+    /// `None` if no leaves are left.
+    fn assign_below(
+        &mut self,
+        node: u32,
+        shift: u32,
+        leaves: &mut impl Iterator<Item = Leaf>,
+    ) -> Option<u32> {
         let old = self.nodes[node as usize].0;
         let mut new = [0; WIDTH];
-        for (slot, part) in values.chunks(1 << shift).enumerate() {
-            new[slot] =
-                if shift == 0 { part[0] } else { self.assign_below(old[slot], shift - BITS, part) };
+        if shift == 0 {
+            new = leaves.next()?;
+        } else {
+            // Asked for together, the children arrive together.
+            black_box(old.iter().fold(0, |any, &child| any | self.nodes[child as usize].0[0]));
+            for slot in 0..WIDTH {
+                match self.assign_below(old[slot], shift - BITS, leaves) {
+                    Some(child) => new[slot] = child,
+                    None if slot == 0 => return None,
+                    None => break,
+                }
+            }
         }
-        if new == old { node } else { self.add(Node(new)) }
+        let differs = (0..WIDTH).fold(0, |bits, at| bits | new[at] ^ old[at]) != 0;
+        Some(if differs { self.add(Node(new)) } else { node })
     }
 
     /// Only nodes of one level are shared: a leaf's values must never pass for children.

@@ -9,6 +9,7 @@
 
 use roomstate_event::codec::{DecodeError, Reader, Write};
 
+use super::arrays::Leaf;
 use super::{History, Snapshot, StateId};
 use crate::Event;
 
@@ -17,6 +18,8 @@ const ENTRY: u8 = 1;
 /// No entry, and cited once. Nearly every membership that has been replaced is this.
 const CITED_ONCE: u8 = 2;
 const EXCEPTION: u8 = 3;
+
+const MALFORMED: DecodeError = DecodeError("a saved state is malformed");
 
 impl History {
     /// Writes a state with its closure. It names events alone, and no keys.
@@ -43,34 +46,48 @@ impl History {
     /// Makes `id` ready to read, from what [`Self::write_state`] wrote of it. That is several
     /// times faster than working it out.
     pub fn read_state(&mut self, id: StateId, input: &mut Reader) -> Result<(), DecodeError> {
-        const MALFORMED: DecodeError = DecodeError("a saved state is malformed");
-        let codes = input.bytes()?;
-        let (mut counts, mut members) = (vec![0; 4 * codes.len()], vec![0; 4 * codes.len() + 1]);
-        let mut len = 0;
-        for (index, count) in counts.iter_mut().enumerate() {
-            let code = codes[index / 4] >> (index % 4 * 2) & 3;
-            let mut is_entry = code == ENTRY;
-            *count = u32::from(code != 0);
-            if code == EXCEPTION {
-                let number = input.varint()?;
-                (*count, is_entry) = ((number / 2) as u32, number % 2 == 1);
-            }
-            // Without a branch, since no processor could predict it.
-            members[len] = index as u32;
-            len += usize::from(is_entry);
-        }
-        if counts.iter().skip(self.len()).any(|&count| count > 0) {
-            return Err(MALFORMED);
-        }
+        let words = input.bytes()?.chunks(4);
+        let (like, mut in_state) = (self.states.nearest_live(id), Vec::new());
+        let mut exceptions = Ok(());
+        let leaves = words.enumerate().map(|(index, word)| {
+            let codes = word.iter().rev().fold(0, |codes, &byte| codes << 8 | u32::from(byte));
+            let leaf = read_leaf(codes, 16 * index, input, &mut in_state);
+            leaf.map_err(|error| exceptions = Err(error)).unwrap_or_default()
+        });
+        let counts = self.arrays.assign_leaves(like.counts, leaves);
+        exceptions?;
         let mut entries = vec![0; self.names.len()];
-        for &index in &members[..len] {
-            let event =
-                Some(Event::from_index(index as usize)).filter(|it| it.index() < self.len());
-            let key = event.and_then(|event| self.key_at(event)).ok_or(MALFORMED)?;
-            entries[key.index()] = Event::encode(event);
+        for &event in &in_state {
+            let key = (event.index() < self.len()).then(|| self.key_at(event)).flatten();
+            entries[key.ok_or(MALFORMED)?.index()] = Event::encode(Some(event));
         }
-        let like = self.states.nearest_live(id);
-        self.assign(id, like, &entries, &counts, len as u32);
+        let entries = self.arrays.assign(like.entries, &entries);
+        self.remember_afresh(Snapshot { id, entries, counts, len: in_state.len() as u32 });
         Ok(())
     }
+}
+
+/// The counts of the 16 events from `first` on. Those that are entries go to `in_state`.
+#[inline]
+fn read_leaf(
+    codes: u32,
+    first: usize,
+    exceptions: &mut Reader,
+    in_state: &mut Vec<Event>,
+) -> Result<Leaf, DecodeError> {
+    let mut counts: Leaf = std::array::from_fn(|slot| u32::from(codes >> (2 * slot) & 3 != 0));
+    let mut entries_or_exceptions = codes & 0x5555_5555;
+    while entries_or_exceptions != 0 {
+        let slot = entries_or_exceptions.trailing_zeros() as usize / 2;
+        entries_or_exceptions &= entries_or_exceptions - 1;
+        if codes >> (2 * slot) & 3 == u32::from(EXCEPTION) {
+            let number = exceptions.varint()?;
+            counts[slot] = (number / 2) as u32;
+            if number % 2 == 0 {
+                continue;
+            }
+        }
+        in_state.push(Event::from_index(first + slot));
+    }
+    Ok(counts)
 }

@@ -87,22 +87,14 @@ impl History {
                     .for_each(|cited| counts[cited.index()] += 1);
             }
         }
-        self.assign(id, route.start, &entries, &counts, len)
+        let entries = self.arrays.assign(route.start.entries, &entries);
+        let counts = self.arrays.assign(route.start.counts, &counts);
+        self.remember_afresh(Snapshot { id, entries, counts, len })
     }
 
-    /// Makes a state ready to read from its whole arrays. It shares what it can with `like`.
-    pub(super) fn assign(
-        &mut self,
-        id: StateId,
-        like: Snapshot,
-        entries: &[u32],
-        counts: &[u32],
-        len: u32,
-    ) -> Snapshot {
+    /// For a state that may share little with any other. Other old states make way for it.
+    pub(super) fn remember_afresh(&mut self, snapshot: Snapshot) -> Snapshot {
         self.states.forget_old(&self.pinned_states());
-        let entries = self.arrays.assign(like.entries, entries);
-        let counts = self.arrays.assign(like.counts, counts);
-        let snapshot = Snapshot { id, entries, counts, len };
         self.states.remember(snapshot);
         snapshot
     }

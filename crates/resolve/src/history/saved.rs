@@ -25,18 +25,6 @@ pub struct Saved {
     pub invite_signer: Option<[u8; 32]>,
 }
 
-impl Default for Saved {
-    fn default() -> Self {
-        Self {
-            verdict: Ok(()),
-            base: None,
-            changes: Vec::new(),
-            replaced: None,
-            invite_signer: None,
-        }
-    }
-}
-
 impl History {
     /// What [`Self::restore`] needs to add `event` again.
     pub fn saved(&self, event: Event) -> Saved {

@@ -107,8 +107,11 @@ impl Commitments {
 
     /// Whether the tries of `state` can be made with at most `limit` changed entries.
     pub fn has_within(&self, history: &mut History, state: StateId, limit: usize) -> bool {
-        let pair = [self.nearest(history, state), state].map(|it| history.snapshot(it));
-        history.are_within(pair, limit)
+        let nearest = self.nearest(history, state);
+        history.is_live(nearest) && {
+            let pair = [nearest, state].map(|it| history.snapshot(it));
+            history.are_within(pair, limit)
+        }
     }
 
     /// The tries of `state`, which stay in memory until they are [released](Self::release_tries).

@@ -6,11 +6,11 @@ use std::ops::Range;
 use hashbrown::HashMap;
 use roomstate_event::EventId;
 use roomstate_event::codec::DecodeError;
-use roomstate_resolve::Event;
+use roomstate_resolve::{Event, World};
 
 use super::Dag;
 use super::checkpoints::Checkpoints;
-use super::summary::{self, Item, Items, Summaries};
+use super::summary::{self, Items, Next, Summaries, Summarised};
 use crate::{Log, Room, RoomError, entry};
 
 /// A room on its way back.
@@ -97,18 +97,23 @@ impl Restoring {
     ) -> Result<(), RoomError> {
         let (mut items, end, largest) = Items::open(record, &mut self.dag.history)?;
         let names = self.dag.history.names().mark();
-        while let Some((place, item)) = items.next(&self.dag.history)? {
-            let dag = &mut self.dag;
-            match item {
-                Item::Resolved { id, seal, timestamp, auth_fields } => {
-                    let Items { edges, saved, .. } = &items;
-                    let event =
-                        dag.history.restore_fields(id, timestamp, auth_fields, edges, saved)?;
-                    dag.seals.push(seal);
-                    dag.places.set(event, place);
+        let mut run = Vec::new();
+        loop {
+            let (next, dag) = (items.read_run(&self.dag.history, &mut run)?, &mut self.dag);
+            let cited = run.iter().flat_map(|it| &it.edges.auth).copied();
+            dag.history.expect(cited.filter(|it| it.index() < dag.history.len()), false);
+            for Summarised { place, id, seal, timestamp, auth_fields, edges, saved } in run.drain(..) {
+                let event = dag.history.restore_fields(id, timestamp, auth_fields, &edges, &saved)?;
+                dag.seals.push(seal);
+                dag.places.set(event, place);
+            }
+            match next {
+                Next::MoreEvents => {}
+                Next::End => break,
+                Next::Checkpoint { kind, position, place } => {
+                    dag.checkpoints.note(kind, entry::event_at(position, &dag.history)?, place)
                 }
-                Item::Checkpoint { kind, event } => dag.checkpoints.note(kind, event, place),
-                Item::Other => {
+                Next::Other { place } => {
                     let mut added = Ok(());
                     log.scan_range(place..place.saturating_add(1), &mut |_, record| {
                         added = self.add_record(place, record);

@@ -30,6 +30,8 @@ use crate::{Log, Room, RoomError};
 
 /// How many places a summary covers: one for every eighth event, within these bounds.
 const LENGTH: RangeInclusive<usize> = 32..=1024;
+/// So many events are read before any is added, so that their reads of memory can overlap.
+const LONGEST_RUN: usize = 128;
 const OTHER: u8 = 0xff;
 
 /// How far the log has been summarised.
@@ -44,20 +46,23 @@ pub(crate) struct Summaries {
     pub names: Mark,
 }
 
-/// One record, as a summary has it.
-pub enum Item {
-    /// The rest is in [`Items::edges`] and [`Items::saved`].
-    Resolved {
-        id: EventId,
-        seal: Hash,
-        timestamp: i64,
-        auth_fields: AuthFields,
-    },
-    Checkpoint {
-        kind: u8,
-        event: Event,
-    },
-    Other,
+/// An ordinary event, as a summary has it.
+pub struct Summarised {
+    pub place: u64,
+    pub id: EventId,
+    pub seal: Hash,
+    pub timestamp: i64,
+    pub auth_fields: AuthFields,
+    pub edges: Edges,
+    pub saved: Saved,
+}
+
+/// What follows a run of ordinary events.
+pub enum Next {
+    MoreEvents,
+    Checkpoint { kind: u8, position: u64, place: u64 },
+    Other { place: u64 },
+    End,
 }
 
 /// Reads the items of one summary.
@@ -65,8 +70,6 @@ pub struct Items<'a> {
     input: Reader<'a>,
     next_place: u64,
     timestamp: i64,
-    pub edges: Edges,
-    pub saved: Saved,
 }
 
 impl<L: Log> Room<L> {
@@ -171,32 +174,36 @@ impl<'a> Items<'a> {
         let mut input = entry::open(record, SUMMARY)?;
         let (end, largest) = (input.varint()?, input.varint()?);
         history.restore_names(&mut input)?;
-        let (edges, saved) = Default::default();
-        Ok((Self { input, next_place: 0, timestamp: 0, edges, saved }, end, largest))
+        Ok((Self { input, next_place: 0, timestamp: 0 }, end, largest))
     }
 
-    /// The next record and its place. `history` must have all the events before it.
-    #[inline]
-    pub fn next(&mut self, history: &History) -> Result<Option<(u64, Item)>, DecodeError> {
+    /// Reads some ordinary events into `run`. `history` must have all the events before them.
+    pub fn read_run(
+        &mut self,
+        history: &History,
+        run: &mut Vec<Summarised>,
+    ) -> Result<Next, DecodeError> {
         let input = &mut self.input;
-        let Ok(tag) = input.byte() else { return Ok(None) };
-        let place = self.next_place.saturating_add(input.varint()?);
-        self.next_place = place.saturating_add(1);
-        let item = match tag {
-            RESOLVED => {
-                let auth_fields = AuthFields::read(input, history.names())?;
-                let (id, seal) = (EventId::from_bytes(input.array()?), Hash(input.array()?));
-                let zigzag = input.varint()?;
-                let later_by = (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64);
-                self.timestamp = self.timestamp.wrapping_add(later_by);
-                entry::read_step(input, history.len(), &mut self.edges, &mut self.saved)?;
-                Item::Resolved { id, seal, timestamp: self.timestamp, auth_fields }
+        while run.len() < LONGEST_RUN {
+            let Ok(tag) = input.byte() else { return Ok(Next::End) };
+            let place = self.next_place.saturating_add(input.varint()?);
+            self.next_place = place.saturating_add(1);
+            match tag {
+                RESOLVED => {}
+                SAVED_STATE | TOP => {
+                    return Ok(Next::Checkpoint { kind: tag, position: input.varint()?, place });
+                }
+                _ => return Ok(Next::Other { place }),
             }
-            SAVED_STATE | TOP => {
-                Item::Checkpoint { kind: tag, event: entry::read_event(input, history)? }
-            }
-            _ => Item::Other,
-        };
-        Ok(Some((place, item)))
+            let auth_fields = AuthFields::read(input, history.names())?;
+            let (id, seal) = (EventId::from_bytes(input.array()?), Hash(input.array()?));
+            let zigzag = input.varint()?;
+            let later_by = (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64);
+            self.timestamp = self.timestamp.wrapping_add(later_by);
+            let (edges, saved) = entry::read_step(input, history.len() + run.len())?;
+            let timestamp = self.timestamp;
+            run.push(Summarised { place, id, seal, timestamp, auth_fields, edges, saved });
+        }
+        Ok(Next::MoreEvents)
     }
 }
