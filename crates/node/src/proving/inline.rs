@@ -52,6 +52,7 @@ impl Proving {
         start: Start,
     ) -> Result<Inline, InlineError> {
         let (keys, sender) = (room.keys().event_keys(), self.client.signing_key().clone());
+        let _ready = room.recall(&at).await?;
         let is_requested = matches!(start, Start::Checkpoint(_));
         let job = move |room: &mut LiveRoom| {
             let mut prover = Prover { room, at: &at, keys: &keys, sender: &sender };

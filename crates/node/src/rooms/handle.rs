@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
+use roomstate_certificate::At;
 use roomstate_event::{Pdu, RoomId, RoomVersion};
 use roomstate_federation::now;
 use roomstate_protocol::Time;
@@ -24,6 +25,7 @@ use crate::pace::Pace;
 /// How many templates may be on their way through a room's queue and back. It is reached when the
 /// core is behind, or the room has stood still for a second of a storm.
 const MAX_TEMPLATES: usize = 128;
+const MAX_RECALL_JOBS: usize = 8;
 const LARGE_ROOM_EVENTS: usize = 100_000;
 
 /// A room that the server holds. Cheap to clone.
@@ -116,6 +118,8 @@ pub(super) struct Shared {
     closed: CancellationToken,
     pub is_removed: AtomicBool,
     templates: Semaphore,
+    /// The room keeps only a few old states ready, so questions about them take turns.
+    old_state: Semaphore,
     is_in_background: AtomicBool,
 }
 
@@ -168,6 +172,7 @@ impl RoomHandle {
             room: Mutex::new(None),
             summary,
             templates: Semaphore::new(MAX_TEMPLATES),
+            old_state: Semaphore::new(1),
             is_in_background: AtomicBool::new(false),
         }))
     }
@@ -296,6 +301,24 @@ impl RoomHandle {
         let server = server.to_owned();
         let job = move |room: &mut LiveRoom| room.present().admit(&server).and_then(|()| job(room));
         Ok(self.run(priority, job).await?)
+    }
+
+    /// If the state at `at` is an old one, gets it ready in jobs so short that joins hardly wait for
+    /// them. It stays ready for as long as the result is held.
+    pub async fn recall(&self, at: &At) -> Result<Option<SemaphorePermit<'_>>, JobError> {
+        let asked = at.clone();
+        if !self.run(Priority::Live, move |room| Ok(room.is_old(&asked))).await? {
+            return Ok(None);
+        }
+        let turn = self.0.old_state.acquire().await.ok();
+        // Whatever is left after so many is done by the job that needs it.
+        for _ in 0..MAX_RECALL_JOBS {
+            let at = at.clone();
+            if self.run(Priority::Live, move |room| Ok(room.recall_in_part(&at))).await? {
+                break;
+            }
+        }
+        Ok(turn)
     }
 
     /// The right to begin a join, or 429. Refusing at its first request wastes the least, and

@@ -1,7 +1,7 @@
 //! Runs a room's jobs, and lets their results go only once they are durable.
 
 use std::io;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -14,7 +14,10 @@ use super::{LiveRoom, Standing, Summary};
 use crate::pace::Pace;
 
 /// How long a finished job may be kept waiting so that later ones can share its fsync.
-const GROUPING: Duration = Duration::from_millis(2);
+const GROUPING: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(20);
+/// Within those bounds, that is this many times as long as a commit takes. The worker of a busy
+/// room would otherwise spend most of its time waiting for the disk.
+const COMMIT_TIMES_FOR_A_GROUP: u32 = 4;
 /// A job that keeps joins waiting for this long is worth a line in the log.
 const SLOW: Duration = Duration::from_millis(100);
 /// How long the worker of a large room waits for another job. The allocator keeps what a large
@@ -71,6 +74,8 @@ fn next_or_retire(shared: &Shared) -> Option<Job> {
 fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()> {
     let metrics = &shared.context.metrics;
     let began = Instant::now();
+    let grouping = COMMIT_TIMES_FOR_A_GROUP * room.commit_time;
+    let grouping = grouping.clamp(*GROUPING.start(), *GROUPING.end());
     let mut replies: Vec<Reply> = Vec::new();
     let mut next = Some(first);
     while let Some(job) = next.take() {
@@ -94,7 +99,7 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
         if room.log_mut().has_failed() {
             break;
         }
-        if room.log_mut().needs_commit() && began.elapsed() < GROUPING {
+        if room.log_mut().needs_commit() && began.elapsed() < grouping {
             next = shared.inbox.lock().queue.pop_short(&shared.context.budget.lock());
         }
     }

@@ -102,8 +102,11 @@ impl Restoring {
             let (next, dag) = (items.read_run(&self.dag.history, &mut run)?, &mut self.dag);
             let cited = run.iter().flat_map(|it| &it.edges.auth).copied();
             dag.history.expect(cited.filter(|it| it.index() < dag.history.len()), false);
-            for Summarised { place, id, seal, timestamp, auth_fields, edges, saved } in run.drain(..) {
-                let event = dag.history.restore_fields(id, timestamp, auth_fields, &edges, &saved)?;
+            for Summarised { place, id, seal, timestamp, auth_fields, edges, saved } in
+                run.drain(..)
+            {
+                let event =
+                    dag.history.restore_fields(id, timestamp, auth_fields, &edges, &saved)?;
                 dag.seals.push(seal);
                 dag.places.set(event, place);
             }

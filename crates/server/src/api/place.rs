@@ -145,6 +145,9 @@ impl Located {
 
     /// Returns once the room can give the state there without being held up.
     pub async fn work_out(&self, server: &Server) -> Result<(), MatrixError> {
+        if self.present.is_none() {
+            self.room.recall(&self.at).await?;
+        }
         if self.is_costly {
             server.proving.merge_beside(&self.room, self.at.events().into()).await?;
         }
