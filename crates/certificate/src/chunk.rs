@@ -130,6 +130,12 @@ pub fn pack(events: Vec<Pdu>) -> Arc<[u8]> {
     out.out.into()
 }
 
+/// A chunk that has been checked, with other copies of the same events.
+pub fn repack(chunk: &[u8], events: Vec<Pdu>) -> Result<Vec<u8>, Invalid> {
+    let proof = Proof(Decoder::of_kind(chunk, Kind::Chunk)?.list(Path::BITS, Decoder::hash)?);
+    Ok(write(&proof, Contents::Events(pack(events))))
+}
+
 /// The events that [`pack`] was given, which had these IDs. Nothing is checked, so this is only for
 /// bytes that have never left memory, or whose events are checked afterwards.
 pub fn unpack_own(packed: &[u8], room: &RoomRef, ids: &[EventId]) -> Result<Vec<Pdu>, DecodeError> {

@@ -5,6 +5,7 @@ use roomstate_certificate::At;
 use roomstate_event::EventId;
 use roomstate_room::Room;
 use roomstate_store::FileLog;
+use roomstate_store::import::Imported;
 
 use crate::files;
 use crate::input::RoomFiles;
@@ -48,6 +49,11 @@ pub fn room_with(
     events: &[EventId],
     json: bool,
 ) -> Result<Option<Room<FileLog>>> {
+    Ok(import_with(files, events, json)?.room)
+}
+
+/// The same, with what the import has left out.
+pub fn import_with(files: &RoomFiles, events: &[EventId], json: bool) -> Result<Imported<FileLog>> {
     let (mut imported, mut printer, mut all_resolved) = (files.import()?, Printer::new(json), true);
     for &event_id in events {
         if let status @ Status::NotYetResolvable(_) = status(&mut imported, &event_id, false)? {
@@ -56,5 +62,6 @@ pub fn room_with(
         }
     }
     printer.finish()?;
-    Ok(imported.room.filter(|_| all_resolved))
+    imported.room.take_if(|_| !all_resolved);
+    Ok(imported)
 }

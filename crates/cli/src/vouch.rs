@@ -9,8 +9,8 @@ use roomstate_certificate::{At, Checkpoint};
 use roomstate_event::{EventId, Keys};
 
 use crate::input::{RoomFiles, read_keys};
-use crate::output::tell;
-use crate::place::{PointArgs, room_with};
+use crate::output::{Waiting, tell};
+use crate::place::{PointArgs, import_with, room_with};
 use crate::{NOT_YET_RESOLVABLE, files};
 
 const WITNESS_EXAMPLES: &str = "Examples:
@@ -85,7 +85,9 @@ pub fn witness(args: WitnessArgs) -> Result<ExitCode> {
 }
 
 pub fn checkpoint(args: CheckpointArgs) -> Result<ExitCode> {
-    let Some(mut room) = room_with(&args.files, &args.at, false)? else {
+    let imported = import_with(&args.files, &args.at, false)?;
+    let waiting = if args.at.is_empty() { imported.unresolved().len() } else { 0 };
+    let Some(mut room) = imported.room else {
         tell("no checkpoint was written: the room's create event or other ancestors are missing");
         return Ok(NOT_YET_RESOLVABLE.into());
     };
@@ -95,6 +97,10 @@ pub fn checkpoint(args: CheckpointArgs) -> Result<ExitCode> {
     }
     files::write_checkpoint(&args.out, &Checkpoint { create: room.create_id(), seals })?;
     tell(format_args!("wrote a checkpoint to {}", args.out.display()));
+    if waiting > 0 {
+        tell(Waiting(waiting));
+        return Ok(NOT_YET_RESOLVABLE.into());
+    }
     Ok(ExitCode::SUCCESS)
 }
 

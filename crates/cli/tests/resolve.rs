@@ -338,4 +338,8 @@ fn no_answer_about_the_present_hides_that_events_wait() {
             assert!(!text.contains(misleading), "{text}");
         }
     }
+    let checkpoint = ["checkpoint", "events", "--keys", "keys", "--out", "checkpoint"];
+    assert_eq!(roomstate(&checkpoint, &whole, &SERVERS).code, 0);
+    let incomplete = roomstate(&checkpoint, &stump, &SERVERS);
+    assert!(incomplete.code == 3 && incomplete.stderr.contains("leaves out 5 events"));
 }

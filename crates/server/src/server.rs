@@ -184,9 +184,15 @@ impl Server {
         self.stop().spawn(task);
     }
 
-    /// A room, or 404. A server that may be back from a lost disk says 503 instead.
+    /// A room, or 404. A server that may be back from a lost disk says 503 instead, and so does one
+    /// whose join is about to fetch the room.
     pub fn room(&self, room_id: &RoomId) -> Result<RoomHandle, MatrixError> {
-        Ok(self.directory.room(room_id)?)
+        self.directory.room(room_id).map_err(|error| match self.joins.is_fetching(room_id) {
+            true => roomstate_node::errors::unavailable(
+                "this server has joined that room, and is still fetching it",
+            ),
+            false => error.into(),
+        })
     }
 
     /// Every room, in the order of their IDs.

@@ -296,6 +296,14 @@ fn exposure(honest_witnesses: usize, until: &str) -> String {
         (&status["stage"], &status["certificate"]),
         (&json!("verified"), &fooled["certificate"])
     );
+    assert_eq!(status["withdrawn"], "refuted");
+    if until == "verified" {
+        node.get(&cast.path("state")).assert_error(403, "M_FORBIDDEN");
+        cast.assert_right(&cast.join(&node, &[&cast.honest[0].name], "resident"), "resident");
+    }
+    // By now the server has computed the room itself.
+    let at_join = cast.path(&format!("state/{}", fooled["event_id"].as_str().unwrap()));
+    eventually(|| node.get(&at_join).json["state_hash"] == cast.truth(&fooled)["state_hash"]);
     status["error"].as_str().unwrap().into()
 }
 

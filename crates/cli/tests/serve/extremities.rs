@@ -173,4 +173,10 @@ fn every_answer_about_the_present_counts_waiting_and_parked_events() {
         assert_eq!(ask("").json["waiting"], 5, "{question}");
         assert_eq!(ask(&format!("&at={}", story.rules.id())).json.get("waiting"), None);
     }
+    for question in ["timeline", "messages"] {
+        assert_eq!(node.get(&room_path(ROOM_ID, question)).json["waiting"], 5, "{question}");
+    }
+    for question in ["export", "history"] {
+        assert_eq!(node.get(&room_path(ROOM_ID, question)).waiting.unwrap(), "5", "{question}");
+    }
 }

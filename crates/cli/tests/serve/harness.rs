@@ -27,6 +27,8 @@ pub struct Node {
 pub struct Reply {
     pub status: u16,
     pub retry_after: bool,
+    /// The header `Roomstate-Waiting`.
+    pub waiting: Option<ureq::http::HeaderValue>,
     pub bytes: Vec<u8>,
     pub json: Value,
 }
@@ -143,7 +145,8 @@ impl Node {
         let bytes = response.body_mut().with_config().read_to_vec().ok()?;
         let json = serde_json::from_slice(&bytes).unwrap_or_default();
         let retry_after = response.headers().contains_key("retry-after");
-        Some(Reply { status: response.status().as_u16(), retry_after, bytes, json })
+        let waiting = response.headers().get("roomstate-waiting").cloned();
+        Some(Reply { status: response.status().as_u16(), retry_after, waiting, bytes, json })
     }
 
     pub fn get(&self, path: &str) -> Reply {

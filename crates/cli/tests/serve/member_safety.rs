@@ -16,6 +16,7 @@ use crate::harness::{BINARY, Node, eventually, room_path};
 use crate::members::Harbor;
 use crate::redacting::{SECRET, disk_has_secret, has_secret};
 use crate::rogue::{Cast, Rogue, room_of};
+use crate::settling::not_now;
 
 /// Fetches the certificate that an answer links to, and checks it with the member's own keys.
 fn assert_history_verifies(member: &Node, room_id: &str, answer: &Value) {
@@ -41,9 +42,10 @@ fn a_member_s_history_links_work() {
         let harbor = Harbor::new(4, version);
         let (old, member) = (harbor.alice_says("before the join"), harbor.member());
         harbor.until_all_agree(&[&member]);
-        for question in ["state".into(), format!("state/{old}")] {
+        for question in ["state".into(), format!("state/{old}"), "join".into()] {
             assert_history_verifies(&member, &harbor.room, &harbor.get(&member, &question));
         }
+        eventually(|| harbor.get(&member, "state")["caught_up"] == true);
         assert_eq!(fs::read_dir(member.path("data/rooms")).unwrap().count(), 0);
     }
 }
@@ -118,6 +120,53 @@ fn a_member_erases_a_target_that_comes_after_its_redaction() {
     assert!(!has_secret(&timeline().bytes));
     assert!(cast.rogues.iter().any(|rogue| !rogue.script.asked("page").is_empty()));
     eventually(|| !disk_has_secret(&member));
+}
+
+#[test]
+fn redacted_state_leaves_a_member_that_keeps_the_whole_state_and_so_does_a_forgotten_room() {
+    let harbor = Harbor::new(4, "12");
+    let (host, alice) = (&harbor.residents[0], harbor.residents[0].user("alice"));
+    let send = |kind: &str, state_key: Option<&str>, content: Value| {
+        let event =
+            json!({"sender": alice, "type": kind, "state_key": state_key, "content": content});
+        host.in_room(&harbor.room, "send", event).json["event_id"].take()
+    };
+    let topic = send("m.room.topic", Some(""), json!({"topic": SECRET}));
+    let name = send("m.room.name", Some(""), json!({"name": SECRET}));
+    let mut member = harbor.newcomer().started();
+    harbor.join(&member, "whole_state");
+    eventually(|| disk_has_secret(&member));
+    send("m.room.name", Some(""), json!({"name": "Harmless"}));
+    harbor.until_all_agree(&[&member]);
+    for target in [topic, name] {
+        send("m.room.redaction", None, json!({"redacts": target}));
+    }
+    for _restart in 0..2 {
+        eventually(|| !disk_has_secret(&member));
+        let path = room_path(&harbor.room, "join/state?type=m.room.topic");
+        eventually(|| member.get(&path).json["entries"][0]["redacted"] == true);
+        member.kill();
+        member.start();
+    }
+
+    harbor.reader().until(&member, &harbor.alice_says(SECRET));
+    let forgotten = member.try_request("DELETE", &room_path(&harbor.room, "join"), &[], "");
+    assert_eq!(forgotten.unwrap().status, 200);
+    assert!(!disk_has_secret(&member));
+}
+
+#[test]
+fn the_link_in_a_join_on_history_asks_for_patience_until_the_room_is_here() {
+    let cast = Cast::new(room_of(20), 0, &[None]);
+    let (contact, node) = (&cast.rogues[0], cast.newcomer(&[], 0));
+    contact.on("chunk", async |_| not_now());
+    contact.on("packed", async |_| not_now());
+    let status = cast.join(&node, &[&contact.name], "verified");
+    let link = status["history"].as_str().unwrap();
+    node.get(link).assert_error(503, "M_UNKNOWN");
+    contact.script.start_over();
+    eventually(|| node.get(link).status == 200);
+    assert_history_verifies(&node, &cast.room.manifest.room_id, &status);
 }
 
 #[test]

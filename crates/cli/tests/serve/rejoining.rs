@@ -278,7 +278,9 @@ fn a_join_that_is_resolved_away_is_withdrawn_and_can_be_made_again() {
     let key = SigningKey::from_file_text(&host.name, &key).unwrap();
     host.save(&[close.build(RoomVersion::V12).unwrap().sign(&key)]);
     eventually(|| node.get(&room_path(&room, "join")).json["withdrawn"] == "resolved_away");
-    node.get(&room_path(&room, "state")).assert_error(503, "M_UNKNOWN");
+    for question in ["state", "entries", "entry?type=m.room.create", "history"] {
+        node.get(&room_path(&room, question)).assert_error(503, "M_UNKNOWN");
+    }
     join().assert_error(403, "M_FORBIDDEN");
 
     let open = json!({"sender": alice, "type": "m.room.join_rules", "state_key": "", "content": {"join_rule": "public"}});

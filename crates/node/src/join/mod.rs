@@ -118,6 +118,14 @@ impl Joins {
         self.get(room_id).is_ok_and(|join| join.status().is_none_or(|it| it.is_unverified()))
     }
 
+    /// Whether a join of the room is verified, and on its way to making this server a resident.
+    pub fn is_fetching(&self, room_id: &RoomId) -> bool {
+        self.get(room_id).ok().and_then(|join| join.saved()).is_some_and(|saved| {
+            let Saved { until, status, .. } = saved;
+            until == Stage::Resident && status.stage < until && status.error.is_none()
+        })
+    }
+
     /// Joins a room, or takes its join further. Returns once stage 1 has passed or failed.
     /// The stream gives each new status until the join has gone as far as asked.
     pub async fn join(
@@ -182,7 +190,8 @@ impl Joins {
         let delete = move |records: &mut _| {
             roomstate_store::remove_if_there(&file)?;
             crate::member::remove_whole_state(&copy)?;
-            saved::delete(records, &key)
+            let was_stored = saved::delete(records, &key)?;
+            records.scrub().map(|_| was_stored)
         };
         let was_stored = self.parts.records.run(delete).await?;
         (was_stored || join.is_some()).then_some(()).ok_or(JoinError::NotFound)

@@ -229,12 +229,17 @@ async fn stages_2_and_3(
         reach(join, Stage::WholeState).await?;
         if let Some(member) = joins.members.get(&join.room_id) {
             let heads = verified.join.prev_events().into();
+            let erasing = whole_state::keep_erasing(state.clone(), &member);
             let seed = move |take: &mut dyn FnMut(_) -> _| state.each(take);
-            tokio::select! {
-                biased;
-                _ = join.until(|saved| saved.until > Stage::WholeState) => {}
-                () = member.keep_whole_state(copy.clone(), heads, Arc::new(seed)) => {}
-            }
+            let copying = async {
+                tokio::select! {
+                    biased;
+                    _ = join.until(|saved| saved.until > Stage::WholeState) => {}
+                    () = member.keep_whole_state(copy.clone(), heads, Arc::new(seed)) => {}
+                }
+                Ok(())
+            };
+            tokio::try_join!(erasing, copying)?;
         }
         std::future::pending().await
     };

@@ -7,6 +7,7 @@
 //!
 //! A chunk is checked against the state's hash whenever it is read, so the file needs no checksums
 //! and no journal. It ends before the first record that fails, and the rest is fetched again.
+//! A chunk that held redacted content is all zeros, and its range comes again later in the file.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
@@ -30,6 +31,7 @@ pub struct StateFile {
 impl StateFile {
     /// The chunk that holds `range`, or else the first one after it, with its own range.
     pub fn chunk_from(&self, range: Range) -> io::Result<Option<(Range, Vec<Pdu>)>> {
+        let mut file = self.file.lock();
         let found = {
             let places = self.places.lock();
             let holding = places.range(..=range).next_back();
@@ -37,14 +39,37 @@ impl StateFile {
             holding.or_else(|| places.range(range..).next()).map(|(held, place)| (*held, *place))
         };
         let Some((found, place)) = found else { return Ok(None) };
-        let record = {
-            let mut file = self.file.lock();
-            file.seek(SeekFrom::Start(place))?;
-            read_record(&mut file)?
-        };
-        let bytes = record.map(|(_, bytes)| bytes).unwrap_or_default();
-        let events = chunk::check(&bytes, &self.finding.room, self.finding.state_hash, found);
-        Ok(Some((found, events.map_err(io::Error::other)?)))
+        let bytes = read_chunk_at(&mut file, place)?;
+        drop(file);
+        Ok(Some((found, self.events_in(&bytes, found)?)))
+    }
+
+    /// Replaces those events with their redacted copies for which `is_redacted` holds. It reads and
+    /// checks the whole file.
+    pub(super) fn erase(
+        &self,
+        mut is_redacted: impl FnMut(&Pdu) -> io::Result<bool>,
+    ) -> io::Result<()> {
+        let places = self.places.lock().clone();
+        for (range, place) in places {
+            let old = read_chunk_at(&mut self.file.lock(), place)?;
+            let (mut events, mut has_changed) = (self.events_in(&old, range)?, false);
+            for event in events.iter_mut().filter(|event| event.is_whole()) {
+                if is_redacted(event)? {
+                    (*event, has_changed) = (event.redacted(), true);
+                }
+            }
+            if has_changed {
+                let new = chunk::repack(&old, events).map_err(io::Error::other)?;
+                // The old one goes first. After a crash in between, the range is fetched again.
+                let mut file = self.file.lock();
+                file.seek(SeekFrom::Start(place))?;
+                write_record(&mut file, range, &vec![0; old.len()])?;
+                self.append(&mut file, range, &new)?;
+                file.sync_data()?;
+            }
+        }
+        Ok(())
     }
 
     /// Gives the events of each chunk to `take`.
@@ -63,14 +88,15 @@ impl StateFile {
     /// The file, and how many entries it has.
     pub(super) fn open(path: &Path, finding: Finding) -> io::Result<(Self, u64)> {
         std::fs::create_dir_all(path.parent().unwrap_or(path))?;
-        let mut file = File::options().read(true).append(true).create(true).open(path)?;
+        let mut file =
+            File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         sync_folder_of(path)?;
         let (mut places, mut end, mut entries) = (BTreeMap::new(), 0, 0);
-        while let Some((range, bytes)) = read_record(&mut file)?
-            && let Ok(count) = chunk::count(&bytes, &finding.room, finding.state_hash, range)
-        {
-            if places.insert(range, end).is_none() {
-                entries += count;
+        while let Some((range, bytes)) = read_record(&mut file)? {
+            match chunk::count(&bytes, &finding.room, finding.state_hash, range) {
+                Ok(count) if places.insert(range, end).is_none() => entries += count,
+                Err(_) if bytes.is_empty() || bytes.iter().any(|byte| *byte != 0) => break,
+                _ => {}
             }
             end = file.stream_position()?;
         }
@@ -96,14 +122,7 @@ impl StateFile {
     pub(super) fn add(&self, range: Range, bytes: &[u8]) -> io::Result<Option<u64>> {
         let checked = chunk::count(bytes, &self.finding.room, self.finding.state_hash, range);
         let Ok(entries) = checked else { return Ok(None) };
-        let name = range.to_string();
-        let length = |part: &[u8]| (part.len() as u32).to_le_bytes();
-        let mut file = self.file.lock();
-        let place = file.seek(SeekFrom::End(0))?;
-        file.write_all(&[&length(name.as_bytes()), name.as_bytes(), &length(bytes)].concat())?;
-        file.write_all(bytes)?;
-        self.places.lock().insert(range, place);
-        Ok(Some(entries))
+        self.append(&mut self.file.lock(), range, bytes).map(|()| Some(entries))
     }
 
     /// Makes what has been added durable. More can be added meanwhile.
@@ -111,6 +130,29 @@ impl StateFile {
         let file = self.file.lock().try_clone()?;
         file.sync_data()
     }
+
+    fn append(&self, file: &mut File, range: Range, chunk: &[u8]) -> io::Result<()> {
+        let place = file.seek(SeekFrom::End(0))?;
+        write_record(file, range, chunk)?;
+        self.places.lock().insert(range, place);
+        Ok(())
+    }
+
+    fn events_in(&self, chunk: &[u8], range: Range) -> io::Result<Vec<Pdu>> {
+        let Finding { room, state_hash, .. } = &self.finding;
+        chunk::check(chunk, room, *state_hash, range).map_err(io::Error::other)
+    }
+}
+
+fn write_record(file: &mut File, range: Range, chunk: &[u8]) -> io::Result<()> {
+    let (name, length) = (range.to_string(), |part: &[u8]| (part.len() as u32).to_le_bytes());
+    file.write_all(&[&length(name.as_bytes()), name.as_bytes(), &length(chunk)].concat())?;
+    file.write_all(chunk)
+}
+
+fn read_chunk_at(file: &mut File, place: u64) -> io::Result<Vec<u8>> {
+    file.seek(SeekFrom::Start(place))?;
+    Ok(read_record(file)?.map(|(_, chunk)| chunk).unwrap_or_default())
 }
 
 /// `None` at the end of the file, or at what is no record.

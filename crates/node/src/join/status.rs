@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
+use crate::sync::room_path;
+
 /// A join to make. The witnesses and notaries come from the server's own settings.
 #[derive(Clone, Debug, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -115,6 +117,10 @@ pub struct JoinStatus {
     /// The sender's certificate in base64, unless it was the whole history.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub certificate: Option<String>,
+    /// The path that streams a certificate on the `history` basis. It says 503 while this server
+    /// is neither a member nor a resident yet.
+    #[serde(default)]
+    pub history: String,
     /// The witnesses' signed statements that it rests on, each in base64.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub statements: Vec<String>,
@@ -167,6 +173,7 @@ impl JoinStatus {
             passed_over: Vec::new(),
             certificate_bytes: 0,
             certificate: None,
+            history: room_path(&join.room_id().into(), &format!("history?at={}", join.id())),
             statements: Vec::new(),
             events: Vec::new(),
             entries_fetched: 0,

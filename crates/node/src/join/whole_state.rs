@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::{Join, Parts, StateFile, VerifiedJoin, client};
 use crate::JobError;
 use crate::errors;
+use crate::member::Member;
 use crate::pace::{Pace, PacedThread};
 use crate::sync::room_path;
 
@@ -26,6 +27,9 @@ const SOURCES_AT_ONCE: usize = 16;
 /// Enough to keep a long line full.
 const REQUESTS_IN_FLIGHT: usize = 32;
 const MAX_REQUESTS_PER_SOURCE: usize = 4;
+/// Anybody in the room can have the file searched by a redaction. So each search is followed by a
+/// pause that is this many times as long.
+const REST_AFTER_ERASING: u32 = 10;
 
 /// Why a source gave no chunk.
 enum Miss {
@@ -61,6 +65,19 @@ pub(super) async fn fetch(
         failed = download.keep_syncing() => failed,
     }?;
     download.sync().await.map(|()| download.file)
+}
+
+/// Erases from the file what the redactions in a member's timeline cover, until the disk fails.
+pub(super) async fn keep_erasing(file: Arc<StateFile>, member: &Member) -> Result<(), JobError> {
+    let mut cursor = None;
+    loop {
+        let targets = member.until_old_events_are_redacted(&mut cursor).await?;
+        let (file, member, began) = (file.clone(), member.clone(), Instant::now());
+        let erase =
+            move || file.erase(|it| Ok(targets.contains(&it.id()) && member.has_redacted(it)?));
+        errors::blocking_job(move || erase().map_err(JobError::unavailable)).await?;
+        sleep(began.elapsed() * REST_AFTER_ERASING).await;
+    }
 }
 
 async fn complete(download: &Download<'_>, join: &Join, mut fetched: u64) -> Result<(), JobError> {

@@ -11,6 +11,7 @@ mod following;
 mod invites;
 mod paging;
 mod progress;
+mod redactions;
 mod relay;
 mod residents;
 mod sending;
@@ -368,7 +369,7 @@ impl Member {
         };
         self.spawn(taking_part);
         self.spawn(sending::keep_offering(self.clone()));
-        self.spawn(timeline::keep_scrubbing(self.clone()));
+        self.spawn(redactions::keep_scrubbing(self.clone()));
     }
 
     /// Runs a task until it ends, the membership is forgotten or the server stops.

@@ -75,7 +75,7 @@ impl Member {
         // The resident may lack a redaction that we have, or ignore it.
         self.read(move |member, database, _| {
             for event in &mut page.events {
-                timeline::erase_if_redacted(member, database, event)?;
+                super::redactions::erase_if_covered(member, database, event)?;
             }
             Ok(page)
         })

@@ -6,21 +6,17 @@ use std::io;
 use roomstate_certificate::Link;
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, Pdu, server_of};
-use roomstate_room::{Reach, is_kept_whole};
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
 use super::paging::LARGEST_GAP;
-use super::progress::{ANCHORS, Ending, Gap, Handover, POSITIONS, REDACTED, TIMELINE, ids_of};
-use super::{Inner, Member, MemberError, View};
+use super::progress::{ANCHORS, Ending, Gap, Handover, POSITIONS, TIMELINE, ids_of};
+use super::{Inner, Member, MemberError, View, redactions};
 use crate::keys::Verified;
-use crate::rooms::reach_under;
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
 
 /// How many of its last events a member hands over when it becomes a resident.
 const HANDED_OVER: usize = 1024;
-/// Stands for the target's server in the key of a moderator's redaction, which holds for any.
-const ANY_ORIGIN: &str = "";
 
 /// Which positions a timeline holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -186,17 +182,6 @@ fn end_timeline(
     Ok(())
 }
 
-/// Gets erased content out of the write-ahead log of the server's records.
-pub(super) async fn keep_scrubbing(member: Member) {
-    loop {
-        member.erased.notified().await;
-        tokio::time::sleep(super::TIMERS.scrub_delay).await;
-        if !member.services.context.records.run(Database::scrub).await.unwrap_or(true) {
-            member.erased.notify_one();
-        }
-    }
-}
-
 /// Appends those of the proven `events` that are new, and carries out the redactions among them.
 /// Returns the `prev_events` of the new ones that the timeline does not have.
 pub(super) fn append(
@@ -230,9 +215,9 @@ pub(super) fn append(
         cited.extend(event.record.prev.iter().filter(|link| !ids.contains(&link.id)));
         note_own_membership(member, &event);
         if event.is_shown {
-            obey(member, database, &event.pdu, extent.next)?;
+            redactions::obey(member, database, &event.pdu, extent.next)?;
         }
-        let is_redacted = erase_if_redacted(member, database, &mut event)?;
+        let is_redacted = redactions::erase_if_covered(member, database, &mut event)?;
         let key = member.tables.key(event.pdu.id().as_bytes());
         database.put(POSITIONS, &key, &extent.next.to_be_bytes())?;
         store(member, database, extent.next, &Entry { event, anchor, is_redacted })?;
@@ -267,7 +252,7 @@ pub(super) fn prune(
 ) -> io::Result<()> {
     while extent.next - extent.first > keep {
         if let Some(Entry { event, .. }) = entry_at(member, database, extent.first)? {
-            forget_redaction(member, database, &event.pdu, extent.first)?;
+            redactions::forget(member, database, &event.pdu, extent.first)?;
             if position_of(member, database, &event.pdu.id())? == Some(extent.first) {
                 database.delete(POSITIONS, &member.tables.key(event.pdu.id().as_bytes()))?;
             }
@@ -309,64 +294,15 @@ fn entry_at(member: &Inner, database: &mut Database, position: u64) -> io::Resul
     }))
 }
 
-fn store(member: &Inner, database: &mut Database, position: u64, entry: &Entry) -> io::Result<()> {
+pub(super) fn store(
+    member: &Inner,
+    database: &mut Database,
+    position: u64,
+    entry: &Entry,
+) -> io::Result<()> {
     let header = [&entry.anchor.to_be_bytes()[..], &[entry.is_redacted.into()]].concat();
     let key = member.tables.key(position.to_be_bytes());
     database.put(TIMELINE, &key, &[header, entry.event.to_bytes()].concat())
-}
-
-/// Erases a redaction's target, and notes the redaction in case its target comes later.
-fn obey(member: &Inner, database: &mut Database, redaction: &Pdu, position: u64) -> io::Result<()> {
-    let Some(target) = redaction.redacts() else { return Ok(()) };
-    let power_levels = member.known_entry("m.room.power_levels", "");
-    let origin = match reach_under(power_levels.as_ref(), &member.create, redaction.sender()) {
-        Reach::Nobody => return Ok(()),
-        Reach::OwnServer => redaction.origin(),
-        Reach::Anybody => ANY_ORIGIN,
-    };
-    database.put(REDACTED, &redaction_key(member, &target, origin), &position.to_be_bytes())?;
-    if let Some((position, mut entry)) = entry_of(member, database, &target)?
-        && erase_if_redacted(member, database, &mut entry.event)?
-    {
-        store(member, database, position, &Entry { is_redacted: true, ..entry })?;
-        member.erased.notify_one();
-    }
-    Ok(())
-}
-
-/// Drops an event's content if a redaction in the timeline covers it, and says whether one does.
-pub(super) fn erase_if_redacted(
-    member: &Inner,
-    database: &mut Database,
-    SealedEvent { pdu, .. }: &mut SealedEvent,
-) -> io::Result<bool> {
-    for key in [ANY_ORIGIN, pdu.origin()].map(|origin| redaction_key(member, &pdu.id(), origin)) {
-        if database.get(REDACTED, &key)?.is_some() && !is_kept_whole(pdu) {
-            *pdu = pdu.redacted();
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-/// Forgets the redaction that leaves the timeline from this position, unless a later one repeats it.
-fn forget_redaction(
-    member: &Inner,
-    database: &mut Database,
-    redaction: &Pdu,
-    position: u64,
-) -> io::Result<()> {
-    let Some(target) = redaction.redacts() else { return Ok(()) };
-    for key in [ANY_ORIGIN, redaction.origin()].map(|it| redaction_key(member, &target, it)) {
-        if database.get(REDACTED, &key)?.is_some_and(|it| it == position.to_be_bytes()) {
-            database.delete(REDACTED, &key)?;
-        }
-    }
-    Ok(())
-}
-
-fn redaction_key(member: &Inner, target: &EventId, origin: &str) -> Vec<u8> {
-    member.tables.key([target.as_bytes(), origin.as_bytes()].concat())
 }
 
 /// Once a user's membership has changed, its entry must be asked for again.

@@ -35,7 +35,6 @@ const REMEMBERED_CHANGES: usize = 20_000;
 const HINTS: usize = 3;
 const REQUESTS_AT_ONCE: usize = 4;
 const TRIES: usize = 8;
-const TIMELINE_STEP: u64 = 1000;
 
 /// The state that a copy starts from, in parts.
 pub(crate) type Seed =
@@ -106,9 +105,11 @@ impl Member {
         };
         let progress = self.until(is_ahead).await;
         let (at, state_hash) = (&progress.at(), progress.parsed_state_hash()?);
-        let (redacted, timeline) = self.redactions_since(mark.timeline).await?;
+        let (epoch, position) = mark.timeline;
+        let (redacted, end) = self.redactions_since(Cursor { epoch, position }).await?;
+        // A target may have been replaced since, and still be in an earlier state or in the log.
+        let (has_redactions, timeline) = (!redacted.is_empty(), (end.epoch, end.position));
         let redacted = with(copy, move |copy| copy.ranges_of(&redacted)).await?;
-        let has_redactions = !redacted.is_empty();
         self.fetch_into(copy, at, state_hash, redacted).await?;
 
         let is_there = async || with(copy, move |it| Ok(it.index.state_hash() == state_hash)).await;
@@ -183,21 +184,6 @@ impl Member {
         }
         self.fetch_chunks(at, state_hash, ranges).await
     }
-
-    /// The events that the timeline's redactions name from a place on, and where it ends.
-    async fn redactions_since(
-        &self,
-        (epoch, position): (u32, u64),
-    ) -> Result<(Vec<EventId>, (u32, u64)), MemberError> {
-        let (mut cursor, mut targets) = (Cursor { epoch, position }, Vec::new());
-        loop {
-            let stretch = self.timeline(Some(cursor), TIMELINE_STEP).await?;
-            targets.extend(stretch.events.iter().filter_map(|event| event.pdu.redacts()));
-            if std::mem::replace(&mut cursor, stretch.next) == cursor {
-                return Ok((targets, (cursor.epoch, cursor.position)));
-            }
-        }
-    }
 }
 
 impl Inner {
@@ -267,7 +253,7 @@ impl WholeState {
     /// Makes the changes durable. The state before them can still be read for a while.
     fn commit(&mut self, mark: Mark, has_redactions: bool) -> io::Result<()> {
         let before = std::mem::replace(&mut self.mark, mark).state_hash;
-        if before == self.mark.state_hash && self.replaced.is_empty() {
+        if before == self.mark.state_hash && self.replaced.is_empty() && !has_redactions {
             return Ok(());
         }
         self.earlier.push_back((Hash(before), std::mem::take(&mut self.replaced)));

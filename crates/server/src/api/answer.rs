@@ -161,7 +161,7 @@ impl Resolved {
             basis: Some(if checkpoint.is_some() { "checkpoint" } else { "witnesses" }),
             checkpoint,
             history: link(&finding.room.room_id, "history", &finding.at),
-            present: member.is_some().then(Present::default),
+            present: member.as_ref().map(Present::of_member),
             age_ms: age.map(|age| age.as_millis() as u64),
             member,
             at: finding.at,

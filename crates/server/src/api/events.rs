@@ -16,6 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Error;
 use super::lines::Lines;
+use super::place::{WAITING_HEADER, waiting_in};
 use crate::Server;
 
 /// A body with more bad lines than this is not a file of events.
@@ -127,7 +128,8 @@ async fn acknowledge(
 /// Export a room
 ///
 /// Every resolved event as of now, one a line, ancestors first. A transfer that fails midway is cut off
-/// without its last chunk, so it cannot be mistaken for a whole one.
+/// without its last chunk, so it cannot be mistaken for a whole one. The header
+/// `Roomstate-Waiting` counts the saved events that it leaves out, because they are not resolved.
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/export",
@@ -143,6 +145,8 @@ pub(super) async fn export(
     Query(Part { from }): Query<Part>,
 ) -> Result<impl IntoResponse, MatrixError> {
     let room = server.room(&room_id)?;
+    room.run(Priority::Live, |_| Ok(())).await?;
+    let waiting = [(WAITING_HEADER, waiting_in(&server, &room))];
     let extent = room.run(Priority::Bulk, |room| Ok((room.len(), room.incarnation())));
     let (length, incarnation) = extent.await?;
     let slices = futures::stream::iter((from..length).step_by(EXPORTED_PER_JOB));
@@ -159,7 +163,7 @@ pub(super) async fn export(
             })
         }
     });
-    Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)))
+    Ok((waiting, [(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)))
 }
 
 /// One event

@@ -4,6 +4,7 @@ use axum::http::HeaderName;
 use roomstate_certificate::{At, Hash};
 use roomstate_event::{EventId, RoomId};
 use roomstate_federation::{MatrixError, escape};
+use roomstate_node::member::MemberStatus;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, proving};
 use roomstate_protocol::Timers;
 use roomstate_room::Answer;
@@ -15,6 +16,9 @@ use crate::Server;
 
 /// A link spells out at most this many heads, which keeps it within the 8 KiB that proxies take.
 pub(super) const MAX_HEADS_IN_LINK: usize = 64;
+
+/// Has `waiting` in an answer that is no JSON object.
+pub(super) const WAITING_HEADER: HeaderName = HeaderName::from_static("roomstate-waiting");
 
 /// With no parameter, the current state.
 #[derive(Default, Deserialize, IntoParams)]
@@ -57,6 +61,13 @@ pub(super) struct Present {
     whole: Option<String>,
 }
 
+impl Present {
+    /// A member saves no event that it cannot resolve, and has caught up unless it is stale.
+    pub fn of_member(status: &MemberStatus) -> Self {
+        Self { caught_up: !status.stale, ..Self::default() }
+    }
+}
+
 impl Place {
     /// Whether the question is about the current state.
     pub fn is_present(&self) -> bool {
@@ -82,6 +93,9 @@ impl Place {
 
     /// The place. Its state may still be costly to work out.
     pub async fn locate(self, server: &Server, room_id: &RoomId) -> Result<Located, MatrixError> {
+        if self.is_present() {
+            server.joins.require_not_resolved_away(room_id).await?;
+        }
         // Parked events first: one leaves there only after it has entered its room.
         let parked = self.is_present().then(|| parked_in(server, room_id));
         let handle = server.room(room_id).map_err(|error| match parked {
@@ -189,13 +203,18 @@ impl Located {
 
     /// `waiting` for an answer that is no JSON object.
     pub fn waiting_header(&self) -> Option<[(HeaderName, usize); 1]> {
-        Some([(HeaderName::from_static("roomstate-waiting"), self.present.as_ref()?.waiting)])
+        Some([(WAITING_HEADER, self.present.as_ref()?.waiting)])
     }
 }
 
 /// How many events of a room are saved outside it, for want of a key or of its create event.
 pub(super) fn parked_in(server: &Server, room_id: &RoomId) -> usize {
     server.intake().parked.overview(|id| id == room_id, 1, 0).iter().map(|it| it.events).sum()
+}
+
+/// How many saved events of a room cannot be resolved yet.
+pub(super) fn waiting_in(server: &Server, room: &RoomHandle) -> usize {
+    parked_in(server, room.room_id()) + room.summary().waiting
 }
 
 /// The forward extremities that a link names, as the room's length at the time and their digest.

@@ -49,9 +49,6 @@ pub(super) async fn current(
     if let Some(member) = server.members.in_charge(&room_id) {
         return super::member::state(&member, &place, &wishes).await.map(Json);
     }
-    if place.is_present() {
-        server.joins.require_not_resolved_away(&room_id).await?;
-    }
     let place = place.resolve(&server, &room_id).await?;
     let room = place.room.clone();
     let answer = room.run(Priority::Live, move |room| Resolved::new(room, &place)).await?;

@@ -15,6 +15,7 @@ use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 
+use super::place::waiting_in;
 use super::{Error, raw_json};
 use crate::Server;
 
@@ -50,6 +51,8 @@ pub(super) struct Events {
     next: Option<String>,
     /// Whether events between `from` and these are missing. `messages` can fetch them.
     limited: bool,
+    /// How many saved events cannot be shown yet, for want of an ancestor or a key.
+    waiting: usize,
     /// Only on a member: how up to date it is.
     #[serde(skip_serializing_if = "Option::is_none")]
     member: Option<MemberStatus>,
@@ -98,7 +101,7 @@ pub(super) async fn follow(
         let watch = timeline.watch();
         let batch = timeline.forward(from.clone(), wanted.limit()).await?;
         let (next, has_looked) = (batch.next.clone(), !batch.events.is_empty());
-        let answer = wanted.answer(batch, &timeline)?;
+        let answer = wanted.answer(batch, &server, &timeline)?;
         let is_final = answer.member.as_ref().is_some_and(|member| member.removed);
         if !answer.events.is_empty() || answer.limited || is_final || Instant::now() >= deadline {
             return Ok(Json(answer));
@@ -135,7 +138,7 @@ pub(super) async fn scroll_back(
 ) -> Result<Json<Events>, MatrixError> {
     let timeline = timeline_of(&server, &room_id)?;
     let batch = timeline.backward(wanted.token()?, wanted.limit()).await?;
-    wanted.answer(batch, &timeline).map(Json)
+    wanted.answer(batch, &server, &timeline).map(Json)
 }
 
 fn timeline_of(server: &Server, room_id: &RoomId) -> Result<Timeline, MatrixError> {
@@ -154,7 +157,12 @@ impl Wanted {
         self.limit.unwrap_or(DEFAULT_LIMIT).clamp(1, MAX_LIMIT)
     }
 
-    fn answer(&self, batch: Batch, timeline: &Timeline) -> Result<Events, MatrixError> {
+    fn answer(
+        &self,
+        batch: Batch,
+        server: &Server,
+        timeline: &Timeline,
+    ) -> Result<Events, MatrixError> {
         let describe = |SealedEvent { pdu, record, is_shown }: &SealedEvent| {
             Ok(TimelineEvent {
                 event_id: pdu.id(),
@@ -166,14 +174,16 @@ impl Wanted {
             })
         };
         let events = batch.events.iter().filter(|event| event.is_shown || self.all);
+        let (waiting, member) = match timeline {
+            Timeline::Member(member) => (0, Some(member.status())),
+            Timeline::Resident(room, _) => (waiting_in(server, room), None),
+        };
         Ok(Events {
             events: events.map(describe).collect::<Result<_, MatrixError>>()?,
             next: batch.next.map(|token| token.to_string()),
             limited: batch.is_limited,
-            member: match timeline {
-                Timeline::Member(member) => Some(member.status()),
-                Timeline::Resident(..) => None,
-            },
+            waiting,
+            member,
         })
     }
 }

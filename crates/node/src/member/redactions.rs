@@ -1,0 +1,144 @@
+//! The redactions in a member's timeline. Each erases its target, whenever and from whomever that
+//! comes.
+
+use std::collections::HashSet;
+use std::io;
+
+use roomstate_certificate::frame::SealedEvent;
+use roomstate_event::{EventId, Pdu};
+use roomstate_room::{Reach, is_kept_whole};
+use roomstate_store::Database;
+
+use super::progress::REDACTED;
+use super::timeline::{Entry, entry_of, store};
+use super::{Cursor, Inner, Member, MemberError};
+use crate::rooms::reach_under;
+
+/// Stands for the target's server in the key of a moderator's redaction, which holds for any.
+const ANY_ORIGIN: &str = "";
+const TIMELINE_STEP: u64 = 1000;
+
+impl Member {
+    /// Whether a redaction in the timeline covers an event. It blocks.
+    pub(crate) fn has_redacted(&self, event: &Pdu) -> io::Result<bool> {
+        let records = &self.services.context.records;
+        records.transact(|database| covers(self, database, event)).map_err(io::Error::other)
+    }
+
+    /// Waits for redactions after a cursor whose targets are not in the timeline, and returns those
+    /// targets. Without a cursor it begins at the timeline's start.
+    pub(crate) async fn until_old_events_are_redacted(
+        &self,
+        cursor: &mut Option<Cursor>,
+    ) -> Result<HashSet<EventId>, MemberError> {
+        loop {
+            let from = cursor.unwrap_or(Cursor { epoch: 0, position: 0 });
+            let (targets, next) = self.redactions_since(from).await?;
+            *cursor = Some(next);
+            let keep_old = move |member: &Inner, database: &mut Database, _: &_| {
+                let mut old = HashSet::new();
+                for target in targets {
+                    old.extend(entry_of(member, database, &target)?.is_none().then_some(target));
+                }
+                Ok(old)
+            };
+            match self.read(keep_old).await? {
+                old if old.is_empty() => {}
+                old => return Ok(old),
+            }
+            self.until(|view| (view.progress.timeline.next != next.position).then_some(())).await;
+        }
+    }
+
+    /// The events that the timeline's redactions name from a cursor on, and where it ends.
+    pub(super) async fn redactions_since(
+        &self,
+        mut cursor: Cursor,
+    ) -> Result<(Vec<EventId>, Cursor), MemberError> {
+        let mut targets = Vec::new();
+        loop {
+            let page = self.timeline(Some(cursor), TIMELINE_STEP).await?;
+            targets.extend(page.events.iter().filter_map(|event| event.pdu.redacts()));
+            if std::mem::replace(&mut cursor, page.next) == cursor {
+                return Ok((targets, cursor));
+            }
+        }
+    }
+}
+
+/// Gets erased content out of the write-ahead log of the server's records.
+pub(super) async fn keep_scrubbing(member: Member) {
+    loop {
+        member.erased.notified().await;
+        tokio::time::sleep(super::TIMERS.scrub_delay).await;
+        if !member.services.context.records.run(Database::scrub).await.unwrap_or(true) {
+            member.erased.notify_one();
+        }
+    }
+}
+
+/// Erases a redaction's target, and notes the redaction in case its target comes later.
+pub(super) fn obey(
+    member: &Inner,
+    database: &mut Database,
+    redaction: &Pdu,
+    position: u64,
+) -> io::Result<()> {
+    let Some(target) = redaction.redacts() else { return Ok(()) };
+    let power_levels = member.known_entry("m.room.power_levels", "");
+    let origin = match reach_under(power_levels.as_ref(), &member.create, redaction.sender()) {
+        Reach::Nobody => return Ok(()),
+        Reach::OwnServer => redaction.origin(),
+        Reach::Anybody => ANY_ORIGIN,
+    };
+    database.put(REDACTED, &redaction_key(member, &target, origin), &position.to_be_bytes())?;
+    if let Some((position, mut entry)) = entry_of(member, database, &target)?
+        && erase_if_covered(member, database, &mut entry.event)?
+    {
+        store(member, database, position, &Entry { is_redacted: true, ..entry })?;
+        member.erased.notify_one();
+    }
+    Ok(())
+}
+
+/// Drops an event's content if a redaction in the timeline covers it, and says whether one does.
+pub(super) fn erase_if_covered(
+    member: &Inner,
+    database: &mut Database,
+    SealedEvent { pdu, .. }: &mut SealedEvent,
+) -> io::Result<bool> {
+    let is_covered = covers(member, database, pdu)?;
+    if is_covered {
+        *pdu = pdu.redacted();
+    }
+    Ok(is_covered)
+}
+
+/// Forgets the redaction that leaves the timeline from this position, unless a later one repeats it.
+pub(super) fn forget(
+    member: &Inner,
+    database: &mut Database,
+    redaction: &Pdu,
+    position: u64,
+) -> io::Result<()> {
+    let Some(target) = redaction.redacts() else { return Ok(()) };
+    for key in [ANY_ORIGIN, redaction.origin()].map(|it| redaction_key(member, &target, it)) {
+        if database.get(REDACTED, &key)?.is_some_and(|it| it == position.to_be_bytes()) {
+            database.delete(REDACTED, &key)?;
+        }
+    }
+    Ok(())
+}
+
+fn covers(member: &Inner, database: &mut Database, event: &Pdu) -> io::Result<bool> {
+    for key in [ANY_ORIGIN, event.origin()].map(|it| redaction_key(member, &event.id(), it)) {
+        if database.get(REDACTED, &key)?.is_some() {
+            return Ok(!is_kept_whole(event));
+        }
+    }
+    Ok(false)
+}
+
+fn redaction_key(member: &Inner, target: &EventId, origin: &str) -> Vec<u8> {
+    member.tables.key([target.as_bytes(), origin.as_bytes()].concat())
+}
