@@ -162,7 +162,7 @@ fn messages(events: &[Pdu], specimens: &[Vec<u8>], document: &KeyDocument) -> Ve
         let update = Update { certificate: vec![1], frame: specimen.clone() };
         let update = Message::Update(vec![signed.signature.clone()], update);
         messages.push([Message::Heartbeat.to_bytes(), update.to_bytes()].concat());
-        messages.push(WitnessReply { signed, behind: 1, unix_ms: 1 }.to_bytes());
+        messages.push(WitnessReply { signed, behind: 1, unix_ms: 1, unmerged: None }.to_bytes());
     }
     messages
 }

@@ -49,6 +49,9 @@ pub enum Age {
     /// A message must pass against the current state, and a state event's sender must not be
     /// banned. An ancestor of the entry that forbids it is shown anyway, as a goodbye is.
     New,
+    /// The same for events that the heads do not lead to. A sender of whom the current state knows
+    /// nothing may rest on a join that would pass against it.
+    Unmerged,
     /// Only the messages of users who are banned now are hidden.
     Old,
 }
@@ -76,7 +79,7 @@ pub struct Frame {
 impl Age {
     /// Roughly how many bytes this event adds to a frame.
     pub fn cost(self, pdu: &Pdu) -> usize {
-        let needs_entry = self == Self::New || pdu.state_key().is_none();
+        let needs_entry = self != Self::Old || pdu.state_key().is_none();
         pdu.content().len() + BYTES_PER_EVENT + if needs_entry { BYTES_PER_ENTRY } else { 0 }
     }
 }
@@ -206,8 +209,8 @@ impl<'a> CurrentState<'a> {
         }
         let forbidding = match (self.context.age, pdu.state_key()) {
             (Age::Old, Some(_)) => None,
-            (Age::Old, None) | (Age::New, Some(_)) => self.ban_of_sender(pdu)?,
-            (Age::New, None) => match self.check_message(pdu)? {
+            (Age::Old, None) | (_, Some(_)) => self.ban_of_sender(pdu)?,
+            (_, None) => match self.check_message(pdu)? {
                 Ok(()) => None,
                 Err(None) => return Ok(false),
                 Err(entry) => entry,
@@ -230,7 +233,10 @@ impl<'a> CurrentState<'a> {
     fn check_message(&mut self, pdu: &Pdu) -> Result<Result<(), Option<EventId>>, Invalid> {
         let create = self.context.create.id();
         let message = AuthFields::of(pdu, create, &mut self.names);
-        let Some(member) = self.entry(message.sender())? else { return Ok(Err(None)) };
+        let Some(member) = self.entry(message.sender())? else {
+            let passes = self.context.age == Age::Unmerged && self.passes_with_join(pdu, &message)?;
+            return Ok(if passes { Ok(()) } else { Err(None) });
+        };
         let power_levels = self.entry(Key::POWER_LEVELS)?;
 
         // It has passed against its `auth_events`, so if those are the entries, no event is needed.
@@ -245,15 +251,30 @@ impl<'a> CurrentState<'a> {
         if membership.membership() != Some(Membership::Join) {
             return Ok(Err(Some(member)));
         }
-        let (create, levels) =
-            (self.auth_fields(create)?, power_levels.map(|id| self.auth_fields(id)));
-        let levels = levels.transpose()?;
-        let verdict = check(pdu.version(), &message, &mut |key| match key {
-            Key::CREATE => Some(create.clone()),
-            Key::POWER_LEVELS => levels.clone(),
-            _ => (key == message.sender()).then(|| membership.clone()),
-        });
-        Ok(verdict.map_err(|_| power_levels))
+        Ok(if self.passes(&message, Some(&membership))? { Ok(()) } else { Err(power_levels) })
+    }
+
+    /// Whether the join that a message cites passes against the current state, and then the message.
+    fn passes_with_join(&mut self, pdu: &Pdu, message: &AuthFields) -> Result<bool, Invalid> {
+        let others = [Some(self.context.create.id()), self.entry(Key::POWER_LEVELS)?];
+        for id in pdu.auth_events().iter().filter(|id| !others.contains(&Some(**id))) {
+            let join = self.auth_fields(*id)?;
+            if join.key() == Some(message.sender()) {
+                return Ok(self.passes(&join, None)? && self.passes(message, Some(&join))?);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether an event passes against the current state, with this membership for its sender.
+    fn passes(&mut self, event: &AuthFields, member: Option<&AuthFields>) -> Result<bool, Invalid> {
+        let (create, mut state) = (self.context.create, HashMap::new());
+        for key in event.auth_keys().into_iter().filter(|key| *key != event.sender()) {
+            let entry = if key == Key::CREATE { Some(create.id()) } else { self.entry(key)? };
+            state.extend(entry.map(|id| self.auth_fields(id)).transpose()?.map(|it| (key, it)));
+        }
+        state.extend(member.map(|it| (event.sender(), it.clone())));
+        Ok(check(create.version(), event, &mut |key| state.get(&key).cloned()).is_ok())
     }
 
     fn entry(&mut self, key: Key) -> Result<Option<EventId>, Invalid> {

@@ -15,6 +15,7 @@ mod index;
 mod invalid;
 mod join_proof;
 mod note;
+mod seals;
 mod statement;
 pub mod steps;
 mod trust;
@@ -29,6 +30,7 @@ pub use join_proof::{JoinProof, is_state};
 pub use note::OriginNote;
 pub use roomstate_resolve::{Link, Record, Roots};
 pub use roomstate_trie::{Hash, Path};
+pub use seals::{MAX_SEALS, Seals, SealsSignature};
 pub use statement::{
     Claim, Freshness, Signature, Signed, Statement, StatementSignature, Testimony,
 };

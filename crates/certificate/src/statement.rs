@@ -93,6 +93,7 @@ pub(crate) enum Purpose {
     Statement,
     Certificate,
     OriginNote,
+    Seals,
 }
 
 impl Statement {

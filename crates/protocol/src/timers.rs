@@ -315,6 +315,9 @@ timers! {
     feed_heartbeat: Duration = millis(300),
     /// A member looks for another feeder when it has heard nothing for this long.
     feed_silence: Duration = secs(1),
+    /// After an update with new heads the next is due a round later. A member tries a second feed
+    /// when that has not come in this time, long before it would be stale.
+    feed_overdue: Duration = millis(1800),
     /// A new feed gets this long for its first word, which takes a new connection.
     feed_opening: Duration = millis(1500),
     /// A new feed gets this long for its first proof, which waits for the next round.

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use axum::Router;
 use axum::response::IntoResponse;
 use axum::routing::post;
+use roomstate_certificate::frame;
 use roomstate_certificate::steps::Draft;
 use roomstate_event::EventId;
 use roomstate_federation::{ClientError, Request, escape};
@@ -52,14 +53,18 @@ fn has_secret(bytes: &[u8]) -> bool {
 }
 
 #[test]
-fn hidden_history_is_in_no_step_frame_or_page() {
-    let scene = Scene::new(1);
+fn hidden_history_is_in_no_frame_or_page() {
+    let scene = Scene::new(2);
     let hidden = scene.send(0, VISIBILITY, Some(""), json!({"history_visibility": "joined"}));
     let secret = scene.say(0);
     let player = scene.add_player();
-    let update = first_update(&scene, &player.server, &subscription(hidden, &[])).unwrap();
-    let steps = Draft::from_bytes(&update.certificate).unwrap().0.plan.steps;
-    assert!(steps.iter().any(|event| event.id() == secret));
+    let subscription = subscription(hidden, &[&scene.residents[1].name]);
+    let update = first_update(&scene, &player.server, &subscription).unwrap();
+    let Draft { finding, plan, .. } = Draft::from_bytes(&update.certificate).unwrap().0;
+    let create = &scene.sketch(0).room.event_at(Position::FIRST).unwrap();
+    let context = frame::Context { create, state_hash: finding.state_hash, age: frame::Age::New };
+    let frame = frame::verify(&update.frame, context, plan.anchors[0].claim.links()).unwrap();
+    assert!(frame.events.iter().any(|event| event.pdu.id() == secret));
     assert!(!has_secret(&update.to_bytes()));
 
     let page = |id: EventId| {
@@ -100,7 +105,7 @@ fn neither_a_stranger_nor_a_banned_server_reads_by_the_endpoints_for_members() {
 
 #[test]
 fn no_odd_request_of_a_member_makes_a_resident_panic() {
-    let scene = Scene::new(1);
+    let scene = Scene::new(2);
     let (player, last) = (scene.add_player(), scene.say(0));
     let (create, unknown) =
         (scene.sketch(0).room.id_at(Position::FIRST), EventId::from_bytes([7; 32]));
@@ -136,7 +141,8 @@ fn no_odd_request_of_a_member_makes_a_resident_panic() {
         let body =
             json!({"join": last, "held": held, "witnesses": witnesses, "threshold": usize::MAX});
         assert!(server.is_answered(request(&scene, server, "feed", &body)));
-        first_update(&scene, &scene.add_player().server, &subscription(last, &[])).unwrap();
+        let honest = subscription(last, &[&scene.residents[1].name]);
+        first_update(&scene, &scene.add_player().server, &honest).unwrap();
     }
     let log = std::fs::read_to_string(scene.residents[0].path("log")).unwrap();
     assert!(!log.contains("panicked"), "{log}");
@@ -144,7 +150,7 @@ fn no_odd_request_of_a_member_makes_a_resident_panic() {
 
 #[test]
 fn a_reader_of_a_world_readable_room_cannot_have_a_third_party_questioned() {
-    let scene = Scene::new(1);
+    let scene = Scene::new(2);
     let open = scene.send(0, VISIBILITY, Some(""), json!({"history_visibility": "world_readable"}));
     scene.say(0);
     let questions = Arc::new(AtomicUsize::new(0));
@@ -152,22 +158,26 @@ fn a_reader_of_a_world_readable_room_cannot_have_a_third_party_questioned() {
     let count = async move || counted.fetch_add(1, Ordering::Relaxed).to_string();
     let routes = Router::new().route("/_roomstate/v1/rooms/{room}/statement", post(count));
     let (bystander, reader) = (Stranger::serving(routes), Stranger::serving(Router::new()));
-    first_update(&scene, &reader, &subscription(open, &[&bystander.name])).unwrap();
-    let asked = metric(&scene.residents[0], "feed_questions");
-    assert_eq!((asked, questions.load(Ordering::Relaxed)), (0, 0));
+    let feed = request(&scene, &reader, "feed", &subscription(open, &[&bystander.name]));
+    let _open = reader.runtime.block_on(feed.send()).unwrap();
+    // Each of these takes a round, in which the witnesses of all members are asked.
+    let (other, honest) = (scene.add_player(), subscription(open, &[&scene.residents[1].name]));
+    (0..3).for_each(|_| drop(first_update(&scene, &other.server, &honest).unwrap()));
+    assert_eq!(questions.load(Ordering::Relaxed), 0);
 }
 
 #[test]
 fn members_that_ask_for_old_heads_in_pairs_pay_for_their_frames() {
-    let mut scene = Scene::new(1);
+    let mut scene = Scene::new(2);
     let (players, old) = ([scene.add_player(), scene.add_player()], scene.say(0));
     let mut sketch = scene.sketch(0);
     sketch.messages(&players[0], old, 100);
     scene.deliver(0, &mut sketch);
+    scene.converge();
     restart_with(&mut scene.residents[0], "limits.sender_kib_per_s=1");
     // Each update is far more than a second's budget. A first round puts both in step.
     let [one, other] = &players;
-    let body = subscription(old, &[]);
+    let body = subscription(old, &[&scene.residents[1].name]);
     for _ in 0..12 {
         let feeds = [one, other].map(|it| {
             it.server.runtime.block_on(request(&scene, &it.server, "feed", &body).send())

@@ -3,6 +3,9 @@
 use roomstate_event::EventId;
 use serde_json::json;
 
+use crate::federating::through;
+use crate::harness::{Node, eventually};
+use crate::joining::last_status;
 use crate::members::Reader;
 use crate::scene::{Player, Scene, Sketch};
 
@@ -31,4 +34,69 @@ fn a_resident_shows_the_messages_of_users_whose_joins_it_has_not_merged() {
 
     messages.iter().for_each(|id| reader.until(&scene.residents[0], &id.to_string()));
     assert_eq!(reader.bodies().len(), BRANCHES);
+}
+
+/// A room of three residents, and a member whose witnesses are the last two.
+fn with_member() -> (Scene, Node) {
+    let scene = Scene::new(3);
+    let witnesses = scene.residents[1..].iter();
+    let member = witnesses.fold(Node::new(), |node, it| node.with("--witness", &it.name));
+    let member = through(&scene.network, member).started();
+    let via = [&scene.residents[0].name];
+    let join = json!({"user": member.user("new"), "via": via, "until": "verified"});
+    last_status(&member.in_room(&scene.room_id, "join", join));
+    (scene, member)
+}
+
+#[test]
+fn a_member_shows_messages_before_they_are_merged_and_not_again_afterwards() {
+    let (scene, member) = with_member();
+    let (mut player, mut reader) = (scene.add_player(), Reader::new(&scene.room_id));
+    scene.converge();
+    let mut sketch = scene.sketch(0);
+    let fork = sketch.head();
+    reader.until(&member, &fork.to_string());
+    let messages = greetings(&mut sketch, &mut player, fork);
+    scene.deliver(0, &mut sketch);
+
+    for id in &messages {
+        reader.until(&member, &id.to_string());
+        let hash = |node: &Node| node.get(&scene.path(&format!("state/{id}"))).json["seal"].take();
+        assert!(hash(&member).is_string() && hash(&member) == hash(&scene.residents[0]));
+    }
+    eventually(|| {
+        reader.until(&member, &scene.say(0).to_string());
+        let heads = |node: &Node| node.get(&scene.path("state?inline=false")).json["heads"].take();
+        heads(&member) == heads(&scene.residents[0])
+    });
+    assert_eq!(reader.bodies().iter().filter(|body| **body == "hello").count(), BRANCHES);
+}
+
+#[test]
+fn nobody_shows_an_unmerged_message_that_evades_a_ban_or_a_closed_door() {
+    let (scene, member) = with_member();
+    let (mut player, mut reader) = (scene.add_player(), Reader::new(&scene.room_id));
+    let (troll, mut at_resident) = (scene.add_player(), Reader::new(&scene.room_id));
+    scene.converge();
+    let mut sketch = scene.sketch(0);
+    let fork = sketch.head();
+    scene.set_membership(0, &troll.user, "ban");
+    let closed = scene.set_join_rule("invite").to_string();
+    reader.until(&member, &closed);
+    at_resident.until(&scene.residents[0], &closed);
+
+    let say = |sketch: &mut Sketch, player: &Player, body: &str| {
+        sketch.write(player, &[fork], ("m.room.message", None), json!({"body": body})).to_string()
+    };
+    let fair = Vec::from_iter((0..BRANCHES).map(|it| say(&mut sketch, &player, &it.to_string())));
+    say(&mut sketch, &troll, "hello");
+    let user = player.user.clone();
+    greetings(&mut sketch, &mut player, fork);
+    player.user = user;
+    let last = say(&mut sketch, &player, "last");
+    scene.deliver(0, &mut sketch);
+    for (reader, node) in [(&mut reader, &member), (&mut at_resident, &scene.residents[0])] {
+        fair.iter().chain([&last]).for_each(|id| reader.until(node, id));
+        assert!(!reader.bodies().contains(&"hello"));
+    }
 }

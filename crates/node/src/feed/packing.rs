@@ -1,10 +1,12 @@
 //! The room's part in a feed: turning heads and events into updates and pages.
 
+use bytes::Bytes;
 use roomstate_certificate::frame::{self, Age};
 use roomstate_certificate::steps::Anchor;
-use roomstate_certificate::{At, Kind};
+use roomstate_certificate::{At, Kind, MAX_SEALS, Seals, Statement};
 use roomstate_event::{EventId, Keys, Pdu, SigningKey};
-use roomstate_protocol::feed::wire::{PageRequest, Update};
+use roomstate_protocol::feed::publisher::Heads;
+use roomstate_protocol::feed::wire::{PageRequest, Unmerged, Update};
 use roomstate_room::Position;
 
 use crate::{JobError, LiveRoom};
@@ -13,25 +15,77 @@ use crate::{JobError, LiveRoom};
 /// member notices as a gap, and asks for in a page.
 const FRAME_WINDOW: usize = 1 << 14;
 const PAGE_WINDOW: usize = 1 << 18;
+/// The backlog of a heal may lie between an unmerged event and the heads.
+const UNMERGED_WINDOW: usize = 1 << 16;
+/// About as many ordinary events as fit in a frame.
+const UNMERGED_EVENTS: usize = 200;
 
-/// Packs updates for members that hold the same heads, and may see the same copies of events.
-pub(super) struct Packer<'a> {
-    pub key: &'a SigningKey,
-    /// One of those members.
-    pub reader: &'a str,
-    pub held: &'a [EventId],
+/// What one round of the feed is about.
+pub(super) struct Round {
+    pub heads: Heads,
+    /// What the witnesses must sign about the heads.
+    pub statement: Statement,
+    /// The newest of the forward extremities that the heads leave out, oldest first.
+    pub unmerged: Seals,
 }
 
-impl Packer<'_> {
-    /// The update up to `heads`. The signatures of each member's witnesses are added later.
-    pub fn update(&self, room: &mut LiveRoom, heads: &[EventId]) -> Result<Update, JobError> {
-        let at = At::heads(heads.iter().copied());
-        let anchors = vec![Anchor { claim: room.statement(&at)?.claim, signatures: Vec::new() }];
-        let certificate =
-            room.prove_steps(Kind::Witnesses, &at, anchors, &Keys::default(), self.key)?;
-        let positions = room.events_between(heads, self.held, frame::MAX_EVENTS, FRAME_WINDOW);
-        let events = copies_for(room, self.reader, positions, Age::New)?;
-        Ok(Update { certificate, frame: room.pack_frame(heads, events, Age::New)? })
+/// The part of a message that members share.
+#[derive(Clone)]
+pub(super) struct Body {
+    pub bytes: Bytes,
+    /// The events that it ends at. The next message of its kind leaves out their ancestors.
+    pub tips: Heads,
+}
+
+impl Round {
+    pub fn choose(room: &mut LiveRoom) -> Result<Self, JobError> {
+        let at = At::heads(room.present().parents_for_feed()?);
+        let others = room.present().unmerged_for_feed(at.events())?;
+        let newest = &others[others.len().saturating_sub(MAX_SEALS)..];
+        let links = newest.iter().filter_map(|id| room.link(id)).collect();
+        let statement = room.statement(&at)?;
+        let unmerged = Seals { create: statement.create, links };
+        Ok(Self { heads: at.events().into(), statement, unmerged })
+    }
+
+    /// The update for members that have the heads `held`, and may see the same copies of events as
+    /// `reader`. The signatures of each member's witnesses are added later.
+    pub fn update(
+        &self,
+        room: &mut LiveRoom,
+        (reader, held): (&str, &[EventId]),
+        key: &SigningKey,
+    ) -> Result<Body, JobError> {
+        let (claim, at) = (self.statement.claim.clone(), self.statement.claim.at());
+        let anchors = vec![Anchor { claim, signatures: Vec::new() }];
+        let certificate = room.prove_steps(Kind::Witnesses, &at, anchors, &Keys::default(), key)?;
+        let positions = room.events_between(&self.heads, held, frame::MAX_EVENTS, FRAME_WINDOW);
+        let events = copies_for(room, reader, positions, Age::New)?;
+        let frame = room.pack_frame(&self.heads, events, Age::New)?;
+        Ok(Body { bytes: Update { certificate, frame }.to_bytes().into(), tips: self.heads.clone() })
+    }
+
+    /// The events from the unmerged extremities `wanted` down, for members that have this round's
+    /// heads and the extremities `sent`. If they do not all fit, the newer ones wait for a later round.
+    pub fn unmerged_events(
+        &self,
+        room: &mut LiveRoom,
+        (reader, sent): (&str, &[EventId]),
+        mut wanted: &[EventId],
+    ) -> Result<Body, JobError> {
+        let held = [&self.heads[..], sent].concat();
+        let positions = loop {
+            let positions = room.events_between(wanted, &held, frame::MAX_EVENTS, UNMERGED_WINDOW);
+            if positions.len() <= UNMERGED_EVENTS || wanted.len() == 1 {
+                break positions;
+            }
+            wanted = &wanted[..wanted.len() * 2 / 3];
+        };
+        let events = copies_for(room, reader, positions, Age::Unmerged)?;
+        let frame = room.pack_frame(&self.heads, events, Age::Unmerged)?;
+        let ids = self.unmerged.links.iter().map(|link| link.id);
+        let tips = ids.filter(|id| wanted.contains(id) || sent.contains(id)).collect();
+        Ok(Body { bytes: Unmerged { seals: self.unmerged.clone(), frame }.to_bytes().into(), tips })
     }
 }
 

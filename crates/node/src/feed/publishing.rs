@@ -1,6 +1,6 @@
 //! The task that drives one room's [`Publisher`].
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,8 +8,8 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use rand::SeedableRng;
-use roomstate_certificate::{At, Statement, StatementSignature};
-use roomstate_event::ServerName;
+use roomstate_certificate::{SealsSignature, StatementSignature};
+use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{now, sleep_until};
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Cost;
@@ -21,17 +21,23 @@ use roomstate_protocol::{Random, Timers};
 use tokio::sync::{mpsc, oneshot};
 
 use super::Feeds;
-use super::packing::Packer;
+use super::packing::{Body, Round};
 use crate::witness::Inquiry;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// A member that leaves this many messages unread is too slow, and its feed ends.
 const UNREAD_MESSAGES: usize = 16;
 const WAITING_APPLICATIONS: usize = 256;
-/// The statements of this many rounds are kept, to hold the witnesses' answers against.
-const STATEMENTS_KEPT: usize = 8;
 
-type Signature = Arc<StatementSignature>;
+/// What one witness has signed in a round.
+struct Signatures {
+    heads: StatementSignature,
+    unmerged: Option<Box<SealsSignature>>,
+}
+
+/// A member, with what its witnesses have signed.
+type Served = (FeedId, Vec<Arc<Signatures>>);
+type News = Input<Arc<Signatures>, Arc<Round>>;
 /// One message, as its header and the part that members share.
 pub(super) type Pieces = [Bytes; 2];
 
@@ -48,6 +54,8 @@ pub(super) struct Application {
 struct OpenFeed {
     sender: Sender,
     held: Heads,
+    /// The unmerged extremities that the member has been sent.
+    unmerged: Heads,
     out: mpsc::Sender<Pieces>,
     /// An update is being packed from `held`, so the next one must wait for a later round.
     is_packing: bool,
@@ -55,14 +63,14 @@ struct OpenFeed {
 
 /// What a piece of work beside the task has come to.
 enum Done {
-    Chosen(Option<Statement>),
-    Answered(Input<Signature>),
-    Packed(Vec<(FeedId, Vec<Signature>, Packed)>),
+    News(News),
+    Updates(Arc<Round>, Vec<(Served, Packed)>),
+    Unmerged(Arc<Round>, Vec<(Served, Packed)>),
 }
 
 #[derive(Clone)]
 enum Packed {
-    Update(Bytes, Heads),
+    Body(Body),
     Nothing,
     /// The member may not read the room any more.
     Refused,
@@ -71,10 +79,9 @@ enum Packed {
 struct Publishing {
     feeds: Feeds,
     room: RoomHandle,
-    publisher: Publisher<Signature>,
+    publisher: Publisher<Arc<Signatures>, Arc<Round>>,
     outlets: HashMap<FeedId, OpenFeed>,
     next_feed: u64,
-    statements: VecDeque<(Heads, Arc<Statement>)>,
     work: FuturesUnordered<BoxFuture<'static, Done>>,
 }
 
@@ -87,7 +94,6 @@ pub(super) fn start(feeds: Feeds, room: RoomHandle) -> mpsc::Sender<Application>
         publisher: Publisher::new(Timers::DEFAULT, Random::from_rng(&mut rand::rng()), places),
         outlets: HashMap::new(),
         next_feed: 0,
-        statements: VecDeque::new(),
         work: FuturesUnordered::new(),
     };
     let (sender, applications) = mpsc::channel(WAITING_APPLICATIONS);
@@ -109,7 +115,7 @@ impl Publishing {
         }
     }
 
-    fn tell(&mut self, input: Input<Signature>) {
+    fn tell(&mut self, input: News) {
         self.publisher.handle(now().time, input);
     }
 
@@ -120,7 +126,8 @@ impl Publishing {
 
         let (id, (out, messages)) = (FeedId(self.next_feed), mpsc::channel(UNREAD_MESSAGES));
         self.next_feed += 1;
-        self.outlets.insert(id, OpenFeed { sender, held, out, is_packing: false });
+        let unmerged = Heads::default();
+        self.outlets.insert(id, OpenFeed { sender, held, unmerged, out, is_packing: false });
         self.tell(Input::Subscribed(id, subscriber));
         self.act();
         if self.outlets.contains_key(&id) && granted.send(messages).is_ok() {
@@ -132,8 +139,8 @@ impl Publishing {
         while let Some(action) = self.publisher.poll_action() {
             match action {
                 Action::ChooseHeads => self.choose_heads(),
-                Action::Ask(round, witness, heads) => self.ask(round, witness, &heads),
-                Action::SendSealed(heads, members) => self.pack(&heads, members),
+                Action::Ask(id, witness, round) => self.ask(id, witness, round),
+                Action::SendSealed(round, members) => self.pack_updates(&round, members),
                 Action::Heartbeat => {
                     let mut ids = Vec::from_iter(self.outlets.keys().copied());
                     ids.sort_unstable();
@@ -146,89 +153,123 @@ impl Publishing {
 
     fn choose_heads(&mut self) {
         let room = self.room.clone();
-        let choose = |room: &mut LiveRoom| {
-            let at = At::heads(room.present().parents_for_feed()?);
-            Ok(room.statement(&at)?)
-        };
-        let choosing = async move { Done::Chosen(room.run(Priority::Live, choose).await.ok()) };
-        self.work.push(Box::pin(choosing));
+        self.work.push(Box::pin(async move {
+            let round = room.run(Priority::Live, Round::choose).await;
+            Done::News(Input::Heads(round.ok().map(Arc::new)))
+        }));
     }
 
-    fn ask(&mut self, round: RoundId, witness: ServerName, heads: &Heads) {
-        let ours = self.statements.iter().find(|(asked, _)| asked == heads).map(|it| it.1.clone());
-        let (feeds, room, at) = (self.feeds.clone(), self.room.clone(), At::Heads(heads.to_vec()));
+    fn ask(&mut self, id: RoundId, witness: ServerName, round: Arc<Round>) {
+        let (feeds, room, at) = (self.feeds.clone(), self.room.clone(), round.statement.claim.at());
         self.work.push(Box::pin(async move {
             let (via, timeout) = (feeds.client.signing_key().server(), Timers::DEFAULT.feed_trial);
             let inquiry = Inquiry { room_id: room.room_id(), at: &at, via, timeout };
             feeds.rooms.context().metrics.feed_questions.inc();
-            let signed =
-                feeds.witnesses.ask_for_feed(&witness, inquiry).await.ok().map(|it| it.signed);
-            let agreeing = signed.filter(|signed| Some(&signed.statement) == ours.as_deref());
-            Done::Answered(Input::Answer(round, witness, agreeing.map(|it| it.signature.into())))
+            let reply = feeds.witnesses.ask_for_feed(&witness, inquiry, &round.unmerged).await.ok();
+            let agreeing = reply.filter(|reply| reply.signed.statement == round.statement);
+            let signatures =
+                agreeing.map(|it| Signatures { heads: it.signed.signature, unmerged: it.unmerged });
+            Done::News(Input::Answer(id, witness, signatures.map(Arc::new)))
         }));
     }
 
     /// Members that hold the same heads share one job, and mostly one update.
-    fn pack(&mut self, heads: &Heads, members: Vec<(FeedId, Vec<Signature>)>) {
+    fn pack_updates(&mut self, round: &Arc<Round>, members: Vec<Served>) {
         let mut groups = BTreeMap::<Heads, Vec<_>>::new();
-        for (id, signatures) in members {
-            if let Some(outlet) = self.outlets.get_mut(&id).filter(|outlet| !outlet.is_packing) {
+        for member in members {
+            if let Some(outlet) = self.outlets.get_mut(&member.0).filter(|it| !it.is_packing) {
                 outlet.is_packing = true;
-                let group = groups.entry(outlet.held.clone()).or_default();
-                group.push((id, signatures, outlet.sender.clone()));
+                groups.entry(outlet.held.clone()).or_default().push(member);
             }
         }
         for (held, group) in groups {
-            let (room, heads) = (self.room.clone(), heads.clone());
-            let key = self.feeds.client.signing_key().clone();
-            let readers = Vec::from_iter(group.iter().map(|(.., sender)| sender.clone()));
-            let job = move |room: &mut LiveRoom| {
-                let packer = Packer { key: &key, reader: "", held: &held };
-                pack_at_shared_cost(room, packer, &readers, &heads)
-            };
-            self.work.push(Box::pin(async move {
-                let packed = room
-                    .run(Priority::Live, job)
-                    .await
-                    .unwrap_or_default()
-                    .into_iter()
-                    .chain(std::iter::repeat(Packed::Nothing));
-                let each = group.into_iter().zip(packed);
-                Done::Packed(each.map(|((id, signatures, _), it)| (id, signatures, it)).collect())
-            }));
+            let (round, key) = (round.clone(), self.feeds.client.signing_key().clone());
+            let packing = self.pack(group, round.clone(), move |round, room, reader| {
+                round.update(room, (reader, &held), &key)
+            });
+            self.work.push(Box::pin(async move { Done::Updates(round, packing.await) }));
         }
+    }
+
+    /// Packs for each member the unmerged events that it lacks, and that all its signatures cover.
+    fn pack_unmerged(&mut self, round: &Arc<Round>, members: Vec<Served>) {
+        let mut groups = BTreeMap::<(Heads, Vec<EventId>), Vec<_>>::new();
+        for member in members.into_iter().filter(|_| !round.unmerged.links.is_empty()) {
+            let Some(outlet) = self.outlets.get(&member.0) else { continue };
+            let signatures = Vec::from_iter(member.1.iter().filter_map(|it| it.unmerged.as_deref()));
+            let signed = round.unmerged.covered_by(member.1.len(), &signatures);
+            let wanted = signed.iter().map(|it| it.id).filter(|id| !outlet.unmerged.contains(id));
+            groups.entry((outlet.unmerged.clone(), wanted.collect())).or_default().push(member);
+        }
+        for ((sent, wanted), group) in groups.into_iter().filter(|((_, it), _)| !it.is_empty()) {
+            let round = round.clone();
+            let packing = self.pack(group, round.clone(), move |round, room, reader| {
+                round.unmerged_events(room, (reader, &sent), &wanted)
+            });
+            self.work.push(Box::pin(async move { Done::Unmerged(round, packing.await) }));
+        }
+    }
+
+    fn pack<F>(
+        &self,
+        group: Vec<Served>,
+        round: Arc<Round>,
+        pack: F,
+    ) -> BoxFuture<'static, Vec<(Served, Packed)>>
+    where
+        F: Fn(&Round, &mut LiveRoom, &str) -> Result<Body, JobError> + Send + 'static,
+    {
+        let readers = Vec::from_iter(group.iter().map(|(id, _)| self.outlets[id].sender.clone()));
+        let job = move |room: &mut LiveRoom| {
+            pack_at_shared_cost(room, &readers, |room, reader| pack(&round, room, reader))
+        };
+        let room = self.room.clone();
+        Box::pin(async move {
+            let packed = room.run(Priority::Live, job).await.unwrap_or_default();
+            let packed = packed.into_iter().chain(std::iter::repeat(Packed::Nothing));
+            group.into_iter().zip(packed).collect()
+        })
     }
 
     fn finish(&mut self, done: Done) {
         match done {
-            Done::Chosen(statement) => {
-                let heads = statement.as_ref().map(|it| Heads::from(it.claim.at().events()));
-                self.statements.truncate(STATEMENTS_KEPT - 1);
-                if let Some((heads, statement)) = heads.clone().zip(statement) {
-                    self.statements.push_front((heads, statement.into()));
-                }
-                self.tell(Input::Heads(heads));
+            Done::News(input) => self.tell(input),
+            Done::Updates(round, all) => {
+                let served = all.into_iter().filter_map(|(to, it)| self.send_update(to, it));
+                let served = served.collect();
+                self.pack_unmerged(&round, served);
             }
-            Done::Answered(input) => self.tell(input),
-            Done::Packed(all) => {
-                for (id, signatures, packed) in all {
-                    self.deliver(id, &signatures, packed);
-                }
+            Done::Unmerged(round, all) => {
+                all.into_iter().for_each(|(to, packed)| self.send_unmerged(&round, to, packed));
             }
         }
     }
 
-    fn deliver(&mut self, id: FeedId, signatures: &[Signature], packed: Packed) {
-        let Some(outlet) = self.outlets.get_mut(&id) else { return };
+    /// Returns the member if it has been sent the update.
+    fn send_update(&mut self, (id, signatures): Served, packed: Packed) -> Option<Served> {
+        let outlet = self.outlets.get_mut(&id)?;
         outlet.is_packing = false;
         match packed {
-            Packed::Update(update, heads) => {
-                outlet.held = heads;
-                let header = Message::header(signatures.iter().map(|it| &**it), update.len());
-                self.send(id, [header.into(), update]);
+            Packed::Body(Body { bytes, tips }) => {
+                outlet.held = tips;
+                let header = Message::header(signatures.iter().map(|it| &it.heads), bytes.len());
+                self.send(id, [header.into(), bytes]);
+                return Some((id, signatures));
             }
             Packed::Nothing => {}
             Packed::Refused => self.end(id),
+        }
+        None
+    }
+
+    fn send_unmerged(&mut self, round: &Round, (id, signatures): Served, packed: Packed) {
+        // The member judges them against its last update, which must therefore be this round's.
+        if let Some(outlet) = self.outlets.get_mut(&id).filter(|it| it.held == round.heads)
+            && let Packed::Body(Body { bytes, tips }) = packed
+        {
+            outlet.unmerged = tips;
+            let signatures = Vec::from_iter(signatures.iter().flat_map(|it| it.unmerged.as_deref()));
+            self.send(id, [Message::unmerged_header(signatures.into_iter(), bytes.len()).into(), bytes]);
         }
     }
 
@@ -252,17 +293,16 @@ fn heartbeat() -> Pieces {
 /// old heads together gain nothing by it. The bytes of an update that they share count once.
 fn pack_at_shared_cost(
     room: &mut LiveRoom,
-    packer: Packer,
     readers: &[Sender],
-    heads: &Heads,
+    pack: impl Fn(&mut LiveRoom, &str) -> Result<Body, JobError>,
 ) -> Result<Vec<Packed>, JobError> {
     if readers.iter().all(|reader| room.context.check_budget(reader).is_err()) {
         return Ok(Vec::new());
     }
     let began = now().time;
-    let packed = pack_for_each(room, packer, readers, heads);
+    let packed = pack_for_each(room, readers, pack);
     let sizes = packed.iter().flatten().map(|packed| match packed {
-        Packed::Update(update, _) => update.len(),
+        Packed::Body(body) => body.bytes.len(),
         Packed::Nothing | Packed::Refused => 0,
     });
     let share = Cost {
@@ -277,9 +317,8 @@ fn pack_at_shared_cost(
 /// after a ban that this room holds.
 fn pack_for_each(
     room: &mut LiveRoom,
-    packer: Packer,
     readers: &[Sender],
-    heads: &Heads,
+    pack: impl Fn(&mut LiveRoom, &str) -> Result<Body, JobError>,
 ) -> Result<Vec<Packed>, JobError> {
     let (mut all, mut shared) = (Vec::new(), None);
     let is_shared = !room.present().was_ever_hidden()?;
@@ -289,9 +328,7 @@ fn pack_for_each(
         } else if let Some(packed) = &shared {
             all.push(Packed::clone(packed));
         } else {
-            let packer = Packer { reader: &reader.name, ..packer };
-            let update = packer.update(room, heads)?.to_bytes();
-            let packed = Packed::Update(update.into(), heads.clone());
+            let packed = Packed::Body(pack(room, &reader.name)?);
             shared = is_shared.then(|| packed.clone());
             all.push(packed);
         }

@@ -11,7 +11,7 @@ use rand::SeedableRng;
 use roomstate_certificate::frame::{self, Age as FrameAge, Frame};
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{
-    At, Invalid, Kind, Link, Signed, Statement, StatementSignature, Trust, Verified, verify,
+    At, Finding, Invalid, Kind, Link, Signed, Statement, StatementSignature, Trust, Verified, verify,
 };
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, ServerName, base64};
@@ -170,25 +170,30 @@ async fn read_feed(
     mut response: roomstate_federation::Response,
     news: &mpsc::UnboundedSender<Input>,
 ) -> Result<(), Miss> {
-    let mut messages = Messages::default();
+    let (mut messages, mut taken) = (Messages::default(), None);
     while let Some(bytes) = response.chunk().await? {
         let _ = news.send(Input::Heard(feeder.clone()));
         member.services.context.metrics.feed_bytes.inc_by(bytes.len() as u64);
         let mut rest = Duration::from_secs(bytes.len() as u64) / BYTES_A_SECOND;
         messages.push(&bytes);
         while let Some(message) = messages.pop()? {
-            let Message::Update(signatures, update) = message else { continue };
-            let (checked, took) = check(member, feeder, signatures, update).await?;
+            let took = match (message, &taken) {
+                (Message::Update(signatures, update), _) => {
+                    let (checked, took) = check(member, feeder, signatures, update).await?;
+                    let (age, is_new) = (checked.age.complete, !checked.frame.events.is_empty());
+                    taken = try_to_take(member, checked).await?;
+                    if taken.is_some() {
+                        let _ = news.send(Input::Proven(feeder.clone(), age));
+                        let _ = is_new.then(|| news.send(Input::Advanced(feeder.clone())));
+                    }
+                    took
+                }
+                (Message::Unmerged(signatures, unmerged), Some(heads)) => {
+                    member.take_unmerged(feeder, heads, signatures, unmerged).await?
+                }
+                (Message::Heartbeat | Message::Unmerged(..), _) => continue,
+            };
             rest += took * REST_AFTER_WORK;
-            let finding = &checked.verified.finding;
-            member.prepare_for_redactions(&finding.at, finding.state_hash, &checked.frame).await?;
-            let age = checked.age;
-            let is_taken = member
-                .write(|member, database, view| take(member, database, view, checked))
-                .await?;
-            if is_taken {
-                let _ = news.send(Input::Proven(feeder.clone(), age.complete));
-            }
         }
         sleep(rest.max(SHORTEST_REST)).await;
     }
@@ -278,6 +283,14 @@ impl Inner {
         names.retain(|name| **name != *own_name && !self.services.convictions.names(name));
         names
     }
+}
+
+/// Returns the update's heads with their state, if the member has moved to them.
+async fn try_to_take(member: &Member, checked: Checked) -> Result<Option<Finding>, Miss> {
+    let finding = checked.verified.finding.clone();
+    member.prepare_for_redactions(&finding.at, finding.state_hash, &checked.frame).await?;
+    let is_taken = member.write(|member, database, view| take(member, database, view, checked));
+    Ok(is_taken.await?.then_some(finding))
 }
 
 /// Moves the member to the heads of an update, unless they may be an old branch.

@@ -16,6 +16,7 @@ mod relay;
 mod residents;
 mod sending;
 mod timeline;
+mod unmerged;
 mod whole_state;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -10,7 +10,7 @@ use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
 use super::paging::LARGEST_GAP;
-use super::progress::{ANCHORS, Ending, Gap, Handover, POSITIONS, TIMELINE, ids_of};
+use super::progress::{ANCHORS, Ending, Handover, POSITIONS, TIMELINE, ids_of};
 use super::{Inner, Member, MemberError, View, redactions};
 use crate::keys::Verified;
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
@@ -50,6 +50,8 @@ pub(super) struct Entry {
     pub anchor: u64,
     /// Whether a redaction in the timeline has erased its content.
     pub is_redacted: bool,
+    /// Whether it came before the heads led to it. The timeline may then lack its ancestors.
+    pub is_unmerged: bool,
 }
 
 impl Extent {
@@ -113,37 +115,48 @@ impl Member {
 
     async fn try_to_hand_over(&self, room: &RoomHandle) {
         let _no_more_events = self.authoring.lock().await;
-        let View { progress, outbox, .. } = self.view.borrow().clone();
-        let heads = progress.head_ids();
-        let held = if progress.ending.is_none() { heads.clone() } else { Vec::new() };
-        let outbox = Vec::from_iter(outbox.into_iter().map(|event| event.pdu));
-        let job = move |room: &mut LiveRoom| take_over(room, &held, progress.gap, outbox);
+        let Ok((view, unmerged)) = self.read(with_unmerged).await else { return };
+        let seen = (view.progress.head_ids(), view.progress.timeline);
+        let job = move |room: &mut LiveRoom| take_over(room, view, &unmerged);
         let Ok(Some((lacking, newest))) = room.run(Priority::Live, job).await else { return };
-        let hand_over = move |member: &Inner, database: &mut Database, view: &mut View| match view
-            .progress
-            .head_ids()
-            == heads
-        {
-            true => end_timeline(member, database, view, lacking, newest),
-            false => Ok(()),
+        let hand_over = move |member: &Inner, database: &mut Database, view: &mut View| {
+            if (view.progress.head_ids(), view.progress.timeline) != seen {
+                return Ok(());
+            }
+            end_timeline(member, database, view, lacking, newest)
         };
         let _ = self.write(hand_over).await;
     }
 }
 
-/// If the room holds the member's heads, gives it the member's last events, so that the room's
+/// The view, and those of the last events that came unmerged. A room that got one of them only
+/// after the handover would show it a second time.
+fn with_unmerged(
+    member: &Inner,
+    database: &mut Database,
+    view: &View,
+) -> io::Result<(View, Vec<EventId>)> {
+    let (Extent { first, next, .. }, mut ids) = (view.progress.timeline, Vec::new());
+    for position in next.saturating_sub(HANDED_OVER as u64).max(first)..next {
+        let entry = entry_at(member, database, position)?.filter(|entry| entry.is_unmerged);
+        ids.extend(entry.map(|entry| entry.event.pdu.id()));
+    }
+    Ok((view.clone(), ids))
+}
+
+/// If the room holds the member's heads and `unmerged` events, gives it the member's last events, so that the room's
 /// first own event follows them. Returns the events that the member may lack, which are those in
 /// its gap and those that its heads do not lead to, and the room's newest.
 fn take_over(
     room: &mut LiveRoom,
-    heads: &[EventId],
-    gap: Option<Gap>,
-    outbox: Vec<Pdu>,
+    View { progress, outbox, .. }: View,
+    unmerged: &[EventId],
 ) -> Result<Option<(Vec<EventId>, EventId)>, JobError> {
-    if heads.iter().any(|id| room.position(id).is_none()) {
+    let heads = &if progress.ending.is_none() { progress.head_ids() } else { Vec::new() };
+    if !heads.is_empty() && heads.iter().chain(unmerged).any(|id| room.position(id).is_none()) {
         return Ok(None);
     }
-    for event in outbox {
+    for event in outbox.into_iter().map(|event| event.pdu) {
         if room.position(&event.id()).is_none() && room.present().check(&event).is_ok() {
             let _ = Delivery::new(Source::Operator).admit(room, Verified::own(event))?;
         }
@@ -151,7 +164,7 @@ fn take_over(
     let limit = if heads.is_empty() { 0 } else { LARGEST_GAP };
     let between = |from: &[_], held: &[_]| room.events_between(from, held, limit, usize::MAX);
     let mut positions = BTreeSet::from_iter(between(&room.heads(), heads));
-    positions.extend(gap.iter().flat_map(|gap| between(&ids_of(&gap.from.seals), &gap.held)));
+    positions.extend(progress.gap.iter().flat_map(|gap| between(&ids_of(&gap.from.seals), &gap.held)));
     let lacking = positions.into_iter().map(|position| room.id_at(position)).collect();
     Ok(Some((lacking, room.id_at(room.end().back(1)))))
 }
@@ -191,10 +204,11 @@ pub(super) fn append(
     events: Vec<SealedEvent>,
     certificate: Option<&[u8]>,
 ) -> io::Result<BTreeSet<Link>> {
-    let mut new = Vec::new();
+    let (mut new, mut merged) = (Vec::new(), Vec::new());
     for event in events {
         match entry_of(member, database, &event.pdu.id())? {
             None => new.push(event),
+            Some((position, old)) if old.is_unmerged => merged.push((position, old)),
             // A resident had blanked it. Clients that have passed it get it again.
             Some((position, old)) if old.is_blank() && event.pdu.is_whole() => {
                 new.push(SealedEvent { pdu: event.pdu, ..old.event.clone() });
@@ -204,33 +218,64 @@ pub(super) fn append(
             Some(_) => {}
         }
     }
+    let (mut ids, mut cited) = (HashSet::new(), BTreeSet::<Link>::new());
+    for event in new.iter().chain(merged.iter().map(|(_, entry)| &entry.event)) {
+        ids.insert(event.pdu.id());
+        cited.extend(&event.record.prev);
+        note_own_membership(member, event);
+    }
+    cited.retain(|link| !ids.contains(&link.id));
+    view.confirm(member, database, |id| ids.contains(id) || cited.iter().any(|it| it.id == *id))?;
+
     let extent = &mut view.progress.timeline;
     let anchor = (extent.next + new.len() as u64).saturating_sub(1);
     if let Some(certificate) = certificate.filter(|_| !new.is_empty()) {
         database.put(ANCHORS, &member.tables.key(anchor.to_be_bytes()), certificate)?;
     }
-    let ids = HashSet::<EventId>::from_iter(new.iter().map(|event| event.pdu.id()));
-    let mut cited = BTreeSet::new();
-    for mut event in new {
-        cited.extend(event.record.prev.iter().filter(|link| !ids.contains(&link.id)));
-        note_own_membership(member, &event);
-        if event.is_shown {
-            redactions::obey(member, database, &event.pdu, extent.next)?;
-        }
-        let is_redacted = redactions::erase_if_covered(member, database, &mut event)?;
-        let key = member.tables.key(event.pdu.id().as_bytes());
-        database.put(POSITIONS, &key, &extent.next.to_be_bytes())?;
-        store(member, database, extent.next, &Entry { event, anchor, is_redacted })?;
-        extent.next += 1;
+    for (position, entry) in merged {
+        store(member, database, position, &Entry { anchor, is_unmerged: false, ..entry })?;
     }
-    prune(member, database, extent, member.services.context.settings.limits.timeline_events)?;
-    view.confirm(member, database, |id| {
-        ids.contains(id) || cited.iter().any(|link: &Link| link.id == *id)
-    })?;
+    let entry = |event| Entry { event, anchor, is_redacted: false, is_unmerged: false };
+    push(member, database, extent, new.into_iter().map(entry))?;
     unknown_among(member, database, cited)
 }
 
-/// Those of `links` whose events the timeline does not have.
+/// Appends those that are new of some proven events that the heads do not lead to.
+pub(super) fn append_unmerged(
+    member: &Inner,
+    database: &mut Database,
+    extent: &mut Extent,
+    events: Vec<SealedEvent>,
+) -> io::Result<()> {
+    let (anchor, mut new) = (extent.next, Vec::new());
+    for event in events {
+        if position_of(member, database, &event.pdu.id())?.is_none() {
+            new.push(Entry { event, anchor, is_redacted: false, is_unmerged: true });
+        }
+    }
+    push(member, database, extent, new)
+}
+
+fn push(
+    member: &Inner,
+    database: &mut Database,
+    extent: &mut Extent,
+    entries: impl IntoIterator<Item = Entry>,
+) -> io::Result<()> {
+    for mut entry in entries {
+        if entry.event.is_shown {
+            redactions::obey(member, database, &entry.event.pdu, extent.next)?;
+        }
+        entry.is_redacted = redactions::erase_if_covered(member, database, &mut entry.event)?;
+        let key = member.tables.key(entry.event.pdu.id().as_bytes());
+        database.put(POSITIONS, &key, &extent.next.to_be_bytes())?;
+        store(member, database, extent.next, &entry)?;
+        extent.next += 1;
+    }
+    prune(member, database, extent, member.services.context.settings.limits.timeline_events)
+}
+
+/// Those of `links` whose events the timeline does not have, or has only as unmerged ones.
 pub(super) fn unknown_among(
     member: &Inner,
     database: &mut Database,
@@ -238,7 +283,8 @@ pub(super) fn unknown_among(
 ) -> io::Result<BTreeSet<Link>> {
     let mut unknown = BTreeSet::new();
     for link in links {
-        unknown.extend(position_of(member, database, &link.id)?.is_none().then_some(link));
+        let entry = entry_of(member, database, &link.id)?;
+        unknown.extend(entry.is_none_or(|(_, entry)| entry.is_unmerged).then_some(link));
     }
     Ok(unknown)
 }
@@ -288,19 +334,16 @@ fn entry_at(member: &Inner, database: &mut Database, position: u64) -> io::Resul
     let stored = database.get(TIMELINE, &member.tables.key(position.to_be_bytes()))?;
     Ok(stored.and_then(|bytes| {
         let (anchor, rest) = bytes.split_first_chunk()?;
-        let (is_redacted, event) = rest.split_first()?;
+        let (flags, event) = rest.split_first()?;
         let event = SealedEvent::from_bytes(event, &member.room).ok()?;
-        Some(Entry { event, anchor: u64::from_be_bytes(*anchor), is_redacted: *is_redacted != 0 })
+        let (is_redacted, is_unmerged) = (flags & 1 != 0, flags & 2 != 0);
+        Some(Entry { event, anchor: u64::from_be_bytes(*anchor), is_redacted, is_unmerged })
     }))
 }
 
-pub(super) fn store(
-    member: &Inner,
-    database: &mut Database,
-    position: u64,
-    entry: &Entry,
-) -> io::Result<()> {
-    let header = [&entry.anchor.to_be_bytes()[..], &[entry.is_redacted.into()]].concat();
+pub(super) fn store(member: &Inner, database: &mut Database, position: u64, entry: &Entry) -> io::Result<()> {
+    let flags = u8::from(entry.is_redacted) | u8::from(entry.is_unmerged) << 1;
+    let header = [&entry.anchor.to_be_bytes()[..], &[flags]].concat();
     let key = member.tables.key(position.to_be_bytes());
     database.put(TIMELINE, &key, &[header, entry.event.to_bytes()].concat())
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use parking_lot::RwLock;
-use roomstate_certificate::{At, JoinProof, Policy, Statement};
+use roomstate_certificate::{At, JoinProof, Policy, Seals, Statement};
 use roomstate_event::{RoomId, ServerName, base64};
 use roomstate_federation::{Client, ClientError, Keyring, Lane, escape, now};
 use roomstate_protocol::witness::{
@@ -51,25 +51,32 @@ impl WitnessClient {
         witness: &str,
         inquiry: Inquiry<'_>,
     ) -> Result<WitnessReply, ClientError> {
-        self.ask_at("statement", witness, inquiry).await
+        self.put(inquiry.at.clone().into(), witness, inquiry).await
     }
 
-    /// The same for a feed's heads. No join waits for those, so the witness may refuse a large merge.
+    /// The same for a feed's heads. A signature on the `unmerged` events is good, if there is one.
     pub async fn ask_for_feed(
         &self,
         witness: &str,
         inquiry: Inquiry<'_>,
+        unmerged: &Seals,
     ) -> Result<WitnessReply, ClientError> {
-        self.ask_at("statement?feed=true", witness, inquiry).await
+        let ids = unmerged.links.iter().map(|link| link.id).collect();
+        let question = Question::Feed { heads: inquiry.at.events().into(), unmerged: ids };
+        let mut reply = self.put(question, witness, inquiry).await?;
+        reply.unmerged.take_if(|it| {
+            it.signature.server != witness || unmerged.check(it, &self.keyring.keys()).is_err()
+        });
+        Ok(reply)
     }
 
-    async fn ask_at(
+    async fn put(
         &self,
-        endpoint: &str,
+        question: Question,
         witness: &str,
         inquiry: Inquiry<'_>,
     ) -> Result<WitnessReply, ClientError> {
-        let (bytes, received) = (self.send(witness, endpoint, inquiry).await?, now());
+        let (bytes, received) = (self.send(witness, "statement", question, inquiry).await?, now());
 
         let reply = WitnessReply::from_bytes(&bytes).map_err(bad_response)?;
         let signature = &reply.signed.signature;
@@ -152,7 +159,7 @@ impl WitnessClient {
         witness: &str,
         inquiry: Inquiry<'_>,
     ) -> Result<JoinProof, ClientError> {
-        let response = self.send(witness, "join_proof", inquiry).await?;
+        let response = self.send(witness, "join_proof", inquiry.at.clone().into(), inquiry).await?;
         let response: JoinProofResponse =
             serde_json::from_slice(&response).map_err(bad_response)?;
         let proof = base64::decode(&response.proof).unwrap_or_default();
@@ -166,12 +173,12 @@ impl WitnessClient {
         &self,
         witness: &str,
         endpoint: &str,
-        Inquiry { room_id, at, via, timeout }: Inquiry<'_>,
+        question: Question,
+        Inquiry { room_id, via, timeout, .. }: Inquiry<'_>,
     ) -> Result<Bytes, ClientError> {
         let (room_id, via) = (escape(room_id), escape(via));
-        let separator = if endpoint.contains('?') { '&' } else { '?' };
-        let path = format!("/_roomstate/v1/rooms/{room_id}/{endpoint}{separator}via={via}");
-        let request = self.client.post(witness, path).json(&Question::from(at.clone()));
+        let path = format!("/_roomstate/v1/rooms/{room_id}/{endpoint}?via={via}");
+        let request = self.client.post(witness, path).json(&question);
         let request = request.lane(Lane::Join).timeout(timeout).max_response_bytes(MAX_REPLY_BYTES);
         request.send().await?.bytes().await
     }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roomstate_certificate::{At, Freshness, Signed, Statement};
-use roomstate_event::{MAX_PREV_EVENTS, SigningKey};
+use roomstate_certificate::{At, Freshness, MAX_SEALS, SealsSignature, Signed, Statement};
+use roomstate_event::{EventId, MAX_PREV_EVENTS, SigningKey};
 use roomstate_federation::{ClientAddress, now, now_ms};
 use roomstate_protocol::admission::Sender;
-use roomstate_protocol::witness::{FeedMerges, MAX_QUESTION_HEADS, WitnessReply};
+use roomstate_protocol::witness::{FeedMerges, MAX_QUESTION_HEADS, Question, WitnessReply};
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_room::{Budget, Position, RoomError};
 use tokio::sync::Semaphore;
@@ -92,15 +92,18 @@ impl Witness {
     pub async fn answer(
         &self,
         room: &RoomHandle,
-        at: At,
+        question: Question,
         asker: ClientAddress,
-        is_for_feed: bool,
     ) -> Result<WitnessReply, JobError> {
         let place = self.0.questions.try_acquire();
         let _place = place.map_err(|_| JobError::overloaded("too many questions are waiting"))?;
         let payer = asker.0.map(|address| asker.sender(&address.to_string()));
+        let unmerged = match &question {
+            Question::Feed { unmerged, .. } => Some(unmerged.clone()),
+            Question::Event(_) | Question::Heads(_) => None,
+        };
         let Observation { statement, freshness, behind } =
-            self.observe_for(payer, room, at, is_for_feed).await?;
+            self.observe_for(payer, room, question.into(), unmerged.is_some()).await?;
         // Anybody can ask, and so keep readers of history away. Only what a newcomer asks counts.
         if behind < BEHIND_WINDOW && room.summary().is_large() {
             let mut asked = self.0.asked.lock();
@@ -108,10 +111,29 @@ impl Witness {
             asked.truncate(DEMAND.0);
         }
         Ok(WitnessReply {
+            unmerged: self.sign_seals(room, unmerged.unwrap_or_default()).await?.map(Box::new),
             signed: self.sign(statement, freshness),
             behind,
             unix_ms: now_ms() as u64,
         })
+    }
+
+    /// Signs the seals of those of these events that the room has resolved, if any are named.
+    async fn sign_seals(
+        &self,
+        room: &RoomHandle,
+        mut ids: Vec<EventId>,
+    ) -> Result<Option<SealsSignature>, JobError> {
+        if ids.is_empty() {
+            return Ok(None);
+        }
+        ids.truncate(MAX_SEALS);
+        let look_up = move |room: &mut LiveRoom| {
+            room.require_may_witness()?;
+            Ok(Vec::from_iter(ids.iter().map(|id| room.link(id))))
+        };
+        let links = room.run(Priority::Live, look_up).await?;
+        Ok(Some(SealsSignature::new(room.create().id(), &links, &self.0.key)))
     }
 
     /// Signs what this server has computed. Newcomers that come together share one signature.

@@ -2,7 +2,7 @@
 //!
 //! A feeder can prove nothing false, but it can fall silent or keep a member on an old branch. So
 //! the member watches the time up to which its witnesses call the feed complete. When that stops
-//! advancing, it tries another feed beside the first, and keeps the fresher one.
+//! advancing, or a busy feed misses its next round, it tries another feed beside the first, and keeps the fresher one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -23,6 +23,8 @@ pub enum Input {
     Heard(ServerName),
     /// A feeder has proven heads that the member's witnesses called complete this long ago.
     Proven(ServerName, Duration),
+    /// The heads that it has just proven are new, so its next update is due a round later.
+    Advanced(ServerName),
     /// A feed was refused, has broken, or has sent something false. The feeder may name others.
     Ended(ServerName, Vec<ServerName>),
     /// A witness has answered [`Action::AskWitnesses`] with these residents.
@@ -77,6 +79,8 @@ struct Feed {
     opened: Time,
     heard: Option<Time>,
     fresh_until: Option<Time>,
+    /// When its next update is overdue, if the last one was new.
+    overdue_at: Option<Time>,
 }
 
 /// Something that is done less and less often while it does not help.
@@ -122,6 +126,10 @@ impl Follower {
         match input {
             Input::Heard(name) => self.feed(&name).into_iter().for_each(|it| it.heard = Some(now)),
             Input::Proven(name, age) => self.note_proof(now, &name, age),
+            Input::Advanced(name) => {
+                let overdue_at = Some(now + self.timers.feed_overdue);
+                self.feed(&name).into_iter().for_each(|feed| feed.overdue_at = overdue_at);
+            }
             Input::Ended(name, referrals) => {
                 self.drop_feed(now, &name);
                 referrals.into_iter().take(MAX_REFERRALS).for_each(|it| self.learn(it, false));
@@ -192,6 +200,7 @@ impl Follower {
         let until = now + self.timers.member_stale - age;
         let Some(feed) = self.feed(name) else { return };
         (feed.heard, feed.fresh_until) = (Some(now), feed.fresh_until.max(Some(until)));
+        feed.overdue_at = None;
         if until <= now {
             return;
         }
@@ -218,6 +227,11 @@ impl Follower {
 
     /// When a feed stops being good enough, unless more comes.
     fn fails_at(&self, feed: &Feed) -> Time {
+        let at = self.silent_or_stale_at(feed);
+        feed.overdue_at.map_or(at, |overdue_at| overdue_at.min(at))
+    }
+
+    fn silent_or_stale_at(&self, feed: &Feed) -> Time {
         self.silent_at(feed)
             .min(feed.fresh_until.unwrap_or_default().max(feed.opened + self.timers.feed_trial))
     }
@@ -227,7 +241,9 @@ impl Follower {
         if self.timeout.is_some_and(|fails_at| now < fails_at) {
             return;
         }
-        if self.questions.not_before <= now {
+        // When a popular witness is slow, all feeds are overdue at once. It must not be asked then.
+        let lost_at = self.feeds.iter().map(|feed| self.silent_or_stale_at(feed)).max();
+        if self.questions.not_before.max(lost_at.unwrap_or(now)) <= now {
             self.questions.rest(now, &mut self.random);
             self.actions.push_back(Action::AskWitnesses);
         }
@@ -252,7 +268,7 @@ impl Follower {
         let silent_at = self.feeds.iter().map(|feed| self.silent_at(feed));
         let changes = silent_at.flat_map(|at| [at, at + self.timers.member_stale]);
         let times = changes.chain(rested_at.map(|at| at.max(may_try_at)));
-        self.timeout = times.chain([self.questions.not_before]).filter(|at| *at > now).min();
+        self.timeout = times.chain([self.questions.not_before]).chain(lost_at).filter(|at| *at > now).min();
     }
 
     fn unopened(&self) -> impl Iterator<Item = &Resident> {
@@ -267,7 +283,7 @@ impl Follower {
         };
         let Some(resident) = self.residents().into_iter().find(is_free) else { return false };
         self.actions.push_back(Action::Open(resident.clone()));
-        self.feeds.push(Feed { resident, opened: now, heard: None, fresh_until: None });
+        self.feeds.push(Feed { resident, opened: now, heard: None, fresh_until: None, overdue_at: None });
         true
     }
 
@@ -392,6 +408,17 @@ mod tests {
             assert_eq!(bench.run(1), Some("honest"), "{kind}");
             assert_eq!(Vec::from_iter(&bench.open), [&ServerName::from("honest")]);
         }
+    }
+
+    #[test]
+    fn a_feeder_that_stops_in_a_busy_room_is_left_before_the_member_is_stale_and_nobody_is_asked() {
+        let mut bench = Bench::new(1, &["beats"], &[]);
+        let (feeder, now) = (ServerName::from("beats"), bench.now);
+        bench.follower.handle(now, Input::Proven(feeder.clone(), Duration::ZERO));
+        bench.follower.handle(now, Input::Advanced(feeder));
+        assert!(bench.run(3).is_some_and(|name| name.starts_with('w')));
+        assert_eq!(bench.open.len(), 1);
+        assert!(!bench.actions.contains(&Action::AskWitnesses));
     }
 
     #[test]

@@ -16,7 +16,7 @@ use crate::{Backoff, Random, Time, Timers};
 /// How many rounds stay open for late signatures.
 const OPEN_ROUNDS: usize = 4;
 
-/// The forward extremities that a round is about.
+/// The forward extremities that a round is about. A driver may have more to say about a round.
 pub type Heads = Arc<[EventId]>;
 
 /// Names one open feed. The driver chooses it, and never uses it twice.
@@ -38,9 +38,9 @@ pub struct Subscriber {
     pub threshold: usize,
 }
 
-/// What has happened. `S` is a witness's signature.
+/// What has happened. `S` is a witness's signature, and `H` is what a round is about.
 #[derive(Clone, Debug)]
-pub enum Input<S> {
+pub enum Input<S, H = Heads> {
     /// A member has asked for the feed. It is [dismissed](Action::Dismiss) if there is no place.
     Subscribed(FeedId, Subscriber),
     /// A member's feed has ended.
@@ -48,7 +48,7 @@ pub enum Input<S> {
     /// The room has new events.
     NewEvents,
     /// The answer to [`Action::ChooseHeads`], or `None` if the room cannot give one now.
-    Heads(Option<Heads>),
+    Heads(Option<H>),
     /// The answer to [`Action::Ask`], or `None` if the witness has not signed what we would.
     Answer(RoundId, ServerName, Option<S>),
     /// The time that `poll_timeout` named has come.
@@ -57,13 +57,13 @@ pub enum Input<S> {
 
 /// What the driver must do.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Action<S> {
+pub enum Action<S, H = Heads> {
     /// Choose the parents that a new event would get.
     ChooseHeads,
     /// Ask a witness what these heads resolve to.
-    Ask(RoundId, ServerName, Heads),
+    Ask(RoundId, ServerName, H),
     /// Send each of these members a frame up to the heads, with these signatures.
-    SendSealed(Heads, Vec<(FeedId, Vec<S>)>),
+    SendSealed(H, Vec<(FeedId, Vec<S>)>),
     /// Tell every member that this resident is still there.
     Heartbeat,
     /// End this member's feed, and refer it to other residents.
@@ -71,20 +71,22 @@ pub enum Action<S> {
 }
 
 /// The feed of one room at one resident.
-pub struct Publisher<S> {
+pub struct Publisher<S, H = Heads> {
     timers: Timers,
     random: Random,
     places: usize,
     members: BTreeMap<FeedId, Member>,
     witnesses: BTreeMap<ServerName, Witness>,
     /// The newest is last.
-    rounds: VecDeque<Round<S>>,
+    rounds: VecDeque<Round<S, H>>,
     next_round: RoundId,
     round_began: Option<Time>,
     has_news: bool,
+    /// Whether the last round had news. Members then expect the next one promptly.
+    had_news: bool,
     is_choosing: bool,
     heartbeat_at: Time,
-    actions: VecDeque<Action<S>>,
+    actions: VecDeque<Action<S, H>>,
 }
 
 struct Member {
@@ -101,9 +103,9 @@ struct Witness {
     rests_until: Time,
 }
 
-struct Round<S> {
+struct Round<S, H> {
     id: RoundId,
-    heads: Heads,
+    heads: H,
     /// When other witnesses are asked in place of the slow ones, unless that has been done.
     hedge_at: Option<Time>,
     questions: BTreeMap<ServerName, Question<S>>,
@@ -116,7 +118,7 @@ enum Question<S> {
     Signed(S),
 }
 
-impl<S: Clone> Publisher<S> {
+impl<S: Clone, H: Clone> Publisher<S, H> {
     /// A publisher that feeds up to `places` members.
     pub fn new(timers: Timers, random: Random, places: usize) -> Self {
         Self {
@@ -129,6 +131,7 @@ impl<S: Clone> Publisher<S> {
             next_round: RoundId(0),
             round_began: None,
             has_news: false,
+            had_news: false,
             is_choosing: false,
             heartbeat_at: Time::ZERO,
             actions: VecDeque::new(),
@@ -136,7 +139,7 @@ impl<S: Clone> Publisher<S> {
     }
 
     /// Tells the publisher what has happened.
-    pub fn handle(&mut self, now: Time, input: Input<S>) {
+    pub fn handle(&mut self, now: Time, input: Input<S, H>) {
         match input {
             Input::Subscribed(id, subscriber) => self.subscribe(id, subscriber),
             Input::Unsubscribed(id) => self.unsubscribe(id),
@@ -155,7 +158,7 @@ impl<S: Clone> Publisher<S> {
     }
 
     /// The next thing to do.
-    pub fn poll_action(&mut self) -> Option<Action<S>> {
+    pub fn poll_action(&mut self) -> Option<Action<S, H>> {
         self.actions.pop_front()
     }
 
@@ -207,8 +210,8 @@ impl<S: Clone> Publisher<S> {
     }
 
     fn next_round_at(&self) -> Option<Time> {
-        let pause =
-            if self.has_news { self.timers.feed_round } else { self.timers.feed_idle_round };
+        let is_busy = self.has_news || self.had_news;
+        let pause = if is_busy { self.timers.feed_round } else { self.timers.feed_idle_round };
         (!self.is_choosing).then(|| self.round_began.map_or(Time::ZERO, |began| began + pause))
     }
 
@@ -219,7 +222,7 @@ impl<S: Clone> Publisher<S> {
             }
         }
         if self.next_round_at().is_some_and(|at| at <= now) {
-            (self.is_choosing, self.has_news) = (true, false);
+            (self.is_choosing, self.had_news, self.has_news) = (true, self.has_news, false);
             self.actions.push_back(Action::ChooseHeads);
         }
         if self.heartbeat_at <= now {
@@ -228,7 +231,7 @@ impl<S: Clone> Publisher<S> {
         }
     }
 
-    fn begin_round(&mut self, now: Time, heads: Heads) {
+    fn begin_round(&mut self, now: Time, heads: H) {
         let (id, questions) = (self.next_round, BTreeMap::new());
         self.next_round.0 += 1;
         if self.rounds.len() == OPEN_ROUNDS {

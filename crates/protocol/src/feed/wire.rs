@@ -1,7 +1,6 @@
 //! What members and residents say to each other. `docs/members.md` lists the endpoints.
 
-use roomstate_certificate::StatementSignature;
-use roomstate_certificate::frame;
+use roomstate_certificate::{Seals, SealsSignature, StatementSignature, frame};
 use roomstate_event::codec::{DecodeError, Reader, Write};
 use roomstate_event::{EventId, MAX_PREV_EVENTS, ServerName};
 use serde::{Deserialize, Serialize};
@@ -23,8 +22,10 @@ pub const MAX_CHANGES_BYTES: usize = 8 << 20;
 pub const MAX_DELIVERED: usize = 64;
 
 /// The size of the largest [`Message`].
-const MAX_MESSAGE_BYTES: usize = frame::MAX_BYTES + (32 << 10);
+const MAX_MESSAGE_BYTES: usize = frame::MAX_BYTES + (64 << 10);
 const LENGTH_BYTES: usize = 4;
+const UPDATE: u8 = 0;
+const UNMERGED: u8 = 1;
 
 /// The body of `POST …/feed`. The response is a stream of [`Message`]s.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,11 +40,12 @@ pub struct Subscription {
     pub threshold: usize,
 }
 
-/// One piece of a feed.
+/// One piece of a feed. Its length is little-endian, and a heartbeat is empty.
 ///
 /// ```text
-/// message = length[4]  (list(signature) update)?        little-endian; a heartbeat is empty
-/// update  = bytes(certificate)  bytes(frame)
+/// message  = length[4]  (0 list(signature) update | 1 list(signature) unmerged)?
+/// update   = bytes(certificate)  bytes(frame)
+/// unmerged = seals  bytes(frame)
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Message {
@@ -51,6 +53,8 @@ pub enum Message {
     Heartbeat,
     /// New heads, with the signatures of this member's witnesses.
     Update(Vec<StatementSignature>, Update),
+    /// Events that the heads of the update before do not lead to, with the same witnesses' signatures.
+    Unmerged(Vec<SealsSignature>, Unmerged),
 }
 
 /// The part of a message that is the same for all members that had the same heads.
@@ -59,6 +63,15 @@ pub struct Update {
     /// A certificate whose one anchor is the new heads. It lacks the witnesses' signatures.
     pub certificate: Vec<u8>,
     /// The events that the new heads lead to and the old ones did not, or the newest of them.
+    pub frame: Vec<u8>,
+}
+
+/// New events that nobody has merged yet. They come again when the heads lead to them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Unmerged {
+    /// The forward extremities that the witnesses were asked about.
+    pub seals: Seals,
+    /// Those that they have signed and their ancestors, as far as the member lacks them.
     pub frame: Vec<u8>,
 }
 
@@ -148,31 +161,78 @@ impl Message {
         signatures: impl ExactSizeIterator<Item = &'a StatementSignature>,
         update_bytes: usize,
     ) -> Vec<u8> {
-        let mut out = Self::HEARTBEAT.to_vec();
-        out.put_varint(signatures.len() as u64);
-        signatures.for_each(|signature| signature.write(&mut out));
-        let length = (out.len() - LENGTH_BYTES + update_bytes) as u32;
-        out[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
-        out
+        header(UPDATE, signatures, StatementSignature::write, update_bytes)
     }
 
-    /// Its encoding. A feeder sends the header and the update apart, as members share the update.
+    /// The same for [`Unmerged`] events.
+    pub fn unmerged_header<'a>(
+        signatures: impl ExactSizeIterator<Item = &'a SealsSignature>,
+        unmerged_bytes: usize,
+    ) -> Vec<u8> {
+        header(UNMERGED, signatures, SealsSignature::write, unmerged_bytes)
+    }
+
+    /// Its encoding. A feeder sends the header and the rest apart, as members share the rest.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let Self::Update(signatures, update) = self else { return Self::HEARTBEAT.into() };
-        let update = update.to_bytes();
-        [Self::header(signatures.iter(), update.len()), update].concat()
+        match self {
+            Self::Heartbeat => Self::HEARTBEAT.into(),
+            Self::Update(signatures, update) => {
+                let rest = update.to_bytes();
+                [Self::header(signatures.iter(), rest.len()), rest].concat()
+            }
+            Self::Unmerged(signatures, unmerged) => {
+                let rest = unmerged.to_bytes();
+                [Self::unmerged_header(signatures.iter(), rest.len()), rest].concat()
+            }
+        }
     }
 
     fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        if bytes.is_empty() {
-            return Ok(Self::Heartbeat);
-        }
+        let Some((kind, bytes)) = bytes.split_first() else { return Ok(Self::Heartbeat) };
         let input = &mut Reader::new(bytes);
-        let signatures = (0..input.count(MAX_WITNESSES)?).map(|_| StatementSignature::read(input));
-        let signatures = signatures.collect::<Result<_, _>>()?;
-        let certificate: Vec<u8> = input.bytes()?.into();
-        let update = Update { certificate, frame: input.bytes()?.into() };
-        input.finish().map(|()| Self::Update(signatures, update))
+        let message = match *kind {
+            UPDATE => Self::Update(
+                read_signatures(input, StatementSignature::read)?,
+                Update { certificate: input.bytes()?.into(), frame: input.bytes()?.into() },
+            ),
+            UNMERGED => Self::Unmerged(
+                read_signatures(input, SealsSignature::read)?,
+                Unmerged { seals: Seals::read(input)?, frame: input.bytes()?.into() },
+            ),
+            _ => return Err(DecodeError("a message of the feed is of no known kind")),
+        };
+        input.finish().map(|()| message)
+    }
+}
+
+fn header<'a, S: 'a>(
+    kind: u8,
+    signatures: impl ExactSizeIterator<Item = &'a S>,
+    write: fn(&S, &mut Vec<u8>),
+    shared_bytes: usize,
+) -> Vec<u8> {
+    let mut out = [&Message::HEARTBEAT[..], &[kind]].concat();
+    out.put_varint(signatures.len() as u64);
+    signatures.for_each(|signature| write(signature, &mut out));
+    let length = (out.len() - LENGTH_BYTES + shared_bytes) as u32;
+    out[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+    out
+}
+
+fn read_signatures<S>(
+    input: &mut Reader,
+    read: fn(&mut Reader) -> Result<S, DecodeError>,
+) -> Result<Vec<S>, DecodeError> {
+    (0..input.count(MAX_WITNESSES)?).map(|_| read(input)).collect()
+}
+
+impl Unmerged {
+    /// Its encoding, which follows a [header](Message::unmerged_header).
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        self.seals.write(&mut out);
+        out.put_bytes(&self.frame);
+        out
     }
 }
 

@@ -138,7 +138,7 @@ impl Newcomer {
         let Some(quorum) = self.quorums.iter_mut().find(|quorum| quorum.at == *at) else { return };
         let Some(question) = quorum.questions.get_mut(&witness) else { return };
         match result {
-            Ok(WitnessReply { signed, behind, unix_ms }) => {
+            Ok(WitnessReply { signed, behind, unix_ms, .. }) => {
                 question.end();
                 self.witness_clocks.learn(&witness, unix_ms, self.clock.now);
                 quorum.votes.insert(witness, Vote { signed, behind: Some(behind) });

@@ -78,6 +78,11 @@ impl Deferred {
         self.tips.contains_key(&tip)
     }
 
+    /// Whether a tip is left for later because it brings much, or costs much.
+    pub fn is_large(&self, tip: Position) -> bool {
+        self.tips.get(&tip).is_some_and(|(reason, _)| *reason != Reason::Lagging)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.tips.is_empty()
     }

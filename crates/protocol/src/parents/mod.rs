@@ -357,6 +357,14 @@ impl Parents {
         self.extend(now, room, MAX_PREV_EVENTS - 1, merges)
     }
 
+    /// The forward extremities that a feed's `heads` leave out, and that its members should see
+    /// before they are merged, oldest first. The other side of a partition comes with its merge.
+    pub fn unmerged(&self, room: &impl Graph, heads: &[Position]) -> Vec<Position> {
+        let mut tips = room.forward_extremities();
+        tips.retain(|tip| !heads.contains(tip) && !self.deferred.is_large(*tip));
+        tips
+    }
+
     /// Keeps new events off a stranger's costly merge, for which other servers may have had no
     /// turn yet. It must be called before the next choice.
     pub fn hold_back(&mut self, now: Time, merge: Position) {

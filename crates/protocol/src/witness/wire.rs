@@ -1,13 +1,13 @@
 //! What is said to and by a witness. `docs/joining.md` lists the endpoints.
 
-use roomstate_certificate::{At, Invalid, Signed, Testimony};
+use roomstate_certificate::{At, Invalid, SealsSignature, Signed, Testimony};
 use roomstate_event::EventId;
 use roomstate_event::codec::{Reader, Write};
 use roomstate_room::Dispute;
 use serde::{Deserialize, Serialize};
 
 /// The size of the largest [`Question`].
-pub const MAX_QUESTION_BYTES: usize = 8 << 10;
+pub const MAX_QUESTION_BYTES: usize = 32 << 10;
 /// The most heads that a witness resolves for somebody else. An event has 20 parents at most, and
 /// anybody may ask.
 pub const MAX_QUESTION_HEADS: usize = 64;
@@ -22,6 +22,13 @@ pub enum Question {
     Event(EventId),
     /// What do the states after these events resolve to?
     Heads(Vec<EventId>),
+    /// The same for a feed's heads. No join waits for those, so the witness may refuse a large merge.
+    Feed {
+        /// The heads.
+        heads: Vec<EventId>,
+        /// Other forward extremities, of which the witness signs the seals that it has.
+        unmerged: Vec<EventId>,
+    },
 }
 
 /// A witness's answer.
@@ -34,13 +41,15 @@ pub struct WitnessReply {
     pub behind: usize,
     /// What its clock showed as it replied.
     pub unix_ms: u64,
+    /// Its signature on the `unmerged` events of a [feed's question](Question::Feed), if it had any.
+    pub unmerged: Option<Box<SealsSignature>>,
 }
 
 impl From<Question> for At {
     fn from(question: Question) -> Self {
         match question {
             Question::Event(id) => Self::Event(id),
-            Question::Heads(heads) => Self::heads(heads),
+            Question::Heads(heads) | Question::Feed { heads, .. } => Self::heads(heads),
         }
     }
 }
@@ -55,11 +64,13 @@ impl From<At> for Question {
 }
 
 impl WitnessReply {
-    /// `behind` and `unix_ms` as varints, and the signed statement.
+    /// `behind` and `unix_ms` as varints, `unmerged` as a list, and the signed statement.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut out = Vec::new();
         out.put_varint(self.behind as u64);
         out.put_varint(self.unix_ms);
+        out.put_varint(self.unmerged.is_some().into());
+        self.unmerged.iter().for_each(|signature| signature.write(&mut out));
         out.extend(self.signed.to_bytes());
         out
     }
@@ -68,7 +79,8 @@ impl WitnessReply {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Invalid> {
         let mut input = Reader::new(bytes);
         let (behind, unix_ms) = (input.varint()? as usize, input.varint()?);
-        Ok(Self { behind, unix_ms, signed: Signed::from_bytes(input.rest())? })
+        let unmerged = (input.count(1)? == 1).then(|| SealsSignature::read(&mut input).map(Box::new)).transpose()?;
+        Ok(Self { behind, unix_ms, unmerged, signed: Signed::from_bytes(input.rest())? })
     }
 }
 

@@ -20,9 +20,6 @@ use crate::Priority;
 pub(super) struct Hint {
     /// A server that has the events.
     via: Option<String>,
-    /// Whether the question is about the heads of a feed.
-    #[serde(default)]
-    feed: bool,
 }
 
 pub(super) async fn serve(
@@ -67,7 +64,7 @@ async fn answer(
     let room = resident.directory.room(room_id)?;
     let asker = asker.map_or(ClientAddress(None), |Extension(address)| address);
     let mut answering =
-        std::pin::pin!(resident.witness.answer(&room, question.into(), asker, hint.feed));
+        std::pin::pin!(resident.witness.answer(&room, question, asker));
     if let Ok(reply) = timeout(Timers::DEFAULT.witness_pull, &mut answering).await {
         return Ok(reply?);
     }

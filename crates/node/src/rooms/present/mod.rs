@@ -141,6 +141,12 @@ impl Present<'_> {
         self.derive(|parents, graph| parents.for_feed(now().time, graph))
     }
 
+    /// The forward extremities that members get beside the `heads` of a feed, oldest first.
+    pub fn unmerged_for_feed(&mut self, heads: &[EventId]) -> Result<Vec<EventId>, JobError> {
+        let heads = Vec::from_iter(heads.iter().filter_map(|id| self.room.position(id)));
+        self.derive(|parents, graph| parents.unmerged(graph, &heads))
+    }
+
     /// The `prev_events` for a join template.
     pub fn parents_for_template(&mut self, joiner: Joiner) -> Result<Vec<EventId>, JobError> {
         self.derive(|parents, graph| parents.for_template(now(), graph, joiner))

@@ -16,7 +16,7 @@ pub use plan::Budget;
 use roomstate_certificate::chunk::{self, Contents, Range};
 use roomstate_certificate::steps::{self, Anchor};
 use roomstate_certificate::{
-    At, Claim, Finding, Hash, Invalid, Kind, MAX_HEADS, RoomRef, Statement,
+    At, Claim, Finding, Hash, Invalid, Kind, Link, MAX_HEADS, RoomRef, Statement,
 };
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, Keys, Pdu, SigningKey};
@@ -77,6 +77,11 @@ impl<L: Log> Room<L> {
             At::Heads(heads) => Claim::Resolution { parents, roots: self.roots_after(heads)? },
         };
         Ok(Statement { create: self.create_id(), claim })
+    }
+
+    /// An event with its seal, if it is resolved.
+    pub fn link(&self, id: &EventId) -> Option<Link> {
+        self.resolved(id).ok().map(|event| self.dag.link(event))
     }
 
     /// What an event's seal is the hash of.
