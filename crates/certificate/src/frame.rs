@@ -234,7 +234,8 @@ impl<'a> CurrentState<'a> {
         let create = self.context.create.id();
         let message = AuthFields::of(pdu, create, &mut self.names);
         let Some(member) = self.entry(message.sender())? else {
-            let passes = self.context.age == Age::Unmerged && self.passes_with_join(pdu, &message)?;
+            let passes =
+                self.context.age == Age::Unmerged && self.passes_with_join(pdu, &message)?;
             return Ok(if passes { Ok(()) } else { Err(None) });
         };
         let power_levels = self.entry(Key::POWER_LEVELS)?;

@@ -78,7 +78,8 @@ impl Seals {
     pub fn read(input: &mut Reader) -> Result<Self, DecodeError> {
         let (create, mut links) = (EventId::from_bytes(input.array()?), Vec::new());
         for _ in 0..input.count(MAX_SEALS)? {
-            links.push(Link { id: EventId::from_bytes(input.array()?), seal: Hash(input.array()?) });
+            links
+                .push(Link { id: EventId::from_bytes(input.array()?), seal: Hash(input.array()?) });
         }
         Ok(Self { create, links })
     }
@@ -169,8 +170,11 @@ mod tests {
         let count = |bytes: &[u8]| {
             let input = &mut Reader::new(bytes);
             let seals = Seals::read(input)?;
-            let links = vouched(&seals, &[SealsSignature::read(input)?, SealsSignature::read(input)?]);
-            assert!(links.is_empty() || (seals.create, &links[..]) == (all.create, &all.links[3..9]));
+            let links =
+                vouched(&seals, &[SealsSignature::read(input)?, SealsSignature::read(input)?]);
+            assert!(
+                links.is_empty() || (seals.create, &links[..]) == (all.create, &all.links[3..9])
+            );
             Ok::<_, DecodeError>(links.len())
         };
         assert_eq!(count(&bytes).unwrap(), 6);

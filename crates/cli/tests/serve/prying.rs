@@ -171,7 +171,7 @@ fn members_that_ask_for_old_heads_in_pairs_pay_for_their_frames() {
     let mut scene = Scene::new(2);
     let (players, old) = ([scene.add_player(), scene.add_player()], scene.say(0));
     let mut sketch = scene.sketch(0);
-    sketch.messages(&players[0], old, 100);
+    sketch.messages(&players[0], old, 200);
     scene.deliver(0, &mut sketch);
     scene.converge();
     restart_with(&mut scene.residents[0], "limits.sender_kib_per_s=1");

@@ -70,12 +70,12 @@ fn a_member_does_not_deny_its_own_event_while_its_witnesses_lack_it() {
 }
 
 #[test]
-fn a_member_talks_again_after_losing_the_only_resident_that_had_its_heads() {
+fn a_member_talks_again_after_losing_its_feeder_and_what_only_that_had() {
     let mut harbor = Harbor::new(4, "12");
     let member = harbor.member();
     harbor.until_all_agree(&[&member]);
     harbor.network.split([member.name.as_str(), harbor.residents[0].name.as_str()]);
-    harbor.reader().until(&member, &harbor.alice_says("only here"));
+    harbor.alice_says("only here");
     harbor.residents[0].kill();
     assert_eq!(harbor.try_say(&member, "new", "stranded").status, 503);
 

@@ -62,7 +62,10 @@ impl Round {
         let positions = room.events_between(&self.heads, held, frame::MAX_EVENTS, FRAME_WINDOW);
         let events = copies_for(room, reader, positions, Age::New)?;
         let frame = room.pack_frame(&self.heads, events, Age::New)?;
-        Ok(Body { bytes: Update { certificate, frame }.to_bytes().into(), tips: self.heads.clone() })
+        Ok(Body {
+            bytes: Update { certificate, frame }.to_bytes().into(),
+            tips: self.heads.clone(),
+        })
     }
 
     /// The events from the unmerged extremities `wanted` down, for members that have this round's

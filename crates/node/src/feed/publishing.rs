@@ -196,7 +196,8 @@ impl Publishing {
         let mut groups = BTreeMap::<(Heads, Vec<EventId>), Vec<_>>::new();
         for member in members.into_iter().filter(|_| !round.unmerged.links.is_empty()) {
             let Some(outlet) = self.outlets.get(&member.0) else { continue };
-            let signatures = Vec::from_iter(member.1.iter().filter_map(|it| it.unmerged.as_deref()));
+            let signatures =
+                Vec::from_iter(member.1.iter().filter_map(|it| it.unmerged.as_deref()));
             let signed = round.unmerged.covered_by(member.1.len(), &signatures);
             let wanted = signed.iter().map(|it| it.id).filter(|id| !outlet.unmerged.contains(id));
             groups.entry((outlet.unmerged.clone(), wanted.collect())).or_default().push(member);
@@ -268,8 +269,12 @@ impl Publishing {
             && let Packed::Body(Body { bytes, tips }) = packed
         {
             outlet.unmerged = tips;
-            let signatures = Vec::from_iter(signatures.iter().flat_map(|it| it.unmerged.as_deref()));
-            self.send(id, [Message::unmerged_header(signatures.into_iter(), bytes.len()).into(), bytes]);
+            let signatures =
+                Vec::from_iter(signatures.iter().flat_map(|it| it.unmerged.as_deref()));
+            self.send(
+                id,
+                [Message::unmerged_header(signatures.into_iter(), bytes.len()).into(), bytes],
+            );
         }
     }
 

@@ -11,7 +11,8 @@ use rand::SeedableRng;
 use roomstate_certificate::frame::{self, Age as FrameAge, Frame};
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{
-    At, Finding, Invalid, Kind, Link, Signed, Statement, StatementSignature, Trust, Verified, verify,
+    At, Finding, Invalid, Kind, Link, Signed, Statement, StatementSignature, Trust, Verified,
+    verify,
 };
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, ServerName, base64};

@@ -5,7 +5,7 @@ use std::io;
 
 use roomstate_certificate::Link;
 use roomstate_certificate::frame::SealedEvent;
-use roomstate_event::{EventId, Pdu, server_of};
+use roomstate_event::{EventId, server_of};
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
@@ -164,7 +164,8 @@ fn take_over(
     let limit = if heads.is_empty() { 0 } else { LARGEST_GAP };
     let between = |from: &[_], held: &[_]| room.events_between(from, held, limit, usize::MAX);
     let mut positions = BTreeSet::from_iter(between(&room.heads(), heads));
-    positions.extend(progress.gap.iter().flat_map(|gap| between(&ids_of(&gap.from.seals), &gap.held)));
+    positions
+        .extend(progress.gap.iter().flat_map(|gap| between(&ids_of(&gap.from.seals), &gap.held)));
     let lacking = positions.into_iter().map(|position| room.id_at(position)).collect();
     Ok(Some((lacking, room.id_at(room.end().back(1)))))
 }
@@ -341,7 +342,12 @@ fn entry_at(member: &Inner, database: &mut Database, position: u64) -> io::Resul
     }))
 }
 
-pub(super) fn store(member: &Inner, database: &mut Database, position: u64, entry: &Entry) -> io::Result<()> {
+pub(super) fn store(
+    member: &Inner,
+    database: &mut Database,
+    position: u64,
+    entry: &Entry,
+) -> io::Result<()> {
     let flags = u8::from(entry.is_redacted) | u8::from(entry.is_unmerged) << 1;
     let header = [&entry.anchor.to_be_bytes()[..], &[flags]].concat();
     let key = member.tables.key(position.to_be_bytes());

@@ -268,7 +268,8 @@ impl Follower {
         let silent_at = self.feeds.iter().map(|feed| self.silent_at(feed));
         let changes = silent_at.flat_map(|at| [at, at + self.timers.member_stale]);
         let times = changes.chain(rested_at.map(|at| at.max(may_try_at)));
-        self.timeout = times.chain([self.questions.not_before]).chain(lost_at).filter(|at| *at > now).min();
+        self.timeout =
+            times.chain([self.questions.not_before]).chain(lost_at).filter(|at| *at > now).min();
     }
 
     fn unopened(&self) -> impl Iterator<Item = &Resident> {
@@ -283,7 +284,13 @@ impl Follower {
         };
         let Some(resident) = self.residents().into_iter().find(is_free) else { return false };
         self.actions.push_back(Action::Open(resident.clone()));
-        self.feeds.push(Feed { resident, opened: now, heard: None, fresh_until: None, overdue_at: None });
+        self.feeds.push(Feed {
+            resident,
+            opened: now,
+            heard: None,
+            fresh_until: None,
+            overdue_at: None,
+        });
         true
     }
 

@@ -79,7 +79,9 @@ impl WitnessReply {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Invalid> {
         let mut input = Reader::new(bytes);
         let (behind, unix_ms) = (input.varint()? as usize, input.varint()?);
-        let unmerged = (input.count(1)? == 1).then(|| SealsSignature::read(&mut input).map(Box::new)).transpose()?;
+        let unmerged = (input.count(1)? == 1)
+            .then(|| SealsSignature::read(&mut input).map(Box::new))
+            .transpose()?;
         Ok(Self { behind, unix_ms, unmerged, signed: Signed::from_bytes(input.rest())? })
     }
 }

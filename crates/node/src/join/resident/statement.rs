@@ -63,8 +63,7 @@ async fn answer(
     let question: Question = serde_json::from_slice(&body).map_err(MatrixError::bad_json)?;
     let room = resident.directory.room(room_id)?;
     let asker = asker.map_or(ClientAddress(None), |Extension(address)| address);
-    let mut answering =
-        std::pin::pin!(resident.witness.answer(&room, question, asker));
+    let mut answering = std::pin::pin!(resident.witness.answer(&room, question, asker));
     if let Ok(reply) = timeout(Timers::DEFAULT.witness_pull, &mut answering).await {
         return Ok(reply?);
     }
