@@ -76,5 +76,6 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [ruma-on-the-wire.md](ruma-on-the-wire.md): ruma's types for Matrix's requests and responses, and the three places where they do not fit.
 - [two-join-events.md](two-join-events.md): a second template that is known to work, the times that witnesses sign, and a slower join at the heal.
 - [second-look-at-safety.md](second-look-at-safety.md): 401s that were a clock, a third join event, a member's `history` link, and where a notary's appointment belongs.
+- [old-room-versions.md](old-room-versions.md): versions 6 to 9: levels of 4,300 digits, levels that are no numbers, and joins that must stay whole.
 - [synapse-module.md](synapse-module.md): inside Synapse: placeholders in place of whole states, and one hash that proves a partial join.
 - [collapse-with-attackers.md](collapse-with-attackers.md): the full storm with members, and how one ancient merge during the heal makes it collapse. Not fixed.

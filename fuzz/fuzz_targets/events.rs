@@ -7,7 +7,7 @@ use roomstate_event::{Pdu, RoomVersion};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&version, bytes)) = input.split_first() else { return };
-    let version = RoomVersion::ALL[usize::from(version) % 3];
+    let version = RoomVersion::ALL[usize::from(version) % RoomVersion::ALL.len()];
     if let Ok(pdu) = Pdu::parse(bytes, version) {
         let packed = packed(&pdu);
         let again = Pdu::unpack(&mut Reader::new(&packed), version, pdu.room_id()).unwrap();

@@ -1,7 +1,8 @@
-"""Prints tiny rooms that each end in one odd PDU, in the input format of `judge.py`.
+"""Prints tiny rooms that each end in odd PDUs, in the input format of `judge.py`.
 
 The hostile rooms test the rules and the resolution; these test what comes before: JSON, shape,
-limits, hashes, IDs and signatures. Synapse hashes and signs them, so that our code has no part in
+limits, hashes, IDs and signatures. Some go through the spellings of power levels, and the join
+rules, in which the older room versions differ. Synapse hashes and signs them, so that our code has no part in
 making them. A PDU that Synapse cannot even parse has no valid signature.
 """
 
@@ -15,7 +16,7 @@ from synapse.crypto.event_signing import add_hashes, compute_event_signature
 from synapse.events import make_event_from_dict
 from unpaddedbase64 import encode_base64
 
-ALICE = "@alice:a.test"
+ALICE, BOB = "@alice:a.test", "@bob:b.test"
 ABSENT = object()
 UNKNOWN_ID = "$" + "A" * 43
 KEY = decode_signing_key_base64("ed25519", "1", encode_base64(hashlib.sha256(b"odd").digest()))
@@ -66,6 +67,17 @@ class Room:
         except Exception:
             pass  # Synapse cannot parse it, and so cannot sign it.
         return pdu
+
+    def under_levels(self, content: dict, attempts: list[tuple]) -> dict:
+        """The room with these power levels, and each attempt as a child of theirs."""
+        levels = self.signed(changed(self.pdu, type="m.room.power_levels", content=content))
+        cited = [self.id_of(levels)]
+        child = changed(self.pdu, prev_events=cited, auth_events=self.pdu["auth_events"] + cited)
+        children = [
+            self.signed(changed(child, type=kind, state_key=key, content=content, depth=depth))
+            for depth, (kind, key, content) in enumerate(attempts)
+        ]
+        return self.ending_in(*map(dumps, [levels, *children]))
 
     def ending_in(self, *texts: str, alone=False) -> dict:
         before = [] if alone else [dumps(self.signed(pdu)) for pdu in (self.create, self.join)]
@@ -120,7 +132,7 @@ def signed_fields():
         for ids in ([UNKNOWN_ID], ["$x:a.test"], [UNKNOWN_ID[:-1] + "B"], [1], [[UNKNOWN_ID, {}]]):
             yield {name: ids}
         yield from ({name: [f"${n:042}A" for n in range(count)]} for count in (10, 11, 20, 21))
-    member = {"type": "m.room.member", "state_key": "@bob:b.test"}
+    member = {"type": "m.room.member", "state_key": BOB}
     for value in ODD_VALUES:
         yield {**member, "content": changed({}, membership=value)}
         for invite in (value, changed({"a": 1}, signed=value)):
@@ -220,7 +232,7 @@ def create_fields(version: str):
         {"room_id": room_id}
         for room_id in (f"!{version}:b.test", f"!{version}", f"{version}:a.test")
     )
-    yield from ({"state_key": "x"}, {"state_key": ABSENT}, {"sender": "@bob:b.test"})
+    yield from ({"state_key": "x"}, {"state_key": ABSENT}, {"sender": BOB})
 
 
 def with_one_event(version: str):
@@ -261,8 +273,8 @@ def with_one_event(version: str):
         yield room.ending_in(dumps(room.signed(changed(room.pdu, **{name: ids}))))
     for servers in (["a.test"], ["b.test"], ["a.test", "b.test"]):
         for content in (
-            {"membership": "join", "join_authorised_via_users_server": "@bob:b.test"},
-            {"membership": "leave", "join_authorised_via_users_server": "@bob:b.test"},
+            {"membership": "join", "join_authorised_via_users_server": BOB},
+            {"membership": "leave", "join_authorised_via_users_server": BOB},
             {"membership": "invite", "third_party_invite": {"signed": {"token": "t"}}},
             {"membership": "invite", "third_party_invite": {}},
         ):
@@ -296,7 +308,7 @@ def with_several_events(version: str):
     )
     redaction = room.signed(changed(redaction, prev_events=[room.id_of(levels)]))
     invite = changed(
-        room.pdu, type="m.room.member", state_key="@bob:b.test", content={"membership": "invite"}
+        room.pdu, type="m.room.member", state_key=BOB, content={"membership": "invite"}
     )
     invite = room.signed(changed(invite, prev_events=[room.id_of(redaction)]))
     yield room.ending_in(dumps(levels), dumps(redaction), dumps(invite))
@@ -313,6 +325,78 @@ def with_several_events(version: str):
         yield room.ending_in(room.padded(pdu, size))
 
 
+# Levels as a room before version 10 may write them, and some that only look like levels.
+ODD_LEVELS = [
+    None, True, False, [], {}, "", "x", "50", "+0_50", "-0", " 50\n", "\x1c50", "\x8550\u3000",
+    "\u200b50", "5 0", "- 5", "5__0", "_5", "5.0", "5e1", "0x5", "5\0", "٥０", "⁵", "\U00011f55",
+    "0" * 4300, "0" * 4301, "9" * 40, "-" + "9" * 40, str(-(2**63)),
+]  # fmt: skip
+ODD_SECTIONS = [None, True, 1, "", "x", [], ["x"], [0], [1], [-1], [True, 0], [[]], {"": 1}]
+
+
+def odd_levels():
+    for name in "ban kick invite redact users_default events_default state_default".split():
+        yield from ({name: value} for value in (None, True, "x", "50", "9" * 40))
+    yield from ({"users": {ALICE: 100, BOB: value}} for value in ODD_LEVELS)
+    for name in ("events", "notifications"):
+        yield from ({name: {"m.room.topic": value}} for value in (None, "x", "101", "100"))
+    yield from ({name: it} for name in ("users", "events", "notifications") for it in ODD_SECTIONS)
+
+
+def under_odd_levels(version: str):
+    """Odd power levels as the room's first, under which one event of each kind is tried."""
+    usual = {"users": {} if version == "12" else {ALICE: 100}}
+    attempts = [
+        ("m.room.topic", "", {}),
+        ("m.room.message", ABSENT, {}),
+        ("m.room.redaction", ABSENT, {}),
+        ("m.room.third_party_invite", "token", {}),
+        ("m.room.power_levels", "other", {"ban": "x"}),
+        *(("m.room.member", ALICE, {"membership": it}) for it in ("join", "leave")),
+        *(("m.room.member", BOB, {"membership": it}) for it in ("invite", "leave", "ban")),
+        *(("m.room.power_levels", "", usual | it) for it in ({}, {"notifications": ""})),
+    ]
+    for fields in odd_levels():
+        room = Room(version, "under the levels " + label(fields))
+        yield room.under_levels(usual | fields, [*attempts, ("m.room.power_levels", "", usual | fields)])
+    room = Room(version, "changes to odd levels")
+    changes = [("m.room.power_levels", "", usual | fields) for fields in odd_levels()]
+    yield room.under_levels(usual, changes)
+    # A list's elements name its levels, and those of [2, 0, 0] are too high for its sender.
+    room, low = Room(version, "changes to lists of levels"), {"users_default": 1, "state_default": 0}
+    lists = ([], [0], [2, 0, 0], [2, 0, 0, 0], [2, 0, 1], [0, 0, 2], [-1, 0, 2], "")
+    changes = [("m.room.power_levels", "", low | {"notifications": it}) for it in lists]
+    yield room.under_levels(low | {"notifications": [2, 0, 0]}, changes)
+
+
+def with_each_join_rule(version: str):
+    """Bob tries to get in. Which rules a version knows, and whether it reads an authoriser, differs."""
+    for rule in ("public", "invite", "knock", "restricted", "knock_restricted"):
+        room = Room(version, f"under the join rule {rule}")
+        content = {"join_rule": rule, "allow": []}
+        rules = room.signed(changed(room.pdu, type="m.room.join_rules", content=content))
+        after = changed(room.pdu, type="m.room.member", prev_events=[room.id_of(rules)])
+        alices = [*room.pdu["auth_events"], room.id_of(rules)]
+        bobs = [cited for cited in alices if cited != room.join_id]
+        vouched = {"membership": "join", "join_authorised_via_users_server": ALICE}
+        pdus = []
+        for user, content, auth, servers in (
+            (ALICE, {"membership": "join"}, alices, ["a.test"]),
+            (BOB, {"membership": "join"}, bobs, ["b.test"]),
+            (BOB, {"membership": "knock"}, bobs, ["b.test"]),
+            (BOB, vouched | {"join_authorised_via_users_server": 1}, bobs, ["b.test"]),
+            (BOB, vouched, bobs, ["b.test"]),
+            (BOB, vouched, bobs, ["b.test", "a.test"]),
+            (BOB, vouched, alices, ["b.test", "a.test"]),
+        ):
+            pdu = changed(after, sender=user, state_key=user, content=content, auth_events=auth)
+            pdus.append(room.signed(changed(pdu, depth=len(pdus)), servers))
+        # This copy of a further join has lost its authoriser.
+        last = room.signed(changed(pdu, depth=len(pdus)), servers)
+        pdus.append(changed(last, content={"membership": "join"}))
+        yield room.ending_in(*map(dumps, [rules, *pdus]))
+
+
 def alone(version: str):
     for fields in create_fields(version):
         room = Room(version, "create " + label(fields))
@@ -324,6 +408,7 @@ def alone(version: str):
 
 
 if __name__ == "__main__":
-    for version in ("10", "11", "12"):
-        for room in (*with_one_event(version), *with_several_events(version), *alone(version)):
+    kinds = (with_one_event, with_several_events, under_odd_levels, with_each_join_rule, alone)
+    for version, rooms in itertools.product(map(str, range(6, 13)), kinds):
+        for room in rooms(version):
             print(json.dumps(room))

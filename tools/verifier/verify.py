@@ -203,16 +203,16 @@ def canonical_object(text):
 
 
 def redacted(event, version):
-    """Matrix's redaction, of room version 10 or of 11 and later."""
+    """Matrix's redaction, as this room version has it."""
 
     def only(value, keys):
         return {key: value[key] for key in keys if key in value}
 
     new, whole = version >= 11, event["content"]
     kept = {
-        "m.room.member": ["membership", "join_authorised_via_users_server"],
+        "m.room.member": ["membership"] + ["join_authorised_via_users_server"] * (version >= 9),
         "m.room.create": list(whole) if new else ["creator"],
-        "m.room.join_rules": ["join_rule", "allow"],
+        "m.room.join_rules": ["join_rule"] + ["allow"] * (version >= 8),
         "m.room.power_levels": LEVELS + ["invite"] * new,
         "m.room.history_visibility": ["history_visibility"],
         "m.room.redaction": ["redacts"] * new,
@@ -225,10 +225,11 @@ def redacted(event, version):
 
 
 def needs_to_be_whole(event, version):
+    memberships = ["invite"] + ["join"] * (version == 8)
     return (
         event["type"] in ("m.room.power_levels", "m.room.third_party_invite")
-        or (event["type"] == "m.room.member" and event["content"].get("membership") == "invite")
-        or (event["type"] == "m.room.create" and version == 10)
+        or (event["type"] == "m.room.member" and event["content"].get("membership") in memberships)
+        or (event["type"] == "m.room.create" and version <= 10)
     )
 
 
@@ -385,7 +386,7 @@ def verify_certificate(data, at, after, keys, policy):
     """Returns the room, the state hash and the answer."""
     r = Reader(data, WITNESSES, 256 << 20)
     room = Room(r.hash(), r.byte(), r.str())
-    require(room.version in (10, 11, 12), "no such room version")
+    require(6 <= room.version <= 12, "no such room version")
     verdict = r.byte()
     require(verdict <= 2, "no such finding")
     places = r.list(r.hash, 16384) if verdict == 2 else [r.hash()]

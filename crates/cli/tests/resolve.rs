@@ -9,7 +9,7 @@ use support::{ALICE, BOB, Run, SERVERS, Story, roomstate};
 
 const ROOM_ID: &str = "!room:a.example";
 
-fn stories() -> [Story; 3] {
+fn stories() -> [Story; RoomVersion::ALL.len()] {
     RoomVersion::ALL.map(|version| Story::new(version, ROOM_ID, 0))
 }
 
@@ -140,7 +140,7 @@ fn bad_lines_are_named_and_the_others_count() {
             ("[".repeat(100_000), "nested too deeply"),
             ("x".repeat(3 << 20), "too large"),
             (elsewhere.alice.to_json(), "another room"),
-            (elsewhere.create.to_json().replace(r#""11""#, r#""9""#), r#""9" is not supported"#),
+            (elsewhere.create.to_json().replace(r#""11""#, r#""5""#), r#""5" is not supported"#),
         ];
         let lines: Vec<_> = bad.iter().map(|(line, _)| line.clone()).chain(story.lines()).collect();
         let run = resolve_all(&lines);
@@ -183,11 +183,15 @@ fn a_redacted_copy_will_do_unless_redaction_could_change_a_verdict() {
         let with_redacted = |event: &Pdu| {
             resolve_all(&[story.lines_without(event), vec![event.redacted().to_json()]].concat())
         };
-        assert_eq!(with_redacted(&story.bob).stdout, resolve_all(&story.lines()).stdout);
+        let run = with_redacted(&story.bob);
+        match story.create.version() {
+            RoomVersion::V8 => assert_waits(&run, &story.merge, &story.bob),
+            _ => assert_eq!(run.stdout, resolve_all(&story.lines()).stdout),
+        }
         let run = with_redacted(&story.power);
         assert_waits(&run, &story.power, &story.power);
         assert_waits(&run, &story.merge, &story.power);
-        if story.create.version() == V10 {
+        if story.create.version() <= V10 {
             assert_waits(&with_redacted(&story.create), &story.merge, &story.create);
         }
     }
@@ -232,14 +236,14 @@ fn the_room_is_the_one_that_most_events_belong_to() {
 #[test]
 fn unusable_input_exits_with_2() {
     let story = Story::new(V11, ROOM_ID, 0);
-    let unsupported = story.create.to_json().replace(r#""11""#, r#""9""#);
+    let unsupported = story.create.to_json().replace(r#""11""#, r#""5""#);
     let unsupported = Pdu::from_unhashed_json(unsupported.as_bytes(), V11).unwrap().to_json();
     let with_files =
         |events, keys| roomstate(&["resolve", events, "--keys", keys], &story.lines(), &SERVERS);
     for (run, complaint) in [
         (resolve(&[], &[]), "no events"),
         (resolve(&["{}".into()], &[]), "line 1: the event has no `type`"),
-        (resolve(&[unsupported], &[]), r#"line 1: room version "9" is not supported"#),
+        (resolve(&[unsupported], &[]), r#"line 1: room version "5" is not supported"#),
         (resolve(&story.lines(), &["--at", "nonsense"]), "--at"),
         (resolve(&story.lines(), &["--threads", "0"]), "--threads"),
         (with_files("absent", "keys"), "cannot use absent"),

@@ -27,7 +27,7 @@ pub enum EventError {
     #[error("too large: over 1 MiB of text, and an event may take 65536 bytes")]
     TooLong,
     /// A room version that is not implemented here.
-    #[error("room version {0:?} is not supported (10, 11 and 12 are)")]
+    #[error("room version {0:?} is not supported (6 to 12 are)")]
     UnsupportedVersion(String),
 }
 

@@ -8,6 +8,14 @@ use crate::{EventError, json};
 /// A room version. Ask it for a named flag rather than comparing numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum RoomVersion {
+    /// Room version 6.
+    V6 = 6,
+    /// Room version 7.
+    V7 = 7,
+    /// Room version 8.
+    V8 = 8,
+    /// Room version 9.
+    V9 = 9,
     /// Room version 10.
     V10 = 10,
     /// Room version 11.
@@ -18,7 +26,8 @@ pub enum RoomVersion {
 
 impl RoomVersion {
     /// All supported versions, oldest first.
-    pub const ALL: [Self; 3] = [Self::V10, Self::V11, Self::V12];
+    pub const ALL: [Self; 7] =
+        [Self::V6, Self::V7, Self::V8, Self::V9, Self::V10, Self::V11, Self::V12];
 
     /// The version that a create event, given as JSON, declares.
     pub fn of_create_event(event: &[u8]) -> Result<Self, EventError> {
@@ -35,6 +44,10 @@ impl RoomVersion {
     /// The identifier, as in `content.room_version`.
     pub fn as_str(self) -> &'static str {
         match self {
+            Self::V6 => "6",
+            Self::V7 => "7",
+            Self::V8 => "8",
+            Self::V9 => "9",
             Self::V10 => "10",
             Self::V11 => "11",
             Self::V12 => "12",
@@ -49,6 +62,37 @@ impl RoomVersion {
     /// The inverse of [`number`](Self::number).
     pub fn from_number(number: u8) -> Option<Self> {
         Self::ALL.into_iter().find(|version| version.number() == number)
+    }
+
+    /// There are knocks, and the join rule `knock` (MSC2403).
+    pub fn knocking(self) -> bool {
+        self >= Self::V7
+    }
+
+    /// There is the join rule `restricted`, and a join may name an authoriser (MSC3083).
+    pub fn restricted_joins(self) -> bool {
+        self >= Self::V8
+    }
+
+    /// Redaction keeps a join's authoriser (MSC3375).
+    pub fn redaction_keeps_authoriser(self) -> bool {
+        self >= Self::V9
+    }
+
+    /// Whether the rules know this value of `join_rule`. Under any other, nobody can join.
+    pub fn has_join_rule(self, rule: &str) -> bool {
+        match rule {
+            "public" | "invite" => true,
+            "knock" => self.knocking(),
+            "restricted" => self.restricted_joins(),
+            "knock_restricted" => self >= Self::V10,
+            _ => false,
+        }
+    }
+
+    /// Every power level must be a JSON integer (MSC3667).
+    pub fn integer_power_levels(self) -> bool {
+        self >= Self::V10
     }
 
     /// Redaction keeps more of the content and fewer top-level fields (MSC2176, MSC3821, MSC3989).

@@ -107,15 +107,16 @@ fn tie_break(
     later: usize,
 ) -> Result<(TieBreak, String), NotCopied> {
     let [first, second] = [earlier, later].map(|place| &replay.turns[place]);
-    let tied = match (first.rank, second.rank) {
-        (_, Rank::Power { ready_after, .. }) if ready_after == earlier + 1 => {
+    let tied = match (&first.rank, &second.rank) {
+        (_, &Rank::Power { ready_after, .. }) if ready_after == earlier + 1 => {
             return Ok((TieBreak::AuthEvents, "it cites this one in its auth_events".into()));
         }
-        (_, Rank::Power { ready_after, .. }) if ready_after > earlier => {
+        (_, &Rank::Power { ready_after, .. }) if ready_after > earlier => {
             let reason = format!("it must follow #{ready_after}, which is in its auth_events");
             return Ok((TieBreak::AuthEvents, reason));
         }
         (Rank::Power { sender: more, .. }, Rank::Power { sender: less, .. }) if more != less => {
+            let [more, less] = [more.clamped(), less.clamped()];
             let reason = format!("its sender has less power ({less} against {})", power(more));
             return Ok((TieBreak::Power, reason));
         }

@@ -194,9 +194,9 @@ impl<'a, R: RoomView> ExplanationWriter<'a, R> {
 
     fn step(&mut self, replay: &Replay, place: usize) -> Step {
         let turn = &replay.turns[place];
-        let (phase, rank) = match turn.rank {
-            Rank::Power { sender, .. } => (Phase::Power, sender),
-            Rank::Mainline(position) => (Phase::Mainline, position.into()),
+        let (phase, rank) = match &turn.rank {
+            Rank::Power { sender, .. } => (Phase::Power, sender.clamped()),
+            Rank::Mainline(position) => (Phase::Mainline, (*position).into()),
         };
         let failed = turn.check.verdict.err().map(Into::into);
         Step { place: place + 1, event_id: self.name(turn.event), phase, rank, failed }
@@ -210,8 +210,9 @@ impl<'a, R: RoomView> ExplanationWriter<'a, R> {
             Key::CREATE => Some(history.auth_fields_at(Event::from_index(0))),
             _ => read.entry.map(|levels| history.auth_fields_at(levels)),
         };
-        let sender_power = (read.key == Key::POWER_LEVELS)
-            .then(|| sender_power(history.version(), &history.auth_fields_at(event), &mut state));
+        let sender_power = (read.key == Key::POWER_LEVELS).then(|| {
+            sender_power(history.version(), &history.auth_fields_at(event), &mut state).clamped()
+        });
         let (event_type, state_key) = self.spell(read.key);
         let from = if read.in_auth_events { Source::AuthEvents } else { Source::State };
         let event_id = read.entry.map(|entry| self.name(entry));

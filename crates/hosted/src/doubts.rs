@@ -3,9 +3,7 @@
 
 use hashbrown::HashMap;
 use roomstate_event::{Pdu, base64, json};
-
-/// The first room version whose rules refuse power levels that are no integers.
-const LEVELS_CHECKED_FROM: u8 = 10;
+use roomstate_rules::{AuthFields, Names};
 
 #[derive(Debug, Default)]
 pub struct Doubts {
@@ -25,8 +23,11 @@ impl Doubts {
     pub fn admit(&mut self, pdu: &Pdu) -> Result<(), &'static str> {
         let content = pdu.content();
         match pdu.event_type() {
-            "m.room.power_levels" if pdu.version().number() < LEVELS_CHECKED_FROM => {
-                has_plain_levels(content).then_some(()).ok_or("a power level is no number")
+            "m.room.power_levels"
+                if !pdu.version().integer_power_levels() && pdu.state_key() == Some("") =>
+            {
+                let fields = AuthFields::of(pdu, pdu.id(), &mut Names::default());
+                (!fields.has_unreadable_levels()).then_some(()).ok_or("a power level is no number")
             }
             "m.room.third_party_invite" => {
                 self.update(pdu.state_key().unwrap_or_default(), |token| {
@@ -70,31 +71,29 @@ fn has_plain_keys(content: &str) -> bool {
         && field(content, "public_keys").is_none_or(are_keys)
 }
 
-fn has_plain_levels(content: &str) -> bool {
-    let is_level = |level: &str| level.trim_matches('"').parse::<i64>().is_ok();
-    json::members(content).all(|(name, value)| match &*name {
-        "users" | "events" | "notifications" => {
-            value.starts_with('{') && json::members(value).all(|(_, level)| is_level(level))
-        }
-        "ban" | "invite" | "kick" | "redact" => is_level(value),
-        "users_default" | "events_default" | "state_default" => is_level(value),
-        _ => true,
-    })
-}
-
 #[cfg(test)]
 mod tests {
+    use roomstate_event::{RoomVersion, Template};
+
     use super::*;
 
     #[test]
-    fn levels_that_python_could_fail_to_read_are_not_plain() {
+    fn levels_that_python_could_fail_to_read_are_not_admitted() {
         for (content, is_plain) in [
             (r#"{"ban":"50","other":[],"users":{"@a:a":100}}"#, true),
             (r#"{"ban":null}"#, false),
             (r#"{"events":[]}"#, false),
             (r#"{"notifications":{"room":"high"}}"#, false),
         ] {
-            assert_eq!(has_plain_levels(content), is_plain, "{content}");
+            let levels = Template {
+                sender: "@a:a".into(),
+                event_type: "m.room.power_levels".into(),
+                state_key: Some(String::new()),
+                content: content.into(),
+                ..Template::default()
+            };
+            let levels = levels.build(RoomVersion::V9).unwrap();
+            assert_eq!(Doubts::default().admit(&levels).is_ok(), is_plain, "{content}");
         }
     }
 

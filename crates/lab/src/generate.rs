@@ -24,7 +24,7 @@ pub struct Args {
     /// The share of the full size. #open-harbor at 1 takes 1.6 GB.
     #[arg(long, default_value_t = 0.01, value_parser = parse_scale)]
     pub scale: f64,
-    /// 10, 11 or 12.
+    /// From 6 to 12.
     #[arg(long, default_value = "12")]
     pub room_version: RoomVersion,
     /// The same seed gives the same room.

@@ -108,7 +108,7 @@ pub(super) async fn receive(
     let create_invite::Request { event, room_version, invite_room_state, .. } = sent;
     let version = RoomVersion::ALL.into_iter().find(|it| it.as_str() == room_version.as_str());
     let version = version.ok_or_else(|| {
-        let message = "this server has only room versions 10, 11 and 12";
+        let message = "this server has only room versions 6 to 12";
         MatrixError::new(StatusCode::BAD_REQUEST, "M_INCOMPATIBLE_ROOM_VERSION", message)
             .with("room_version", room_version.as_str())
     })?;

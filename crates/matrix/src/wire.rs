@@ -107,7 +107,7 @@ pub(super) fn origin_and_time(
     Ok((id(matrix.name())?, time))
 }
 
-/// An event ID of a request, which must have the form that room versions 10 to 12 give it.
+/// An event ID of a request, which must have the form that room versions 6 to 12 give it.
 pub(super) fn event_id(id: &ruma::EventId) -> Result<EventId, MatrixError> {
     id.as_str().parse().map_err(MatrixError::invalid_param)
 }

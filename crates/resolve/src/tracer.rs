@@ -1,7 +1,7 @@
 //! The verdict and the merge tell a [`Tracer`] of every read and decision. Ordinarily that is `()`,
 //! and the calls compile to nothing.
 
-use roomstate_rules::{Key, Rule};
+use roomstate_rules::{Key, Power, Rule};
 
 use crate::Event;
 
@@ -29,12 +29,12 @@ pub struct Read {
 }
 
 /// What placed an event in the order of replay. Ties go by timestamp, and then by ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Rank {
     /// In the first phase.
     Power {
         /// Its sender's power, according to its `auth_events`. The greater goes first.
-        sender: i64,
+        sender: Power,
         /// How many events were in order by the time that all its `auth_events` were.
         ready_after: usize,
     },

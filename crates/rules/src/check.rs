@@ -6,7 +6,7 @@ use crate::auth_fields::Kind;
 use crate::names::Symbol;
 use crate::power_levels::Level;
 use crate::view::{AuthState, RoomView};
-use crate::{AuthFields, Key, Rule, member};
+use crate::{AuthFields, Key, Power, Rule, member};
 
 /// One of an event's `auth_events`.
 #[derive(Clone, Copy, Debug)]
@@ -44,7 +44,7 @@ pub fn check_auth_events(
     Rule::UnexpectedAuthEvent.unless(auth.iter().all(selected))?;
     // Rule 3.3.
     Rule::RejectedAuthEvent.unless(auth.iter().all(|cited| cited.accepted))?;
-    // Rule 2.4 of versions 10 and 11.
+    // Rule 2.4 of versions 6 to 11.
     Rule::NoCreateEvent.unless(auth.iter().any(|cited| cited.key == Some(Key::CREATE)))
 }
 
@@ -60,8 +60,7 @@ pub fn check(
         Kind::Create { .. } => return Ok(()),
         _ => {}
     }
-    let create = state.get(Key::CREATE).ok_or(Rule::NoCreateEvent)?;
-    let mut room = RoomView { version, create, state };
+    let mut room = RoomView::new(version, state).ok_or(Rule::NoCreateEvent)?;
 
     // Rule 4.
     Rule::NotFederated.unless(room.federates() || facts.server == room.create.facts().server)?;
@@ -73,18 +72,22 @@ pub fn check(
     Rule::SenderNotJoined.unless(room.is_joined(facts.sender))?;
 
     let powers = room.powers();
-    let power = powers.of(facts.sender);
+    let power = powers.of(facts.sender)?;
     // Rule 7.
     if facts.event_type == Symbol::THIRD_PARTY_INVITE {
-        return Rule::ThirdPartyPower.unless(power >= powers.level(Level::Invite));
+        return Rule::ThirdPartyPower.unless(power >= powers.level(Level::Invite)?);
     }
     // Rule 8. Rule 9 needs no state, and was applied when the event was read.
-    Rule::SendPower.unless(power >= powers.required_to_send(event))?;
+    Rule::SendPower.unless(power >= powers.required_to_send(event)?)?;
+    // No rule needs this level, but Synapse reads it.
+    if facts.kind == Kind::Redaction {
+        powers.level(Level::Redact)?;
+    }
 
     let Some(new) = event.power_levels() else { return Ok(()) };
     // Rule 10.4.
     if let Some(create) = powers.create.create().filter(|_| version.privileged_creators()) {
-        Rule::LevelsListCreator.unless(create.creators().all(|c| new.users.get(c).is_none()))?;
+        Rule::LevelsListCreator.unless(create.creators().all(|c| !new.lists(c)))?;
     }
     // Rule 10.5. Levels under another state key govern nothing, and have no predecessor to Synapse.
     match powers.levels() {
@@ -97,8 +100,10 @@ pub fn check(
 
 /// The power level of the event's sender according to `auth`, its own `auth_events`. This leads
 /// the reverse topological power ordering.
-pub fn sender_power(version: RoomVersion, event: &AuthFields, auth: &mut impl AuthState) -> i64 {
-    // Only the create event itself has none to cite.
-    let Some(create) = auth.get(Key::CREATE) else { return 0 };
-    RoomView { version, create, state: auth }.powers().of(event.sender())
+pub fn sender_power(version: RoomVersion, event: &AuthFields, auth: &mut impl AuthState) -> Power {
+    // Only the create event itself has none to cite. Of accepted events, only the creator's first
+    // join can cite an unreadable level, and Synapse then fails to sort it.
+    let power =
+        RoomView::new(version, auth).and_then(|mut room| room.powers().of(event.sender()).ok());
+    power.unwrap_or(0.into())
 }

@@ -14,7 +14,7 @@ const KNOWN_VERSIONS: &str = "1 2 3 4 5 6 7 8 9 10 11 12 \
 /// Who made the room.
 #[derive(Debug)]
 pub(crate) struct Create {
-    /// Whose first join needs no invitation. Version 10 lets the content name anyone, or no user.
+    /// Whose first join needs no invitation. Before version 11 the content names anyone, or no user.
     pub creator: Option<Key>,
     /// The creator and any additional ones, sorted.
     creators: Box<[Key]>,
@@ -38,7 +38,7 @@ impl Create {
         let creator = if version.creator_is_sender() {
             Some(names.user(pdu.sender()))
         } else {
-            // Rule 1.4 of version 10.
+            // Rule 1.4 of versions 6 to 10.
             creator.ok_or(Rule::CreateWithoutCreator)?.as_str().map(|user| names.user(&user))
         };
         let mut creators = Vec::from_iter(creator);

@@ -44,10 +44,6 @@ impl<'a> Json<'a> {
         json::string(self.0)
     }
 
-    pub(crate) fn as_int(self) -> Option<i64> {
-        json::integer(self.0)
-    }
-
     pub(crate) fn is_true(self) -> bool {
         self.0 == "true"
     }

@@ -1,4 +1,4 @@
-//! The authorisation rules of Matrix room versions 10, 11 and 12.
+//! The authorisation rules of Matrix room versions 6 to 12.
 //!
 //! An event is read once, into [`AuthFields`]: a few words that hold all that the rules need, with
 //! every name replaced by a number from [`Names`]. State resolution checks the same event again and
@@ -23,6 +23,7 @@ mod json;
 mod member;
 mod names;
 mod patterns;
+mod power;
 mod power_levels;
 mod rule;
 mod third_party;
@@ -32,5 +33,6 @@ pub use auth_fields::{AuthFields, Membership};
 pub use check::{AuthEvent, check, check_auth_events, sender_power};
 pub use names::{Key, Mark, Names};
 pub use patterns::{PackedAuthFields, Patterns};
+pub use power::Power;
 pub use rule::Rule;
 pub use view::AuthState;

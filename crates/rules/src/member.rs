@@ -22,6 +22,12 @@ pub(crate) fn check(
     // Synapse holds the target to rule 4 too. The sender has passed it, so is on the right server.
     Rule::MemberMalformed.unless(change.target_server != TargetServer::Missing)?;
     Rule::NotFederated.unless(room.federates() || change.target_server == TargetServer::Same)?;
+    // Synapse reads these levels for every member event, and before version 10 that can fail.
+    if !room.version.integer_power_levels() {
+        let powers = room.powers();
+        powers.of(sender).and(powers.of(target))?;
+        powers.level(Level::Invite).and(powers.level(Level::Ban))?;
+    }
 
     match change.membership {
         Join => join(sender, target, via, room),
@@ -61,7 +67,7 @@ fn join(
             let member = authoriser.filter(|&user| user != sender && room.is_joined(user));
             let member = member.ok_or(Rule::JoinNotAuthorised)?;
             let powers = room.powers();
-            Rule::JoinNotAuthorised.unless(powers.of(member) >= powers.level(Level::Invite))
+            Rule::JoinNotAuthorised.unless(powers.of(member)? >= powers.level(Level::Invite)?)
         }
         JoinRule::Unknown => Err(Rule::JoinRuleForbids),
     }
@@ -89,25 +95,25 @@ fn invite(sender: Key, target: Key, room: &mut RoomView<impl AuthState>) -> Resu
     let settled = sender == target || matches!(room.membership(target), Some(Join | Ban));
     Rule::InviteTargetJoinedOrBanned.unless(!settled)?;
     let powers = room.powers();
-    Rule::InvitePower.unless(powers.of(sender) >= powers.level(Level::Invite))
+    Rule::InvitePower.unless(powers.of(sender)? >= powers.level(Level::Invite)?)
 }
 
 /// Rules 5.5.2 to 5.5.5.
 fn kick(sender: Key, target: Key, room: &mut RoomView<impl AuthState>) -> Result<(), Rule> {
     Rule::KickSenderNotJoined.unless(room.is_joined(sender))?;
     let powers = room.powers();
-    let power = powers.of(sender);
-    let may_unban = power >= powers.level(Level::Ban);
+    let power = powers.of(sender)?;
+    let may_unban = power >= powers.level(Level::Ban)?;
     Rule::UnbanPower.unless(may_unban || room.membership(target) != Some(Ban))?;
-    Rule::KickPower.unless(power >= powers.level(Level::Kick) && power > powers.of(target))
+    Rule::KickPower.unless(power >= powers.level(Level::Kick)? && power > powers.of(target)?)
 }
 
 /// Rule 5.6.
 fn ban(sender: Key, target: Key, room: &mut RoomView<impl AuthState>) -> Result<(), Rule> {
     Rule::BanSenderNotJoined.unless(room.is_joined(sender))?;
     let powers = room.powers();
-    let power = powers.of(sender);
-    Rule::BanPower.unless(power >= powers.level(Level::Ban) && power > powers.of(target))
+    let power = powers.of(sender)?;
+    Rule::BanPower.unless(power >= powers.level(Level::Ban)? && power > powers.of(target)?)
 }
 
 /// Rule 5.7.

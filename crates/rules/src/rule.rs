@@ -52,7 +52,7 @@ rules! {
      3 CreateHasAuthEvents         "1.1"     "a create event has auth_events"
      4 CreateRoomId                "1.2"     "the room ID names another server than the creator's"
      5 CreateUnknownVersion        "1.3"     "a create event names an unknown room version"
-     6 CreateWithoutCreator        "1.4 of version 10" "a create event names no creator"
+     6 CreateWithoutCreator        "1.4 of versions 6 to 10" "a create event names no creator"
      7 CreateBadAdditionalCreators "1.4"     "additional_creators is not a list of user IDs"
      8 NoCreateEvent               "2"       "no accepted create event stands behind the event"
      9 DuplicateAuthEvent          "3.1"     "two auth_events have the same type and state key"
@@ -98,6 +98,7 @@ rules! {
     49 EventLevelAboveSender       "10.8"    "an event or notification level is set above the sender's"
     50 UserLevelNotBelowSender     "10.9"    "the level of a user who is not below the sender is changed"
     51 UserLevelAboveSender        "10.10"   "a user is raised above the sender"
+    52 LevelUnreadable             "on levels before version 10" "a power level that the rules must read is no number"
 }
 
 impl Rule {

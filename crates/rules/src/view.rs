@@ -4,12 +4,9 @@ use roomstate_event::RoomVersion;
 
 use crate::auth_fields::{JoinRule, Kind};
 use crate::power_levels::{Level, PowerLevels};
-use crate::{AuthFields, Key, Membership};
+use crate::{AuthFields, Key, Membership, Power, Rule};
 
-/// The "infinite" power of a version 12 creator: one more than canonical JSON can write.
-const CREATOR_POWER: i64 = 1 << 53;
-
-/// The creator's power in an earlier version, until there are power levels.
+/// The creator's power before version 12, until there are power levels.
 const FOUNDING_POWER: i64 = 100;
 
 /// The accepted events that an event is checked against.
@@ -33,9 +30,16 @@ pub(crate) struct RoomView<'a, S> {
     pub version: RoomVersion,
     pub create: AuthFields,
     pub state: &'a mut S,
+    /// The state's power levels, once they have been read.
+    power_levels: Option<Option<AuthFields>>,
 }
 
-impl<S: AuthState> RoomView<'_, S> {
+impl<'a, S: AuthState> RoomView<'a, S> {
+    /// `None` if the state has no create event.
+    pub(crate) fn new(version: RoomVersion, state: &'a mut S) -> Option<Self> {
+        Some(RoomView { version, create: state.get(Key::CREATE)?, state, power_levels: None })
+    }
+
     pub(crate) fn federates(&self) -> bool {
         matches!(self.create.facts().kind, Kind::Create { federates: true })
     }
@@ -60,7 +64,8 @@ impl<S: AuthState> RoomView<'_, S> {
     }
 
     pub(crate) fn powers(&mut self) -> Powers {
-        let event = self.state.get(Key::POWER_LEVELS);
+        let event =
+            self.power_levels.get_or_insert_with(|| self.state.get(Key::POWER_LEVELS)).clone();
         Powers { version: self.version, create: self.create.clone(), event }
     }
 }
@@ -73,25 +78,27 @@ pub(crate) struct Powers {
 }
 
 impl Powers {
-    pub(crate) fn of(&self, user: Key) -> i64 {
+    pub(crate) fn of(&self, user: Key) -> Result<Power, Rule> {
         let is_creator = self.create.create().is_some_and(|create| create.is_creator(user));
         match self.levels() {
-            _ if is_creator && self.version.privileged_creators() => CREATOR_POWER,
-            Some(levels) => levels.users.get(user).unwrap_or(levels.get(Level::UsersDefault)),
-            None if is_creator => FOUNDING_POWER,
-            None => 0,
+            _ if is_creator && self.version.privileged_creators() => Ok(Power::CREATOR),
+            Some(levels) => levels.of_user(user),
+            None if is_creator => Ok(FOUNDING_POWER.into()),
+            None => Ok(0.into()),
         }
     }
 
-    pub(crate) fn level(&self, level: Level) -> i64 {
-        self.levels().map_or(level.default_value(), |levels| levels.get(level))
+    pub(crate) fn level(&self, level: Level) -> Result<Power, Rule> {
+        self.levels().map_or(Ok(level.default_value()), |levels| levels.get(level))
     }
 
-    pub(crate) fn required_to_send(&self, event: &AuthFields) -> i64 {
+    pub(crate) fn required_to_send(&self, event: &AuthFields) -> Result<Power, Rule> {
         let default =
             if event.key().is_some() { Level::StateDefault } else { Level::EventsDefault };
-        let by_type = self.levels().and_then(|levels| levels.events.get(event.facts().event_type));
-        by_type.unwrap_or(self.level(default))
+        match self.levels() {
+            Some(levels) => levels.of_event_type(event.facts().event_type, default),
+            None => Ok(default.default_value()),
+        }
     }
 
     pub(crate) fn levels(&self) -> Option<&PowerLevels> {

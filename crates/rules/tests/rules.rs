@@ -11,9 +11,10 @@ use roomstate_rules::{
     AuthEvent, AuthFields, Key, Names, Rule, check, check_auth_events, sender_power,
 };
 
-const CASES: [&str; 4] = [
+const CASES: [&str; 5] = [
     include_str!("cases/create.txt"),
     include_str!("cases/member.txt"),
+    include_str!("cases/old_versions.txt"),
     include_str!("cases/power_levels.txt"),
     include_str!("cases/third_party.txt"),
 ];
@@ -115,7 +116,7 @@ fn the_power_of_a_sender() {
         let mut room = Room::with(version, lines);
         let event = room.auth_fields(&room.event(JOIN));
         let mut auth = |key| room.state.get(&key).cloned();
-        assert_eq!(sender_power(version, &event, &mut auth), expected, "{lines:?}");
+        assert_eq!(sender_power(version, &event, &mut auth).clamped(), expected, "{lines:?}");
     }
 }
 
@@ -169,7 +170,7 @@ fn rewinding_forgets_the_names_since_the_mark_and_no_others() {
 /// The count of keys is what an invite is charged for, and the signer is what a store saves.
 #[test]
 fn an_invite_s_keys_are_counted_and_its_signer_is_remembered() {
-    let (version, lines) = rooms(CASES[3]).remove(0);
+    let (version, lines) = rooms(CASES[4]).remove(0);
     let accepted = lines.iter().map(String::as_str).filter(|line| !line.contains(" => "));
     let mut lines = Vec::from_iter(accepted);
     lines.truncate(1 + lines.iter().position(|line| line.contains("signed")).unwrap());

@@ -113,7 +113,7 @@ struct Author {
 impl Author {
     fn new(seed: u64, users: usize) -> Author {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let version = RoomVersion::ALL[(seed % 3) as usize];
+        let version = crate::hostile::version_of(seed);
         let [strife, skew] = [[2, 10, 30], [0, 10, 50]].map(|odds| *odds.choose(&mut rng).unwrap());
         let reference = Reference::new(version, Variant::Right);
         Author { rng, version, users, strife, skew, reference, events: Vec::new() }

@@ -16,7 +16,7 @@ use crate::invalid::require;
 
 /// `RSC`, and the version of the format.
 const MAGIC: [u8; 4] = *b"RSC\x01";
-/// Room version 10 allows 255 characters of any width.
+/// Room versions before 11 allow 255 characters of any width.
 const MAX_NAME_BYTES: usize = 4 * 255;
 /// About how many new ones an event brings that is far from the others: its own, and those it cites.
 const HASHES_PER_EVENT: usize = 4;

@@ -50,7 +50,7 @@ pub struct Args {
     /// minutes, and gigabytes of memory and disk.
     #[arg(long, default_value_t = 0.02, value_parser = parse_scale)]
     scale: f64,
-    /// 10, 11 or 12.
+    /// From 6 to 12.
     #[arg(long, default_value = "12")]
     room_version: RoomVersion,
     /// The same seed gives the same room.

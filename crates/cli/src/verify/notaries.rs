@@ -28,7 +28,7 @@ fn parse(text: &str, own_keys: &Keys) -> Result<Notarised> {
     if !create.version().room_id_is_create_id() {
         create
             .verify(own_keys)
-            .context("a version 10 or 11 create event needs a key from --keys")?;
+            .context("before version 12, a create event needs a key from --keys")?;
     }
     let mut room = NotarisedKeys::of(&create).context("the room names no notaries")?;
     let mut event_keys = Keys::clone(room.event_keys());

@@ -29,7 +29,7 @@ pub(super) const MAX_SIGNER_BYTES: usize = 4 * MAX_IDENTIFIER_LEN;
 impl Pdu {
     /// Whether the sender, room ID, type or state key takes over 255 bytes.
     ///
-    /// This is only ever so in room version 10, where Synapse keeps an event that is within 255
+    /// This is only ever so before room version 11, where Synapse keeps an event that is within 255
     /// *characters*, and rejects it.
     pub fn has_overlong_identifier(&self) -> bool {
         self.identifiers().iter().any(|(_, text)| text.len() > MAX_IDENTIFIER_LEN)

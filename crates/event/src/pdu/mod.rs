@@ -193,7 +193,14 @@ impl Pdu {
         match self.event_type() {
             POWER_LEVELS | THIRD_PARTY_INVITE => true,
             CREATE => !self.version.updated_redaction(),
-            _ => self.membership() == Some(r#""invite""#),
+            _ => match self.membership() {
+                Some(r#""invite""#) => true,
+                // A redacted copy does not show whether the join had an authoriser.
+                Some(r#""join""#) => {
+                    self.version.restricted_joins() && !self.version.redaction_keeps_authoriser()
+                }
+                _ => false,
+            },
         }
     }
 

@@ -30,7 +30,8 @@ impl Pdu {
         copy
     }
 
-    /// The event that this one redacts, if it is a redaction. Version 10 names it beside the content.
+    /// The event that this one redacts, if it is a redaction. Before version 11 it is named beside
+    /// the content.
     pub fn redacts(&self) -> Option<crate::EventId> {
         let place =
             if self.version.updated_redaction() { self.content() } else { self.str(self.extra) };
@@ -63,12 +64,16 @@ impl Pdu {
                     let signed = json::members(value).filter(|(key, _)| key == "signed");
                     return Some((key, Cow::Owned(json::object(signed))));
                 }
-                (MEMBER, "membership" | "join_authorised_via_users_server")
+                (MEMBER, "membership")
                 | (CREATE, "creator")
-                | (JOIN_RULES, "join_rule" | "allow")
+                | (JOIN_RULES, "join_rule")
                 | (POWER_LEVELS, "ban" | "kick" | "redact" | "state_default")
                 | (POWER_LEVELS, "events" | "events_default" | "users" | "users_default")
                 | (HISTORY_VISIBILITY, "history_visibility") => true,
+                (JOIN_RULES, "allow") => self.version.restricted_joins(),
+                (MEMBER, "join_authorised_via_users_server") => {
+                    self.version.redaction_keeps_authoriser()
+                }
                 (POWER_LEVELS, "invite") | (REDACTION, "redacts") => updated,
                 _ => false,
             };

@@ -141,7 +141,8 @@ impl Pdu {
 
     /// `Some` for a join that names an authoriser, with that user's server if it has one.
     pub(super) fn authorising_server(&self) -> Option<Option<Cow<'_, str>>> {
-        if self.event_type() != MEMBER || self.usual_membership().is_some() {
+        let may_name_one = self.event_type() == MEMBER && self.version.restricted_joins();
+        if !may_name_one || self.usual_membership().is_some() {
             return None;
         }
         let user = json::get(self.content(), "join_authorised_via_users_server")?;

@@ -37,7 +37,7 @@ impl Template {
         }
         let content = json::canonical_within(self.content.as_bytes(), json::MAX_NESTING - 1)?;
         require(content.starts_with('{'), "content", "be an object")?;
-        // Version 10 has a redaction's target beside the content.
+        // Before version 11, a redaction's target is beside the content.
         let is_old_redaction = self.event_type == REDACTION && !version.updated_redaction();
         let redacts =
             json::get(&content, "redacts").filter(|it| is_old_redaction && it.starts_with('"'));

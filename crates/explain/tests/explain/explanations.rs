@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use rayon::prelude::*;
 use roomstate_certificate::At;
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, json};
 use roomstate_explain::{
     Contest, Explanation, Outcome, Phase, Question, RollbackKind, TieBreak, explain,
 };
@@ -125,7 +125,11 @@ fn assert_reasons_hold(contest: &Contest, events: &HashMap<EventId, &Pdu>, conte
                 events[&winner.event_id].auth_events().contains(&loser.event_id)
             }
             TieBreak::AuthEvents => winner.phase == Phase::Power,
-            TieBreak::Power => winner.phase == Phase::Power && loser.rank > winner.rank,
+            TieBreak::Power => {
+                // Levels beyond JSON's integers are shown as the last of those.
+                let are_clamped = is_tied && winner.rank.abs() == json::MAX_INTEGER;
+                winner.phase == Phase::Power && (loser.rank > winner.rank || are_clamped)
+            }
             TieBreak::Mainline => loser.phase == Phase::Mainline && loser.rank < winner.rank,
             TieBreak::Timestamp => is_tied && times[0] < times[1],
             TieBreak::EventId => {

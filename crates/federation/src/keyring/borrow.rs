@@ -1,6 +1,6 @@
 //! Keys that their own server can no longer give, for a server that has no notaries of its own.
 //!
-//! A room that names notaries needs this only for a create event of version 10 or 11. In any other
+//! A room that names notaries needs this only for a create event before version 12. In any other
 //! room, one newcomer that joins and vanishes would otherwise stop every later one for good. Those
 //! who are asked come from our own settings, as notaries do, but they are believed far less: never
 //! about a server that has told us any key itself, and never about a witness.

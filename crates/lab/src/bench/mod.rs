@@ -43,7 +43,7 @@ pub struct Args {
     /// The share of the full size. The targets are set for 1, which takes about 15 minutes and 12 GiB.
     #[arg(long, default_value_t = 0.05, value_parser = parse_scale)]
     pub scale: f64,
-    /// 10, 11 or 12.
+    /// From 6 to 12.
     #[arg(long, default_value = "12")]
     pub room_version: RoomVersion,
     /// The same seed gives the same rooms.

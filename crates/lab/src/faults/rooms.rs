@@ -63,7 +63,7 @@ impl Rooms {
         let founder = servers.signing_keys().iter().find(|key| key.server() == events[0].origin());
         let founder = founder.context("the manifest is of another room")?.clone();
         let (mut keys, mut rooms) = (servers.keys(), vec![TestRoom::of(events)]);
-        for version in [RoomVersion::ALL[seed as usize % 2], RoomVersion::V12] {
+        for version in [RoomVersion::ALL[seed as usize % 6], RoomVersion::V12] {
             let room = hostile::long_room(seed, version, 3);
             for (server, key_id, key) in room.keys.iter() {
                 keys.insert(server, key_id, *key);

@@ -48,7 +48,7 @@ pub fn answer_alike(lab: &Lab) -> Result<()> {
     join_unverified(lab, &ada, room)?;
     join_unverified(lab, &tim, room)?;
     sam.set_level(room, ada.id(), 50)?;
-    sam.set(room, "m.room.join_rules", json!({"join_rule": "knock"}))?;
+    sam.set(room, "m.room.join_rules", json!({"join_rule": lab.closed_join_rule()}))?;
     agree(room, &[&sam, &ada, &tim])?;
     // Our two servers know each other only from Synapse's events.
     let topic = ada.set(room, "m.room.topic", json!({"topic": "Questions"}))?;
@@ -130,6 +130,9 @@ impl Examiner<'_> {
         self.alike(&path("leave", member), None, |it: prepare_leave_event::v1::Response| {
             cited(it.event)
         })?;
+        if !self.lab.version.knocking() {
+            return Ok(());
+        }
         self.alike(&path("knock", outsider), None, |it: prepare_knock_event::v1::Response| {
             cited(it.event)
         })

@@ -14,7 +14,7 @@ pub fn both_ways(lab: &Lab) -> Result<()> {
     let resident = &lab.resident()?;
     let (sam, ada) = (&lab.synapse_user("sam")?, &User::of(resident, "ada"));
     for (host, guest, whose) in [(sam, ada, "Synapse's"), (ada, sam, "our")] {
-        let room = &host.create_room(lab.version, "knock")?;
+        let room = &host.create_room(lab.version, lab.closed_join_rule())?;
         let story = Story { lab, resident, host, guest, room };
         lab.step(&format!("knocks and invites, from outside {whose} room"), || {
             story.at_the_door()
@@ -26,7 +26,9 @@ pub fn both_ways(lab: &Lab) -> Result<()> {
             marked_event(lab, resident, (ada, sam), room)
         })?;
         lab.step(&format!("leaving, coming back and a ban in {whose} room"), || story.out_again())?;
-        lab.step(&format!("a join of {whose} restricted room"), || story.restricted())?;
+        if lab.version.restricted_joins() {
+            lab.step(&format!("a join of {whose} restricted room"), || story.restricted())?;
+        }
     }
     Ok(())
 }
@@ -44,8 +46,12 @@ impl Story<'_> {
     fn at_the_door(&self) -> Result<String> {
         let Self { host, guest, room, .. } = *self;
         refused(guest.join(room, host.server()))?;
-        guest.knock(room, host.server())?;
-        self.host_sees("knock")?;
+        if self.lab.version.knocking() {
+            guest.knock(room, host.server())?;
+            self.host_sees("knock")?;
+        } else {
+            refused(guest.knock(room, host.server()))?;
+        }
 
         self.invite()?;
         guest.leave(room)?;
@@ -170,12 +176,13 @@ pub fn has_membership(observer: &User, room: &str, user: &str, membership: &str)
     })
 }
 
-/// A public room, and one that only its members may join.
+/// A public room, and one that only its members may join. Before version 8, both are public.
 fn restricted_room(lab: &Lab, host: &User) -> Result<(String, String)> {
     let lobby = host.create_room(lab.version, "public")?;
     let room = host.create_room(lab.version, "invite")?;
     let allow = json!([{"type": "m.room_membership", "room_id": lobby}]);
-    host.set(&room, "m.room.join_rules", json!({"join_rule": "restricted", "allow": allow}))?;
+    let rule = if lab.version.restricted_joins() { "restricted" } else { "public" };
+    host.set(&room, "m.room.join_rules", json!({"join_rule": rule, "allow": allow}))?;
     Ok((lobby, room))
 }
 

@@ -80,6 +80,11 @@ impl<'a> Lab<'a> {
         new_key(host, &mut self.random.lock())
     }
 
+    /// The join rule `knock`, or `invite` in the room version that has no knocks.
+    pub fn closed_join_rule(&self) -> &'static str {
+        if self.version.knocking() { "knock" } else { "invite" }
+    }
+
     /// A number below `bound`.
     pub fn roll(&self, bound: usize) -> usize {
         self.random.lock().random_range(0..bound)

@@ -26,7 +26,9 @@ pub fn beside_synapse(lab: &Lab) -> Result<()> {
     lab.step("a member's events reach Synapse through any resident", || servers.any_resident())?;
     lab.step("Synapse answers a member's invites through that member", || servers.inviting())?;
     lab.step("a member's further users answer Synapse's invites", || servers.being_invited())?;
-    lab.step("joins of a restricted room, on a member and beside it", || servers.restricted())?;
+    if lab.version.restricted_joins() {
+        lab.step("joins of a restricted room, on a member and beside it", || servers.restricted())?;
+    }
     lab.step("a member becomes a resident while Synapse talks", || servers.settling())
 }
 
@@ -69,7 +71,8 @@ impl Servers<'_> {
     /// Synapse is not in the room, and knows no server in it but the member.
     fn inviting(&self) -> Result<String> {
         let (sam, mia) = (&self.lab.synapse_user("sam")?, &User::of(&self.member, "mia"));
-        let (admin, room) = (&User::of(&self.host, "admin"), &self.our_room("knock")?);
+        let (admin, room) =
+            (&User::of(&self.host, "admin"), &self.our_room(self.lab.closed_join_rule())?);
         self.shown(room, &admin.set_level(room, mia.id(), 50)?)?;
         let invite = |user: &User| {
             self.shown(room, &mia.set_membership(room, user.id(), "invite")?)?;
@@ -79,8 +82,10 @@ impl Servers<'_> {
         let stranger = self.lab.resident()?;
         for guest in [&User::of(&stranger, "eve"), sam] {
             refused(guest.join(room, self.member.name()))?;
-            guest.knock(room, self.member.name())?;
-            is_now(guest, "knock")?;
+            if self.lab.version.knocking() {
+                guest.knock(room, self.member.name())?;
+                is_now(guest, "knock")?;
+            }
 
             invite(guest)?;
             guest.leave(room)?;

@@ -51,8 +51,8 @@ pub struct Args {
     /// The `roomstate` program. By default, the one beside this program.
     #[arg(long)]
     roomstate: Option<PathBuf>,
-    /// A room version to run in. May be repeated [default: 10, 11 and 12].
-    #[arg(long, value_parser = ["10", "11", "12"])]
+    /// A room version to run in. May be repeated [default: all, from 6 to 12].
+    #[arg(long, value_parser = RoomVersion::ALL.map(RoomVersion::as_str))]
     room_version: Vec<String>,
     /// A scenario to run. May be repeated [default: all].
     #[arg(long, value_parser = Vec::from_iter(SCENARIOS.iter().map(|it| it.0)))]

@@ -74,7 +74,7 @@ fn quarrel(lab: &Lab, room: &str, side: &Side, other: &Side) -> Result<()> {
         let actor = &side[lab.roll(2)];
         let target = [side, other][lab.roll(2)][1 + lab.roll(3)].id();
         let (member, word) = (&side[1 + lab.roll(3)], lab.roll(1000).to_string());
-        let join_rule = ["public", "public", "invite", "knock"][lab.roll(4)];
+        let join_rule = ["public", "public", "invite", lab.closed_join_rule()][lab.roll(4)];
         let renamed = json!({"membership": "join", "displayname": word});
         let outcome = match lab.roll(10) {
             0 => actor.set(room, "m.room.topic", json!({"topic": word})),

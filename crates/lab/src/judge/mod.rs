@@ -20,7 +20,6 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use roomstate_event::RoomVersion;
 use roomstate_rules::Rule;
 use roomstate_testkit::reference::Variant;
 use serde::Serialize;
@@ -73,11 +72,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(folder) = args.record {
         let create = |name| File::create(folder.join(name)).context("cannot write the recording");
         recording::write(create("hostile.jsonl.gz")?, recording::most_telling(hostile)?)?;
-        // Version 11 has little that one of its neighbours lacks.
-        let odd = odd.iter().filter(|trial| trial.case.version != RoomVersion::V11);
+        let odd = odd.iter().filter(|trial| is_worth_recording(&trial.case));
         recording::write(create("odd.jsonl.gz")?, odd)?;
     }
     Ok(if report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Versions 8, 10 and 12 have nearly all that the others have. The rooms under odd levels are
+/// large, and from version 10 those levels are simply rejected.
+fn is_worth_recording(Case { name, version, .. }: &Case) -> bool {
+    let is_rejected = name.starts_with("under the levels") && version.integer_power_levels();
+    matches!(version.number(), 8 | 10 | 12) && !is_rejected
 }
 
 /// The judge's findings.

@@ -42,7 +42,7 @@ pub struct Args {
     /// the default is kind to it: #open-harbor has 3.3.
     #[arg(long, default_value_t = 1.25)]
     churn: f64,
-    /// 10, 11 or 12.
+    /// From 6 to 12.
     #[arg(long, default_value = "12")]
     room_version: RoomVersion,
     /// How often to run each size.

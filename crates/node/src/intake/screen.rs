@@ -129,8 +129,8 @@ impl Intake {
         Ok(Screened::ParkedEvent(ParkedEvent { event, awaits }))
     }
 
-    /// Without its room, an event may be of version 10 or 11. For most events both give the same
-    /// ID. For the rest they differ in what is signed, so the sender's signature fits only one.
+    /// Without its room, an event may be of any version from 6 to 11. For most events all give the
+    /// same ID. Where they do not, they differ in what is signed, so the signature tells the ID.
     fn parse(&self, json: &[u8]) -> Result<Pdu, JobError> {
         let versions = self.possible_versions(json).map_err(JobError::malformed)?;
         let mut readings: Vec<_> = versions.into_iter().map(|it| Pdu::parse(json, it)).collect();
@@ -166,7 +166,7 @@ impl Intake {
         if is_create && (room_id.is_none() || is_empty("prev_events") && is_empty("auth_events")) {
             return Ok(vec![RoomVersion::of_create_event(event)?]);
         }
-        // Only the IDs of older rooms name a intake. Versions 10 and 11 differ in what is signed.
+        // Only the IDs of older rooms name a server.
         let is_hash = !room_id.ok_or(EventError::Missing("room_id"))?.contains(':');
         Ok(RoomVersion::ALL.into_iter().filter(|it| it.room_id_is_create_id() == is_hash).collect())
     }

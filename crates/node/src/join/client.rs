@@ -2,7 +2,7 @@
 
 use axum::http::StatusCode;
 use roomstate_certificate::{Invalid, Signed};
-use roomstate_event::{Pdu, RoomId};
+use roomstate_event::{Pdu, RoomId, RoomVersion};
 use roomstate_federation::{
     Client, ClientError, Keyring, Lane, MatrixError, Request, Response, escape,
 };
@@ -25,8 +25,8 @@ pub async fn ask_for_template(
     query: &TemplateQuery,
 ) -> Result<TemplateResponse, ClientError> {
     let (room_id, user) = (escape(room_id), escape(user));
-    let mut path =
-        format!("/_matrix/federation/v1/make_{membership}/{room_id}/{user}?ver=10&ver=11&ver=12");
+    let versions = RoomVersion::ALL.map(|version| format!("ver={version}")).join("&");
+    let mut path = format!("/_matrix/federation/v1/make_{membership}/{room_id}/{user}?{versions}");
     path.extend(query.to_pairs().iter().map(|(name, value)| format!("&{name}={}", escape(value))));
     let request = client.get(resident, path).lane(Lane::Join).timeout(Timers::DEFAULT.join_request);
     request.max_response_bytes(MAX_TEMPLATE_BYTES).send().await?.json().await

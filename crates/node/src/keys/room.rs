@@ -249,7 +249,7 @@ impl RoomKeys {
         }
     }
 
-    /// Nothing ties the ID of a version 10 or 11 room to its create event. So anybody could make up
+    /// Nothing ties the ID of a room before version 12 to its create event. So anybody could make up
     /// a create event that names notaries of their own, if their word counted for that event.
     pub(super) fn needs_own_sources(&self, event: &Pdu) -> bool {
         self.is_create(event) && !event.version().room_id_is_create_id()

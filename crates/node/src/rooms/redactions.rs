@@ -5,7 +5,7 @@
 
 use roomstate_event::{EventId, Pdu, json};
 use roomstate_protocol::Timers;
-use roomstate_room::{Position, Reach, Room};
+use roomstate_room::{Position, Power, Reach, Room};
 use roomstate_store::Database;
 
 use super::{LiveRoom, Priority, RoomHandle};
@@ -88,12 +88,13 @@ pub(crate) fn reach_under(levels: Option<&Pdu>, create: &Pdu, user: &str) -> Rea
         return Reach::Anybody;
     }
     let content = levels.map_or("{}", Pdu::content);
-    let level = |name| json::get(content, name).and_then(json::integer);
-    let listed = |list, name| json::get(json::get(content, list)?, name).and_then(json::integer);
-    let own = listed("users", user).or(level("users_default")).unwrap_or(0);
-    if own < listed("events", "m.room.redaction").or(level("events_default")).unwrap_or(0) {
+    let level_in = |object, name| Power::read(json::get(object, name)?, create.version());
+    let level = |name| level_in(content, name);
+    let listed = |list, name| level_in(json::get(content, list)?, name);
+    let own = listed("users", user).or(level("users_default")).unwrap_or(0.into());
+    if own < listed("events", "m.room.redaction").or(level("events_default")).unwrap_or(0.into()) {
         Reach::Nobody
-    } else if own < level("redact").unwrap_or(DEFAULT_REDACT_LEVEL) {
+    } else if own < level("redact").unwrap_or(DEFAULT_REDACT_LEVEL.into()) {
         Reach::OwnServer
     } else {
         Reach::Anybody

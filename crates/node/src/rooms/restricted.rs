@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use roomstate_event::{Pdu, SigningKey, json, server_of};
 use roomstate_federation::MatrixError;
 use roomstate_protocol::join::AUTHORISER;
-use roomstate_room::Position;
+use roomstate_room::{Position, Power};
 use serde_json::{Map, Value};
 
 use super::{Rooms, creators, membership_in};
@@ -112,6 +112,7 @@ fn allowed_rooms(room: &mut LiveRoom) -> Result<Option<Vec<String>>, JobError> {
     let present = room.present().state()?;
     let Some(rules) = room.setting(present, "m.room.join_rules")? else { return Ok(None) };
     let rule = json::get(rules.content(), "join_rule").and_then(json::string);
+    let rule = rule.filter(|rule| rules.version().has_join_rule(rule));
     let conditions = json::get(rules.content(), "allow").into_iter().flat_map(json::elements);
     let rooms = conditions
         .filter(|it| json::get(it, "type") == Some(r#""m.room_membership""#))
@@ -126,7 +127,7 @@ fn likely_authorisers(room: &mut LiveRoom) -> Result<Vec<String>, JobError> {
     if let Some(levels) = room.setting(present, "m.room.power_levels")? {
         let users = json::get(levels.content(), "users").into_iter().flat_map(json::members);
         let mut users: Vec<_> = users.collect();
-        users.sort_by_key(|(_, level)| std::cmp::Reverse(json::integer(level)));
+        users.sort_by_key(|(_, level)| std::cmp::Reverse(Power::read(level, levels.version())));
         named.extend(users.into_iter().map(|(user, _)| user.into()));
     }
     let mut users = Vec::new();

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use hashbrown::{HashMap, HashSet};
-use roomstate_rules::{Key, sender_power};
+use roomstate_rules::{Key, Power, sender_power};
 use smallvec::SmallVec;
 
 use super::replay::{Base, Written, replay};
@@ -169,7 +169,7 @@ fn sort<W: World>(
     Ok(order)
 }
 
-fn power_of_sender<W: World>(world: &mut W, event: Event) -> Result<i64, W::Error> {
+fn power_of_sender<W: World>(world: &mut W, event: Event) -> Result<Power, W::Error> {
     let (version, auth_fields, auth) =
         (world.version(), world.auth_fields(event)?, world.auth_events(event)?);
     let lookup = |world: &mut W, key| find(world, &auth, key);

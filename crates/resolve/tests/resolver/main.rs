@@ -7,7 +7,7 @@ mod vectors;
 
 use clap::ValueEnum;
 use rayon::prelude::*;
-use roomstate_event::{Pdu, RoomVersion};
+use roomstate_event::Pdu;
 use roomstate_testkit::compare::{self, assert_agrees, room_of};
 use roomstate_testkit::generate::{Recipe, Shape, generate};
 use roomstate_testkit::reference::{Reference, Variant};
@@ -48,7 +48,7 @@ fn generated_shapes() {
     seeds(shapes.len() as u64).for_each(|seed| {
         let shape = shapes[seed as usize % shapes.len()];
         let scale = if shape == Shape::Harbor { 0.0005 } else { 0.005 };
-        let recipe = Recipe::new(shape, RoomVersion::ALL[(seed as usize + 2) % 3], scale, seed);
+        let recipe = Recipe::new(shape, hostile::version_of(seed + 2), scale, seed);
         put_to_the_test(seed, &generate(&recipe).unwrap().events);
     });
 }

@@ -4,7 +4,7 @@ mod stored;
 
 use std::sync::Arc;
 
-use roomstate_event::{EventId, Pdu, server_of};
+use roomstate_event::{EventId, Pdu, RoomVersion, server_of};
 use smallvec::SmallVec;
 
 use crate::create::Create;
@@ -169,6 +169,12 @@ impl AuthFields {
         }
     }
 
+    /// Whether these are power levels with a value that is no level, as is allowed before version 10.
+    pub fn has_unreadable_levels(&self) -> bool {
+        self.facts().kind == Kind::Flawed(Rule::UserLevelsMalformed)
+            || self.power_levels().is_some_and(|levels| !levels.is_well_formed)
+    }
+
     pub(crate) fn create(&self) -> Option<&Create> {
         match self.detail()? {
             Detail::Create(create) => Some(create),
@@ -214,6 +220,7 @@ pub(crate) enum Kind {
     },
     Member(MemberChange),
     JoinRules(JoinRule),
+    Redaction,
     Other,
 }
 
@@ -285,10 +292,16 @@ impl Facts {
 
         if self.event_type == Symbol::POWER_LEVELS {
             Rule::LevelsWithoutStateKey.unless(self.key.is_some())?;
-            return Ok(Some(Detail::PowerLevels(PowerLevels::read(content, names)?)));
+            return Ok(Some(Detail::PowerLevels(PowerLevels::read(
+                content,
+                pdu.version(),
+                names,
+            )?)));
         }
         if self.key == Some(Key::JOIN_RULES) {
-            self.kind = Kind::JoinRules(JoinRule::read(content));
+            self.kind = Kind::JoinRules(JoinRule::read(content, pdu.version()));
+        } else if pdu.event_type() == "m.room.redaction" {
+            self.kind = Kind::Redaction;
         }
         Ok(None)
     }
@@ -305,6 +318,8 @@ impl Facts {
             content.pick(["join_authorised_via_users_server", "membership", "third_party_invite"]);
         let (target, membership) = pdu.state_key().zip(membership).ok_or(Rule::MemberMalformed)?;
         let membership = Membership::read(membership).ok_or(Rule::UnknownMembership)?;
+        Rule::UnknownMembership
+            .unless(membership != Membership::Knock || pdu.version().knocking())?;
 
         let target_server = match server_of(target) {
             Some(server) if server == pdu.origin() => TargetServer::Same,
@@ -317,7 +332,7 @@ impl Facts {
         match (membership, authoriser, third_party_invite) {
             // Rule 5.2, which Synapse applies to joins only. The signature belongs to a copy and
             // not to the event, so it is checked along with the sender's.
-            (Membership::Join, Some(authoriser), _) => {
+            (Membership::Join, Some(authoriser), _) if pdu.version().restricted_joins() => {
                 self.via = authoriser.as_str().map(|user| names.user(&user));
                 Ok(None)
             }
@@ -348,9 +363,9 @@ impl JoinRule {
     /// The specification is silent on a missing join rule; Synapse takes it for `invite`.
     pub(crate) const DEFAULT: JoinRule = JoinRule::Invite;
 
-    fn read(content: Json) -> JoinRule {
+    fn read(content: Json, version: RoomVersion) -> JoinRule {
         let Some(rule) = content.get("join_rule") else { return JoinRule::DEFAULT };
-        match rule.as_str().as_deref() {
+        match rule.as_str().as_deref().filter(|rule| version.has_join_rule(rule)) {
             Some("public") => JoinRule::Public,
             Some("invite") => JoinRule::Invite,
             Some("knock") => JoinRule::Knock,

@@ -10,6 +10,7 @@ const UNKNOWN: DecodeError = DecodeError("an event's auth fields are malformed")
 // The kind takes one byte. A membership has its own number, its target's server in the next two
 // bits, and whether it follows the create event in the bit after those.
 const OTHER: u8 = 0x40;
+const REDACTION: u8 = 0x41;
 const JOIN_RULES: u8 = 0x80;
 
 const MEMBERSHIPS: [Membership; 5] =
@@ -63,6 +64,7 @@ fn byte_of(kind: Kind) -> Option<u8> {
                 | u8::from(follows_create) << 5,
         ),
         Kind::JoinRules(rule) => Some(JOIN_RULES | index_in(&RULES, rule)?),
+        Kind::Redaction => Some(REDACTION),
         Kind::Other => Some(OTHER),
         Kind::Flawed(_) | Kind::Create { .. } => None,
     }
@@ -77,6 +79,7 @@ fn kind_of(byte: u8) -> Option<Kind> {
             follows_create: byte >> 5 == 1,
         }),
         OTHER => Kind::Other,
+        REDACTION => Kind::Redaction,
         _ => Kind::JoinRules(*RULES.get(usize::from(byte ^ JOIN_RULES))?),
     })
 }

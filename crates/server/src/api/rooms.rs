@@ -54,7 +54,7 @@ pub(super) struct CreateRoom {
     /// One of this server's users.
     #[schema(example = "@alice:example.org")]
     creator: String,
-    /// "10", "11" or "12", which is the default.
+    /// From "6" to "12", which is the default.
     #[schema(value_type = Option<String>)]
     room_version: Option<RoomVersion>,
     /// The default is "public".

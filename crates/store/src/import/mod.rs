@@ -269,13 +269,14 @@ impl Subject {
             Create::Among(_) if EventId::from_room_id(&self.room_id).is_some() => {
                 check(RoomVersion::V12)
             }
-            // These two give most events the same ID. Where they differ, the signature fits one.
-            Create::Among(_) => {
-                check(RoomVersion::V11).or_else(|error| match check(RoomVersion::V10) {
-                    closer @ (Ok(_) | Err(LineError::Lacking(_, Lack::WholeCopy))) => closer,
-                    Err(_) => Err(error),
-                })
-            }
+            // The others give most events the same ID. Where they differ, the signature tells it.
+            Create::Among(_) => check(RoomVersion::V11).or_else(|error| {
+                let older = RoomVersion::ALL.into_iter().filter(|it| *it < RoomVersion::V11);
+                let fits = |checked: &Result<_, _>| {
+                    matches!(checked, Ok(_) | Err(LineError::Lacking(_, Lack::WholeCopy)))
+                };
+                older.map(check).find(fits).unwrap_or(Err(error))
+            }),
         };
         checked.map_err(|error| match error {
             LineError::Lacking(..) => error,

@@ -128,8 +128,8 @@ impl Import<'_> {
     ) -> Result<HashMap<EventId, u32>, ImportError> {
         let (mut citations, mut seen) = (HashMap::<EventId, u32>::new(), Seen::new());
         let hasher = RandomState::new();
-        // Version 10 has the loosest limits, and the IDs do not matter here beyond telling repeats.
-        let parse = |line: &[u8]| Pdu::parse(line, RoomVersion::V10).ok();
+        // Version 6 has the loosest limits, and the IDs do not matter here beyond telling repeats.
+        let parse = |line: &[u8]| Pdu::parse(line, RoomVersion::V6).ok();
         file.for_each_line(self.threads, parse, |place, pdu| {
             observer.progress(Stage::FindingRoom, place.bytes_read);
             if let Some(pdu) = pdu.filter(|pdu| pdu.room_id() == room_id)
@@ -189,7 +189,7 @@ fn candidates(line: &[u8], keys: &Keys) -> Vec<Candidate> {
     let declared = RoomVersion::of_create_event(line).ok();
     let readings =
         RoomVersion::ALL.into_iter().filter_map(|version| Pdu::parse(line, version).ok());
-    // A redacted copy of a version 10 create event no longer declares its version.
+    // Before version 11, a redacted copy of a create event no longer declares its version.
     let fits =
         |pdu: &Pdu| declared == Some(pdu.version()) || (pdu.needs_whole() && !pdu.is_whole());
     let candidates = readings.filter(|pdu| begins_room(pdu) && fits(pdu));

@@ -13,7 +13,7 @@ pub const THIRD_PARTY_INVITE: &str = "m.room.third_party_invite";
 pub const AUTHORISER: &str = "join_authorised_via_users_server";
 
 const JOIN_RULE_NAMES: [&str; 5] = ["public", "invite", "knock", "restricted", "knock_restricted"];
-const NAMED_LEVELS: [&str; 7] =
+pub const NAMED_LEVELS: [&str; 7] =
     ["users_default", "events_default", "state_default", "ban", "kick", "redact", "invite"];
 const LEVELS: [i64; 9] = [-1, 0, 0, 25, 50, 50, 75, 100, 101];
 const BAD_USER_IDS: [&str; 6] = ["", "bob", "@bob", "bob:b.test", "@:", "@bob:not a host"];

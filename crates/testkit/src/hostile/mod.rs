@@ -2,13 +2,15 @@
 //!
 //! A handful of users fight over a room on branches that keep forking and merging, with lying
 //! clocks and careless `auth_events`, and build on each other's rejected events. `graph` chooses
-//! each event's parents, `acts` and `third_party` what it says, and this module what it cites.
+//! each event's parents, `acts` and `third_party` what it says, `spelling` how it writes power
+//! levels, and this module what it cites.
 //! The plain [`Reference`] resolver tells the state at each point, so that most events are accepted
 //! and the conflicts are real.
 
 mod acts;
 mod dice;
 mod graph;
+mod spelling;
 mod third_party;
 
 use std::collections::HashMap;
@@ -18,7 +20,7 @@ use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 
 use crate::reference::{Reference, StateMap, Variant};
-use acts::{Act, CREATE, JOIN_RULES, MEMBER, Said, Scene};
+use acts::{Act, CREATE, JOIN_RULES, MEMBER, POWER_LEVELS, Said, Scene};
 use dice::Dice;
 use graph::Graph;
 
@@ -50,7 +52,8 @@ pub fn room_of(seed: u64) -> HostileRoom {
 
 /// The version of [`room_of`] this seed.
 pub fn version_of(seed: u64) -> RoomVersion {
-    RoomVersion::ALL[(seed % 3) as usize]
+    // Versions 6 to 10 have much in common, and share one turn in three.
+    RoomVersion::ALL[[seed / 3 % 5, 5, 6][(seed % 3) as usize] as usize]
 }
 
 /// The room for this seed and version.
@@ -218,13 +221,17 @@ impl Author {
         if self.version.room_id_is_create_id() {
             auth_events.retain(|id| Some(*id) != create.map(Pdu::id));
         }
+        let mut content = act.content.clone();
+        if act.event_type == POWER_LEVELS && !self.version.integer_power_levels() {
+            spelling::respell_levels(&mut content, self.seed, &mut self.dice);
+        }
         let first_room_id = || format!("!hostile-{}-{}:a.test", self.version, self.seed);
         let template = Template {
             room_id: create.map_or_else(first_room_id, |create| create.room_id().to_owned()),
             sender: act.sender.to_owned(),
             event_type: act.event_type.to_owned(),
             state_key: act.state_key,
-            content: act.content.to_string(),
+            content: content.to_string(),
             prev_events,
             auth_events,
             // Nobody checks the depth, so nothing may rely on it.

@@ -1,9 +1,10 @@
 //! State resolution v2 and v2.1, step by step as the specification has them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 
 use roomstate_event::EventId;
-use roomstate_rules::{Key, check, sender_power};
+use roomstate_rules::{Key, Power, check, sender_power};
 
 use super::{Reference, State, Variant};
 use crate::graph::{EventSet, conflicted_subgraph, not_in_all, reach};
@@ -75,7 +76,7 @@ impl Reference {
     /// those still left.
     fn power_order(&self, events: &EventSet) -> Vec<EventId> {
         let mut left = Vec::from_iter(events.iter().copied());
-        left.sort_by_cached_key(|id| (-self.sender_power(id), self.tie_break(id)));
+        left.sort_by_cached_key(|id| (Reverse(self.sender_power(id)), self.tie_break(id)));
 
         let (mut order, mut placed) = (Vec::new(), EventSet::new());
         while !left.is_empty() {
@@ -88,9 +89,9 @@ impl Reference {
         order
     }
 
-    fn sender_power(&self, id: &EventId) -> i64 {
+    fn sender_power(&self, id: &EventId) -> Power {
         if self.variant == Variant::NoSenderPower {
-            return 0;
+            return 0.into();
         }
         let cited = self.state_of(self.auth_events(id));
         sender_power(self.version, &self.events[id].auth_fields, &mut self.reader(&cited))
