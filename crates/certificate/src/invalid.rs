@@ -2,7 +2,7 @@
 
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, SignatureError};
-use roomstate_resolve::{HistoryError, RULE_SET};
+use roomstate_resolve::{FalseClaim, HistoryError, RULE_SET};
 use roomstate_trie::ProofError;
 
 /// Why a certificate, a chunk or a fraud proof is refused.
@@ -56,6 +56,9 @@ pub enum Invalid {
     /// The computation gives another answer than the one it claims.
     #[error("the answer that it claims is not the one that follows from it")]
     WrongAnswer,
+    /// A verdict or a state that a history hints at does not follow from its events.
+    #[error("a verdict or a state that it hints at does not follow from its events")]
+    WrongHint,
     /// It rests on a basis that the verifier does not accept.
     #[error("it rests on the `{0}` basis, for which the verifier has no settings")]
     NoSuchTrust(&'static str),
@@ -85,6 +88,12 @@ pub enum Invalid {
 impl From<DecodeError> for Invalid {
     fn from(error: DecodeError) -> Self {
         Self::Malformed(error)
+    }
+}
+
+impl From<FalseClaim> for Invalid {
+    fn from(FalseClaim: FalseClaim) -> Self {
+        Self::WrongHint
     }
 }
 

@@ -45,7 +45,7 @@ impl OriginNote {
 
     /// The running hash after one more event.
     pub fn extend(running_hash: Hash, id: &EventId) -> Hash {
-        Hash::of(&[&[3], &running_hash.0, id.as_bytes()])
+        Hash::of_pair(3, &running_hash.0, id.as_bytes())
     }
 
     /// Signs a running hash.

@@ -1,6 +1,6 @@
 //! Checking a certificate on any basis.
 
-use crate::history::HistoryCheck;
+use crate::history::{HistoryCheck, Threads};
 use crate::invalid::require;
 use crate::steps::MAX_BYTES;
 use crate::{Conditional, Invalid, Kind, Trust, Verified};
@@ -15,6 +15,7 @@ pub fn verify(certificate: &[u8], trust: Trust) -> Result<Verified, Invalid> {
 /// Checks a certificate as it arrives. One on the `history` basis is never held whole.
 pub struct Verifier<'a> {
     trust: Trust<'a>,
+    threads: Threads,
     /// All of a certificate of steps, or what has come before the kind is known.
     held: Vec<u8>,
     history: Option<Box<HistoryCheck<'a>>>,
@@ -24,7 +25,12 @@ pub struct Verifier<'a> {
 impl<'a> Verifier<'a> {
     /// Starts on a certificate.
     pub fn new(trust: Trust<'a>) -> Self {
-        Self { trust, held: Vec::new(), history: None, refused: None }
+        Self::on(trust, Threads::default())
+    }
+
+    /// The same, with a say in which threads check a `history`.
+    pub fn on(trust: Trust<'a>, threads: Threads) -> Self {
+        Self { trust, threads, held: Vec::new(), history: None, refused: None }
     }
 
     /// Takes the next bytes. Once it has refused, it goes on refusing.
@@ -50,7 +56,7 @@ impl<'a> Verifier<'a> {
             self.held.extend_from_slice(prefix);
             bytes = rest;
             if self.held.len() == Kind::PREFIX && Kind::of(&self.held)? == Kind::History {
-                self.history = Some(Box::new(HistoryCheck::new(self.trust)));
+                self.history = Some(Box::new(HistoryCheck::new(self.trust, self.threads)));
             }
         }
         if let Some(history) = &mut self.history {

@@ -6,6 +6,7 @@
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use roomstate_certificate::history::Threads;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
@@ -19,6 +20,11 @@ pub fn simulate_threads(delay: fn() -> Option<Duration>) {
 
 pub(crate) fn threads_are_simulated() -> bool {
     SIMULATED_DELAY.get().is_some()
+}
+
+/// The threads on which blocking work may check a history.
+pub(crate) fn verifier_threads() -> Threads {
+    if threads_are_simulated() { Threads::Caller } else { Threads::Pool }
 }
 
 /// Starts work that takes long. It must not wait for any task: see `consume`.

@@ -98,11 +98,21 @@ pub(crate) fn verdict<W: World>(
         })?;
     }
     if let (Ok(()), Some(before)) = (verdict, before) {
-        verdict = judge(world, event, tracer, |world, key| {
-            Ok(Read { key, entry: world.entry(before, key)?, in_auth_events: false })
-        })?;
+        verdict = verdict_in_state(world, event, before, tracer)?;
     }
     Ok(verdict)
+}
+
+/// The last part of a [`verdict`], for an event that has passed the others.
+pub(crate) fn verdict_in_state<W: World>(
+    world: &mut W,
+    event: &AuthFields,
+    before: W::State,
+    tracer: &mut impl Tracer,
+) -> Result<Verdict, W::Error> {
+    judge(world, event, tracer, |world, key| {
+        Ok(Read { key, entry: world.entry(before, key)?, in_auth_events: false })
+    })
 }
 
 /// Checks the rules that depend on state, reading the state through `lookup`.

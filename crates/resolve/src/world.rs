@@ -37,6 +37,10 @@ pub trait World {
     /// Why something could not be read.
     type Error;
 
+    /// Whether every event has a greater number than its `auth_events`. That shortens the walk for
+    /// the conflicted subgraph, and changes no result.
+    const NUMBERS_ANCESTORS_FIRST: bool = false;
+
     /// The room's version.
     fn version(&self) -> RoomVersion;
 

@@ -12,7 +12,7 @@ const KNOWN_VERSIONS: &str = "1 2 3 4 5 6 7 8 9 10 11 12 \
     org.matrix.msc3757.10 org.matrix.msc3757.11 org.matrix.hydra.11";
 
 /// Who made the room.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Create {
     /// Whose first join needs no invitation. Before version 11 the content names anyone, or no user.
     pub creator: Option<Key>,

@@ -44,6 +44,11 @@ impl Patterns {
         PackedAuthFields { key, sender, model }
     }
 
+    /// Replaces a create event's auth fields by equal ones that no other `Patterns` refers to.
+    pub fn unshare_create(&mut self, create: PackedAuthFields) {
+        self.models[create.model as usize].unshare_create();
+    }
+
     /// The auth fields that were packed.
     #[inline]
     pub fn unpack(&self, packed: PackedAuthFields) -> AuthFields {

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::hostile;
-use roomstate_certificate::history::{HistoryWriter, Noted};
+use roomstate_certificate::history::{Hints, HistoryWriter, Noted, Parent};
 use roomstate_certificate::steps::{Anchor, Draft};
 use roomstate_certificate::{
     At, Checkpoint, Conditional, Finding, Invalid, Kind, OriginNote, Policy, Statement, Trust,
     Verified, verify,
 };
 use roomstate_event::{EventId, Keys, Pdu, SigningKey};
+use roomstate_resolve::History;
 use roomstate_room::{MemoryLog, Room};
 
 /// The verifier's witnesses.
@@ -100,8 +101,20 @@ impl Fixture {
 
     /// A certificate on the `history` basis.
     pub fn on_history(&mut self, at: &At, notes: Vec<OriginNote>, signed: bool) -> Vec<u8> {
+        self.on_history_in(1, at, notes, signed)
+    }
+
+    /// The same, cut into at most so many segments.
+    pub fn on_history_in(
+        &mut self,
+        segments: usize,
+        at: &At,
+        notes: Vec<OriginNote>,
+        signed: bool,
+    ) -> Vec<u8> {
         let sender = signed.then(|| self.sender.clone());
-        let mut prover = self.room.prove_history(at, notes, &self.keys, sender).unwrap();
+        let mut prover =
+            self.room.prove_history_in(segments, at, notes, &self.keys, sender).unwrap();
         std::iter::from_fn(|| prover.next(&mut self.room, &self.keys).unwrap()).flatten().collect()
     }
 
@@ -149,15 +162,45 @@ pub fn anchor(statement: &Statement, signers: &[&str]) -> Anchor {
 pub fn history(finding: &Finding, events: &[Pdu], notes: &[OriginNote], keys: &Keys) -> Vec<u8> {
     let position = |id: &EventId| events.iter().position(|pdu| pdu.id() == *id);
     let mut writer = HistoryWriter::new(finding, events.len(), notes.len(), false);
-    for (place, pdu) in events.iter().enumerate() {
-        let parents = pdu.prev_events().iter().chain(pdu.auth_events());
-        let distances = parents.map(|parent| place - position(parent).unwrap());
-        let is_noted = notes.iter().any(|note| note.events.contains(&pdu.id()));
-        writer.event(pdu, distances, keys, is_noted);
-    }
+    write_events(&mut writer, events, &true_hints(events), notes, keys);
     for note in notes {
         let noted = note.events.iter().map(|id| position(id).map_or(Noted::Other(*id), Noted::At));
         writer.note(&note.signature, &noted.collect::<Vec<_>>());
     }
     writer.take()
+}
+
+/// The verdict of each of these events, which have their ancestors first, and no segments.
+pub fn true_hints(events: &[Pdu]) -> Vec<Hints> {
+    let Some(create) = events.first() else { return Vec::new() };
+    let mut history = History::new(create);
+    let is_rejected = |pdu| {
+        let added = history.find_edges(pdu).ok().and_then(|edges| history.add(pdu, &edges).ok());
+        added.is_some_and(|event| history.verdict(event).is_err())
+    };
+    events
+        .iter()
+        .map(is_rejected)
+        .map(|is_rejected| Hints { is_rejected, ..Hints::default() })
+        .collect()
+}
+
+/// Writes the events of a [`history`], each with its hints.
+pub fn write_events(
+    writer: &mut HistoryWriter,
+    events: &[Pdu],
+    hints: &[Hints],
+    notes: &[OriginNote],
+    keys: &Keys,
+) {
+    let parent = |id: &EventId| {
+        let position = events.iter().position(|pdu| pdu.id() == *id).unwrap();
+        let pdu = &events[position];
+        Parent { position, key: pdu.state_key().map(|key| (pdu.event_type(), key)) }
+    };
+    for (pdu, &hints) in events.iter().zip(hints) {
+        let parents = pdu.prev_events().iter().chain(pdu.auth_events()).map(parent);
+        let is_noted = notes.iter().any(|note| note.events.contains(&pdu.id()));
+        writer.event(pdu, parents, hints, keys, is_noted);
+    }
 }

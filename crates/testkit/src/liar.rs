@@ -10,7 +10,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail};
-use roomstate_certificate::history::HistoryWriter;
+use roomstate_certificate::history::{Hints, HistoryWriter, Parent};
 use roomstate_certificate::steps::{self, Anchor, Draft, Plan, Transcript};
 use roomstate_certificate::{
     At, Claim, Finding, Hash, Kind, Link, Record, Roots, Signed, Statement, Testimony,
@@ -171,11 +171,13 @@ impl Liar {
         }
         positions.reverse();
         let mut writer = HistoryWriter::new(&self.finding(room, at)?, positions.len(), 0, true);
-        for (place, &position) in positions.iter().enumerate() {
+        for &position in &positions {
             let pdu = room.event_at(position)?;
             let place_of = |parent| positions.partition_point(|&earlier| earlier < parent);
-            let distances = room.parents_at(position).map(|parent| place - place_of(parent));
-            writer.event(&pdu, distances, keys, false);
+            let parent = |at| Parent { position: place_of(at), key: room.key_at(at) };
+            let hints =
+                Hints { is_rejected: room.verdict_at(position).is_err(), ..Hints::default() };
+            writer.event(&pdu, room.parents_at(position).map(parent), hints, keys, false);
         }
         writer.sign(sender);
         Ok(writer.take())

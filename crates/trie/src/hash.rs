@@ -37,7 +37,13 @@ impl Hash {
     /// The hash of a branch: `0x01 ‖ left ‖ right`.
     #[inline]
     pub fn branch([left, right]: &[Self; 2]) -> Self {
-        Self::of_two_blocks(1, &left.0, &right.0)
+        Self::of_pair(1, &left.0, &right.0)
+    }
+
+    /// The hash of `kind ‖ first ‖ second`.
+    #[inline]
+    pub fn of_pair(kind: u8, first: &[u8; 32], second: &[u8; 32]) -> Self {
+        Self::of_two_blocks(kind, first, second)
     }
 
     /// The same as [`Self::of`], for 56 to 119 bytes. Nearly all that is hashed has such a

@@ -4,8 +4,10 @@ use roomstate_event::codec::Write;
 use roomstate_event::{Keys, Pdu, SigningKey};
 use roomstate_trie::Hash;
 use sha2::{Digest, Sha256};
+use smallvec::SmallVec;
 
-use super::{NOTED_PER_FRAME, Noted};
+use super::context::{Context, Hints, Sender, Shape, member};
+use super::{LISTED_PER_FRAME, NOTED_PER_FRAME, Noted};
 use crate::statement::Purpose;
 use crate::wire::Encoder;
 use crate::{Finding, Kind, Signature, authorship};
@@ -16,6 +18,16 @@ pub struct HistoryWriter {
     ready: Vec<u8>,
     frame: Vec<u8>,
     digest: Sha256,
+    context: Context,
+}
+
+/// One of an event's `prev_events` or `auth_events`.
+#[derive(Clone, Copy, Debug)]
+pub struct Parent<'a> {
+    /// Where it is in the certificate.
+    pub position: usize,
+    /// Its type and state key, if it is a state event.
+    pub key: Option<(&'a str, &'a str)>,
 }
 
 impl HistoryWriter {
@@ -26,33 +38,65 @@ impl HistoryWriter {
         head.out.put_varint(events as u64);
         head.out.put_varint(notes as u64);
         head.out.push(signed.into());
-        let mut writer =
-            Self { ready: Kind::History.prefix(), frame: head.out, digest: Sha256::new() };
+        let mut writer = Self {
+            ready: Kind::History.prefix(),
+            frame: head.out,
+            digest: Sha256::new(),
+            context: Context::default(),
+        };
         writer.end_frame();
         writer
     }
 
-    /// Adds the next event. `distances` says how many events back each of its `prev_events` and
-    /// then its `auth_events` is. If it is `noted`, its origin's signature is left out.
-    pub fn event(
+    /// Adds the next event. `parents` are its `prev_events` and then its `auth_events`. If it is
+    /// `noted`, its origin's signature is left out.
+    pub fn event<'a>(
         &mut self,
         pdu: &Pdu,
-        mut distances: impl Iterator<Item = usize>,
+        mut parents: impl Iterator<Item = Parent<'a>>,
+        hints: Hints,
         keys: &Keys,
         noted: bool,
     ) {
-        for parents in [pdu.prev_events(), pdu.auth_events()] {
-            self.frame.put_varint(parents.len() as u64);
-            distances
-                .by_ref()
-                .take(parents.len())
-                .for_each(|back| self.frame.put_varint(back as u64));
+        let (prev_events, auth_events) = (pdu.prev_events().len(), pdu.auth_events().len());
+        self.frame.put_varint(Shape { prev_events, auth_events, hints }.encode());
+        for parent in parents.by_ref().take(prev_events) {
+            self.frame.put_varint((self.context.position - parent.position) as u64);
         }
-        authorship::attested(pdu, keys, noted.then(|| pdu.origin())).pack_body(&mut self.frame);
+        let auth: SmallVec<[_; 6]> = parents.take(auth_events).collect();
+        auth.iter()
+            .for_each(|parent| self.frame.put_varint(self.context.auth_code(parent.position)));
+        let sender = self.context.sender(pdu, auth.iter().map(|parent| member(parent.key)));
+        self.frame.put_varint(sender.encode());
+        if let Sender::OfServer(_) = sender {
+            self.frame.put_str(pdu.sender().split_once(':').unwrap_or_default().0);
+        }
+        let packing = self.context.packing((sender != Sender::SpeltOut).then(|| pdu.sender()));
+        let copy = authorship::attested(pdu, keys, noted.then(|| pdu.origin()));
+        copy.pack_body_in(&mut self.frame, packing);
+        self.context.advance(pdu, sender);
         self.end_frame();
     }
 
-    /// Adds the next origin note, after all events.
+    /// Says, after all events, whether a segment ends with the next event with which one may. If
+    /// so, these are the positions of its handovers, each with those of the entries that tell its
+    /// state from the previous one's. All are in order.
+    pub fn segment(&mut self, handovers: Option<&[(usize, Vec<usize>)]>) {
+        self.frame.push(handovers.is_some().into());
+        self.end_frame();
+        for (handover, listed) in handovers.unwrap_or_default() {
+            let mut above = handover + 1;
+            for (count, &position) in (1..).zip(listed.iter().rev()) {
+                self.frame.put_varint((std::mem::replace(&mut above, position) - position) as u64);
+                if count % LISTED_PER_FRAME == 0 {
+                    self.end_frame();
+                }
+            }
+            self.end_frame();
+        }
+    }
+
+    /// Adds the next origin note, after all events and segments.
     pub fn note(&mut self, signature: &Signature, events: &[Noted]) {
         signature.write(&mut self.frame);
         self.frame.put_varint(events.len() as u64);

@@ -12,6 +12,7 @@ mod honest;
 mod invites;
 mod join_proofs;
 mod rooms;
+mod segments;
 mod states;
 mod subgraph;
 mod witnesses;

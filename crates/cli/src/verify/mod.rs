@@ -75,7 +75,7 @@ pub struct Args {
     answer: Option<PathBuf>,
     #[command(flatten)]
     entries: EntryFiles,
-    /// How many threads check signatures [default: one for each core].
+    /// How many threads check a certificate on the `history` basis [default: one for each core].
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
     /// Print one JSON object a line.

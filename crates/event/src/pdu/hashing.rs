@@ -86,6 +86,16 @@ impl Pdu {
         self.whole || stripped.is_none()
     }
 
+    /// Like [`identify`](Self::identify), for a copy that is taken to be redacted whatever its
+    /// content hashes to. That spares one of the two hashes.
+    #[must_use]
+    pub(super) fn identify_redacted(&mut self) -> bool {
+        self.set_id(EventId::from_bytes(
+            Sha256::digest(self.with_hashes(self.outline(None))).into(),
+        ));
+        self.strip().is_none()
+    }
+
     /// The hash of this copy as it is.
     pub(super) fn content_hash(&self) -> [u8; 32] {
         Sha256::digest(self.outline(None).json).into()

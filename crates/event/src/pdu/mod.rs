@@ -16,6 +16,7 @@ use std::fmt;
 use smallvec::SmallVec;
 
 pub use limits::{MAX_AUTH_EVENTS, MAX_EVENT_BYTES, MAX_INPUT_BYTES, MAX_PREV_EVENTS};
+pub use pack::PackingContext;
 pub use template::Template;
 
 use crate::{EventId, RoomVersion, json, server_of};

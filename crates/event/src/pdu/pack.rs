@@ -87,6 +87,17 @@ const HINTED: u8 = 0x08;
 
 const NOT_CANONICAL: DecodeError = DecodeError("an event is not packed in its one proper way");
 
+/// What the reader of a stream of events knows before the next one, which can then be shorter.
+#[derive(Clone, Copy, Debug)]
+pub struct PackingContext<'a> {
+    /// The event's sender, if the stream has named it in some other way. It is then left out.
+    pub sender: Option<&'a str>,
+    /// The event's `origin_server_ts` is packed as its difference from this.
+    pub origin_server_ts: i64,
+    /// The event's `depth` is packed as its difference from this, in zigzag.
+    pub depth: u64,
+}
+
 impl Pdu {
     /// Packs the edges and the body: all but the room's ID and version.
     pub fn pack(&self, out: &mut Vec<u8>) {
@@ -111,9 +122,20 @@ impl Pdu {
     /// Packs all but the room's ID and version, `prev_events` and `auth_events`. Whoever holds
     /// many events can say those more briefly.
     pub fn pack_body(&self, out: &mut Vec<u8>) {
+        self.write_body(out, None);
+    }
+
+    /// Like [`pack_body`](Self::pack_body), for an event of a stream.
+    pub fn pack_body_in(&self, out: &mut Vec<u8>, context: PackingContext) {
+        self.write_body(out, Some(context));
+    }
+
+    fn write_body(&self, out: &mut Vec<u8>, context: Option<PackingContext>) {
         let [form, affixes] = self.header();
         out.extend_from_slice(&[form, affixes]);
-        out.put_str(self.sender());
+        if context.and_then(|context| context.sender).is_none() {
+            out.put_str(self.sender());
+        }
         if form & TYPE_BITS == TYPE_BITS {
             out.put_str(self.event_type());
         }
@@ -121,8 +143,11 @@ impl Pdu {
             out.put_str(self.state_key().unwrap_or_default());
         }
         out.put_str(split_content(self.content()).1);
-        out.put_varint(((self.origin_server_ts << 1) ^ (self.origin_server_ts >> 63)) as u64);
-        out.put_varint(self.depth);
+        let earlier_ts = context.map_or(0, |context| context.origin_server_ts);
+        out.put_varint(zigzag(self.origin_server_ts.wrapping_sub(earlier_ts)));
+        out.put_varint(
+            context.map_or(self.depth, |it| zigzag(self.depth.wrapping_sub(it.depth) as i64)),
+        );
         if form & ODD != 0 {
             out.put_str(self.str(self.extra));
             out.put_str(self.odd_hashes());
@@ -147,15 +172,44 @@ impl Pdu {
         prev_events: &[EventId],
         auth_events: &[EventId],
     ) -> Result<Pdu, DecodeError> {
-        let (mut event, header) =
-            Self::read_body(input, version, room_id, prev_events, auth_events)?;
-        event.check_fields()?;
+        let parents = [prev_events, auth_events];
+        let (mut event, header) = Self::read_body(input, None, version, room_id, parents)?;
+        event.check_unpacked(header, Self::identify)?;
+        Ok(event)
+    }
+
+    /// Like [`unpack_body`](Self::unpack_body), for what [`pack_body_in`](Self::pack_body_in) writes.
+    /// `parents` are the `prev_events` and the `auth_events`.
+    ///
+    /// A copy that spells out its content hash is taken to be redacted. Its ID is right in any case, and all that such
+    /// a lie achieves is that a whole copy does not count as one.
+    pub fn unpack_body_in(
+        input: &mut Reader,
+        context: PackingContext,
+        version: RoomVersion,
+        room_id: &str,
+        parents: [&[EventId]; 2],
+    ) -> Result<Pdu, DecodeError> {
+        let (mut event, header) = Self::read_body(input, Some(context), version, room_id, parents)?;
+        let has_hash = matches!(event.hashes, Hashes::Usual(_));
+        event.check_unpacked(
+            header,
+            if has_hash { Self::identify_redacted } else { Self::identify },
+        )?;
+        Ok(event)
+    }
+
+    fn check_unpacked(
+        &mut self,
+        header: [u8; 2],
+        identify: fn(&mut Self) -> bool,
+    ) -> Result<(), DecodeError> {
+        self.check_fields()?;
         // The header says whether the copy is whole, so it is compared once that is known.
-        if !(event.has_canonical_json() && event.identify() && event.header() == header) {
+        if !(self.has_canonical_json() && identify(self) && self.header() == header) {
             return Err(NOT_CANONICAL);
         }
-        event.check_size()?;
-        Ok(event)
+        Ok(self.check_size()?)
     }
 
     /// Like [`unpack_body`](Self::unpack_body), but takes the ID and the bytes on trust. It is only
@@ -168,7 +222,8 @@ impl Pdu {
         auth_events: &[EventId],
         id: EventId,
     ) -> Result<Pdu, DecodeError> {
-        let (mut event, _) = Self::read_body(input, version, room_id, prev_events, auth_events)?;
+        let (mut event, _) =
+            Self::read_body(input, None, version, room_id, [prev_events, auth_events])?;
         event.set_id(id);
         Ok(event)
     }
@@ -196,10 +251,10 @@ impl Pdu {
 
     fn read_body(
         input: &mut Reader,
+        context: Option<PackingContext>,
         version: RoomVersion,
         room_id: &str,
-        prev_events: &[EventId],
-        auth_events: &[EventId],
+        [prev_events, auth_events]: [&[EventId]; 2],
     ) -> Result<(Pdu, [u8; 2]), DecodeError> {
         // No event reaches beyond this, and the bound keeps hostile lengths from costing memory.
         let window = &input.rest()[..input.rest().len().min(2 * MAX_EVENT_BYTES)];
@@ -209,7 +264,7 @@ impl Pdu {
         }
 
         let [form, affixes] = body.array()?;
-        let sender = body.str()?;
+        let sender = context.and_then(|context| context.sender).map_or_else(|| body.str(), Ok)?;
         let known_type = TYPES.get(usize::from(form & TYPE_BITS)).copied();
         let event_type = known_type.map_or_else(|| body.str(), Ok)?;
         let state_key = match form & STATE_KEY_BITS {
@@ -221,9 +276,10 @@ impl Pdu {
         let start = STARTS.get(usize::from(affixes & START_BITS)).ok_or(NOT_CANONICAL)?;
         let end = ENDS.get(usize::from(affixes >> 4)).ok_or(NOT_CANONICAL)?;
         let content = &[start, body.str()?, end];
-        let zigzag = body.varint()?;
-        let origin_server_ts = (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64);
+        let earlier_ts = context.map_or(0, |context| context.origin_server_ts);
+        let origin_server_ts = earlier_ts.wrapping_add(from_zigzag(body.varint()?));
         let depth = body.varint()?;
+        let depth = context.map_or(depth, |it| it.depth.wrapping_add_signed(from_zigzag(depth)));
         let (extra, odd_hashes) =
             if form & ODD != 0 { (body.str()?, body.str()?) } else { ("", "") };
 
@@ -309,6 +365,14 @@ impl Pdu {
             && (extra.is_empty() || is_extra_object())
             && (hashes.is_empty() || is_canonical(hashes, 1))
     }
+}
+
+fn zigzag(number: i64) -> u64 {
+    ((number << 1) ^ (number >> 63)) as u64
+}
+
+fn from_zigzag(zigzag: u64) -> i64 {
+    (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)
 }
 
 /// The byte that says how an object starts and ends, and what lies between.

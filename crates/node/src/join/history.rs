@@ -114,8 +114,8 @@ impl Download<'_> {
         let (at, create) = (self.at.clone(), Some(self.create.id()));
         let checking = crate::blocking::consume(received, move |received| {
             let event_keys = event_keys.as_ref();
-            let mut verifier =
-                Verifier::new(Trust { create, event_keys, ..Trust::new(&at, &keys) });
+            let trust = Trust { create, event_keys, ..Trust::new(&at, &keys) };
+            let mut verifier = Verifier::on(trust, crate::blocking::verifier_threads());
             for piece in received {
                 verifier.feed(&piece)?;
             }

@@ -3,6 +3,7 @@
 use roomstate_rules::{Key, Names};
 use smallvec::SmallVec;
 
+use super::arrays::Arrays;
 use super::reuse::{Kept, Reuse};
 use super::{History, StateId};
 use crate::{Event, apply};
@@ -67,17 +68,22 @@ impl History {
     /// the tree of states with this history, and copies only the states that are ready to read.
     pub fn detach(&mut self, events: &[Event]) -> Detached {
         let parents = self.states_after(events);
-        let history = History {
+        Detached { history: History { arrays: self.arrays.clone(), ..self.share() }, parents }
+    }
+
+    /// A history with the same events and states, but without names, and without the arrays that
+    /// make any of the states ready to read.
+    pub(super) fn share(&mut self) -> Self {
+        Self {
             room_id: String::new().into(),
             names: Names::default(),
             events: self.events.share(),
             states: self.states.share(),
-            arrays: self.arrays.clone(),
+            arrays: Arrays::default(),
             reuse: Some(Reuse::default()),
             conflicts_met: 0,
             ..*self
-        };
-        Detached { history, parents }
+        }
     }
 
     /// Remembers a resolution that was [detached](Self::detach) from this very history.

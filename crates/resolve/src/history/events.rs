@@ -122,6 +122,12 @@ impl EventTable {
         }
     }
 
+    /// Gives this table a create event of its own. Every check clones that one's auth fields, and
+    /// threads that counted the same reference would all wait for one cache line.
+    pub fn unshare_create(&mut self) {
+        self.patterns.unshare_create(self.rows[0].auth_fields);
+    }
+
     pub fn len(&self) -> usize {
         self.ids.len()
     }

@@ -5,6 +5,7 @@
 
 mod arrays;
 mod checkpoint;
+mod claimed;
 mod column;
 mod detached;
 mod events;
@@ -16,6 +17,8 @@ mod reading;
 mod recall;
 mod reuse;
 mod saved;
+mod segment;
+mod small_merge;
 mod states;
 
 use std::ops::RangeInclusive;
@@ -25,12 +28,15 @@ use roomstate_event::{EventId, Pdu, RoomId, RoomVersion};
 use roomstate_rules::{AuthFields, Key, Names};
 
 use self::arrays::Arrays;
+pub use self::claimed::{ClaimedHistory, FalseClaim};
 pub use self::detached::{Detached, Resolution};
 use self::events::{Arrival, EventTable};
 pub use self::fork::{Fork, Past};
 pub use self::hosted::Hosted;
+use self::reading::few;
 use self::reuse::Reuse;
 pub use self::saved::Saved;
+pub use self::segment::SegmentResolver;
 use self::states::States;
 pub use self::states::{Change, Moment, Snapshot, StateId};
 use crate::closure::recount;
@@ -161,14 +167,19 @@ impl History {
         self.events.index();
         self.states.claim(before.id, event);
         if let Some(key) = key {
-            let replaced = self.get(before, key);
-            let entries = [(key, [replaced, Some(event)])];
-            let Ok(counts) = recount(self, before, &entries);
-            let after = self.states.add_after(before.id, replaced, event);
-            self.write(after, before, &entries, &counts);
-            self.events.set_after(after);
+            let after = self.enter(before, key, event);
+            self.events.set_after(after.id);
         }
         event
+    }
+
+    /// The state after an accepted state event.
+    fn enter(&mut self, before: Snapshot, key: Key, event: Event) -> Snapshot {
+        let replaced = self.get(before, key);
+        let entries = [(key, [replaced, Some(event)])];
+        let Ok(counts) = recount(self, before, &entries);
+        let after = self.states.add_after(before.id, replaced, event);
+        self.write(after, before, &entries, &counts)
     }
 
     /// Looks at what the rules need of an event that may never be added. Its names are forgotten
@@ -240,7 +251,7 @@ impl History {
                 self.states.live().len() + if self.is_streamed { 4 * recent } else { recent };
         }
         if self.arrays.wants_collecting() || (is_crowded && self.is_streamed) {
-            self.arrays.collect(self.states.live().flat_map(|state| [state.entries, state.counts]));
+            self.collect();
         }
     }
 
@@ -249,6 +260,10 @@ impl History {
         let heads = self.events.heads().iter().rev().take(PINNED_HEADS);
         let heads = heads.flat_map(|&head| [self.before(head), self.after(head)]);
         heads.chain(self.reuse.iter().flat_map(Reuse::states)).collect()
+    }
+
+    fn collect(&mut self) {
+        self.arrays.collect(self.states.live().flat_map(|state| [state.entries, state.counts]));
     }
 
     /// The room's create event.
@@ -288,7 +303,7 @@ impl History {
 
     /// An event's parents.
     pub fn edges(&self, event: Event) -> Edges {
-        Edges { prev: self.events.prev(event).into(), auth: self.events.auth(event).into() }
+        Edges { prev: few(self.events.prev(event)), auth: few(self.events.auth(event)) }
     }
 
     /// An event's `prev_events`.

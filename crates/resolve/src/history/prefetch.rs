@@ -2,25 +2,33 @@
 //! after another. Whoever knows the next events can have those reads overlap.
 
 use std::hint::black_box;
+use std::ops::Range;
 
-use super::History;
-use crate::{Event, World};
+use super::{History, Snapshot};
+use crate::Event;
+
+/// What was read or made so few events ago is still in the cache.
+const CACHED_EVENTS: usize = 256;
 
 impl History {
-    /// Brings into the cache what steps will read of these parents. It changes nothing.
+    /// Brings into the cache what the steps to the events at `positions` will read, if they start
+    /// from a state much like `state`. It changes nothing.
     ///
     /// Each pass reads only what the last one found, and hardly branches on it.
-    pub fn prefetch(&self, parents: &[Event]) {
-        let Some(newest) = self.len().checked_sub(1).map(Event::from_index) else { return };
-        let Some(state) = self.states.peek(self.after(newest)) else { return };
-        touch(parents, |&event| self.id(event).as_bytes()[0] ^ self.id(event).as_bytes()[31]);
-        touch(parents, |&event| self.events.row(event).touch());
-        touch(parents, |&event| self.count_in(state, event));
-        let keys: Vec<_> = parents.iter().filter_map(|&event| self.key_at(event)).collect();
-        touch(&keys, |&key| self.names.name(key).1.len() as u32);
-        touch(&keys, |&key| Event::encode(self.get(state, key)));
-        // A merge reads one level further.
-        self.prefetch_rows(parents.iter().copied(), true);
+    pub(super) fn prefetch(&self, state: Snapshot, positions: Range<usize>) {
+        let (events, mut cited) = (positions.map(Event::from_index), Vec::with_capacity(256));
+        for event in events.clone() {
+            let is_old = |cited: &&Event| cited.index() + CACHED_EVENTS < event.index();
+            cited.extend(self.auth_of(event).iter().filter(is_old));
+        }
+        cited.sort_unstable();
+        cited.dedup();
+        // A merge reads one level further than a step.
+        self.prefetch_rows(cited.iter().copied(), true);
+        touch(&cited, |&event| self.count_in(state, event));
+        touch(events.filter_map(|event| self.key_at(event)), |key| {
+            Event::encode(self.get(state, key))
+        });
     }
 
     /// The rows and edges of `events`, and with `cited` the rows of their `auth_events`.
@@ -34,6 +42,6 @@ impl History {
     }
 }
 
-fn touch<T, U: Into<u32>>(items: impl IntoIterator<Item = T>, read: impl Fn(T) -> U) {
+pub(super) fn touch<T, U: Into<u32>>(items: impl IntoIterator<Item = T>, read: impl Fn(T) -> U) {
     black_box(items.into_iter().fold(0, |all, item| all ^ read(item).into()));
 }

@@ -77,9 +77,23 @@ impl History {
     }
 }
 
+/// [`Events::from_slice`], without its call of `memcpy` for the usual lengths.
+#[inline]
+pub(super) fn few(events: &[Event]) -> Events {
+    match *events {
+        [a] => Events::from_buf_and_len([a; 4], 1),
+        [a, b] => Events::from_buf_and_len([a, b, b, b], 2),
+        [a, b, c] => Events::from_buf_and_len([a, b, c, c], 3),
+        [a, b, c, d] => Events::from_buf([a, b, c, d]),
+        _ => Events::from_slice(events),
+    }
+}
+
 impl World for History {
     type State = Snapshot;
     type Error = Infallible;
+
+    const NUMBERS_ANCESTORS_FIRST: bool = true;
 
     fn version(&self) -> RoomVersion {
         self.version
@@ -107,7 +121,7 @@ impl World for History {
 
     #[inline]
     fn auth_events(&mut self, event: Event) -> Result<Events, Infallible> {
-        Ok(Events::from_slice(self.events.auth(event)))
+        Ok(few(self.events.auth(event)))
     }
 
     fn is_accepted(&mut self, event: Event) -> Result<bool, Infallible> {

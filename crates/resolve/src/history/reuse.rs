@@ -122,6 +122,18 @@ impl History {
             self.conflicts_met += merge.size() as u64;
             return resolved;
         };
+        let resolved =
+            self.small_merge(&parents).unwrap_or_else(|| self.merge_and_keep(&mut reuse, parents));
+        if reuse.results.len() == MOST_RESULTS {
+            reuse.results.clear();
+        }
+        reuse.results.insert(states.into(), resolved.id);
+        self.reuse = Some(reuse);
+        resolved
+    }
+
+    /// Shifts a kept merge if one is similar, and otherwise starts afresh.
+    fn merge_and_keep(&mut self, reuse: &mut Reuse, parents: Vec<Snapshot>) -> Snapshot {
         let (merge, parents, resolved) = match self.find_similar(&reuse.kept, &parents, usize::MAX)
         {
             Some((at, Shift { parents, keys, events })) => {
@@ -138,11 +150,6 @@ impl History {
         self.conflicts_met += merge.size() as u64;
         let parents = parents.iter().map(Snapshot::id).collect();
         reuse.keep(Kept { merge, parents, resolved: resolved.id });
-        if reuse.results.len() == MOST_RESULTS {
-            reuse.results.clear();
-        }
-        reuse.results.insert(states.into(), resolved.id);
-        self.reuse = Some(reuse);
         resolved
     }
 

@@ -9,7 +9,7 @@ use hashbrown::{HashMap, HashSet};
 use roomstate_event::MAX_PREV_EVENTS;
 use roomstate_rules::Key;
 
-use super::subgraph::Subgraph;
+use super::subgraph::{Subgraph, may_descend};
 use super::{SETTINGS, sorted, spread};
 use crate::world::EXPECTED;
 use crate::{Event, Events, World};
@@ -183,9 +183,13 @@ impl Conflict {
 
         let mut touched = sorted(touched);
         self.subgraph.forget_hints();
-        if has_subgraph && self.update_subgraph_ends(world, first, &touched)? {
+        if has_subgraph && let Some(oldest) = self.update_subgraph_ends(world, first, &touched)? {
+            self.subgraph.forget::<W>(oldest);
             let undecided = self.events.iter().filter(|(_, it)| it.citers > 0 && !it.is_disputed());
-            touched = sorted(touched.into_iter().chain(undecided.map(|(&event, _)| event)));
+            let affected = undecided
+                .map(|(&event, _)| event)
+                .filter(|&it| may_descend::<W>(it, oldest.index()));
+            touched = sorted(touched.into_iter().chain(affected));
         }
         self.settle(world, first, touched, has_subgraph)
     }
@@ -233,14 +237,15 @@ impl Conflict {
 
     /// A path of the conflicted subgraph leaves the auth difference only on its way down to a
     /// conflicted event that all parents have, and that has a citer which they all have too. The
-    /// count shows whether there is one. Returns whether the set of such ends has changed.
+    /// count shows whether there is one. Returns the first of `touched` that has become or has
+    /// ceased to be such an end.
     fn update_subgraph_ends<W: World>(
         &mut self,
         world: &mut W,
         first: W::State,
         touched: &[Event],
-    ) -> Result<bool, W::Error> {
-        let mut changed = false;
+    ) -> Result<Option<Event>, W::Error> {
+        let mut changed = None;
         for &event in touched {
             let standing = self.events[&event];
             let mut is_end = standing.conflicted && standing.presence == Presence::AllOrNone;
@@ -248,7 +253,9 @@ impl Conflict {
                 let in_state = u32::from(world.entry(first, key)? == Some(event));
                 is_end = world.count(first, event)? > standing.citers_in_first + in_state;
             }
-            changed |= self.subgraph.set_end(world, event, is_end)?;
+            if self.subgraph.set_end(world, event, is_end)? {
+                changed.get_or_insert(event);
+            }
         }
         Ok(changed)
     }

@@ -12,13 +12,15 @@ mod power;
 mod replay;
 mod subgraph;
 
+use hashbrown::hash_map::Entry;
 use hashbrown::{HashMap, HashSet};
 use roomstate_rules::Key;
 
 use self::conflict::{Conflict, Observed};
 use self::power::PowerPhase;
 pub use self::power::power_order;
-use self::replay::{Base, Written, replay};
+pub(crate) use self::replay::replay;
+use self::replay::{Base, Written};
 use crate::tracer::{Rank, Tracer};
 use crate::world::EXPECTED;
 use crate::{Event, World, apply, mainline};
@@ -152,7 +154,7 @@ impl Merge {
     }
 }
 
-fn mainline_order<W: World>(
+pub(crate) fn mainline_order<W: World>(
     world: &mut W,
     events: impl Iterator<Item = Event>,
     power_levels: Option<Event>,
@@ -166,11 +168,13 @@ fn mainline_order<W: World>(
             world.expect(events[at..].iter().copied().take(EXPECTED), false);
         }
         let cited = world.facts(event)?.power_levels;
-        let position = match positions.get(&cited) {
-            Some(&position) => position,
-            None => mainline::shared_depth(world, cited, power_levels)?,
+        let position = match power_levels.map(|_| positions.entry(cited)) {
+            None => 0,
+            Some(Entry::Occupied(known)) => *known.get(),
+            Some(Entry::Vacant(new)) => {
+                *new.insert(mainline::shared_depth(world, cited, power_levels)?)
+            }
         };
-        positions.insert(cited, position);
         order.push(((position, world.timestamp(event)?), event));
     }
     order.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| world.id(a.1).cmp(&world.id(b.1))));
@@ -182,7 +186,7 @@ fn mainline_order<W: World>(
 
 /// The parent that needs the fewest changes to become the resolution, judged by a sample. Any
 /// would do, but an ancient one would have the whole room written and hashed again.
-fn closest_parent<W: World>(
+pub(crate) fn closest_parent<W: World>(
     world: &mut W,
     parents: &[W::State],
     entries: &[(Key, Option<Event>)],

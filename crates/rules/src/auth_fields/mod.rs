@@ -182,6 +182,12 @@ impl AuthFields {
         }
     }
 
+    pub(crate) fn unshare_create(&mut self) {
+        if let Some(create) = self.create() {
+            self.0 = Repr::Detailed(Arc::new((*self.facts(), Detail::Create(create.clone()))));
+        }
+    }
+
     pub(crate) fn power_levels(&self) -> Option<&PowerLevels> {
         match self.detail()? {
             Detail::PowerLevels(levels) => Some(levels),

@@ -189,7 +189,8 @@ impl Target {
         Ok(())
     }
 
-    /// One that is signed, and one that is not and has a note on some events beyond it too.
+    /// One that is signed, one that is not and has a note on some events beyond it too, and that one
+    /// again in segments.
     fn add_histories(&mut self, room: &mut Room<MemoryLog>, pdus: &[Pdu]) -> Result<()> {
         let (origin, end) = (pdus[0].origin(), room.position(&self.truth.at.events()[0]));
         let noted = pdus
@@ -198,8 +199,12 @@ impl Target {
             .filter(|pdu| pdu.origin() == origin);
         let note =
             OriginNote::new(room.create_id(), noted.map(Pdu::id).collect(), &signing_key(origin));
-        for (note, sender) in [(None, Some(self.sender.clone())), (Some(note), None)] {
-            let mut prover = room.prove_history(&self.truth.at, note, &self.keys, sender)?;
+        let signer = Some(self.sender.clone());
+        for (segments, note, sender) in
+            [(1, None, signer), (1, Some(note.clone()), None), (5, Some(note), None)]
+        {
+            let mut prover =
+                room.prove_history_in(segments, &self.truth.at, note, &self.keys, sender)?;
             let mut certificate = Vec::new();
             while let Some(piece) = prover.next(room, &self.keys)? {
                 certificate.extend(piece);

@@ -1,6 +1,8 @@
 //! Streaming a certificate on the `history` basis, a piece at a time.
 
-use roomstate_certificate::history::{HistoryWriter, Noted};
+use roomstate_certificate::history::{
+    Hints, HistoryWriter, MAX_SEGMENTS, Noted, Parent, SegmentPlan,
+};
 use roomstate_certificate::{At, OriginNote, Signature};
 use roomstate_event::{EventId, Keys, SigningKey, server_of};
 use roomstate_resolve::{Event, History};
@@ -9,6 +11,10 @@ use crate::{Log, Position, Room, RoomError};
 
 /// About how many bytes each piece has.
 const PIECE_BYTES: usize = 64 << 10;
+/// A history is cut into a segment for each so many events. Fewer are not worth a thread.
+const EVENTS_PER_SEGMENT: usize = 1 << 15;
+/// Enough to keep eight threads busy although the work of a segment is only guessed.
+const MOST_SEGMENTS: usize = MAX_SEGMENTS / 2;
 const NO_ANCESTOR: u32 = u32::MAX;
 
 /// A certificate that is being written. Its room is free for other work between pieces.
@@ -20,6 +26,7 @@ pub struct HistoryProver {
     /// By event, whether a note covers it.
     noted: Vec<bool>,
     next: usize,
+    plan: SegmentPlan,
     /// The last first.
     notes: Vec<PlacedNote>,
     sender: Option<SigningKey>,
@@ -44,10 +51,24 @@ impl<L: Log> Room<L> {
         keys: &Keys,
         sender: Option<SigningKey>,
     ) -> Result<HistoryProver, RoomError> {
+        let segments = (self.len() / EVENTS_PER_SEGMENT).min(MOST_SEGMENTS);
+        self.prove_history_in(segments, at, notes, keys, sender)
+    }
+
+    /// The same, cut into at most so many segments, which a verifier can resolve side by side.
+    pub fn prove_history_in(
+        &mut self,
+        segments: usize,
+        at: &At,
+        notes: impl IntoIterator<Item = OriginNote>,
+        keys: &Keys,
+        sender: Option<SigningKey>,
+    ) -> Result<HistoryProver, RoomError> {
         let (finding, targets) = (self.finding(at)?, self.events_at(at)?);
         let history = &self.dag.history;
         let (mut positions, mut events) = (Vec::new(), 0);
-        for is_ancestor in ancestors(history, targets.into_iter().chain([Event::from_index(0)])) {
+        for is_ancestor in ancestors(history, targets.iter().copied().chain([Event::from_index(0)]))
+        {
             positions.push(if is_ancestor { events } else { NO_ANCESTOR });
             events += u32::from(is_ancestor);
         }
@@ -56,13 +77,16 @@ impl<L: Log> Room<L> {
         let mut notes: Vec<_> =
             notes.filter_map(|note| place_note(history, note, &positions, &mut noted)).collect();
         notes.reverse();
+        let asked = if let At::Event(_) = at { history.prev_of(targets[0]) } else { &targets[..] };
+        let included = (0..positions.len()).filter(|&event| positions[event] != NO_ANCESTOR);
+        let plan = SegmentPlan::new(history, included.map(Event::from_index), asked, segments);
         let writer = HistoryWriter::new(&finding, events as usize, notes.len(), sender.is_some());
-        Ok(HistoryProver { writer, positions, noted, next: 0, notes, sender })
+        Ok(HistoryProver { writer, positions, noted, next: 0, plan, notes, sender })
     }
 }
 
 impl HistoryProver {
-    /// The next piece, or `None` after the last. `room` must be the one that began it.
+    /// The next piece, which may be empty, or `None` after the last. `room` must be the one that began it.
     pub fn next<L: Log>(
         &mut self,
         room: &mut Room<L>,
@@ -71,13 +95,12 @@ impl HistoryProver {
         while self.writer.ready() < PIECE_BYTES {
             if let Some(&position) = self.positions.get(self.next) {
                 if position != NO_ANCESTOR {
-                    let pdu = room.event_at(Position::new(self.next))?;
-                    let distances = room
-                        .parents_at(Position::new(self.next))
-                        .map(|parent| (position - self.positions[parent.index()]) as usize);
-                    self.writer.event(&pdu, distances, keys, self.noted[self.next]);
+                    self.write_event(room, keys)?;
                 }
                 self.next += 1;
+            } else if self.write_segment(&room.dag.history) {
+                // That may have taken some milliseconds, which is enough for a turn.
+                return Ok(Some(self.writer.take()));
             } else if let Some(PlacedNote { signature, positions, others }) = self.notes.pop() {
                 let mut others = others.into_iter();
                 let events = positions.into_iter().filter_map(|position| match position {
@@ -91,6 +114,32 @@ impl HistoryProver {
             }
         }
         Ok(Some(self.writer.take()).filter(|piece| !piece.is_empty()))
+    }
+
+    fn write_event<L: Log>(&mut self, room: &mut Room<L>, keys: &Keys) -> Result<(), RoomError> {
+        let next = Position::new(self.next);
+        let pdu = room.event_at(next)?;
+        let parent = |at: Position| Parent {
+            position: self.positions[at.index()] as usize,
+            key: room.key_at(at),
+        };
+        let hints = Hints {
+            is_rejected: room.verdict_at(next).is_err(),
+            may_end_segment: self.plan.may_end_with(Event::from_index(self.next)),
+        };
+        self.writer.event(
+            &pdu,
+            room.parents_at(next).map(parent),
+            hints,
+            keys,
+            self.noted[self.next],
+        );
+        Ok(())
+    }
+
+    fn write_segment(&mut self, history: &History) -> bool {
+        let position = |event: Event| self.positions[event.index()] as usize;
+        self.plan.advance(history, position, &mut self.writer)
     }
 }
 
