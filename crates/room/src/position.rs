@@ -14,16 +14,19 @@ impl Position {
     pub const FIRST: Self = Self(0);
 
     /// The position of the event that has `index` events before it.
+    #[inline]
     pub const fn new(index: usize) -> Self {
         Self(index)
     }
 
     /// How many events come before this one.
+    #[inline]
     pub const fn index(self) -> usize {
         self.0
     }
 
     /// The positions from this one up to `end`, which is left out.
+    #[inline]
     pub fn until(
         self,
         end: Self,
@@ -32,21 +35,25 @@ impl Position {
     }
 
     /// The position `events` earlier, or the first if there is none so early.
+    #[inline]
     pub const fn back(self, events: usize) -> Self {
         Self(self.0.saturating_sub(events))
     }
 
     /// How many events later this is than `start`, unless it is earlier.
+    #[inline]
     pub const fn since(self, start: Self) -> Option<usize> {
         self.0.checked_sub(start.0)
     }
 
     /// The position of an event of the room's history.
+    #[inline]
     pub fn of(event: Event) -> Self {
         Self(event.index())
     }
 
     /// The event at this position in the room's history.
+    #[inline]
     pub fn event(self) -> Event {
         Event::from_index(self.0)
     }
@@ -55,6 +62,7 @@ impl Position {
 impl Add<usize> for Position {
     type Output = Self;
 
+    #[inline]
     fn add(self, events: usize) -> Self {
         Self(self.0 + events)
     }
@@ -64,6 +72,7 @@ impl Add<usize> for Position {
 impl Sub for Position {
     type Output = usize;
 
+    #[inline]
     fn sub(self, earlier: Self) -> usize {
         self.0 - earlier.0
     }
