@@ -1,6 +1,6 @@
 //! All that an operator wants to know of a server, at a glance.
 
-use roomstate_event::{EventId, RoomId, RoomVersion};
+use roomstate_event::{EventId, RoomId, RoomVersion, ServerName};
 use roomstate_federation::KeyName;
 use roomstate_node::Standing;
 use roomstate_node::join::JoinStatus;
@@ -16,7 +16,8 @@ pub use roomstate_node::rooms::{StateReset, UndoneEntry};
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Overview {
     /// Its server name.
-    pub name: String,
+    #[schema(value_type = String)]
+    pub name: ServerName,
     /// Its version of roomstate.
     pub version: String,
     /// The version of its rules. Seals of different versions cannot be compared.
@@ -29,7 +30,8 @@ pub struct Overview {
     #[serde(default)]
     pub losses: Vec<KnownLoss>,
     /// If its disk has lost events: the replicas that it has yet to hear from.
-    pub awaited_peers: Vec<String>,
+    #[schema(value_type = Vec<String>)]
+    pub awaited_peers: Vec<ServerName>,
     /// Up to 100 rooms: first those that are behind or have waiting events, then the largest.
     pub rooms: Vec<RoomOverview>,
     /// How many rooms are left out.
@@ -84,7 +86,8 @@ pub struct RoomOverview {
     /// Whether `standing` is `current`. Until then the server does not witness in this room.
     pub caught_up: bool,
     /// The servers that have said, when last asked, that this one is not in the room.
-    pub refused_by: Vec<String>,
+    #[schema(value_type = Vec<String>)]
+    pub refused_by: Vec<ServerName>,
     /// Events that have a state.
     pub resolved: usize,
     /// Events that wait for ancestors.
@@ -153,7 +156,8 @@ pub struct MembershipOverview {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ReplicaOverview {
     /// Its server name.
-    pub name: String,
+    #[schema(value_type = String)]
+    pub name: ServerName,
     /// Always true, since only replicas are listed.
     pub configured: bool,
     /// Whether its last answer was a failure, and a recent one.
@@ -176,7 +180,8 @@ pub struct JoinOverview {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Convicted {
     /// Its name.
-    pub server: String,
+    #[schema(value_type = String)]
+    pub server: ServerName,
     /// The event at which its lie shows.
     #[schema(value_type = String)]
     pub event_id: EventId,

@@ -16,7 +16,7 @@ const BOBS_ENTRY: &[u8] = include_bytes!("../../../docs/vectors/v12/banned.entry
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (at, keys) = (At::Event(EVENT.parse()?), Keys::from_json(KEYS)?);
     let witnesses = ["w1.example", "w2.example", "w3.example", "w4.example"];
-    let policy = Policy::new(witnesses.map(String::from), 3)?;
+    let policy = Policy::new(witnesses.map(Into::into), 3)?;
 
     // With neither a policy nor a checkpoint, only the `history` basis would pass.
     let trust = Trust { policy: Some(&policy), ..Trust::new(&at, &keys) };

@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use roomstate_event::EventId;
 use roomstate_event::codec::{DecodeError, Write};
+use roomstate_event::{EventId, ServerName};
 use roomstate_resolve::Link;
 use roomstate_trie::Hash;
 
@@ -60,7 +60,7 @@ pub enum Basis {
     /// Steps from statements by the verifier's own witnesses.
     Witnesses {
         /// Those that vouched.
-        witnesses: Vec<String>,
+        witnesses: Vec<ServerName>,
         /// How many had to, for each statement.
         threshold: usize,
     },

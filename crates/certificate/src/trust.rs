@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roomstate_event::{EventId, Keys};
+use roomstate_event::{EventId, Keys, ServerName};
 use roomstate_resolve::{Link, RULE_SET};
 use roomstate_trie::Hash;
 use serde::{Deserialize, Serialize};
@@ -36,14 +36,14 @@ pub struct Trust<'a> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "PolicyFile")]
 pub struct Policy {
-    witnesses: BTreeSet<String>,
+    witnesses: BTreeSet<ServerName>,
     threshold: usize,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PolicyFile {
-    witnesses: Vec<String>,
+    witnesses: Vec<ServerName>,
     threshold: usize,
 }
 
@@ -92,7 +92,7 @@ impl<'a> Trust<'a> {
 impl Policy {
     /// Believes what `threshold` of `witnesses` say.
     pub fn new(
-        witnesses: impl IntoIterator<Item = String>,
+        witnesses: impl IntoIterator<Item = ServerName>,
         threshold: usize,
     ) -> Result<Self, String> {
         let witnesses: BTreeSet<_> = witnesses.into_iter().collect();
@@ -106,7 +106,7 @@ impl Policy {
     }
 
     /// The witnesses' server names.
-    pub fn witnesses(&self) -> &BTreeSet<String> {
+    pub fn witnesses(&self) -> &BTreeSet<ServerName> {
         &self.witnesses
     }
 

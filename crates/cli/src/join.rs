@@ -8,7 +8,7 @@ use std::{fmt, fs};
 
 use anyhow::{Context, Result};
 use futures::StreamExt;
-use roomstate_event::RoomId;
+use roomstate_event::{RoomId, ServerName};
 use roomstate_node::join::{JoinRequest, JoinStatus, Stage};
 use roomstate_server::{Server, Settings};
 use serde::Serialize;
@@ -31,7 +31,7 @@ pub struct Args {
     room: RoomId,
     /// A server that holds the room. It need not be trusted. May be repeated.
     #[arg(long, value_name = "HOST:PORT", required = true)]
-    via: Vec<String>,
+    via: Vec<ServerName>,
     /// The user to let in [default: @roomstate:NAME].
     #[arg(long, value_name = "USER_ID")]
     user: Option<String>,
@@ -53,7 +53,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if settings.name.is_empty() && settings.federation.allow_private_addresses {
         settings.listen = trial_address(&settings.data)
             .with_context(|| format!("cannot use {}", settings.data.display()))?;
-        settings.name = settings.listen.to_string();
+        settings.name = settings.listen.to_string().into();
     }
     let has_lenders = !settings.replicas.is_empty() || !settings.witnesses.servers.is_empty();
     if !settings.name.is_empty() && settings.federation.notaries.is_empty() && !has_lenders {

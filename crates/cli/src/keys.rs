@@ -128,7 +128,8 @@ impl Display for KeyLines<'_> {
                 ", on which {} has built. If you trust that server, run {place}:",
                 Printable(builder)
             )?;
-            let [server, key_id, builder] = [&key.server, &key.key_id, builder].map(shell_word);
+            let [server, key_id, builder] =
+                [key.server.as_str(), &key.key_id, builder].map(shell_word);
             write!(f, "\n      roomstate keys approve {server} {key_id} --from {builder}")?;
         }
         status.contradicted.iter().try_for_each(|(server, key_id)| {

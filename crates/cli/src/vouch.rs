@@ -110,8 +110,10 @@ pub fn key(args: KeyArgs) -> Result<ExitCode> {
         _ => Keys::default(),
     };
     let key = match &args.replacing {
-        Some(old) => roomstate_node::keys::create_successor(&args.name, old, &args.file)?,
-        None => roomstate_node::load_or_create_key(&args.name, &args.file)?,
+        Some(old) => {
+            roomstate_node::keys::create_successor(&args.name.as_str().into(), old, &args.file)?
+        }
+        None => roomstate_node::load_or_create_key(&args.name.as_str().into(), &args.file)?,
     };
     keys.insert(key.server(), key.key_id(), key.verifying_key());
     let is_there = keys.with_id(key.server(), key.key_id()).len() == 1;

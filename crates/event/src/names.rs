@@ -85,6 +85,30 @@ macro_rules! name_type {
             }
         }
 
+        impl PartialEq<&str> for $name {
+            fn eq(&self, text: &&str) -> bool {
+                *self.0 == **text
+            }
+        }
+
+        impl PartialEq<String> for $name {
+            fn eq(&self, text: &String) -> bool {
+                *self.0 == **text
+            }
+        }
+
+        impl PartialEq<$name> for &str {
+            fn eq(&self, name: &$name) -> bool {
+                **self == *name.0
+            }
+        }
+
+        impl PartialEq<$name> for String {
+            fn eq(&self, name: &$name) -> bool {
+                **self == *name.0
+            }
+        }
+
         impl PartialEq<$name> for str {
             fn eq(&self, name: &$name) -> bool {
                 *self == *name.0

@@ -7,7 +7,7 @@
 use axum::body::Body;
 use axum::extract::{FromRequest, OriginalUri, Request};
 use axum::http::{HeaderValue, Method, StatusCode, header};
-use roomstate_event::MAX_EVENT_BYTES;
+use roomstate_event::{MAX_EVENT_BYTES, ServerName};
 use roomstate_protocol::admission::Sender;
 use serde_json::value::RawValue;
 
@@ -79,7 +79,7 @@ impl Relay {
     pub async fn open(
         request: Request,
         keyring: &Keyring,
-    ) -> Result<(String, Request), MatrixError> {
+    ) -> Result<(ServerName, Request), MatrixError> {
         let (mut parts, body) = request.into_parts();
         let outer = Request::from_parts(parts.clone(), body);
         let Signed { origin, body, .. } = Signed::from_request(outer, keyring).await?;
@@ -121,7 +121,7 @@ mod tests {
         let keyring = Keyring::new(client, keys, Vec::new(), Box::new(|_, _| ()));
         let (name, request) = Relay::open(request.body(Body::empty()).unwrap(), &keyring).await?;
         assert_eq!(name, "relay.org");
-        Ok(Signed::from_request(request, &keyring).await?.origin)
+        Ok(Signed::from_request(request, &keyring).await?.origin.to_string())
     }
 
     #[tokio::test]

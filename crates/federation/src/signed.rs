@@ -7,7 +7,7 @@ use axum::http::request::Parts;
 use axum::http::{Extensions, HeaderMap, header};
 use bytes::Bytes;
 use hyper::upgrade::OnUpgrade;
-use roomstate_event::{VerifyingKey, base64};
+use roomstate_event::{ServerName, VerifyingKey, base64};
 use roomstate_protocol::admission::Sender;
 use serde::de::DeserializeOwned;
 
@@ -22,7 +22,7 @@ const MAX_BODY_BYTES: usize = 4 << 20;
 /// handler whose state gives a [`Keyring`].
 pub struct Signed {
     /// The server that signed the request.
-    pub origin: String,
+    pub origin: ServerName,
     /// The body, which the signature covers.
     pub body: Bytes,
     /// Whether the sender says that it runs roomstate, and so has our own endpoints.
@@ -84,7 +84,7 @@ where
 /// key that it names is now in the [`Keyring`], and is not retired.
 pub struct Unchecked {
     /// The server that the request claims to come from.
-    pub origin: String,
+    pub origin: ServerName,
     /// The key that the body must be signed with.
     pub key_id: String,
     /// The body.
@@ -141,8 +141,8 @@ fn addressee<'a>(extensions: &'a Extensions, keyring: &'a Keyring) -> &'a str {
 /// An `Authorization` header, not yet checked.
 #[derive(Debug, PartialEq)]
 pub struct Authorization {
-    origin: String,
-    destination: Option<String>,
+    origin: ServerName,
+    destination: Option<ServerName>,
     key_id: String,
     signature: [u8; 64],
 }
@@ -151,7 +151,7 @@ impl Authorization {
     /// The server, the key ID and the stapled key document, or "", that a request claims.
     pub fn key_of(headers: &HeaderMap) -> Option<(crate::KeyName, &str)> {
         let claim = Self::parse(text(headers, header::AUTHORIZATION.as_str()))?;
-        Some(((claim.origin, claim.key_id), text(headers, STAPLED_KEY)))
+        Some(((claim.origin.to_string(), claim.key_id), text(headers, STAPLED_KEY)))
     }
 
     /// Reads the header's value, in any style that servers send.
@@ -164,8 +164,8 @@ impl Authorization {
             Some(value.trim().trim_matches('"').replace('\\', ""))
         };
         let claim = Self {
-            origin: parameter("origin")?,
-            destination: parameter("destination"),
+            origin: parameter("origin")?.into(),
+            destination: parameter("destination").map(Into::into),
             key_id: parameter("key")?,
             signature: base64::decode_array(&parameter("sig")?)?,
         };

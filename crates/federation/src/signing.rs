@@ -2,7 +2,7 @@
 
 use axum::http::StatusCode;
 use roomstate_event::json::canonical_with_any_numbers;
-use roomstate_event::{SigningKey, base64};
+use roomstate_event::{ServerName, SigningKey, base64};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 
@@ -17,7 +17,7 @@ pub(crate) const RELAYED: &str = "x-roomstate-relayed";
 
 /// The server that a relayed request was first addressed to, which its signature covers.
 #[derive(Clone)]
-pub(crate) struct Addressee(pub String);
+pub(crate) struct Addressee(pub ServerName);
 
 /// What a request's signature covers.
 pub(crate) struct Covered<'a> {

@@ -49,7 +49,7 @@ fn node(seed: u8, notaries: &[&Node], settings: ClientSettings) -> Node {
     let saved = Arc::<Mutex<Vec<_>>>::default();
     let disk = saved.clone();
     let save = Box::new(move |name: &str, json: &str| disk.lock().push((name.into(), json.into())));
-    let notaries = notaries.iter().map(|notary| notary.name.clone()).collect();
+    let notaries = notaries.iter().map(|notary| notary.name.as_str().into()).collect();
     let keyring = Keyring::new(client.clone(), Keys::default(), notaries, save);
 
     let (hear, heard) = mpsc::unbounded_channel();
@@ -183,7 +183,7 @@ async fn a_key_is_borrowed_only_from_enough_lenders_and_only_for_a_stranger_that
         let client = Client::new(own, &trial()).unwrap();
         let keyring = Keyring::new(client, pinned, Vec::new(), Box::new(|_, _| ()));
         let [replicas, witnesses] =
-            [replicas, witnesses].map(|names| names.iter().map(|it| it.to_string()).collect());
+            [replicas, witnesses].map(|names| names.iter().map(|it| it.as_str().into()).collect());
         keyring.borrow_from(KeySources {
             replicas,
             witnesses,

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use axum::http::StatusCode;
-use roomstate_event::Pdu;
+use roomstate_event::{Pdu, ServerName};
 use roomstate_federation::{ClientError, MatrixError};
 use roomstate_protocol::join::{MAX_REFERRALS, Referral};
 use serde_json::value::RawValue;
@@ -11,10 +11,10 @@ use serde_json::value::RawValue;
 use super::Matrix;
 
 /// The residents that a member has named in place of an answer.
-pub(super) fn referred(error: &ClientError) -> Vec<String> {
+pub(super) fn referred(error: &ClientError) -> Vec<ServerName> {
     let ClientError::Refused(error) = error else { return Vec::new() };
     let residents = error.fields().into_iter().flat_map(|it: Referral| it.residents);
-    residents.take(MAX_REFERRALS).map(|name| name.to_string()).collect()
+    residents.take(MAX_REFERRALS).collect()
 }
 
 /// The first refusal that any of the servers gave, or else 502, with what became of each.

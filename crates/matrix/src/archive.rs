@@ -1,6 +1,6 @@
 //! Asking a server that speaks only Matrix for events. Their signatures are still to be checked.
 
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{Client, ClientError, Lane, Request};
 use roomstate_node::{RoomHandle, errors};
 use roomstate_protocol::Timers;
@@ -25,7 +25,7 @@ pub struct Archive<'a> {
     /// The room whose events are fetched.
     pub room: &'a RoomHandle,
     /// The server that is asked.
-    pub holder: &'a str,
+    pub holder: &'a ServerName,
 }
 
 impl Archive<'_> {
@@ -101,7 +101,7 @@ impl Archive<'_> {
         errors::blocking(move || Ok(of_room(&room, &pdus))).await.map_err(ClientError::Refused)
     }
 
-    fn holder(&self) -> (&Client, &str) {
+    fn holder(&self) -> (&Client, &ServerName) {
         (&self.matrix.client, self.holder)
     }
 

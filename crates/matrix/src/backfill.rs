@@ -36,7 +36,7 @@ pub(crate) struct Backfill<'a> {
 }
 
 impl<'a> Backfill<'a> {
-    pub fn new(matrix: &'a Matrix, room: &'a RoomHandle, holder: &'a str) -> Self {
+    pub fn new(matrix: &'a Matrix, room: &'a RoomHandle, holder: &'a ServerName) -> Self {
         let archive = Archive { matrix, room, holder };
         Self { matrix, archive, frontier: Frontier::new(), was_given_redacted: false }
     }

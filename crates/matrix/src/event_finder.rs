@@ -57,7 +57,7 @@ impl EventFinder {
         Ok(None)
     }
 
-    fn is_reader(&self, room: &RoomHandle, server: &str) -> bool {
+    fn is_reader(&self, room: &RoomHandle, server: &ServerName) -> bool {
         let readers = self.readers.lock();
         readers.get(room.room_id()).is_some_and(|it| it.everybody || it.servers.contains(server))
     }

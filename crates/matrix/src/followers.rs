@@ -12,7 +12,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use roomstate_event::{EventId, RoomId, server_of};
+use roomstate_event::{EventId, RoomId, ServerName, server_of};
 use roomstate_federation::{HostPort, MatrixError, Signed};
 use roomstate_node::sync::{self, room_path};
 use roomstate_node::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source, errors};
@@ -31,16 +31,16 @@ const LOOK_BACK: usize = 1024;
 /// How many residents are told of a new follower at once. Its join is answered when one has heard.
 const TOLD_AT_ONCE: usize = 3;
 
-fn follower_names(room: &mut LiveRoom) -> Result<Vec<String>, JobError> {
+fn follower_names(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
     Ok(roster(room)?.followers.keys().cloned().collect())
 }
 
 /// Makes followers of those servers that have a joined user, and returns the new ones.
 fn enrol(
     room: &mut LiveRoom,
-    mut names: Vec<String>,
+    mut names: Vec<ServerName>,
     hearsay: bool,
-) -> Result<Vec<String>, JobError> {
+) -> Result<Vec<ServerName>, JobError> {
     let (context, roster) = (room.context.clone(), roster(room)?);
     let places = MAX_FOLLOWERS.saturating_sub(roster.followers.len());
     names.retain(|name| {
@@ -68,7 +68,7 @@ pub(crate) async fn become_gateway(
     name: &str,
     join: EventId,
 ) -> Result<(), MatrixError> {
-    let follower = name.to_owned();
+    let follower = ServerName::from(name);
     let enrol = move |room: &mut LiveRoom| {
         let followers = &roster(room)?.followers;
         let known = followers.get(&follower).map(|it| it.after);
@@ -104,14 +104,19 @@ pub(crate) async fn enrol_everyone(matrix: &Matrix, room: &RoomHandle) -> Result
 pub(super) async fn enrol_follower(
     matrix: &Matrix,
     room: &RoomHandle,
-    name: &str,
+    name: &ServerName,
 ) -> Result<(), MatrixError> {
-    let names = vec![name.to_owned()];
+    let names = vec![name.into()];
     follow_with(matrix, room, move |room| enrol(room, names, false)).await
 }
 
 /// Swaps lists with a resident whose digest is this, unless there is nothing to learn.
-pub async fn compare_followers(matrix: &Matrix, room: &RoomHandle, replica: &str, theirs: u32) {
+pub async fn compare_followers(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    replica: &ServerName,
+    theirs: u32,
+) {
     let is_news = move |room: &mut LiveRoom| {
         let Roster { lists_read, digest, .. } = roster(room)?;
         lists_read.retain(|_, at| at.elapsed() < Timers::DEFAULT.followers_memory);
@@ -127,7 +132,7 @@ pub async fn compare_followers(matrix: &Matrix, room: &RoomHandle, replica: &str
 async fn swap_followers(
     matrix: &Matrix,
     room: &RoomHandle,
-    replica: &str,
+    replica: &ServerName,
     after: Option<EventId>,
 ) -> Option<()> {
     let followers = room.run(Priority::Live, follower_names).await.ok()?;
@@ -144,7 +149,7 @@ async fn swap_followers(
 async fn hear_of(
     matrix: &Matrix,
     room: &RoomHandle,
-    mut names: Vec<String>,
+    mut names: Vec<ServerName>,
 ) -> Result<(), MatrixError> {
     names.truncate(MAX_FOLLOWERS);
     follow_with(matrix, room, move |room| enrol(room, names, true)).await
@@ -154,7 +159,7 @@ async fn hear_of(
 async fn follow_with(
     matrix: &Matrix,
     room: &RoomHandle,
-    job: impl FnOnce(&mut LiveRoom) -> Result<Vec<String>, JobError> + Send + 'static,
+    job: impl FnOnce(&mut LiveRoom) -> Result<Vec<ServerName>, JobError> + Send + 'static,
 ) -> Result<(), MatrixError> {
     let (matrix, room) = (matrix.clone(), room.clone());
     errors::detached(async move {
@@ -168,7 +173,7 @@ async fn follow_with(
 
 #[derive(Deserialize, Serialize)]
 struct List {
-    followers: Vec<String>,
+    followers: Vec<ServerName>,
     /// The join of the newest, which may still be on its way.
     after: Option<EventId>,
 }
@@ -178,7 +183,7 @@ pub(super) async fn swap(
     State(matrix): State<Matrix>,
     Path(room_id): Path<RoomId>,
     request: Signed,
-) -> Result<Json<Vec<String>>, MatrixError> {
+) -> Result<Json<Vec<ServerName>>, MatrixError> {
     let room = matrix.room(&room_id)?;
     let List { followers, after } = request.json()?;
     let ours = room.run_for(&request.origin, Priority::Live, follower_names).await?;

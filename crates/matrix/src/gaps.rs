@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roomstate_event::EventId;
+use roomstate_event::{EventId, ServerName};
 use roomstate_node::rooms::role_as_source;
 use roomstate_node::{LiveRoom, Outcomes, Priority, RoomHandle, Source};
 use roomstate_protocol::Timers;
@@ -20,7 +20,7 @@ struct GapLock(Arc<tokio::sync::Mutex<()>>);
 pub async fn fetch_missing(
     matrix: Matrix,
     room: RoomHandle,
-    holder: String,
+    holder: ServerName,
     ids: Vec<EventId>,
 ) -> Outcomes {
     let archive = Archive { matrix: &matrix, room: &room, holder: &holder };
@@ -34,18 +34,18 @@ pub async fn fetch_missing(
     outcomes
 }
 
-async fn is_entering(room: &RoomHandle, server: &str) -> bool {
+async fn is_entering(room: &RoomHandle, server: &ServerName) -> bool {
     let server = server.to_owned();
     let role = room.run(Priority::Live, move |room| role_as_source(room, &server)).await;
     matches!(role, Ok(Role::Entering))
 }
 
 /// Fills a gap from its old end, beside the asking, which a slow server must not hold up.
-async fn bridge(matrix: Matrix, room: RoomHandle, holder: String) {
+async fn bridge(matrix: Matrix, room: RoomHandle, holder: ServerName) {
     let lock = |room: &mut LiveRoom| Ok(room.slot::<GapLock>().0.0.clone().try_lock_owned());
     let Ok(Ok(_alone)) = room.run(Priority::Live, lock).await else { return };
     if let Err(error) = Backfill::new(&matrix, &room, &holder).bridge().await {
-        tracing::info!(room = room.room_id().as_str(), holder, %error, "cannot fill a long gap");
+        tracing::info!(room = room.room_id().as_str(), holder = holder.as_str(), %error, "cannot fill a long gap");
     }
     matrix.sync.room(&room).tell_partners();
     // A gap that cannot be filled is not walked all the time.

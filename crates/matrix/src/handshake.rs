@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use roomstate_event::{EventId, Pdu, RoomId};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, MatrixError, Request, now_ms};
 use roomstate_node::join::client::ask_for_template;
 use roomstate_node::{Priority, RoomHandle, Source};
@@ -28,7 +28,7 @@ const MAX_RECEIPT_BYTES: usize = 64 << 20;
 /// One of our users' changes, and the server in the room that is to take it.
 pub(crate) struct Handshake<'a> {
     pub matrix: &'a Matrix,
-    pub resident: &'a str,
+    pub resident: &'a ServerName,
     pub room_id: &'a RoomId,
     pub user: &'a str,
     pub change: Change,
@@ -55,7 +55,7 @@ pub(crate) struct Receipt {
 /// returns what that server says about the room.
 pub async fn change_through(
     matrix: &Matrix,
-    residents: &[String],
+    residents: &[ServerName],
     room_id: &RoomId,
     user: &str,
     change: Change,
@@ -106,7 +106,7 @@ pub async fn is_in(matrix: &Matrix, room_id: &RoomId) -> Result<bool, MatrixErro
 }
 
 /// Fetches what has happened in a room while we were not in it.
-async fn come_back(matrix: Matrix, room: RoomHandle, resident: String, join: EventId) {
+async fn come_back(matrix: Matrix, room: RoomHandle, resident: ServerName, join: EventId) {
     let _ = Backfill::new(&matrix, &room, &resident).run(|| ()).await;
     matrix.sync.room(&room).ask_for_ancestors(&resident);
     let _ = super::followers::become_gateway(&matrix, &room, &resident, join).await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use parking_lot::Mutex;
-use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, json, server_of};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName, json, server_of};
 use roomstate_federation::{ClientError, MatrixError, now_ms};
 use roomstate_node::{
     Draft, JobError, LiveRoom, Memberships, Priority, Records, RoomHandle, Source, errors,
@@ -91,11 +91,11 @@ impl Invites {
     }
 
     /// The servers that have invited a user to a room.
-    pub fn inviters(&self, room_id: &RoomId, user: &str) -> Vec<String> {
+    pub fn inviters(&self, room_id: &RoomId, user: &str) -> Vec<ServerName> {
         let (invites, first) = (self.0.lock(), [room_id, user, ""].map(String::from));
         let keys = invites.range(first..).map(|(key, _)| key);
         keys.take_while(|key| key[0] == room_id.as_str() && key[1] == user)
-            .map(|it| it[2].clone())
+            .map(|it| it[2].as_str().into())
             .collect()
     }
 }
@@ -180,13 +180,13 @@ pub(crate) async fn close_invites(
     user: &str,
 ) -> Result<(), MatrixError> {
     let inviters = matrix.invites.inviters(room_id, user).into_iter();
-    forget(matrix, inviters.map(|name| [room_id.into(), user.into(), name]).collect()).await
+    forget(matrix, inviters.map(|name| [room_id.into(), user.into(), name.into()]).collect()).await
 }
 
 /// Forgets the invites from `origin` that the events of its transaction take back.
 pub(super) async fn note_withdrawals(
     matrix: &Matrix,
-    origin: &str,
+    origin: &ServerName,
     pdus: &[Box<RawValue>],
 ) -> Result<(), MatrixError> {
     let withdrawn = pdus.iter().filter_map(|pdu| {
@@ -255,7 +255,7 @@ pub(super) async fn deliver(
         let (room_id, event_id) = (wire::id(event.room_id())?, wire::id(event.id())?);
         let (version, preview) = (wire::id(event.version().as_str())?, as_room_state(preview));
         let request = create_invite::Request::new(room_id, event_id, version, raw(event), preview);
-        let answer = wire::ask((&matrix.client, invited), request, |it| {
+        let answer = wire::ask((&matrix.client, &invited.into()), request, |it| {
             it.timeout(Timers::DEFAULT.matrix_invite)
         })
         .await?;

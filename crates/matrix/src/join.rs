@@ -101,7 +101,7 @@ fn without_members(room: &mut LiveRoom, join: &Pdu) -> Result<Vec<Piece>, JobErr
         events_json(room, ids).map(|events| Piece::text(format!("{comma}{events}")))
     };
     let (own_entry, own_chain) = (after_shared(&own_entry)?, after_shared(&own_chain)?);
-    let servers = Value::from(room.joined_servers(state));
+    let servers = serde_json::json!(room.joined_servers(state));
     Ok(vec![
         Piece::text(format!(r#","members_omitted":true,"servers_in_room":{servers},"state":["#)),
         partial.state.clone(),

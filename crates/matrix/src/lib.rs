@@ -32,7 +32,7 @@ use axum::extract::FromRef;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
-use roomstate_event::{Pdu, RoomId, SigningKey};
+use roomstate_event::{Pdu, RoomId, ServerName, SigningKey};
 use roomstate_federation::{Client, Keyring, MatrixError};
 use roomstate_node::directory::Directory;
 use roomstate_node::join::Joins;
@@ -141,7 +141,7 @@ impl Matrix {
     }
 
     /// The servers that have invited a user to a room.
-    pub fn inviters(&self, room_id: &RoomId, user: &str) -> Vec<String> {
+    pub fn inviters(&self, room_id: &RoomId, user: &str) -> Vec<ServerName> {
         self.invites.inviters(room_id, user)
     }
 
@@ -172,7 +172,7 @@ impl Matrix {
     }
 
     /// Whether a server is in the room, and is taken to speak only Matrix.
-    pub fn is_follower(&self, room: &RoomHandle, name: &str) -> bool {
+    pub fn is_follower(&self, room: &RoomHandle, name: &ServerName) -> bool {
         self.outbox.sends_to(room, name)
     }
 }

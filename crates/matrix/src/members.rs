@@ -64,7 +64,7 @@ async fn change_own(
     let may_pass = |change: &Change| *change == Change::Join || !inviters.is_empty();
     match (member.send(draft.clone(), txn_id).await, change.filter(may_pass)) {
         (Err(MemberError::Forbidden(_)), Some(change)) => {
-            let residents = member.residents().into_iter().map(|name| name.to_string());
+            let residents = member.residents().into_iter();
             let via = Vec::from_iter(residents.chain(inviters));
             Ok(change_through(matrix, &via, room_id, user, change, content).await?.0)
         }

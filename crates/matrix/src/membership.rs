@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use roomstate_event::Pdu;
+use roomstate_event::{Pdu, ServerName};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::join::resident::{require_user_of, take_membership, unhashed};
 use roomstate_node::{Draft, JobError, LiveRoom, Priority, RoomHandle};
@@ -117,7 +117,7 @@ pub(super) fn as_room_state(preview: &[Pdu]) -> Vec<RawStrippedState> {
 }
 
 /// The unsigned event of one of `origin`'s users, or Matrix's error if it would not be taken.
-fn template(room: &mut LiveRoom, origin: &str, draft: Draft) -> Result<Pdu, JobError> {
+fn template(room: &mut LiveRoom, origin: &ServerName, draft: Draft) -> Result<Pdu, JobError> {
     require_user_of(origin, &draft.sender)?;
     room.present().check_acl(origin)?;
     room.present().draft(draft)

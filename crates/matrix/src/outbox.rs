@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roomstate_event::{EventId, RoomId, base64, server_of};
+use roomstate_event::{EventId, RoomId, ServerName, base64, server_of};
 use roomstate_federation::ClientError;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::Timers;
@@ -35,13 +35,13 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 #[derive(Default)]
 pub(super) struct Outbox {
     rooms: Mutex<HashMap<RoomId, Senders>>,
-    lines: Mutex<HashMap<String, Weak<Line>>>,
+    lines: Mutex<HashMap<ServerName, Weak<Line>>>,
 }
 
 /// One room's tasks.
 #[derive(Default)]
 struct Senders {
-    names: HashSet<String>,
+    names: HashSet<ServerName>,
     /// Rings for events that all followers get from us. Most sleep through the others.
     bell: watch::Sender<()>,
 }
@@ -63,7 +63,7 @@ impl Outbox {
     }
 
     /// Ends the pause after a failure, since the server is back.
-    pub fn heard_from(&self, name: &str) {
+    pub fn heard_from(&self, name: &ServerName) {
         if let Some(line) = self.lines.lock().get(name).and_then(Weak::upgrade) {
             line.heard_from.notify_waiters();
         }
@@ -74,7 +74,7 @@ impl Outbox {
         self.rooms.lock().remove(room_id);
     }
 
-    pub fn sends_to(&self, room: &RoomHandle, name: &str) -> bool {
+    pub fn sends_to(&self, room: &RoomHandle, name: &ServerName) -> bool {
         self.rooms.lock().get(room.room_id()).is_some_and(|it| it.names.contains(name))
     }
 
@@ -91,7 +91,7 @@ impl Outbox {
 
 /// Starts a follower's task, or wakes it. After a restart, an empty transaction as a `greeting`
 /// tells Synapse that we are back, and it sends what we have missed.
-pub(super) fn start_sending(matrix: &Matrix, room: &RoomHandle, name: &str, greeting: bool) {
+pub(super) fn start_sending(matrix: &Matrix, room: &RoomHandle, name: &ServerName, greeting: bool) {
     let outbox = &matrix.outbox;
     let mut rooms = outbox.rooms.lock();
     let senders = rooms.entry(room.room_id().into()).or_default();
@@ -108,7 +108,7 @@ pub(super) fn start_sending(matrix: &Matrix, room: &RoomHandle, name: &str, gree
 struct Sender {
     matrix: Matrix,
     room: RoomHandle,
-    name: String,
+    name: ServerName,
     line: Arc<Line>,
     bell: watch::Receiver<()>,
 }
@@ -175,7 +175,7 @@ impl Sender {
                 Some(TransactionOutcome::RunsRoomstate)
             }
             Err(error) => {
-                tracing::info!(room = room.room_id().as_str(), server = name, %error, "cannot send a transaction");
+                tracing::info!(room = room.room_id().as_str(), server = name.as_str(), %error, "cannot send a transaction");
                 None
             }
         }
@@ -186,7 +186,7 @@ impl Sender {
 fn next(
     matrix: &Matrix,
     room: &mut LiveRoom,
-    name: &str,
+    name: &ServerName,
     progress: TransactionOutcome,
 ) -> Result<Next, JobError> {
     room.require_caught_up()?;
@@ -226,7 +226,7 @@ fn next(
 /// The events from a position on that are due to a follower, and the last one that was looked at.
 fn batch(
     room: &mut LiveRoom,
-    name: &str,
+    name: &ServerName,
     share: Share,
     start: Position,
 ) -> Result<(Vec<Box<RawValue>>, EventId), JobError> {
@@ -239,8 +239,8 @@ fn batch(
         let origin = server_of(room.sender_at(position)).unwrap_or_default().to_owned();
         let roster = roster(room)?;
         let is_due = origin == context.settings.name
-            || roster.taken.contains_key(&position) && origin != name
-            || share == Share::Everything && !roster.followers.contains_key(&origin);
+            || roster.taken.contains_key(&position) && origin != *name
+            || share == Share::Everything && !roster.followers.contains_key(origin.as_str());
         if !is_due || !is_allowed || room.verdict_at(position).is_err() {
             continue;
         }

@@ -33,7 +33,7 @@ impl PlainJoins for Matrix {
         &'a self,
         room_id: &'a RoomId,
         user: &'a str,
-        contacts: &'a [String],
+        contacts: &'a [ServerName],
     ) -> BoxFuture<'a, Result<Saved, MatrixError>> {
         begin(self, room_id, user, contacts).boxed()
     }
@@ -59,7 +59,7 @@ async fn begin(
     matrix: &Matrix,
     room_id: &RoomId,
     user: &str,
-    contacts: &[String],
+    contacts: &[ServerName],
 ) -> Result<Saved, MatrixError> {
     let propose = async |resident| {
         let handshake = Handshake { matrix, resident, room_id, user, change: Change::Join };

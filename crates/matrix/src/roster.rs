@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Instant;
 
-use roomstate_event::EventId;
+use roomstate_event::{EventId, ServerName};
 use roomstate_node::{JobError, LiveRoom};
 use roomstate_room::Position;
 use serde::{Deserialize, Serialize};
@@ -33,11 +33,11 @@ pub(super) struct Follower {
 /// One room's followers. It is read from the room's file when it is first needed.
 #[derive(Default)]
 pub(super) struct Roster {
-    pub followers: BTreeMap<String, Follower>,
+    pub followers: BTreeMap<ServerName, Follower>,
     /// By position, the newest events that other servers have handed to us.
     pub taken: BTreeMap<Position, EventId>,
     /// Servers that were taken for followers, and have turned out to run roomstate.
-    pub mistaken: HashSet<String>,
+    pub mistaken: HashSet<ServerName>,
     pub lists_read: HashMap<u32, Instant>,
     pub digest: u32,
 }
@@ -54,7 +54,7 @@ fn read_roster(room: &mut LiveRoom) -> Result<Roster, JobError> {
     let (mut roster, mut taken) = (Roster::default(), Vec::new());
     room.log_mut().each(TABLE, |name, json| {
         if let Ok(follower) = serde_json::from_slice(json) {
-            roster.followers.insert(String::from_utf8_lossy(name).into(), follower);
+            roster.followers.insert(String::from_utf8_lossy(name).as_ref().into(), follower);
             roster.digest ^= digest_of(name);
         }
     })?;
@@ -85,7 +85,7 @@ pub(super) fn note_taken(room: &mut LiveRoom, id: EventId) -> Result<(), JobErro
 
 pub(super) fn store_follower(
     room: &mut LiveRoom,
-    name: &str,
+    name: &ServerName,
     it: Follower,
 ) -> Result<(), JobError> {
     let roster = roster(room)?;
@@ -99,14 +99,14 @@ pub(super) fn store_follower(
 
 pub(super) fn drop_follower(
     room: &mut LiveRoom,
-    name: &str,
+    name: &ServerName,
     mistaken: bool,
 ) -> Result<(), JobError> {
     let roster = roster(room)?;
     if roster.followers.remove(name).is_some() {
         roster.digest ^= digest_of(name.as_bytes());
     }
-    roster.mistaken.extend(mistaken.then(|| name.to_owned()));
+    roster.mistaken.extend(mistaken.then(|| name.into()));
     Ok(room.log_mut().delete(TABLE, name.as_bytes())?)
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::response::Response;
 use roomstate_certificate::Hash;
-use roomstate_event::EventId;
+use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{MatrixError, Signed};
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::Timers;
@@ -40,7 +40,7 @@ pub(super) async fn state(
 async fn list(
     matrix: &Matrix,
     (room_id, event_id): (&str, EventId),
-    reader: &str,
+    reader: &ServerName,
     [state_field, chain_field]: [&str; 2],
     form: fn(Ids) -> Piece,
 ) -> Result<Response, MatrixError> {

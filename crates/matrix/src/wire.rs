@@ -10,7 +10,7 @@ use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Path, Request};
 use axum::http::{self, Method};
 use axum::response::{IntoResponse, Response};
-use roomstate_event::EventId;
+use roomstate_event::{EventId, ServerName};
 use roomstate_federation::{Client, ClientError, MatrixError, Signed, now_ms};
 use ruma::api::error::DeserializationError;
 use ruma::api::path_builder::SinglePath;
@@ -68,7 +68,7 @@ impl<R: OutgoingResponseExt> IntoResponse for Outgoing<R> {
 
 /// Sends a request, with the limits that `limit` gives it, and reads its response.
 pub(super) async fn ask<R: OutgoingRequest<PathBuilder = SinglePath>>(
-    (client, server): (&Client, &str),
+    (client, server): (&Client, &ServerName),
     request: R,
     limit: impl FnOnce(roomstate_federation::Request) -> roomstate_federation::Request,
 ) -> Result<R::IncomingResponse, ClientError> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
-use roomstate_event::SigningKey;
+use roomstate_event::{ServerName, SigningKey};
 use roomstate_store::{Cause, Folder, Losses, private_file, remove_if_there, sync_folder_of};
 
 use crate::Records;
@@ -16,7 +16,7 @@ use crate::Records;
 const TABLE: &str = "signing key";
 
 /// Reads a server's signing key, or makes one if the file is not there.
-pub fn load_or_create_key(server: &str, path: &Path) -> Result<SigningKey> {
+pub fn load_or_create_key(server: &ServerName, path: &Path) -> Result<SigningKey> {
     if path.try_exists().is_ok_and(|exists| !exists) {
         let key = new_key(server);
         write_secret(path, &key.to_file_text()).with_context(|| cannot_use(path))?;
@@ -32,7 +32,7 @@ pub(crate) fn load_key(server: &str, path: &Path) -> Result<SigningKey> {
 }
 
 /// Synapse keeps the first key that it sees under an ID, so a new key never reuses one.
-pub(crate) fn new_key(server: &str) -> SigningKey {
+pub(crate) fn new_key(server: &ServerName) -> SigningKey {
     SigningKey::from_seed(server, &format!("ed25519:{}", random_name(8)), rand::random())
 }
 
@@ -46,7 +46,7 @@ fn cannot_use(path: &Path) -> String {
 /// own key is replaced if it is missing or damaged, which is a known loss. A file that the operator
 /// keeps elsewhere is never touched: if it is damaged, the server does not start.
 pub(crate) fn open_server_key(
-    server: &str,
+    server: &ServerName,
     path: &Path,
     folder: &Folder,
     records: &Records,
@@ -91,7 +91,7 @@ impl PublicHalf {
 
     /// What is wrong with the file that last held this key. It may hold a new key by now, which
     /// differs both in its ID and in its value. Damage changes only one of them.
-    fn fault_of(&self, server: &str, path: &Path) -> Option<&'static str> {
+    fn fault_of(&self, server: &ServerName, path: &Path) -> Option<&'static str> {
         let text = match fs::read_to_string(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Some("missing"),
             Err(error) => return (error.kind() == ErrorKind::InvalidData).then_some("damaged"),

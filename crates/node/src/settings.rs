@@ -23,7 +23,7 @@ const ENVIRONMENT_PREFIX: &str = "ROOMSTATE_";
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// The Matrix server name, `HOST` or `HOST:PORT`.
-    pub name: String,
+    pub name: ServerName,
     /// The address for federation, over TLS.
     pub listen: SocketAddr,
     /// The address of the local API, in plain HTTP.
@@ -38,7 +38,7 @@ pub struct Settings {
     pub keys: Option<PathBuf>,
     /// Servers that are trusted with every room: they hold its copies, and it catches up with them.
     #[serde(alias = "peers")]
-    pub replicas: Vec<String>,
+    pub replicas: Vec<ServerName>,
     /// How many replicas must have saved an event before it is acknowledged, if there are any.
     pub copies: usize,
     /// Rooms that the server joins by itself, as a witness must: aliases, or `!id?via=server`.
@@ -74,7 +74,7 @@ pub struct FederationSettings {
     /// Whether joins may use QUIC, on the UDP port of the same number as `listen`.
     pub quic: bool,
     /// Servers that are trusted to vouch for other servers' keys.
-    pub notaries: Vec<String>,
+    pub notaries: Vec<ServerName>,
     /// Whether a room's events need, and need only, keys signed by the notaries that it names.
     pub believe_room_notaries: bool,
     /// The IDs of rooms in which this server uses its own sources of keys all the same.
@@ -90,7 +90,7 @@ pub struct FederationSettings {
 #[serde(default, deny_unknown_fields)]
 pub struct WitnessSettings {
     /// Their server names. Without any, a join checks the whole history.
-    pub servers: Vec<String>,
+    pub servers: Vec<ServerName>,
     /// How many of them must agree. 0 means more than half.
     pub threshold: usize,
 }
@@ -222,7 +222,7 @@ impl Settings {
     /// The `replicas`, each once. Servers may share one list, so our own name is left out.
     pub fn replica_names(&self) -> Vec<ServerName> {
         let others = BTreeSet::from_iter(self.replicas.iter().filter(|name| **name != self.name));
-        others.into_iter().map(|name| name.as_str().into()).collect()
+        others.into_iter().cloned().collect()
     }
 
     /// The protocol's timers, with those that are settings filled in.
@@ -286,7 +286,7 @@ fn set(entry: &mut Value, text: &str) -> Result<()> {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            name: String::new(),
+            name: "".into(),
             listen: ([0, 0, 0, 0], 8448).into(),
             api_listen: ([127, 0, 0, 1], 8008).into(),
             api_token: None,

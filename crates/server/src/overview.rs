@@ -37,7 +37,7 @@ pub(crate) async fn overview(server: &Arc<Server>, only: Option<&RoomId>) -> Ove
             .is_failing(roomstate_federation::now(), &roomstate_protocol::Timers::DEFAULT),
         configured: true,
         round_trip_ms: replica.round_trip.as_millis() as u64,
-        name: replica.name.to_string(),
+        name: replica.name.clone(),
     });
     let joins = server.joins.all().into_iter().map(|join| JoinOverview {
         room_id: join.room_id.clone(),

@@ -76,7 +76,7 @@ pub async fn serve(
     }
     let local = bind(settings.api_listen, None, Proxies::everybody())?;
     let (listen, api_listen) = (outside.local_addr()?, local.local_addr()?);
-    tracing::info!(name = settings.name, %listen, %api_listen, "listening");
+    tracing::info!(name = settings.name.as_str(), %listen, %api_listen, "listening");
     listening();
 
     let routers = start(server, federation)?;

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
-use roomstate_event::{EventId, Pdu, base64};
+use roomstate_event::{EventId, Pdu, ServerName, base64};
 use roomstate_node::member::Member;
 use roomstate_node::sync::Host;
 use roomstate_node::{
@@ -43,7 +43,7 @@ impl Host for SyncHost {
         Ok(join.prev_events.iter().all(has))
     }
 
-    fn unknown_room_mentioned_by(&self, name: &str) {
+    fn unknown_room_mentioned_by(&self, name: &ServerName) {
         self.0.upgrade().inspect(|server| server.replicas().room_mentioned_by(name));
     }
 
@@ -58,7 +58,7 @@ impl Host for SyncHost {
     fn compare_followers(
         &self,
         room: &RoomHandle,
-        name: &str,
+        name: &ServerName,
         theirs: u32,
     ) -> BoxFuture<'static, ()> {
         let (server, room, name) = (self.0.upgrade(), room.clone(), name.to_owned());
@@ -73,7 +73,7 @@ impl Host for SyncHost {
     fn fetch_from_matrix(
         &self,
         room: &RoomHandle,
-        name: &str,
+        name: &ServerName,
         ids: Vec<EventId>,
     ) -> BoxFuture<'static, Outcomes> {
         match self.0.upgrade() {
@@ -102,7 +102,7 @@ impl replicas::Host for SyncHost {
 
     fn hold_rooms(
         &self,
-        replica: &str,
+        replica: &ServerName,
         creates: Vec<Pdu>,
         standing: Standing,
     ) -> BoxFuture<'static, bool> {
@@ -113,7 +113,7 @@ impl replicas::Host for SyncHost {
             let is_whole = signed.len() == listed;
             for create in signed {
                 if let Err(error) = server.hold_room(create, standing).await {
-                    tracing::warn!(replica, %error, "cannot hold a replica's room");
+                    tracing::warn!(replica = replica.as_str(), %error, "cannot hold a replica's room");
                 }
             }
             is_whole
@@ -126,7 +126,11 @@ impl replicas::Host for SyncHost {
         async move { join_all(members.iter().map(Member::until_up_to_date)).await.len() }.boxed()
     }
 
-    fn parked_for(&self, replica: &str, after: &str) -> Result<replicas::copies::Page, JobError> {
+    fn parked_for(
+        &self,
+        replica: &ServerName,
+        after: &str,
+    ) -> Result<replicas::copies::Page, JobError> {
         let is_its = |source: &Source| match source {
             Source::Pushed(sender) => sender.name == *replica,
             other => *other == Source::Operator,

@@ -48,7 +48,7 @@ impl Fixture {
         for key in WITNESSES.into_iter().chain([SENDER]).map(hostile::signing_key) {
             keys.insert(key.server(), key.key_id(), key.verifying_key());
         }
-        let policy = Policy::new(WITNESSES.map(String::from), 3).unwrap();
+        let policy = Policy::new(WITNESSES.map(Into::into), 3).unwrap();
         Self { room, pdus, keys, policy, sender: hostile::signing_key(SENDER) }
     }
 

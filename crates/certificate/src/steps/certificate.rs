@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
 use roomstate_event::codec::Reader;
-use roomstate_event::{EventId, Keys, Pdu, SigningKey};
+use roomstate_event::{EventId, Keys, Pdu, ServerName, SigningKey};
 use roomstate_resolve::Link;
 use roomstate_trie::Hash;
 
@@ -120,7 +120,12 @@ impl Conditional {
 
     fn verified_on(mut self, basis: Basis, trust: Trust) -> Result<Verified, Invalid> {
         let seals = self.take_steps(trust.event_keys.unwrap_or(trust.keys))?;
-        Ok(Verified { finding: self.draft.finding, basis, sender: Some(self.sender.server), seals })
+        Ok(Verified {
+            finding: self.draft.finding,
+            basis,
+            sender: Some(self.sender.server.clone()),
+            seals,
+        })
     }
 
     /// Returns the seals of the finding's events. It uses up the transcript.
@@ -184,7 +189,7 @@ impl Conditional {
         stapled: &[StatementSignature],
         policy: &Policy,
         trust: Trust,
-    ) -> BTreeSet<String> {
+    ) -> BTreeSet<ServerName> {
         let keys_of = |it: &StatementSignature| trust.keys.with_id(&it.server, &it.key_id);
         // A bad signature is passed over, or one lying witness could spoil an honest certificate.
         // But the sender gets only one try for each.
@@ -197,13 +202,13 @@ impl Conditional {
         for signature in stapled.chain(fetched.map(|signed| &signed.signature)) {
             let server = &signature.server;
             if names.len() < policy.threshold()
-                && policy.witnesses().contains(server)
+                && policy.witnesses().contains(server.as_str())
                 && *server != self.sender.server
                 && !keys_of(signature).any(|key| keys.contains(&key))
                 && !trust.convictions.iter().any(|conviction| conviction.server() == server)
                 && statement.check(signature, trust.keys).is_ok()
             {
-                names.insert(server.clone());
+                names.insert(server.into());
                 keys.extend(keys_of(signature));
             }
         }

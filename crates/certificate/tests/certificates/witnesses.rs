@@ -157,7 +157,7 @@ fn a_bad_signature_costs_its_witness_and_spoils_nothing() {
         fixture.check(&honest).unwrap().basis
     };
     let basis = |names: [&str; 3]| Basis::Witnesses {
-        witnesses: names.map(String::from).into(),
+        witnesses: names.map(Into::into).into(),
         threshold: 3,
     };
     assert_eq!(counted(bad), basis([W2, W3, W4]));

@@ -266,7 +266,7 @@ impl Demo {
         let decode = |text: &String| base64::decode(text).context("the evidence is not base64");
         let certificate = decode(joined.certificate.as_ref().context("no witness has vouched")?)?;
         let statements = joined.statements.iter().map(|it| Ok(Signed::from_bytes(&decode(it)?)?));
-        let witnesses = self.residents.iter().map(|resident| resident.name().to_owned());
+        let witnesses = self.residents.iter().map(|resident| resident.name().into());
         let at = At::Event(joined.event_id);
         let trust = Trust {
             policy: Some(&Policy::new(witnesses, THRESHOLD).map_err(anyhow::Error::msg)?),

@@ -110,7 +110,7 @@ impl Search {
         let mut ours = args.access.open(ours, 0, None)?;
         let name = match (name, &ours) {
             (Some(name), _) => name.clone(),
-            (None, Source::Server(api, room)) => api.overview(Some(room))?.name,
+            (None, Source::Server(api, room)) => api.overview(Some(room))?.name.into(),
             (None, Source::File(_)) => bail!("give the --name of the server whose key that is"),
         };
         let key = read_signing_key(key_file, Some(&name), &Keys::default())?;

@@ -15,7 +15,7 @@ use roomstate_certificate::steps::MAX_BYTES;
 use roomstate_certificate::{
     At, Basis, Checkpoint, Invalid, Kind, Trust, Verified, Verifier, check_fraud, verify,
 };
-use roomstate_event::{EventId, Keys};
+use roomstate_event::{EventId, Keys, ServerName};
 use serde::Serialize;
 
 use self::saved::SavedAnswer;
@@ -93,7 +93,7 @@ struct Answer {
     basis: &'static str,
     assumes: String,
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    witnesses: Vec<String>,
+    witnesses: Vec<ServerName>,
     #[serde(skip_serializing_if = "Option::is_none")]
     sender: Option<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::upgrade::Upgraded;
 use hyper::{Method, StatusCode, header};
+use roomstate_event::ServerName;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -26,7 +27,7 @@ const MAX_ERROR_BYTES: usize = 16 << 10;
 pub struct Request {
     client: Client,
     method: Method,
-    server: String,
+    server: ServerName,
     path: String,
     /// The content type and the body.
     body: Result<Option<(&'static str, Bytes)>, ClientError>,
@@ -43,7 +44,7 @@ impl Request {
         Self {
             client,
             method,
-            server: server.to_owned(),
+            server: server.into(),
             path,
             body: Ok(None),
             user_agent: USER_AGENT,

@@ -24,6 +24,7 @@ use libp2p_gossipsub::{self as gossipsub, IdentTopic, MessageAcceptance, Message
 use libp2p_swarm::dial_opts::{DialOpts, PeerCondition};
 use libp2p_swarm::{ConnectionId, Swarm, SwarmEvent};
 use parking_lot::Mutex;
+use roomstate_event::ServerName;
 use sha2::{Digest, Sha256};
 use tokio::sync::mpsc;
 
@@ -46,7 +47,7 @@ const TOPIC: &str = "events";
 /// A message from a neighbour, which is not passed on until it has been validated.
 pub struct GossipMessage {
     /// The neighbour that passed it to us.
-    pub from: String,
+    pub from: ServerName,
     /// What was published.
     pub data: Vec<u8>,
 }
@@ -74,7 +75,7 @@ pub struct Gossip {
 type Links = Arc<Mutex<HashMap<ConnectionId, Link>>>;
 
 struct Link {
-    server: String,
+    server: ServerName,
     peer: PeerId,
     inbound: bool,
 }
@@ -141,12 +142,12 @@ impl Gossip {
     }
 
     /// The server at the other end of each link.
-    pub fn neighbours(&self) -> Vec<String> {
+    pub fn neighbours(&self) -> Vec<ServerName> {
         self.links.lock().values().map(|link| link.server.clone()).collect()
     }
 
     /// The servers that have a link, or are about to.
-    pub fn listeners(&self) -> Vec<String> {
+    pub fn listeners(&self) -> Vec<ServerName> {
         self.permits.holders()
     }
 
@@ -241,7 +242,7 @@ impl Mesh {
             SwarmEvent::ConnectionEstablished {
                 peer_id: peer, connection_id, endpoint, ..
             } => {
-                let server = server_at(endpoint.get_remote_address()).unwrap_or_default();
+                let server = server_at(endpoint.get_remote_address()).unwrap_or_else(|| "".into());
                 let inbound = endpoint.is_listener();
                 // A neighbour that dials again has given up on its earlier link.
                 self.close(|link| link.peer == peer && link.inbound == inbound);
@@ -283,7 +284,7 @@ impl Mesh {
         }
     }
 
-    fn server_of(&self, peer: PeerId) -> Option<String> {
+    fn server_of(&self, peer: PeerId) -> Option<ServerName> {
         self.links.lock().values().find(|link| link.peer == peer).map(|link| link.server.clone())
     }
 

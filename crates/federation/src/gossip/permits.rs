@@ -8,17 +8,18 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use roomstate_event::ServerName;
 
 /// One server's right to be written to, on all its links.
 #[derive(Clone)]
 pub struct Permit {
-    pub(super) server: String,
+    pub(super) server: ServerName,
     is_revoked: Arc<AtomicBool>,
 }
 
 /// The permits that a link, or somebody who is about to open one, still holds.
 #[derive(Clone, Default)]
-pub(super) struct Permits(Arc<Mutex<HashMap<String, Weak<AtomicBool>>>>);
+pub(super) struct Permits(Arc<Mutex<HashMap<ServerName, Weak<AtomicBool>>>>);
 
 impl Permit {
     pub(super) fn is_revoked(&self) -> bool {
@@ -32,14 +33,14 @@ impl Permits {
         let mut permits = self.0.lock();
         permits.retain(|_, permit| permit.strong_count() > 0);
         let is_revoked = permits.get(server).and_then(Weak::upgrade).unwrap_or_default();
-        permits.insert(server.to_owned(), Arc::downgrade(&is_revoked));
-        Permit { server: server.to_owned(), is_revoked }
+        permits.insert(server.into(), Arc::downgrade(&is_revoked));
+        Permit { server: server.into(), is_revoked }
     }
 
     /// The server's permit, unless it has none or has lost it.
     pub fn find(&self, server: &str) -> Option<Permit> {
         let is_revoked = self.0.lock().get(server)?.upgrade()?;
-        Some(Permit { server: server.to_owned(), is_revoked })
+        Some(Permit { server: server.into(), is_revoked })
     }
 
     pub fn revoke(&self, server: &str) {
@@ -48,7 +49,7 @@ impl Permits {
         }
     }
 
-    pub fn holders(&self) -> Vec<String> {
+    pub fn holders(&self) -> Vec<ServerName> {
         let permits = self.0.lock();
         permits
             .iter()

@@ -18,6 +18,7 @@ use libp2p_core::muxing::StreamMuxerBox;
 use libp2p_core::transport::{DialOpts, ListenerId, TransportError, TransportEvent};
 use libp2p_core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade};
 use libp2p_core::{Multiaddr, PeerId, Transport};
+use roomstate_event::ServerName;
 use sha2::{Digest, Sha256};
 use tokio::sync::mpsc;
 use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
@@ -44,9 +45,9 @@ pub(super) fn address_of(server: &str) -> Multiaddr {
     Protocol::Dns(server.into()).into()
 }
 
-pub(super) fn server_at(address: &Multiaddr) -> Option<String> {
+pub(super) fn server_at(address: &Multiaddr) -> Option<ServerName> {
     match address.iter().next()? {
-        Protocol::Dns(server) => Some(server.into_owned()),
+        Protocol::Dns(server) => Some(server.into_owned().into()),
         _ => None,
     }
 }

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use roomstate_event::ServerName;
 use roomstate_protocol::{Now, Time};
 
 use super::{KeyDocument, Keyring};
@@ -12,7 +13,7 @@ const MAX_DOCUMENTS_PER_SERVER: usize = 32;
 const DEFAULT_MAX_SPARE_BYTES: usize = 32 << 20;
 
 pub(super) struct Archive {
-    by_server: BTreeMap<String, Held>,
+    by_server: BTreeMap<ServerName, Held>,
     /// The size of the documents that are not known to be needed, and its limit.
     spare_bytes: usize,
     max_spare_bytes: usize,
@@ -61,7 +62,7 @@ impl Keyring {
 
     /// If documents are about to be refused for lack of room, the servers that had best be
     /// [forgotten](Self::forget): those that take most of it, and the newest among equals.
-    pub fn evictable(&self) -> Vec<String> {
+    pub fn evictable(&self) -> Vec<ServerName> {
         let archive = self.0.archive.lock();
         if archive.spare_bytes <= archive.max_spare_bytes / 4 * 3 {
             return Vec::new();
@@ -154,7 +155,7 @@ impl Archive {
             return Put::Full;
         }
         (self.spare_bytes, self.arrivals) = (bytes, self.arrivals + 1);
-        let held = self.by_server.entry(server.to_owned()).or_default();
+        let held = self.by_server.entry(server.into()).or_default();
         held.documents.retain(|filed| filed.name != name);
         let (name, document) = (name.to_owned(), document.clone());
         held.documents.push(Filed { name, document, countersigned: Arc::default() });

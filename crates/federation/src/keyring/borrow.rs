@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use roomstate_event::ServerName;
 use roomstate_protocol::Timers;
 
 use super::notary::{MAX_QUERIED_SERVERS, QUERY_PATH, Query};
@@ -18,9 +19,9 @@ use super::{KeyDocument, KeyName, Keyring, Source};
 #[derive(Clone, Debug, Default)]
 pub struct KeySources {
     /// The word of any one of these is enough.
-    pub replicas: Vec<String>,
+    pub replicas: Vec<ServerName>,
     /// Of these, `threshold` must give the same keys.
-    pub witnesses: Vec<String>,
+    pub witnesses: Vec<ServerName>,
     /// See `witnesses`.
     pub threshold: usize,
     /// Whether our own key is so new that an earlier one may have been lost.
@@ -34,7 +35,7 @@ impl Keyring {
     }
 
     /// Has these servers fetch and keep our key, so that our events outlast us.
-    pub async fn leave_own_key_with(&self, servers: &[String]) {
+    pub async fn leave_own_key_with(&self, servers: &[ServerName]) {
         let own = [(self.own_name().to_owned(), self.0.client.signing_key().key_id().to_owned())];
         let query = Query::for_keys(&own);
         let asking = servers.iter().map(|server| self.query(server, QUERY_PATH, &query));
@@ -48,7 +49,7 @@ impl Keyring {
         let Some(lenders) = self.0.lenders.get() else { return };
         let may_borrow = |(server, _): &&KeyName| match server == self.own_name() {
             true => lenders.own_key_is_new,
-            false => !self.keys().knows(server) && !lenders.witnesses.contains(server),
+            false => !self.keys().knows(server) && !lenders.witnesses.contains(&server.into()),
         };
         let wanted: Vec<_> = wanted.iter().filter(may_borrow).cloned().collect();
         for batch in wanted.chunks(MAX_QUERIED_SERVERS) {

@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, Shared};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use lru::LruCache;
-use roomstate_event::VerifyingKey;
+use roomstate_event::{ServerName, VerifyingKey};
 use roomstate_protocol::keys::{FetchSlots, MAX_DOCUMENT_BYTES};
 use roomstate_protocol::{Backoff, Time, Timers};
 use tokio::task::AbortHandle;
@@ -25,11 +25,11 @@ const FETCHES_PER_CALLER: usize = 16;
 const MAX_PAUSED_SERVERS: NonZeroUsize = NonZeroUsize::new(8192).unwrap();
 
 pub(super) struct Fetches {
-    running: HashMap<String, (Shared<BoxFuture<'static, ()>>, AbortHandle)>,
+    running: HashMap<ServerName, (Shared<BoxFuture<'static, ()>>, AbortHandle)>,
     /// By the address of the request that caused each fetch. Our own needs have none.
-    slots: FetchSlots<Option<IpAddr>, String>,
+    slots: FetchSlots<Option<IpAddr>, ServerName>,
     /// Until when each server is left alone.
-    paused: LruCache<String, (Time, Backoff)>,
+    paused: LruCache<ServerName, (Time, Backoff)>,
 }
 
 impl Default for Fetches {
@@ -125,7 +125,7 @@ impl Keyring {
         let running = {
             let mut fetches = self.0.fetches.lock();
             if !fetches.running.contains_key(server) && fetches.may_ask(server) {
-                let displaced = fetches.slots.take(address, server.to_owned());
+                let displaced = fetches.slots.take(address, server.into());
                 if let Some((_, task)) = displaced.and_then(|it| fetches.running.remove(&it)) {
                     task.abort();
                 }
@@ -140,7 +140,7 @@ impl Keyring {
         }
     }
 
-    async fn fetch(self, server: String, key_id: String, address: Option<IpAddr>) {
+    async fn fetch(self, server: ServerName, key_id: String, address: Option<IpAddr>) {
         let request = self.0.client.get(&server, OWN_KEYS_PATH).lane(Lane::Join);
         let request = request.timeout(Timers::DEFAULT.key_fetch);
         let request = request.max_response_bytes(MAX_DOCUMENT_BYTES);
@@ -156,7 +156,7 @@ impl Keyring {
                     self.0.archive.lock().set_clock(&server, date_ms, now());
                 }
             }
-            Err(error) => tracing::debug!(server, %error, "cannot fetch keys"),
+            Err(error) => tracing::debug!(server = server.as_str(), %error, "cannot fetch keys"),
         }
         let is_found = !self.request_keys(&server, &key_id).is_empty();
         let mut fetches = self.0.fetches.lock();
@@ -201,7 +201,7 @@ impl Keyring {
 
     /// Our notaries. Several servers may share one list, so it can name this one.
     pub(super) fn notaries(&self) -> impl Iterator<Item = &str> {
-        self.0.notaries.iter().map(String::as_str).filter(|notary| *notary != self.own_name())
+        self.0.notaries.iter().map(ServerName::as_str).filter(|notary| *notary != self.own_name())
     }
 
     fn drop_known(&self, wanted: &mut Vec<KeyName>) {

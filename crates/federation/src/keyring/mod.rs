@@ -19,7 +19,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use roomstate_event::{Keys, SigningKey, VerifyingKey};
+use roomstate_event::{Keys, ServerName, SigningKey, VerifyingKey};
 use roomstate_protocol::keys::{Appointment, KeyDocument, ListedKey};
 use tokio::sync::watch;
 
@@ -43,7 +43,7 @@ pub struct Keyring(Arc<Inner>);
 
 struct Inner {
     client: Client,
-    notaries: Vec<String>,
+    notaries: Vec<ServerName>,
     lenders: OnceLock<KeySources>,
     keys: RwLock<Keys>,
     /// Those of `keys` that the operator has pinned or approved, and our own.
@@ -53,7 +53,7 @@ struct Inner {
     /// The appointments that we have made as a notary.
     appointments: Mutex<Vec<Appointment>>,
     /// By ID, when our own earlier keys went out of use.
-    retirements: Mutex<HashMap<String, i64>>,
+    retirements: Mutex<HashMap<ServerName, i64>>,
     archive: Mutex<Archive>,
     /// The document that we publish. Every newcomer asks its witnesses for theirs.
     own: Mutex<Option<KeyDocument>>,
@@ -68,7 +68,7 @@ impl Keyring {
     pub fn new(
         client: Client,
         mut pinned: Keys,
-        notaries: Vec<String>,
+        notaries: Vec<ServerName>,
         save: SaveDocument,
     ) -> Self {
         let own = client.signing_key();

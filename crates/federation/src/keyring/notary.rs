@@ -11,6 +11,7 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::{StreamExt, stream};
+use roomstate_event::ServerName;
 use roomstate_protocol::Timers;
 use roomstate_protocol::keys::{Appointment, MissingKey, RetiredKey};
 use serde::{Deserialize, Serialize};
@@ -234,10 +235,11 @@ async fn own_keys(State(keyring): State<Keyring>) -> Result<impl IntoResponse, M
 
 async fn query_one(
     State(keyring): State<Keyring>,
-    Path(server): Path<String>,
+    Path(server): Path<ServerName>,
     request: Request,
 ) -> Json<ServerKeys> {
-    let query = Query { server_keys: [(server, BTreeMap::new())].into(), ..Query::default() };
+    let query =
+        Query { server_keys: [(server.into(), BTreeMap::new())].into(), ..Query::default() };
     let address = sender_address(request.extensions());
     listing(keyring.notarise(&query, address).await)
 }

@@ -56,7 +56,7 @@ impl Clients {
         rooms: Vec<TestRoom>,
         keys: Keys,
     ) -> Result<Self> {
-        let witnesses = cast.replicas().map(|server| servers[server].name.clone());
+        let witnesses = cast.replicas().map(|server| servers[server].name.as_str().into());
         let mut clients = Self {
             policy: Policy::new(witnesses, cast.threshold()).map_err(|error| anyhow!(error))?,
             record: Mutex::new(Record {

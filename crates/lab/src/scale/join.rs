@@ -117,7 +117,7 @@ impl Joining {
     fn config(&self) -> Config {
         let Arrival { server, contacts, witnesses, threshold, .. } = &self.arrival;
         let name = |server: &Server| self.world.network.name(*server);
-        let witnesses = Vec::from_iter(witnesses.iter().map(|it| name(it).to_string()));
+        let witnesses = Vec::from_iter(witnesses.iter().map(&name));
         Config {
             key: SigningKey::from_seed(&name(server), "a", [1; 32]),
             contacts: contacts.iter().map(name).collect(),

@@ -113,9 +113,7 @@ impl Syncing {
             heads: events.ids(log.extremities.iter().rev().take(MAX_HEADS).map(|&it| log.at(it))),
             has_more_heads: log.extremities.len() > MAX_HEADS,
             log: Tally { length: log.len(), ..Tally::default() },
-            contacts: Vec::from_iter(
-                world.recommended(leader, SHARED_CONTACTS).iter().map(ToString::to_string),
-            ),
+            contacts: world.recommended(leader, SHARED_CONTACTS),
             amid_backlog: room.with_parents(&events, |parents, _| parents.is_amid_backlog(now)),
             caught_up: true,
             ..Heads::default()

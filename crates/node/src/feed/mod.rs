@@ -84,7 +84,7 @@ impl Feeds {
     }
 
     fn referrals(&self, room: &RoomHandle) -> Vec<ServerName> {
-        self.syncs.room(room).residents(REFERRALS).into_iter().map(Into::into).collect()
+        self.syncs.room(room).residents(REFERRALS).into_iter().collect()
     }
 }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use roomstate_certificate::frame::{self, Age};
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Kind, MAX_SEALS, Seals, Statement};
-use roomstate_event::{EventId, Keys, Pdu, SigningKey};
+use roomstate_event::{EventId, Keys, Pdu, ServerName, SigningKey};
 use roomstate_protocol::feed::publisher::Heads;
 use roomstate_protocol::feed::wire::{PageRequest, Unmerged, Update};
 use roomstate_room::Position;
@@ -95,7 +95,7 @@ impl Round {
 /// A frame of old events for `reader`, which may read the request's heads.
 pub(super) fn page(
     room: &mut LiveRoom,
-    reader: &str,
+    reader: &ServerName,
     PageRequest { from, held, heads, limit }: &PageRequest,
 ) -> Result<Vec<u8>, JobError> {
     let positions = room.events_between(from, held, frame::MAX_EVENTS.min(*limit), PAGE_WINDOW);

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use roomstate_event::ServerName;
 use roomstate_protocol::Timers;
 use tokio::time::sleep;
 
@@ -31,7 +32,7 @@ pub async fn keep_evicting(rooms: Rooms, is_evidence: impl Fn(&str) -> bool) {
 
 async fn evict(
     rooms: &Rooms,
-    chosen: BTreeSet<String>,
+    chosen: BTreeSet<ServerName>,
     is_evidence: &impl Fn(&str) -> bool,
 ) -> Result<(), JobError> {
     let (settings, keys) = (&rooms.context().settings, &rooms.context().keys);
@@ -53,8 +54,8 @@ async fn evict(
 /// Those of the servers that have no event in the room, not even one that waits.
 async fn unknown_to(
     room: &RoomHandle,
-    mut servers: BTreeSet<String>,
-) -> Result<BTreeSet<String>, JobError> {
+    mut servers: BTreeSet<ServerName>,
+) -> Result<BTreeSet<ServerName>, JobError> {
     let unheard_of = move |room: &mut LiveRoom| {
         servers.retain(|name| !room.has_heard_of(name));
         Ok((servers, room.waiting().collect::<Vec<_>>()))

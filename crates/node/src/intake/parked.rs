@@ -78,7 +78,7 @@ struct Entry {
     cited: Vec<EventId>,
     awaits: Awaits,
     source: Source,
-    stranger: Option<String>,
+    stranger: Option<ServerName>,
     bytes: usize,
 }
 

@@ -2,7 +2,7 @@
 
 use axum::http::StatusCode;
 use roomstate_certificate::{Invalid, Signed};
-use roomstate_event::{Pdu, RoomId, RoomVersion};
+use roomstate_event::{Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::{
     Client, ClientError, Keyring, Lane, MatrixError, Request, Response, escape,
 };
@@ -20,7 +20,7 @@ pub(crate) const MISSING: &str = "missing";
 /// Sends `make_join`, `make_knock` or `make_leave`, by the name of the `membership`.
 pub async fn ask_for_template(
     client: &Client,
-    resident: &str,
+    resident: &ServerName,
     (membership, room_id, user): (&str, &RoomId, &str),
     query: &TemplateQuery,
 ) -> Result<TemplateResponse, ClientError> {

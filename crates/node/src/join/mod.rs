@@ -31,7 +31,7 @@ use bytes::Bytes;
 use futures::Stream;
 use parking_lot::Mutex;
 use roomstate_certificate::At;
-use roomstate_event::{RoomId, server_of};
+use roomstate_event::{RoomId, ServerName, server_of};
 use roomstate_federation::{HostPort, MatrixError};
 
 pub use self::newcomer::Parts;
@@ -224,7 +224,7 @@ impl Joins {
     pub async fn leave_key_behind(&self, room_id: &RoomId) {
         let Some(saved) = self.get(room_id).ok().and_then(|join| join.saved()) else { return };
         let mut keepers = self.rooms.context().settings.federation.notaries.clone();
-        keepers.extend(saved.residents.iter().map(ToString::to_string));
+        keepers.extend(saved.residents.iter().cloned());
         keepers.sort_unstable();
         keepers.dedup();
         self.parts.keys.keyring().leave_own_key_with(&keepers).await;
@@ -252,7 +252,7 @@ impl Joins {
         if earlier.is_none() && is_serving {
             return Err(JoinError::Held);
         }
-        let is_contact = |name: &String| HostPort::parse(name).is_some() && name != self.name();
+        let is_contact = |name: &ServerName| HostPort::parse(name).is_some() && name != self.name();
         if !(1..=MAX_CONTACTS).contains(&request.via.len()) || !request.via.iter().all(is_contact) {
             return Err(JoinError::Contacts);
         }

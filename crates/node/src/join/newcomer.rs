@@ -247,7 +247,10 @@ impl JoinContext {
         documents: Arc<Vec<String>>,
     ) -> Option<Input> {
         let (keyring, signature) = (self.parts.keys.keyring(), &signed.signature);
-        self.parts.policy.as_ref().filter(|it| it.witnesses().contains(&signature.server))?;
+        self.parts
+            .policy
+            .as_ref()
+            .filter(|it| it.witnesses().contains(signature.server.as_str()))?;
         if keyring.keys().get(&signature.server, &signature.key_id).is_none() {
             let mut documents = documents.iter().filter_map(|json| KeyDocument::parse(json));
             if let Some(document) = documents.find(|it| it.server() == signature.server) {

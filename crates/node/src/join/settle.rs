@@ -89,7 +89,7 @@ async fn add_contacts(
 async fn add_once_it_takes_the_join(
     sync: &RoomSync,
     parts: &Parts,
-    name: &str,
+    name: &ServerName,
     verified: &VerifiedJoin,
 ) {
     let mut pauses = Backoff::new(&Timers::DEFAULT.retry);

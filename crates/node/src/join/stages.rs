@@ -29,7 +29,7 @@ pub trait PlainJoins: Send + Sync {
         &'a self,
         room_id: &'a RoomId,
         user: &'a str,
-        contacts: &'a [String],
+        contacts: &'a [ServerName],
     ) -> BoxFuture<'a, Result<Saved, MatrixError>>;
 
     /// Fetches the history behind such a join and computes the state, however long that takes.
@@ -65,7 +65,7 @@ impl Begun {
         match &outcome {
             Ok(Saved { status, .. }) => tracing::info!(
                 room,
-                sender = status.sender,
+                sender = status.sender.as_str(),
                 basis = status.basis,
                 stage = ?status.stage,
                 status.stale,
@@ -132,7 +132,7 @@ impl Begun {
         saved.residents.reverse();
         saved.residents.retain(|name| seen.insert(name.clone()));
         saved.residents.reverse();
-        saved.status.held_by = holders.iter().map(ToString::to_string).collect();
+        saved.status.held_by = holders.iter().cloned().collect();
         saved.status.copies = joins
             .residency
             .replicas

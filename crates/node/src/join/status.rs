@@ -1,7 +1,7 @@
 //! What is asked of a join, and what it reports.
 
 use roomstate_certificate::Finding;
-use roomstate_event::{EventId, Pdu, RoomId};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::KeyName;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -17,7 +17,8 @@ pub struct JoinRequest {
     #[serde(default)]
     pub user: Option<String>,
     /// Servers that hold the room. None of them is trusted.
-    pub via: Vec<String>,
+    #[schema(value_type = Vec<String>)]
+    pub via: Vec<ServerName>,
     /// How far to go. By default this server becomes a resident of a room with fewer than 20,000
     /// state entries, and stays a member of a larger one. Without witnesses it is always a resident.
     #[serde(default)]
@@ -89,9 +90,11 @@ pub struct JoinStatus {
     /// What that basis assumes.
     pub assumes: String,
     /// The witnesses that vouched.
-    pub witnesses: Vec<String>,
+    #[schema(value_type = Vec<String>)]
+    pub witnesses: Vec<ServerName>,
     /// The contact that saved the join and sent the certificate.
-    pub sender: String,
+    #[schema(value_type = String)]
+    pub sender: ServerName,
     /// How many of the witnesses' newest 1,024 events the join does not descend from.
     pub behind: Option<usize>,
     /// Whether the witnesses say that the join's parents have lacked a ban, a kick, an ACL, a join
@@ -103,7 +106,8 @@ pub struct JoinStatus {
     pub copies: usize,
     /// The residents that have saved the join. It is offered to others until there are two.
     #[serde(default)]
-    pub held_by: Vec<String>,
+    #[schema(value_type = Vec<String>)]
+    pub held_by: Vec<ServerName>,
     /// The residents that were offered the join since and have refused it, each with its words.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub refused_by: Vec<String>,

@@ -33,7 +33,7 @@ pub(super) async fn spread(parts: &Parts, join: &Join, verified: &VerifiedJoin) 
         let pause = pauses.fail(&mut rand::rng());
         sleep(pause).await;
         let mut holders = holders_of(&join.holders, verified.join.id());
-        holders.extend(join.status().into_iter().flat_map(|it| it.held_by).map(ServerName::from));
+        holders.extend(join.status().into_iter().flat_map(|it| it.held_by));
         let mut offers = 0;
         for resident in turns.by_ref().take(verified.residents.len()) {
             if holders.len() >= HOLDERS_WANTED || offers == OFFERS_IN_A_ROUND {
@@ -52,12 +52,12 @@ pub(super) async fn spread(parts: &Parts, join: &Join, verified: &VerifiedJoin) 
             }
         }
         refusals.retain(|resident, _| !holders.contains(*resident));
-        let held_by = Vec::from_iter(holders.iter().map(ToString::to_string));
+        let held_by = Vec::from_iter(holders.iter().cloned());
         report(join, held_by, refusals.values().cloned().collect()).await;
     }
 }
 
-async fn report(join: &Join, held_by: Vec<String>, refused_by: Vec<String>) {
+async fn report(join: &Join, held_by: Vec<ServerName>, refused_by: Vec<String>) {
     if join.status().is_some_and(|it| (&it.held_by, &it.refused_by) == (&held_by, &refused_by)) {
         return;
     }
@@ -86,7 +86,7 @@ pub(super) async fn watch_for_fraud(
     let refutation = |all: &[Conviction]| {
         let refutes =
             |it: &&Conviction| it.statements() == std::slice::from_ref(&statement.statement);
-        let is_convicted = |name: &String| all.iter().any(|it| it.server() == name);
+        let is_convicted = |name: &ServerName| all.iter().any(|it| it.server() == name);
         match all.iter().find(refutes) {
             Some(it) => Some(format!("the fraud proof against {} refutes stage 1", it.server())),
             None => (witnesses.iter().all(is_convicted))

@@ -1,7 +1,7 @@
 //! Stage 1 of a join that a server without certificates takes. The witnesses prove it instead.
 
 use roomstate_certificate::{At, Basis, Claim, Finding, JoinProof, Policy, RoomRef, is_state};
-use roomstate_event::{Pdu, RoomId};
+use roomstate_event::{Pdu, RoomId, ServerName};
 use roomstate_protocol::Timers;
 use roomstate_protocol::join::first_entries;
 
@@ -12,7 +12,7 @@ use crate::witness::{Inquiry, WitnessClient};
 pub struct Vouched<'a> {
     witnesses: &'a WitnessClient,
     policy: &'a Policy,
-    contact: &'a str,
+    contact: &'a ServerName,
     proofs: Vec<JoinProof>,
 }
 
@@ -20,7 +20,7 @@ impl<'a> Vouched<'a> {
     /// `None` if too few witnesses hold the room, answer or agree.
     pub async fn ask(
         (witnesses, policy): (&'a WitnessClient, &'a Policy),
-        contact: &'a str,
+        contact: &'a ServerName,
         join: &Pdu,
     ) -> Option<Self> {
         let parents = At::heads(join.prev_events().iter().copied());
@@ -60,7 +60,8 @@ impl<'a> Vouched<'a> {
                 && first_entries(join.sender()).contains(&key)
                 && (event.is_whole() || !event.needs_whole())
         };
-        let witnesses = Vec::from_iter(statements.iter().map(|it| it.signature.server.clone()));
+        let witnesses =
+            Vec::from_iter(statements.iter().map(|it| ServerName::from(&it.signature.server)));
         Some(VerifiedJoin {
             create: create.clone(),
             join: join.clone(),
@@ -71,7 +72,7 @@ impl<'a> Vouched<'a> {
                 state_hash: before.state,
                 entries: before.entries,
             },
-            residents: witnesses.iter().map(|name| name.as_str().into()).collect(),
+            residents: witnesses.clone(),
             basis: Basis::Witnesses { witnesses, threshold: policy.threshold() },
             sealed: Some(SealedJoin { seal: parents[0], statements, certificate: Vec::new() }),
             entries: state.iter().filter(is_proven_entry).cloned().collect(),
@@ -80,7 +81,7 @@ impl<'a> Vouched<'a> {
     }
 }
 
-fn inquiry<'a>(room_id: &'a RoomId, at: &'a At, via: &'a str) -> Inquiry<'a> {
+fn inquiry<'a>(room_id: &'a RoomId, at: &'a At, via: &'a ServerName) -> Inquiry<'a> {
     let timeout = Timers::DEFAULT.witness_patience + Timers::DEFAULT.vouching;
     Inquiry { room_id, at, via, timeout }
 }

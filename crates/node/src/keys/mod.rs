@@ -179,7 +179,7 @@ impl KeyStore {
     }
 
     /// Drops all that our own sources have said about a server. It can be learnt again.
-    pub(crate) async fn forget(&self, servers: &[String]) {
+    pub(crate) async fn forget(&self, servers: &[ServerName]) {
         let names = Vec::from_iter(servers.iter().flat_map(|it| self.keyring().document_names(it)));
         tracing::info!(documents = names.len(), "dropping key documents that no event needs");
         let delete = move |records: &mut roomstate_store::Database| {

@@ -156,7 +156,10 @@ impl RoomKeys {
     }
 
     /// Hands the room's appointments to a resident, and takes those that it has.
-    pub(crate) async fn exchange_appointments(&self, resident: &str) -> Result<(), ClientError> {
+    pub(crate) async fn exchange_appointments(
+        &self,
+        resident: &ServerName,
+    ) -> Result<(), ClientError> {
         let appointments = self.documents_for(None::<&str>);
         let query = DocumentQuery { servers: Some(Vec::new()), skip: 0, appointments };
         self.offer(&self.ask(resident, &query).await?.documents).await;
@@ -261,7 +264,7 @@ impl RoomKeys {
 
     /// What costs no request: a server's staple, what our own notaries have signed, and what we
     /// would sign ourselves. Each counts only if its signer is among the room's notaries.
-    fn documents_at_hand(&self, server: &str) -> Vec<String> {
+    fn documents_at_hand(&self, server: &ServerName) -> Vec<String> {
         let keyring = self.store.keyring();
         let own = if self.is_own_notary() { keyring.vouch_for(server, true) } else { Vec::new() };
         let documents = keyring.stapled_by(server).into_iter().chain(keyring.notarised(server));

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use roomstate_event::Pdu;
+use roomstate_event::{Pdu, ServerName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -14,7 +14,8 @@ const MOST_NAMED: usize = 20;
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct KeyStatus {
     /// The room's notaries, appointed ones included, if their word counts here.
-    pub notaries: Vec<String>,
+    #[schema(value_type = Vec<String>)]
+    pub notaries: Vec<ServerName>,
     /// Whether one hostile server can split the room, because each server uses its own sources of keys.
     pub can_split: bool,
     /// Whether the room names notaries, and this server's settings say not to believe them.
@@ -32,13 +33,15 @@ pub struct KeyStatus {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct WantedKey {
     /// The server that signed the event.
-    pub server: String,
+    #[schema(value_type = String)]
+    pub server: ServerName,
     /// The ID under which it signed.
     pub key_id: String,
     /// Whether another key is known under that ID.
     pub disputed: bool,
     /// The server that delivered the event, and so probably has the key.
-    pub built_on_by: Option<String>,
+    #[schema(value_type = Option<String>)]
+    pub built_on_by: Option<ServerName>,
 }
 
 impl RoomKeys {
@@ -47,13 +50,13 @@ impl RoomKeys {
         let wanted =
             self.missing().into_iter().take(MOST_NAMED).map(|(key, deliverer)| WantedKey {
                 disputed: key.is_disputed(),
-                server: key.server.to_string(),
+                server: key.server,
                 key_id: key.key_id,
-                built_on_by: deliverer.map(|name| name.to_string()),
+                built_on_by: deliverer,
             });
         let names_notaries = self.shared.as_ref().is_some_and(|shared| shared.names_notaries);
         KeyStatus {
-            notaries: self.notary_names().iter().map(ToString::to_string).collect(),
+            notaries: self.notary_names().into_iter().collect(),
             can_split: !self.has_notaries(),
             notaries_ignored: names_notaries && !self.has_notaries(),
             no_notary_in_reach: self.has_no_notary_in_reach(),

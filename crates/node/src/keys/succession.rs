@@ -11,7 +11,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use roomstate_event::SigningKey;
+use roomstate_event::{ServerName, SigningKey};
 use roomstate_protocol::keys::Appointment;
 use roomstate_store::Folder;
 
@@ -21,7 +21,11 @@ use crate::identity;
 pub(super) const SUCCESSION_KEY_ID: &str = "ed25519:succession";
 
 /// Makes a signing key that is a notary key wherever the one in `old_file` is.
-pub fn create_successor(server: &str, old_file: &Path, new_file: &Path) -> Result<SigningKey> {
+pub fn create_successor(
+    server: &ServerName,
+    old_file: &Path,
+    new_file: &Path,
+) -> Result<SigningKey> {
     ensure!(!new_file.exists(), "{} is there already", new_file.display());
     let (old, new) = (identity::load_key(server, old_file)?, identity::new_key(server));
     let mut chain = appointments_in(old_file);

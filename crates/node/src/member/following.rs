@@ -210,7 +210,9 @@ async fn check(
 ) -> Result<(Checked, Duration), Miss> {
     let keyring = member.services.context.keys.keyring();
     keyring.get_acquainted(feeder).await;
-    for signature in signatures.iter().filter(|it| member.policy.witnesses().contains(&it.server)) {
+    for signature in
+        signatures.iter().filter(|it| member.policy.witnesses().contains(it.server.as_str()))
+    {
         keyring.obtain_one(&signature.server, &signature.key_id).await;
     }
 
@@ -272,7 +274,7 @@ impl Inner {
         else {
             return Err(DecodeError("the witnesses have not signed the heads").into());
         };
-        signatures.retain(|signature| witnesses.contains(&signature.server));
+        signatures.retain(|signature| witnesses.contains(&signature.server.as_str().into()));
         let age = self.services.witnesses.clocks().age(&signatures, *threshold, now());
         draft.plan.anchors[0].signatures = signatures;
         let certificate = draft.sign(self.services.client.signing_key());

@@ -74,7 +74,12 @@ impl Contacts {
 
 impl Inner {
     /// A request to one of the endpoints for members.
-    pub(super) fn post(&self, server: &str, endpoint: &str, body: &impl Serialize) -> Request {
+    pub(super) fn post(
+        &self,
+        server: &ServerName,
+        endpoint: &str,
+        body: &impl Serialize,
+    ) -> Request {
         let path = format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(self.create.room_id()));
         // The join has left connections open in its lane, and QUIC opens others a round trip sooner.
         self.services.client.post(server, path).json(body).lane(Lane::Join)

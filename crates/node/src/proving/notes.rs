@@ -12,7 +12,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use roomstate_certificate::{OriginNote, Signature};
 use roomstate_event::codec::{DecodeError, Reader, Write};
-use roomstate_event::{EventId, Keys, RoomId, server_of};
+use roomstate_event::{EventId, Keys, RoomId, ServerName, server_of};
 use roomstate_federation::{Client, ClientError, Keyring, Lane, MatrixError, Signed, escape, now};
 use roomstate_protocol::{Time, Timers};
 use roomstate_room::{Log, Position, Room};
@@ -44,7 +44,7 @@ pub(super) struct Notes {
 #[derive(Default)]
 struct Origins {
     counted: Position,
-    by_server: HashMap<String, Origin>,
+    by_server: HashMap<ServerName, Origin>,
     own_positions: Vec<u32>,
     gathered_at: Option<Time>,
 }
@@ -94,7 +94,7 @@ impl Notes {
         let choose = |room: &mut LiveRoom| Ok(room.slot::<Origins>().0.worth_asking(now().time));
         for (origin, most_events) in room.run(Priority::Bulk, choose).await.unwrap_or_default() {
             if let Err(error) = self.fetch(&room, &origin, most_events).await {
-                tracing::debug!(origin, %error, "no note");
+                tracing::debug!(origin = origin.as_str(), %error, "no note");
             }
         }
     }
@@ -114,13 +114,13 @@ impl Notes {
     async fn fetch(
         &self,
         room: &RoomHandle,
-        origin: &str,
+        origin: &ServerName,
         most_events: usize,
     ) -> Result<(), ClientError> {
         let request = self.client.get(origin, format!("{PATH}/{}", escape(room.room_id())));
         let request = request.lane(Lane::Bulk).max_response_bytes(MAX_NOTE_BYTES);
         let note: OriginNote = request.send().await?.json().await?;
-        if note.signature.server != origin || note.events.len() > most_events {
+        if note.signature.server != *origin || note.events.len() > most_events {
             return Err(ClientError::BadResponse("not a note of its own events".into()));
         }
         self.keyring.obtain_one(origin, &note.signature.key_id).await;
@@ -156,7 +156,7 @@ impl Origins {
     }
 
     /// The servers whose fresh notes would save the most, each with the longest note to take.
-    fn worth_asking(&mut self, now: Time) -> Vec<(String, usize)> {
+    fn worth_asking(&mut self, now: Time) -> Vec<(ServerName, usize)> {
         if self.gathered_at.is_some_and(|at| now.since(at) < Timers::DEFAULT.note_gathering) {
             return Vec::new();
         }
@@ -167,7 +167,7 @@ impl Origins {
             it.events - it.events_when_asked >= WORTHWHILE_EVENTS.max(it.events / 16)
         });
         origins.sort_unstable_by_key(|(_, it)| std::cmp::Reverse(it.events - it.events_when_asked));
-        let ask = |(server, origin): (&String, &mut Origin)| {
+        let ask = |(server, origin): (&ServerName, &mut Origin)| {
             origin.events_when_asked = origin.events;
             (server.clone(), origin.events + MAX_EVENTS_AHEAD)
         };

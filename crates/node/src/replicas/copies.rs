@@ -140,7 +140,7 @@ impl Drop for Attempt<'_> {
 
 /// Takes back the copies that a replica could only park, because it lacked their room or their
 /// keys. Syncing the rooms does not find those.
-pub(super) async fn reclaim(replicas: &Replicas, replica: &str) -> Result<(), ClientError> {
+pub(super) async fn reclaim(replicas: &Replicas, replica: &ServerName) -> Result<(), ClientError> {
     let mut after = Some(String::new());
     while let Some(cursor) = after {
         let request = replicas.0.client.get(replica, format!("{PATH}?after={}", escape(&cursor)));

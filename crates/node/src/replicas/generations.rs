@@ -46,7 +46,7 @@ impl Generations {
     }
 
     /// The generation to leave with a replica. It is durable here first.
-    pub async fn for_replica(&self, name: &str) -> Result<Option<DiskGeneration>, JobError> {
+    pub async fn for_replica(&self, name: &ServerName) -> Result<Option<DiskGeneration>, JobError> {
         if !self.examined.lock().contains(name) {
             return Ok(None);
         }
@@ -87,7 +87,7 @@ impl Generations {
     /// Keeps a replica's new generation, if it gives one, and returns the one before.
     pub async fn swap(
         &self,
-        name: String,
+        name: ServerName,
         new: Option<DiskGeneration>,
     ) -> Result<Option<DiskGeneration>, JobError> {
         let swap = self.context.records.run(move |records| {

@@ -223,7 +223,12 @@ async fn hold_rooms_of(
 }
 
 /// Returns whether every create event's signature could be checked.
-async fn hold_listed(replicas: &Replicas, replica: &str, page: &Page, standing: Standing) -> bool {
+async fn hold_listed(
+    replicas: &Replicas,
+    replica: &ServerName,
+    page: &Page,
+    standing: Standing,
+) -> bool {
     let mut creates = Vec::from_iter(page.creates.iter().filter_map(|it| parse_create(it)));
     creates.retain(|create| replicas.0.rooms.get(&create.room_id().into()).is_none());
     creates.retain(|create| replicas.0.rooms.require_not_deleted(&create.room_id().into()).is_ok());
@@ -251,11 +256,11 @@ async fn read_page(
 }
 
 /// Becoming ready without such a room would make its acknowledged events look lost.
-fn lacks_key(replica: &str) -> ClientError {
+fn lacks_key(replica: &ServerName) -> ClientError {
     static TOLD: Once = Once::new();
     TOLD.call_once(|| {
         tracing::error!(
-            replica,
+            replica = replica.as_str(),
             "a replica's room was created under a key that we cannot get. If it was ours, restore \
              signing_key. If its server stays away, pin it with `keys`, or name a notary that knows it"
         );

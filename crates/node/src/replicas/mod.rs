@@ -64,7 +64,7 @@ pub trait Host: Send + Sync + 'static {
     /// Starts to hold a replica's rooms. Returns whether every create event could be checked.
     fn hold_rooms(
         &self,
-        replica: &str,
+        replica: &ServerName,
         creates: Vec<Pdu>,
         standing: Standing,
     ) -> BoxFuture<'static, bool>;
@@ -73,7 +73,7 @@ pub trait Host: Send + Sync + 'static {
     fn until_memberships_are_confirmed(&self) -> BoxFuture<'static, usize>;
 
     /// A page of the parked events that came from our operator or from this replica. It blocks.
-    fn parked_for(&self, replica: &str, after: &str) -> Result<copies::Page, JobError>;
+    fn parked_for(&self, replica: &ServerName, after: &str) -> Result<copies::Page, JobError>;
 }
 
 impl FromRef<Replicas> for Keyring {
@@ -136,13 +136,13 @@ impl Replicas {
 
     /// The replicas that may still hold what this server's disk has lost. While there are any, no
     /// other disk should be given up.
-    pub fn awaited(&self) -> Vec<String> {
+    pub fn awaited(&self) -> Vec<ServerName> {
         let Shared { context, rooms, syncing, inventory, .. } = &*self.0;
         let mut names = BTreeSet::from_iter(inventory.lock().awaited().cloned());
         if !context.losses.outstanding().is_empty() {
             names.extend(rooms.all().iter().flat_map(|room| syncing.room(room).awaited()));
         }
-        names.iter().map(ServerName::to_string).collect()
+        names.into_iter().collect()
     }
 
     /// Every replica, and how well it has been answering.
@@ -170,7 +170,7 @@ impl Replicas {
     }
 
     /// Says that a server has asked about a room that we do not hold. A replica's is then fetched.
-    pub fn room_mentioned_by(&self, name: &str) {
+    pub fn room_mentioned_by(&self, name: &ServerName) {
         if self.0.context.settings.is_replica(name) {
             self.tell(InventoryInput::UnknownRoom(name.into()));
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use roomstate_event::ServerName;
 use roomstate_federation::{Carrier, Client, ClientSettings, now};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Sender;
@@ -88,7 +89,7 @@ impl Context {
     }
 
     /// Whether the operator has listed a server as a replica, which is trusted with everything.
-    pub fn is_replica(&self, server: &str) -> bool {
+    pub fn is_replica(&self, server: &ServerName) -> bool {
         self.settings.is_replica(server)
     }
 }

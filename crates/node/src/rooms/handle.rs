@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use roomstate_certificate::At;
-use roomstate_event::{Pdu, RoomId, RoomVersion};
+use roomstate_event::{Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::admission::Sender;
@@ -294,7 +294,7 @@ impl RoomHandle {
     /// whole room.
     pub async fn run_for<T: Send + 'static>(
         &self,
-        server: &str,
+        server: &ServerName,
         priority: Priority,
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
     ) -> Result<T, roomstate_federation::MatrixError> {

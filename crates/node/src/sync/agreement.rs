@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use futures::future::join_all;
 use roomstate_certificate::{At, Statement};
-use roomstate_event::EventId;
+use roomstate_event::{EventId, ServerName};
 use roomstate_federation::ClientError;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -22,7 +22,8 @@ const MAX_COMPARED: usize = 4;
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ServerAgreement {
     /// Its name.
-    pub name: String,
+    #[schema(value_type = String)]
+    pub name: ServerName,
     /// In a word.
     pub agreement: Agreement,
     /// How many events it has resolved.
@@ -57,11 +58,10 @@ impl Syncing {
     pub async fn agreements(&self, room: &RoomHandle) -> Vec<ServerAgreement> {
         let mut others = self.room(room).residents(MAX_ASKED);
         others.retain(|name| !self.context().settings.is_replica(name));
-        let listed =
-            self.context().settings.replica_names().into_iter().map(|name| name.to_string());
+        let listed = self.context().settings.replica_names().into_iter();
         let mut names = Vec::from_iter(listed.chain(others).take(MAX_ASKED));
         names.sort_unstable();
-        let ask = async |name: String| {
+        let ask = async |name: ServerName| {
             let remote = Remote { syncing: self, room, name: &name };
             let agreement = Agreement::Unknown;
             let mut found = ServerAgreement {

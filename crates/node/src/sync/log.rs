@@ -1,6 +1,6 @@
 //! A room's log as other servers see it.
 
-use roomstate_event::EventId;
+use roomstate_event::{EventId, ServerName};
 use roomstate_protocol::sync::Withheld;
 use roomstate_protocol::sync::wire::{self, Tally};
 use roomstate_room::Position;
@@ -60,7 +60,7 @@ pub(super) struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     /// Refuses a server that may read nothing.
-    pub fn admit(room: &'a mut LiveRoom, name: &'a str) -> Result<Self, JobError> {
+    pub fn admit(room: &'a mut LiveRoom, name: &'a ServerName) -> Result<Self, JobError> {
         let removed_by = match room.present().admit_reader(name)? {
             Access::UpTo(tips) => Some(tips),
             Access::Whole | Access::None => None,

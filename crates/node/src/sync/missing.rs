@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use roomstate_event::EventId;
+use roomstate_event::{EventId, ServerName};
 use roomstate_protocol::Backoff;
 use roomstate_protocol::sync::Input;
 use roomstate_room::Inserted;
@@ -31,17 +31,17 @@ const MAX_HOLDERS: usize = 8;
 #[derive(Default)]
 pub(super) struct MatrixHolders {
     /// The newest first.
-    names: Mutex<VecDeque<String>>,
+    names: Mutex<VecDeque<ServerName>>,
     added: Notify,
     /// Each backfill that is under way holds a clone.
     pub backfills: Arc<()>,
 }
 
 impl MatrixHolders {
-    pub fn add(&self, server: &str) {
+    pub fn add(&self, server: &ServerName) {
         let mut names = self.names.lock();
         names.retain(|name| name != server);
-        names.push_front(server.to_owned());
+        names.push_front(server.into());
         names.truncate(MAX_HOLDERS);
         self.added.notify_one();
     }
@@ -49,8 +49,8 @@ impl MatrixHolders {
 
 #[derive(Clone)]
 enum Holder {
-    Roomstate(String),
-    Matrix(String),
+    Roomstate(ServerName),
+    Matrix(ServerName),
 }
 
 pub(super) async fn keep_fetching_ancestors(syncing: Syncing, sync: Arc<RoomSync>) {

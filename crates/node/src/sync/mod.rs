@@ -21,7 +21,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use roomstate_event::{EventId, Pdu, RoomId};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{Client, Keyring};
 use roomstate_protocol::Timers;
 pub use roomstate_protocol::sync::chunk;
@@ -87,7 +87,7 @@ pub trait Host: Send + Sync + 'static {
     fn may_take_over(&self, room: &mut LiveRoom) -> Result<bool, JobError>;
 
     /// Says that a server has asked about a room that we do not hold.
-    fn unknown_room_mentioned_by(&self, name: &str);
+    fn unknown_room_mentioned_by(&self, name: &ServerName);
 
     /// Whether so many newcomers ask this witness that it can spare little for readers of history.
     fn is_witness_in_demand(&self) -> bool;
@@ -99,7 +99,7 @@ pub trait Host: Send + Sync + 'static {
     fn compare_followers(
         &self,
         room: &RoomHandle,
-        name: &str,
+        name: &ServerName,
         theirs: u32,
     ) -> BoxFuture<'static, ()>;
 
@@ -107,7 +107,7 @@ pub trait Host: Send + Sync + 'static {
     fn fetch_from_matrix(
         &self,
         room: &RoomHandle,
-        name: &str,
+        name: &ServerName,
         ids: Vec<EventId>,
     ) -> BoxFuture<'static, Outcomes>;
 }

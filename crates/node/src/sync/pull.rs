@@ -177,7 +177,7 @@ impl<'a> Driver<'a> {
         }
         if matches!(outcome, Outcome::UpToDate { .. }) {
             let Remote { syncing, room, name } = self.leader;
-            syncing.host().compare_followers(room, name, self.theirs.followers).await;
+            syncing.host().compare_followers(room, &name.into(), self.theirs.followers).await;
             if !self.request.is_replica {
                 let _ = offer::offer_own_events(self.leader, &self.theirs).await;
             }

@@ -38,7 +38,7 @@ pub struct RoomSync {
 impl RoomSync {
     pub(super) fn new(context: &Context, room: &RoomHandle) -> Self {
         let (settings, random) = (&context.settings, Random::from_rng(&mut rand::rng()));
-        let (name, replicas) = (settings.name.as_str().into(), settings.replica_names());
+        let (name, replicas) = (settings.name.clone(), settings.replica_names());
         let machine = protocol::RoomSync::new(now(), name, &replicas, settings.timers(), random);
         // A room that has only just been created has lost nothing.
         let is_new = room.summary().standing.is_caught_up();
@@ -54,7 +54,11 @@ impl RoomSync {
     }
 
     /// Makes a resident a [join contact](add_join_contact). It is synced with at once, and after restarts.
-    pub async fn add_contact(&self, name: &str, referrer: Option<&str>) -> Result<(), JobError> {
+    pub async fn add_contact(
+        &self,
+        name: &ServerName,
+        referrer: Option<&str>,
+    ) -> Result<(), JobError> {
         let (contact, referrer) = (name.into(), referrer.map(Into::into));
         let add = move |room: &mut LiveRoom| Ok(add_join_contact(room, contact, referrer)?);
         self.room.run_admitted(Priority::Live, 1, add).await?;
@@ -70,17 +74,17 @@ impl RoomSync {
     }
 
     /// Some servers that hold the room and have been sharing it.
-    pub fn residents(&self, count: usize) -> Vec<String> {
+    pub fn residents(&self, count: usize) -> Vec<ServerName> {
         self.names(|contacts| contacts.recommended(count, &mut rand::rng()))
     }
 
     /// The same, but near ones.
-    pub fn near_residents(&self, count: usize) -> Vec<String> {
+    pub fn near_residents(&self, count: usize) -> Vec<ServerName> {
         self.names(|contacts| contacts.near(count, &mut rand::rng()))
     }
 
     /// Some servers that hold the room, even if they have only just turned up.
-    pub fn last_heard(&self, count: usize) -> Vec<String> {
+    pub fn last_heard(&self, count: usize) -> Vec<ServerName> {
         self.names(|contacts| contacts.last_heard(count))
     }
 
@@ -95,12 +99,12 @@ impl RoomSync {
     }
 
     /// The contacts that have said, when last asked, that this server is not in the room.
-    pub fn refusing(&self) -> Vec<String> {
+    pub fn refusing(&self) -> Vec<ServerName> {
         self.names(Contacts::refusing)
     }
 
     /// Names a server that speaks only Matrix as likely to have what events wait for.
-    pub fn ask_for_ancestors(&self, server: &str) {
+    pub fn ask_for_ancestors(&self, server: &ServerName) {
         self.matrix_holders.add(server);
     }
 
@@ -130,8 +134,8 @@ impl RoomSync {
         self.wake.notify_one();
     }
 
-    fn names(&self, choose: impl FnOnce(&Contacts) -> Vec<ServerName>) -> Vec<String> {
-        choose(self.machine.lock().contacts()).iter().map(ServerName::to_string).collect()
+    fn names(&self, choose: impl FnOnce(&Contacts) -> Vec<ServerName>) -> Vec<ServerName> {
+        choose(self.machine.lock().contacts())
     }
 
     /// The mesh, if it may have links. A room that is far from the newest events can relay none,

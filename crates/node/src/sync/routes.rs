@@ -7,7 +7,7 @@ use axum::extract::{FromRef, Path, Query, State};
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use roomstate_event::{EventId, RoomId};
+use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::{Keyring, MatrixError, Signed, now};
 use roomstate_protocol::sync::chunk::{MAX_EVENTS, Packer};
 use roomstate_protocol::sync::wire::{
@@ -47,7 +47,11 @@ impl Syncing {
     }
 
     /// A room, or else 404. To a server that is recovering its list of rooms, 404 is only a guess.
-    pub(super) fn held(&self, room_id: &RoomId, asker: &str) -> Result<RoomHandle, JobError> {
+    pub(super) fn held(
+        &self,
+        room_id: &RoomId,
+        asker: &ServerName,
+    ) -> Result<RoomHandle, JobError> {
         self.rooms.get(room_id).ok_or_else(|| {
             self.host().unknown_room_mentioned_by(asker);
             match *self.replicas_heard.borrow() {
@@ -57,7 +61,7 @@ impl Syncing {
         })
     }
 
-    fn admit_to_history(&self, name: &str) -> Result<(), JobError> {
+    fn admit_to_history(&self, name: &ServerName) -> Result<(), JobError> {
         let is_in_demand = self.host().is_witness_in_demand();
         if self.context().settings.is_replica(name)
             || self.readers.lock().admit(now(), name, is_in_demand, &TIMERS)

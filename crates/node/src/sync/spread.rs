@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use roomstate_event::codec::{Reader, Write};
-use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, RoomId, RoomVersion};
+use roomstate_event::{EventId, MAX_EVENT_BYTES, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_federation::{
     Gossip, GossipMessage, KeyDocument, MAX_MESSAGE_BYTES, Validation, now,
 };
@@ -71,7 +71,7 @@ pub(super) async fn keep_publishing(syncing: Syncing, sync: Arc<RoomSync>) {
 
 /// The listeners that were found to be welcome, and the room's access version at that time.
 #[derive(Default)]
-struct Welcome(HashSet<String>, u64);
+struct Welcome(HashSet<ServerName>, u64);
 
 /// Cuts the links of the servers that may no longer read the room. Whatever is published or relayed
 /// must first pass a job that calls this, after its events have entered the room.

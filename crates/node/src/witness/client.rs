@@ -48,7 +48,7 @@ impl WitnessClient {
     /// signature, but it may be a lie.
     pub async fn ask(
         &self,
-        witness: &str,
+        witness: &ServerName,
         inquiry: Inquiry<'_>,
     ) -> Result<WitnessReply, ClientError> {
         self.put(inquiry.at.clone().into(), witness, inquiry).await
@@ -57,7 +57,7 @@ impl WitnessClient {
     /// The same for a feed's heads. A signature on the `unmerged` events is good, if there is one.
     pub async fn ask_for_feed(
         &self,
-        witness: &str,
+        witness: &ServerName,
         inquiry: Inquiry<'_>,
         unmerged: &Seals,
     ) -> Result<WitnessReply, ClientError> {
@@ -65,7 +65,7 @@ impl WitnessClient {
         let question = Question::Feed { heads: inquiry.at.events().into(), unmerged: ids };
         let mut reply = self.put(question, witness, inquiry).await?;
         reply.unmerged.take_if(|it| {
-            it.signature.server != witness || unmerged.check(it, &self.keyring.keys()).is_err()
+            it.signature.server != *witness || unmerged.check(it, &self.keyring.keys()).is_err()
         });
         Ok(reply)
     }
@@ -73,14 +73,14 @@ impl WitnessClient {
     async fn put(
         &self,
         question: Question,
-        witness: &str,
+        witness: &ServerName,
         inquiry: Inquiry<'_>,
     ) -> Result<WitnessReply, ClientError> {
         let (bytes, received) = (self.send(witness, "statement", question, inquiry).await?, now());
 
         let reply = WitnessReply::from_bytes(&bytes).map_err(bad_response)?;
         let signature = &reply.signed.signature;
-        if reply.signed.statement.claim.at() != *inquiry.at || signature.server != witness {
+        if reply.signed.statement.claim.at() != *inquiry.at || signature.server != *witness {
             return Err(bad_response("its statement is not the one that was asked for"));
         }
         self.keyring.obtain_one(witness, &signature.key_id).await;
@@ -184,7 +184,7 @@ impl WitnessClient {
     }
 
     fn counted<'a>(&'a self, policy: &'a Policy, via: &'a str) -> impl Iterator<Item = &'a str> {
-        let witnesses = policy.witnesses().iter().map(String::as_str);
+        let witnesses = policy.witnesses().iter().map(ServerName::as_str);
         witnesses
             .filter(move |&it| it != via && it != self.own_name() && !self.convictions.names(it))
     }

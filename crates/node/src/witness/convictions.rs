@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use roomstate_certificate::Conviction;
+use roomstate_event::ServerName;
 use roomstate_store::Database;
 use tokio::sync::watch;
 
@@ -24,7 +25,7 @@ pub struct Convictions {
     known: watch::Sender<Known>,
     records: Records,
     /// Our own witnesses. They are few, and their convictions are the ones that must not be lost.
-    witnesses: Arc<[String]>,
+    witnesses: Arc<[ServerName]>,
 }
 
 #[derive(Default)]
@@ -35,7 +36,7 @@ struct Known {
 
 impl Convictions {
     /// Reads the stored convictions. `witnesses` are those that the operator has named.
-    pub fn load(records: Records, witnesses: &[String]) -> Result<Self, JobError> {
+    pub fn load(records: Records, witnesses: &[ServerName]) -> Result<Self, JobError> {
         let mut known = Known::default();
         let add = &mut |_: &[u8], row: &[u8]| {
             let Some((bytes, conviction)) = row.split_first_chunk() else { return };

@@ -1,6 +1,6 @@
 //! How an operator names a room that is to be joined.
 
-use roomstate_event::{RoomId, server_of};
+use roomstate_event::{RoomId, ServerName, server_of};
 use serde::Deserialize;
 
 /// A room, and whom to ask about it.
@@ -23,7 +23,7 @@ pub struct RoomAddress {
     /// The room.
     pub room_id: RoomId,
     /// Servers that hold it.
-    pub servers: Vec<String>,
+    pub servers: Vec<ServerName>,
 }
 
 impl<'a> RoomName<'a> {
@@ -34,7 +34,7 @@ impl<'a> RoomName<'a> {
             return Some(Self::Alias { alias: text, server: server_of(text).filter(is_server)? });
         }
         let (room_id, via) = text.split_once("?via=").or_else(|| Some((text, server_of(text)?)))?;
-        let servers = via.split("&via=").map(|name| is_server(&name).then(|| name.to_owned()));
+        let servers = via.split("&via=").map(|name| is_server(&name).then(|| name.into()));
         let (room_id, servers) = (room_id.to_owned(), servers.collect::<Option<_>>()?);
         room_id
             .starts_with('!')
@@ -49,7 +49,7 @@ mod tests {
     #[test]
     fn an_entry_must_say_whom_to_ask() {
         let room = |room_id: &RoomId, servers: &[&str]| {
-            let servers = servers.iter().map(ToString::to_string).collect();
+            let servers = servers.iter().map(|&it| it.into()).collect();
             Some(RoomName::Id(RoomAddress { room_id: room_id.into(), servers }))
         };
         for (text, target) in [

@@ -131,7 +131,7 @@ impl World {
         let config = Config {
             key: key("newcomer"),
             contacts: self.contacts.clone(),
-            policy: Policy::new(self.witnesses.clone(), self.threshold).ok(),
+            policy: Policy::new(self.witnesses.iter().map(Into::into), self.threshold).ok(),
             convicted: BTreeSet::new(),
             earlier_joins: self.earlier_joins.clone(),
             timers: Timers::DEFAULT,

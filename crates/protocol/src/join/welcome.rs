@@ -1,6 +1,7 @@
 //! What a resident answers to a signed join. `docs/joining.md` lists the endpoints.
 
 use roomstate_certificate::{Invalid, Signed};
+use roomstate_event::ServerName;
 use roomstate_event::codec::{Reader, Write};
 
 /// How many other residents a welcome names at most.
@@ -21,7 +22,7 @@ pub struct Welcome {
     /// The create event with its signatures, as JSON.
     pub create: String,
     /// Other servers that hold the room, so that later stages do not all go to the popular ones.
-    pub residents: Vec<String>,
+    pub residents: Vec<ServerName>,
 }
 
 /// The entries that stage 1 proves: what it takes to let a user in.
@@ -57,7 +58,7 @@ impl Welcome {
                 .map(Vec::from),
             create: input.str()?.into(),
             residents: (0..input.count(MAX_RESIDENTS)?)
-                .map(|_| input.str().map(String::from))
+                .map(|_| input.str().map(ServerName::from))
                 .collect::<Result<_, _>>()?,
         };
         input.finish()?;

@@ -4,7 +4,7 @@
 //! and has ancestors first. Each server has an order of its own, but events are fetched by ID,
 //! so a list from one server can be fetched from any.
 
-use roomstate_event::EventId;
+use roomstate_event::{EventId, ServerName};
 use serde::{Deserialize, Serialize};
 
 /// The most IDs in one answer.
@@ -40,7 +40,7 @@ pub struct Heads {
     #[serde(default)]
     pub followers: u32,
     /// Other servers that hold the room.
-    pub contacts: Vec<String>,
+    pub contacts: Vec<ServerName>,
 }
 
 /// A log in three numbers.

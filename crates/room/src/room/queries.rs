@@ -1,6 +1,6 @@
 //! What a room can be asked.
 
-use roomstate_event::{EventId, Pdu, RoomId, RoomVersion};
+use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_resolve::{Detached, Event, History, Resolution, Snapshot, StateId, Verdict, World};
 use roomstate_rules::{Key, Membership, check};
 use roomstate_trie::Hash;
@@ -416,12 +416,12 @@ impl<L: Log> Room<L> {
     }
 
     /// The servers with a joined user, in order.
-    pub fn joined_servers(&mut self, state: StateId) -> Vec<String> {
+    pub fn joined_servers(&mut self, state: StateId) -> Vec<ServerName> {
         let (state, dag) = (self.snapshot(state), &mut self.dag);
         let servers = dag.servers.users(dag.history.names()).iter();
         let joined =
             servers.filter(|(_, users)| joins(&dag.history, state, users).next().is_some());
-        let mut joined: Vec<_> = joined.map(|(server, _)| server.clone()).collect();
+        let mut joined: Vec<_> = joined.map(|(server, _)| ServerName::from(server)).collect();
         joined.sort_unstable();
         joined
     }

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use roomstate_event::{EventId, RoomId};
+use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::{MatrixError, read_body};
 use roomstate_node::{JobError, LiveRoom, Priority};
 use roomstate_room::assumed::{Assumed, Place, Standing, Subject};
@@ -28,7 +28,8 @@ const MAX_CLAIM_BYTES: usize = 64 << 20;
 #[serde(deny_unknown_fields)]
 pub(super) struct Assume {
     /// The server to ask for the state or the copy. The events that a state needs come with it.
-    from: Option<String>,
+    #[schema(value_type = Option<String>)]
+    from: Option<ServerName>,
     /// The IDs of the state's events. They and their auth chains have to be saved here.
     #[schema(value_type = Option<Vec<String>>)]
     state: Option<Vec<EventId>>,
@@ -44,7 +45,8 @@ pub(super) struct Assumption {
     #[schema(value_type = String)]
     event_id: EventId,
     /// The server whose word it is, or null if the operator gave it.
-    from: Option<String>,
+    #[schema(value_type = Option<String>)]
+    from: Option<ServerName>,
     made_at_ms: i64,
     /// "in_force", "incomplete", "unusable", or "superseded" once what was missing has come.
     standing: &'static str,

@@ -38,7 +38,7 @@ pub(super) async fn join(
     Ok(JoinStatus {
         basis: if proven.checkpoint.is_some() { "checkpoint" } else { "witnesses" }.into(),
         assumes: "fewer than the threshold of this server's witnesses lie".into(),
-        witnesses: signatures.map(|signature| signature.server.to_string()).collect(),
+        witnesses: signatures.map(|signature| signature.server.as_str().into()).collect(),
         certificate_bytes: proven.certificate.len() as u64,
         certificate: Some(base64::encode(&proven.certificate)),
         ..JoinStatus::of_further_user(&event, &proven.finding)

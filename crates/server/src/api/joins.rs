@@ -11,7 +11,7 @@ use axum::response::IntoResponse;
 use futures::StreamExt;
 use roomstate_api::overview::Convicted;
 use roomstate_certificate::chunk::Range;
-use roomstate_event::{EventId, RoomId};
+use roomstate_event::{EventId, RoomId, ServerName};
 use roomstate_federation::MatrixError;
 use roomstate_node::errors;
 use roomstate_node::join::{JoinError, JoinRequest, JoinStatus, Stage};
@@ -192,7 +192,7 @@ pub(super) async fn convicted(State(server): State<Arc<Server>>) -> Json<Vec<Con
 )]
 pub(super) async fn fraud_proof(
     State(server): State<Arc<Server>>,
-    Path(liar): Path<String>,
+    Path(liar): Path<ServerName>,
 ) -> Result<Vec<u8>, MatrixError> {
     server
         .disputes

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, State};
-use roomstate_event::RoomId;
+use roomstate_event::{RoomId, ServerName};
 use roomstate_federation::MatrixError;
 use roomstate_matrix::{Change, Invite, MEMBER};
 use roomstate_node::{AuthorError, Draft};
@@ -30,7 +30,8 @@ pub(super) struct ChangeMembership {
     displayname: Option<String>,
     /// Servers in the room, of which one is to take the user's own knock, leave or join.
     #[serde(default)]
-    via: Vec<String>,
+    #[schema(value_type = Vec<String>)]
+    via: Vec<ServerName>,
     /// As for sending an event. It has no effect on a change that goes through another server.
     #[serde(alias = "transaction_id")]
     txn_id: Option<String>,

@@ -83,7 +83,8 @@ pub(super) struct Created {
     /// How many replicas have saved them too. They survive the loss of that many disks.
     copies: usize,
     /// The room's notaries.
-    notaries: Vec<String>,
+    #[schema(value_type = Vec<String>)]
+    notaries: Vec<ServerName>,
     /// What is unwise about them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     warnings: Vec<String>,

@@ -45,7 +45,7 @@ pub(super) async fn ready(State(server): State<Arc<Server>>) -> Result<String, M
     let losses = json!(Vec::from_iter(losses.into_iter().map(KnownLoss::from)));
     Err(errors::unavailable(reason)
         .with("losses", losses)
-        .with("awaited_peers", replicas)
+        .with("awaited_peers", json!(replicas))
         .with("missing_keys", json!(keys)))
 }
 

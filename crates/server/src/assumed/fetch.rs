@@ -1,7 +1,7 @@
 //! Taking a state or a copy from another server, through Matrix's ordinary endpoints.
 
 use axum::http::StatusCode;
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{ClientError, HostPort, MatrixError};
 use roomstate_matrix::{Archive, Matrix};
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Source};
@@ -17,7 +17,7 @@ impl<'a> Holder<'a> {
     pub fn new(
         matrix: &'a Matrix,
         room: &'a RoomHandle,
-        holder: &'a str,
+        holder: &'a ServerName,
     ) -> Result<Self, MatrixError> {
         HostPort::parse(holder)
             .ok_or_else(|| MatrixError::invalid_param("`from` names no server"))?;

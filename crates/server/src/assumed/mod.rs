@@ -7,7 +7,7 @@ mod fetch;
 use std::collections::BTreeMap;
 use std::io;
 
-use roomstate_event::{EventId, Pdu, RoomVersion};
+use roomstate_event::{EventId, Pdu, RoomVersion, ServerName};
 use roomstate_federation::{MatrixError, now_ms};
 use roomstate_matrix::Matrix;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
@@ -32,7 +32,7 @@ pub(crate) struct Kept {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Origin {
     /// The server whose word it is, unless the operator gave it.
-    pub from: Option<String>,
+    pub from: Option<ServerName>,
     pub made_at_ms: i64,
 }
 
@@ -49,7 +49,7 @@ pub(crate) enum Proposed {
     /// The event as JSON.
     Copy(String),
     /// Whatever this server says.
-    From(String),
+    From(ServerName),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -90,7 +90,11 @@ pub(crate) async fn assume(
         }
     };
     let origin = Origin { from, made_at_ms: now_ms() };
-    tracing::warn!(room = room.room_id().as_str(), from = origin.from, "assuming {subject}");
+    tracing::warn!(
+        room = room.room_id().as_str(),
+        from = origin.from.as_deref(),
+        "assuming {subject}"
+    );
     Ok(room.run(Priority::Bulk, move |room| keep(room, assumption, origin)).await?)
 }
 

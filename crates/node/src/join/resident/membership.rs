@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roomstate_event::{EventId, Pdu, server_of};
+use roomstate_event::{EventId, Pdu, ServerName, server_of};
 use roomstate_federation::MatrixError;
 use roomstate_protocol::admission::Sender;
 use roomstate_room::Inserted;
@@ -122,7 +122,7 @@ fn check_now(room: &mut LiveRoom, event: &Pdu) -> Result<(), JobError> {
 }
 
 /// Refuses a user who does not belong to the requesting server.
-pub fn require_user_of(origin: &str, user: &str) -> Result<(), JobError> {
+pub fn require_user_of(origin: &ServerName, user: &str) -> Result<(), JobError> {
     match user.starts_with('@') && server_of(user) == Some(origin) {
         true => Ok(()),
         false => Err(JobError::forbidden("that is not a user of your server")),

@@ -14,7 +14,7 @@ use axum::{Json, Router};
 use roomstate_certificate::chunk::Range;
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Freshness, Kind};
-use roomstate_event::{EventId, Pdu, RoomId};
+use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{Client, KeyName, Keyring, MatrixError, Signed, Unchecked};
 use roomstate_protocol::join::{MAX_RESIDENTS, Welcome, first_entries};
 use serde::Deserialize;
@@ -131,7 +131,7 @@ fn welcome(
     resident: &Resident,
     join: &Pdu,
     create: String,
-    residents: Vec<String>,
+    residents: Vec<ServerName>,
 ) -> Result<Welcome, JobError> {
     let (key, at) = (resident.client.signing_key(), At::Event(join.id()));
     let statement = room.statement(&At::heads(join.prev_events().iter().copied()))?;
@@ -196,7 +196,7 @@ async fn serve_history(
 ) -> Result<Body, MatrixError> {
     let room = resident.directory.room(&room_id)?;
     room.run_for(&request.origin, Priority::Live, |room| room.require_caught_up()).await?;
-    let reader = Reader::Remote(request.origin.as_str().into());
+    let reader = Reader::Remote(request.origin.clone());
     Ok(resident.proving.stream_history(&room, At::Event(id), reader).await?)
 }
 

@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use roomstate_certificate::{At, JoinProof};
-use roomstate_event::{RoomId, base64};
+use roomstate_event::{RoomId, ServerName, base64};
 use roomstate_federation::{ClientAddress, MatrixError, read_body};
 use roomstate_protocol::Timers;
 use roomstate_protocol::witness::{JoinProofResponse, MAX_QUESTION_BYTES, Question, WitnessReply};
@@ -19,7 +19,7 @@ use crate::Priority;
 #[derive(Deserialize)]
 pub(super) struct Hint {
     /// A server that has the events.
-    via: Option<String>,
+    via: Option<ServerName>,
 }
 
 pub(super) async fn serve(

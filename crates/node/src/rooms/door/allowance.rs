@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use parking_lot::Mutex;
+use roomstate_event::ServerName;
 
 use crate::settings::Limits;
 
@@ -30,7 +31,7 @@ pub(crate) struct Allowance {
 
 #[derive(Default)]
 struct Used {
-    by_server: HashMap<String, usize>,
+    by_server: HashMap<ServerName, usize>,
     together: usize,
 }
 
@@ -44,7 +45,7 @@ impl Allowance {
     }
 
     /// Takes from a remote server's allowance, if its claim goes that far.
-    pub fn charge(&self, server: &str, bytes: usize, claim: Entitlement) -> bool {
+    pub fn charge(&self, server: &ServerName, bytes: usize, claim: Entitlement) -> bool {
         let mut used = self.used.lock();
         let own = used.by_server.get(server).copied().unwrap_or(0) + bytes;
         let is_left = used.together + bytes <= self.bytes_together;
@@ -60,7 +61,7 @@ impl Allowance {
         fits
     }
 
-    pub fn refund(&self, server: &str, bytes: usize) {
+    pub fn refund(&self, server: &ServerName, bytes: usize) {
         let used = &mut *self.used.lock();
         let Some(own) = used.by_server.get_mut(server) else { return };
         let bytes = bytes.min(*own);

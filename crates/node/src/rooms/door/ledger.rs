@@ -72,7 +72,7 @@ impl Ledger {
     }
 
     /// Whether a stranger's own join or invite waits for its ancestors.
-    pub fn has_membership_from(&self, server: &str) -> bool {
+    pub fn has_membership_from(&self, server: &ServerName) -> bool {
         let first = (ServerName::from(server), EventId::from_bytes([0; 32]));
         self.memberships.range(first..).next().is_some_and(|(name, _)| *name == *server)
     }

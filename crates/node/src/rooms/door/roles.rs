@@ -70,7 +70,7 @@ pub fn add_join_contact(
 }
 
 /// The role of a server when we ask it for events.
-pub fn role_as_source(room: &mut LiveRoom, server: &str) -> Result<Role, JobError> {
+pub fn role_as_source(room: &mut LiveRoom, server: &ServerName) -> Result<Role, JobError> {
     if room.context.is_replica(server) {
         Ok(Role::Trusted)
     } else if is_history_source(room, server)? {
@@ -84,7 +84,7 @@ pub fn role_as_source(room: &mut LiveRoom, server: &str) -> Result<Role, JobErro
 }
 
 /// Whether the room is catching up, and takes its history from this server as it comes.
-fn is_history_source(room: &mut LiveRoom, server: &str) -> Result<bool, JobError> {
+fn is_history_source(room: &mut LiveRoom, server: &ServerName) -> Result<bool, JobError> {
     let context = room.context.clone();
     Ok(match room.standing() {
         Standing::Consulting | Standing::Current => false,
@@ -101,7 +101,7 @@ fn is_history_source(room: &mut LiveRoom, server: &str) -> Result<bool, JobError
 }
 
 /// The role of a server that is neither a replica nor a source of history.
-pub(super) fn role_by_state(room: &mut LiveRoom, server: &str) -> Result<Role, JobError> {
+pub(super) fn role_by_state(room: &mut LiveRoom, server: &ServerName) -> Result<Role, JobError> {
     Ok(if is_in_room(room, server)? {
         Role::InRoom
     } else if room.standing() == Standing::Joining || room.context.clone().gaps.are_assumed(room)? {
@@ -116,7 +116,7 @@ pub(super) fn role_by_state(room: &mut LiveRoom, server: &str) -> Result<Role, J
 }
 
 /// When our user comes back to a room, our view of it is old, and may show our contact as gone.
-fn has_taken_our_waiting_join(room: &LiveRoom, server: &str) -> bool {
+fn has_taken_our_waiting_join(room: &LiveRoom, server: &ServerName) -> bool {
     room.door.roles.join_contacts.get(server) == Some(&None)
         && room.entrusted_waiting().next().is_some()
 }

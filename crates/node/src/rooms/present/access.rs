@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use roomstate_event::{EventId, Pdu, json, server_of};
+use roomstate_event::{EventId, Pdu, ServerName, json, server_of};
 use roomstate_federation::MatrixError;
 use roomstate_protocol::parents::{Effect, Position};
 use roomstate_room::{Room, SERVER_ACL, StateId};
@@ -159,7 +159,7 @@ impl Present<'_> {
     }
 
     /// Refuses a server unless it may read some of the room, and otherwise says how much.
-    pub fn admit_reader(&mut self, server: &str) -> Result<Access, JobError> {
+    pub fn admit_reader(&mut self, server: &ServerName) -> Result<Access, JobError> {
         match self.access(server)? {
             Access::None => Err(self.refusal(server)),
             access => Ok(access),
@@ -168,7 +168,7 @@ impl Present<'_> {
 
     /// Refuses a server unless it may read the whole room, or at least this event. The state
     /// before an event and its auth chain are among its ancestors.
-    pub fn admit_to(&mut self, server: &str, id: &EventId) -> Result<(), JobError> {
+    pub fn admit_to(&mut self, server: &ServerName, id: &EventId) -> Result<(), JobError> {
         if self.may_read(server, id)? { Ok(()) } else { self.admit(server) }
     }
 

@@ -13,7 +13,7 @@ mod removal;
 use std::sync::Arc;
 
 use rand::SeedableRng;
-use roomstate_event::{EventId, Pdu};
+use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::{MatrixError, now};
 pub use roomstate_protocol::parents::Joiner;
 use roomstate_protocol::parents::{Ancestors, Parents, Position};
@@ -79,7 +79,7 @@ struct View {
 impl PresentMemory {
     /// Goes on from the parents that the room has stored. Parents that cannot be read count as
     /// none: the database reports its own failures.
-    pub(super) fn load(room: &mut Room<Database>, own_name: &str) -> Self {
+    pub(super) fn load(room: &mut Room<Database>, own_name: &ServerName) -> Self {
         let stored: Vec<EventId> = read(room, TABLE, PARENTS_KEY).unwrap_or_default();
         let stored = stored.iter().filter_map(|id| room.position(id)).collect();
         let (now, mut last_replay) = (now().time, LastReplay::default());
