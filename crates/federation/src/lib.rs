@@ -7,6 +7,7 @@
 //! - [`Gossip`] is one room's gossipsub mesh, carried over the same port as everything else.
 
 mod addresses;
+mod caller;
 mod client;
 mod clock;
 mod error;
@@ -14,6 +15,7 @@ mod gossip;
 mod keyring;
 mod listener;
 mod name;
+mod pacing;
 mod quic;
 mod relay;
 mod signed;
@@ -21,6 +23,7 @@ mod signing;
 mod tls;
 
 pub use addresses::{BadProxy, ClientAddress, Proxies};
+pub use caller::{caller, track_caller};
 pub use client::{
     Carrier, Client, ClientError, ClientSettings, Lane, Request, RequestTransport, Response,
     escape, unescape,

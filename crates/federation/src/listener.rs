@@ -18,7 +18,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Frame, Incoming, SizeHint};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -30,7 +30,8 @@ use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
 use crate::addresses::{Quota, Share};
-use crate::{Identity, MatrixError, Proxies};
+use crate::pacing::{PacedExecutor, Pacer};
+use crate::{ClientAddress, Identity, MatrixError, Proxies};
 
 /// Connections that the kernel holds for us during a burst.
 const BACKLOG: u32 = 4096;
@@ -50,6 +51,8 @@ const CROWDED_IDLE: Duration = Duration::from_secs(1);
 /// QUIC serves the first seconds of a join. The caller hears of the end before silence would tell
 /// it.
 const QUIC_IDLE: Duration = Duration::from_millis(3500);
+/// About what a QUIC handshake costs. That is done before its address is proven, and charged after.
+const QUIC_HANDSHAKE: Duration = Duration::from_millis(1);
 /// How long a closing connection may take to finish its requests.
 const CLOSING: Duration = Duration::from_secs(3);
 
@@ -63,6 +66,9 @@ pub struct Limits {
     pub connections_per_address: usize,
     /// Requests of one address that are handled at once. Further ones get 429. 0 is no limit.
     pub requests_per_address: usize,
+    /// The share of one core that the connections and handlers of one address may take, in percent.
+    /// Past it they are slowed down. 0 is no limit.
+    pub cpu_percent_per_address: u32,
     /// These addresses have no limits of their own, and say in `X-Forwarded-For` who has.
     pub proxies: Proxies,
     /// For the TLS handshake, and again for the first request's headers.
@@ -79,6 +85,7 @@ impl Default for Limits {
             connections: 512,
             connections_per_address: 128,
             requests_per_address: 256,
+            cpu_percent_per_address: 40,
             proxies: Proxies::default(),
             header_timeout: Duration::from_secs(10),
             body_timeout: Duration::from_secs(15),
@@ -129,6 +136,7 @@ impl Listener {
             quic_connections: Quota::new(connections, connections_per_address),
             handlers: Quota::new(MAX_HANDLERS, self.limits.requests_per_address),
             bodies: Quota::new(MAX_BODY_BYTES, MAX_BODY_BYTES_PER_ADDRESS),
+            pacer: Pacer::new(self.limits.cpu_percent_per_address),
             limits: self.limits,
             crowded: Notify::new(),
             made_room_at: Mutex::new(Instant::now()),
@@ -150,7 +158,10 @@ impl Listener {
                         shared.make_room_among(&places);
                         let shared = shared.clone();
                         tokio::spawn(async move {
-                            shared.greet(stream, remote).await;
+                            let owner = shared.limits.proxies.owner(remote.ip());
+                            if let Some(_share) = shared.tcp_connections.take(owner, 1) {
+                                shared.pacer.run(owner, shared.greet(stream, remote)).await;
+                            }
                             drop(place);
                         });
                     }
@@ -216,6 +227,7 @@ struct Shared {
     quic_connections: Quota,
     handlers: Quota,
     bodies: Quota,
+    pacer: Pacer,
     crowded: Notify,
     made_room_at: Mutex<Instant>,
     stopping: CancellationToken,
@@ -249,7 +261,8 @@ impl Shared {
                     let owner = self.limits.proxies.owner(caller.remote_address().ip());
                     let share =
                         self.quic_connections.take(owner, caller.remote_address_validated().into());
-                    let Some(mut share) = share else {
+                    let Some(mut share) = share.filter(|_| self.pacer.resumes_at(owner).is_none())
+                    else {
                         caller.refuse();
                         continue;
                     };
@@ -261,7 +274,8 @@ impl Shared {
                         if let Ok(Ok(connection)) = connected
                             && share.grow(uncounted)
                         {
-                            shared.greet_quic(connection).await;
+                            shared.pacer.charge(owner, QUIC_HANDSHAKE);
+                            shared.pacer.run(owner, shared.greet_quic(connection)).await;
                         }
                         drop(place);
                     });
@@ -293,8 +307,6 @@ impl Shared {
     }
 
     async fn greet(&self, stream: TcpStream, remote: SocketAddr) {
-        let owner = self.limits.proxies.owner(remote.ip());
-        let Some(_share) = self.tcp_connections.take(owner, 1) else { return };
         let _ = stream.set_nodelay(true);
         let Some(tls) = &self.tls else { return self.converse(stream, remote).await };
         if let Ok(Ok(stream)) = timeout(self.limits.header_timeout, tls.accept(stream)).await {
@@ -306,7 +318,7 @@ impl Shared {
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
-        let activity = Arc::new(Activity::new());
+        let (activity, owner) = (Arc::new(Activity::new()), self.limits.proxies.owner(remote.ip()));
         let service = hyper::service::service_fn(|request: Request<Incoming>| {
             let handling = Handling::begin(activity.clone());
             let address = self.limits.proxies.client(remote.ip(), request.headers());
@@ -318,9 +330,11 @@ impl Shared {
             request.extensions_mut().insert(ConnectInfo(remote));
             request.extensions_mut().insert(address);
             let (mut router, turn) = (self.router.clone(), self.handlers.take(address, 1));
+            // A direct connection is paced as a whole. A proxy's is paced request by request.
+            let (pacer, paced) = (self.pacer.clone(), ClientAddress(address.0.xor(owner.0)));
             async move {
                 let response = match turn {
-                    Some(_turn) => router.call(request).await?,
+                    Some(_turn) => pacer.run(paced, router.call(request)).await?,
                     None => too_busy().into_response(),
                 };
                 drop(share);
@@ -329,7 +343,7 @@ impl Shared {
                 Ok::<_, Infallible>(response.map(|body| Watched { body, activity }))
             }
         });
-        let mut builder = auto::Builder::new(TokioExecutor::new());
+        let mut builder = auto::Builder::new(PacedExecutor(self.pacer.clone(), owner));
         builder.http1().max_buf_size(8 * MAX_HEADER_BYTES);
         builder
             .http2()

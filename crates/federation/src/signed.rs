@@ -69,6 +69,7 @@ where
         if !keys.iter().any(|key| key.verify(message.as_bytes(), &claim.signature)) {
             return Err(MatrixError::unauthorized("the request's signature is wrong"));
         }
+        crate::caller::note_signer(&claim.origin);
         let agent = text(&parts.headers, header::USER_AGENT.as_str());
         Ok(Self {
             origin: claim.origin,

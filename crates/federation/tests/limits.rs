@@ -5,11 +5,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
+use axum::extract::Path;
 use axum::routing::{get, post};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use roomstate_event::SigningKey;
 use roomstate_federation::{
@@ -22,7 +24,8 @@ use tokio::time::{sleep, timeout};
 /// Only so that a broken listener fails its test and does not hang it.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-/// Serves `/`, and `/hold`, which reads its body and never answers. Counts the requests held.
+/// Serves `/`, `/work`, which holds its thread, and `/hold`, which reads its body and never answers.
+/// Counts the requests held.
 fn serve(tls: bool, limits: Limits) -> (SocketAddr, Arc<AtomicUsize>) {
     let identity = tls.then(|| Identity::self_signed("127.0.0.1").unwrap());
     let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), identity, limits).unwrap();
@@ -37,8 +40,17 @@ fn serve(tls: bool, limits: Limits) -> (SocketAddr, Arc<AtomicUsize>) {
         pending::<Result<(), roomstate_federation::MatrixError>>().await
     };
     let routes = Router::new().route("/", get(async || ())).route("/hold", post(hold));
+    let work = async |Path(ms)| std::thread::sleep(Duration::from_millis(ms));
+    let routes = routes.route("/work/{ms}", get(work));
     tokio::spawn(listener.serve(routes, pending()));
     (address, held)
+}
+
+fn trial_client(quic: bool) -> Client {
+    let (accept_self_signed, allow_private_addresses) = (true, true);
+    let settings =
+        ClientSettings { accept_self_signed, allow_private_addresses, quic, ..Default::default() };
+    Client::new(SigningKey::from_seed("a.example", "a", [1; 32]), &settings).unwrap()
 }
 
 async fn request(server: SocketAddr, from: u8, head: &str, body_bytes: usize) -> TcpStream {
@@ -113,15 +125,7 @@ async fn one_address_cannot_take_all_the_memory_for_bodies() {
 async fn one_address_gets_its_share_of_handlers_over_http2_and_over_quic() {
     for (quic, lane) in [(false, Lane::Bulk), (true, Lane::Join)] {
         let (server, held) = serve(true, Limits::default());
-        let (accept_self_signed, allow_private_addresses) = (true, true);
-        let settings = ClientSettings {
-            accept_self_signed,
-            allow_private_addresses,
-            quic,
-            ..Default::default()
-        };
-        let key = SigningKey::from_seed("a.example", "a", [1; 32]);
-        let clients = [(); 20].map(|()| Client::new(key.clone(), &settings).unwrap());
+        let clients = [(); 20].map(|()| trial_client(quic));
         let hold = |client: &Client| {
             client.post(&server.to_string(), "/hold").lane(lane).timeout(PATIENCE).send()
         };
@@ -133,5 +137,42 @@ async fn one_address_gets_its_share_of_handlers_over_http2_and_over_quic() {
         }
         until_held(&held, limit).await;
         assert_eq!(held.load(SeqCst), limit);
+    }
+}
+
+/// A slower machine only makes the flood take longer, so it cannot fail this test.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_address_gets_its_share_of_the_processor_on_every_transport_and_behind_a_proxy() {
+    const WORK: Duration = Duration::from_millis(20);
+    const REQUESTS: u32 = 50;
+    let flood = async |lane: Option<Lane>, proxies: &[String]| {
+        let limits = Limits {
+            proxies: Proxies::parse(proxies).unwrap(),
+            cpu_percent_per_address: 10,
+            ..Limits::default()
+        };
+        let (server, _) = serve(lane.is_some(), limits);
+        let (client, began) = (trial_client(matches!(lane, Some(Lane::Join))), Instant::now());
+        for _ in 0..REQUESTS {
+            let path = format!("/work/{}", WORK.as_millis());
+            match lane {
+                Some(lane) => {
+                    drop(client.get(&server.to_string(), path).lane(lane).send().await.unwrap());
+                }
+                None => {
+                    let head = format!("GET {path} HTTP/1.1\r\nX-Forwarded-For: 8.8.8.8");
+                    assert_eq!(status(request(server, 2, &head, 0).await).await, "200");
+                }
+            }
+        }
+        began.elapsed()
+    };
+    // A tenth of a core, of which five seconds' worth may be used at once.
+    let least = WORK * (REQUESTS - 1) * 10 - Duration::from_secs(5);
+    let proxy = ["127.0.0.2".to_owned()];
+    let floods =
+        [(None, &[][..]), (None, &proxy), (Some(Lane::Bulk), &[]), (Some(Lane::Join), &[])];
+    for took in join_all(floods.map(|(lane, proxies)| flood(lane, proxies))).await {
+        assert!(took >= least, "{took:?}");
     }
 }

@@ -14,7 +14,7 @@ use crate::admission::{Sender, Source};
 use crate::{Time, Timers};
 
 /// One address has the budget of this many server names, since honest servers share machines too.
-const NAMES_PER_ADDRESS: u32 = 2;
+pub const NAMES_PER_ADDRESS: u32 = 2;
 /// A server pays this fraction of the cost of other servers' events that it relays. An honest relay
 /// must be able to pass on all that a hostile address gets in at its end, and the honest events too.
 const RELAY_DIVISOR: u32 = 2 * NAMES_PER_ADDRESS;
@@ -53,9 +53,9 @@ enum Account {
 }
 
 impl Budget {
-    /// A budget of which nobody has used anything.
-    pub fn new(rates: Rates, timers: &Timers) -> Self {
-        Self { rates, burst: timers.budget_burst, paid_off_at: HashMap::new(), tidy_at: 0 }
+    /// A budget of which nobody has used anything. A `burst`'s worth of it may be used at once.
+    pub fn new(rates: Rates, burst: Duration) -> Self {
+        Self { rates, burst, paid_off_at: HashMap::new(), tidy_at: 0 }
     }
 
     /// Charges a cost to the sender's name and to its address.
@@ -122,7 +122,7 @@ mod tests {
 
     /// The number of pieces of work that greedy senders get done in an hour.
     fn done_in_an_hour(cost: Cost, sender_of: impl Fn(u32) -> Sender) -> u32 {
-        let (mut budget, mut done) = (Budget::new(RATES, &Timers::DEFAULT), 0);
+        let (mut budget, mut done) = (Budget::new(RATES, BURST), 0);
         for second in 0..(3600 - BURST.as_secs()) {
             let now = Time::ZERO + Duration::from_secs(second);
             while budget.wait(now, &sender_of(done)).is_none() {
@@ -147,7 +147,7 @@ mod tests {
 
     #[test]
     fn an_honest_relay_keeps_up_with_a_flood_whose_origins_it_makes_pay() {
-        let mut budget = Budget::new(RATES, &Timers::DEFAULT);
+        let mut budget = Budget::new(RATES, BURST);
         let (relay, cost) = (Sender::from("relay"), Cost { time: Duration::ZERO, bytes: 1000 });
         let mut now = Time::ZERO;
         // Each second brings all that one hostile address can get in, and an honest server's share.
@@ -164,7 +164,7 @@ mod tests {
 
     #[test]
     fn a_newcomer_goes_before_a_heavy_sender_but_not_for_ever() {
-        let mut budget = Budget::new(RATES, &Timers::DEFAULT);
+        let mut budget = Budget::new(RATES, BURST);
         let (heavy, newcomer) = (sender("heavy", 1), sender("new", 2));
         budget.charge(Time::ZERO, &heavy, Cost { time: Duration::from_secs(1), bytes: 0 });
         let newcomer_at =
@@ -175,7 +175,7 @@ mod tests {
 
     #[test]
     fn accounts_that_are_paid_off_are_forgotten() {
-        let mut budget = Budget::new(RATES, &Timers::DEFAULT);
+        let mut budget = Budget::new(RATES, BURST);
         for second in 0..10_000 {
             let (now, name) = (Time::ZERO + Duration::from_secs(second), second.to_string());
             budget.charge(now, &name.into(), Cost { time: Duration::ZERO, bytes: 500 });
@@ -185,8 +185,7 @@ mod tests {
 
     #[test]
     fn a_rate_of_zero_is_no_limit() {
-        let mut budget =
-            Budget::new(Rates { cpu_percent: 0, bytes_per_second: 0 }, &Timers::DEFAULT);
+        let mut budget = Budget::new(Rates { cpu_percent: 0, bytes_per_second: 0 }, BURST);
         budget.charge(Time::ZERO, &sender("one", 1), Cost { time: 9 * BURST, bytes: 1 << 40 });
         assert_eq!(budget.wait(Time::ZERO, &sender("one", 1)), None);
     }

@@ -61,6 +61,8 @@ timers! {
     // Admission and budgets.
     /// A sender may use this much of its future budget at once, which is enough for a heal's backlog.
     budget_burst: Duration = secs(60),
+    /// The same for transfers of whole states and histories. The largest room is read once without a pause.
+    bulk_budget_burst: Duration = secs(900),
     /// About how long the merge of a partition's two sides takes in a large room. A request that
     /// needs it is told to come back then.
     large_merge: Duration = millis(300),

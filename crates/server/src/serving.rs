@@ -7,6 +7,7 @@ use axum::Router;
 use roomstate_federation::{Identity, Listener, Proxies};
 use roomstate_node::join::resident::Resident;
 use roomstate_node::{Priority, Settings};
+use roomstate_protocol::budget::NAMES_PER_ADDRESS;
 
 use crate::sync_host::SyncHost;
 use crate::{AppState, Server, api, http};
@@ -47,6 +48,7 @@ pub fn federation_routes(server: &Server) -> Router<AppState> {
             server.rooms.clone(),
             roomstate_node::key_exchange::prepare_for_join,
         ))
+        .layer(axum::middleware::from_fn(roomstate_federation::track_caller))
 }
 
 /// Serves until [`stop`](Server::stop) is requested, with `federation` as the routes for other
@@ -62,6 +64,10 @@ pub async fn serve(
             connections: settings.limits.connections,
             connections_per_address: settings.limits.connections_per_address,
             requests_per_address: settings.limits.requests_per_address,
+            cpu_percent_per_address: settings
+                .limits
+                .sender_cpu_percent
+                .saturating_mul(NAMES_PER_ADDRESS),
             proxies,
             ..Default::default()
         };

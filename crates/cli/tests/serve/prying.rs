@@ -213,6 +213,43 @@ fn a_stranger_pays_for_the_signatures_in_its_deliveries() {
     eventually(|| deliver().is_err_and(|error| error.starts_with("429")));
 }
 
+#[test]
+fn a_member_pays_for_the_questions_to_its_witnesses() {
+    let mut scene = Scene::new(1);
+    let players = [(); 16].map(|()| scene.add_player());
+    let last = scene.say(0);
+    restart_with(&mut scene.residents[0], "limits.sender_cpu_percent=1");
+    let mut body = subscription(last, &players.each_ref().map(|it| &it.server.name));
+    body["threshold"] = 16.into();
+    // Each new feed has all of its witnesses asked at once.
+    let server = &players[0].server;
+    while metric(&scene.residents[0], "over_budget") == 0 {
+        let asked = metric(&scene.residents[0], "feed_questions");
+        assert!(asked < 1000, "{asked} questions were free");
+        let feed = server.runtime.block_on(request(&scene, server, "feed", &body).send());
+        eventually(|| feed.is_err() || metric(&scene.residents[0], "feed_questions") > asked);
+    }
+}
+
+#[test]
+fn every_endpoint_that_makes_a_room_work_is_charged_to_its_caller() {
+    let mut scene = Scene::new(1);
+    let (player, last) = (scene.add_player(), scene.say(0));
+    let (room, mut sketch) = (escape(&scene.room_id).to_string(), scene.sketch(0));
+    sketch.siblings(&player, last, 2000);
+    scene.deliver(0, &mut sketch);
+    let last = scene.say(0);
+    restart_with(&mut scene.residents[0], "limits.sender_cpu_percent=1");
+    let (server, node) = (&player.server, &scene.residents[0]);
+    // This one is a large transfer, which had only a limit on how many go on at once.
+    let log = format!("/_roomstate/v1/rooms/{room}/log?from=0&to=32768&step=1");
+    eventually(|| !server.is_answered(server.client.get(&node.name, &log)));
+    // This one's handler does not mention a budget.
+    let place = || server.ask(request(&scene, server, "place", &json!({"join": last})));
+    eventually(|| place().is_err_and(|error| error.starts_with("429")));
+    scene.say(0);
+}
+
 fn restart_with(node: &mut Node, setting: &str) {
     node.kill();
     node.arguments.extend(["--set".into(), setting.into()]);

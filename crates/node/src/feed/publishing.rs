@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -28,6 +29,8 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle};
 /// A member that leaves this many messages unread is too slow, and its feed ends.
 const UNREAD_MESSAGES: usize = 16;
 const WAITING_APPLICATIONS: usize = 256;
+/// What one question costs this resident and the witness together, with a connection to keep.
+const QUESTION_COST: Duration = Duration::from_millis(5);
 
 /// What one witness has signed in a round.
 struct Signatures {
@@ -53,6 +56,7 @@ pub(super) struct Application {
 /// One open feed.
 struct OpenFeed {
     sender: Sender,
+    witnesses: Vec<ServerName>,
     held: Heads,
     /// The unmerged extremities that the member has been sent.
     unmerged: Heads,
@@ -126,8 +130,8 @@ impl Publishing {
 
         let (id, (out, messages)) = (FeedId(self.next_feed), mpsc::channel(UNREAD_MESSAGES));
         self.next_feed += 1;
-        let unmerged = Heads::default();
-        self.outlets.insert(id, OpenFeed { sender, held, unmerged, out, is_packing: false });
+        let (unmerged, witnesses) = (Heads::default(), subscriber.witnesses.clone());
+        self.outlets.insert(id, OpenFeed { sender, witnesses, held, unmerged, out, is_packing: false });
         self.tell(Input::Subscribed(id, subscriber));
         self.act();
         if self.outlets.contains_key(&id) && granted.send(messages).is_ok() {
@@ -160,6 +164,7 @@ impl Publishing {
     }
 
     fn ask(&mut self, id: RoundId, witness: ServerName, round: Arc<Round>) {
+        self.charge_for_question(&witness);
         let (feeds, room, at) = (self.feeds.clone(), self.room.clone(), round.statement.claim.at());
         self.work.push(Box::pin(async move {
             let (via, timeout) = (feeds.client.signing_key().server(), Timers::DEFAULT.feed_trial);
@@ -171,6 +176,21 @@ impl Publishing {
                 agreeing.map(|it| Signatures { heads: it.signed.signature, unmerged: it.unmerged });
             Done::News(Input::Answer(id, witness, signatures.map(Arc::new)))
         }));
+    }
+
+    /// The members that name a witness share the cost of a question to it. One that has run out of
+    /// its budget loses its feed, so that its other witnesses are not asked either.
+    fn charge_for_question(&mut self, witness: &ServerName) {
+        let payers = self.outlets.iter().filter(|(_, it)| it.witnesses.contains(witness));
+        let payers = BTreeMap::from_iter(payers.map(|(id, it)| (*id, it.sender.clone())));
+        let share = Cost { time: QUESTION_COST / payers.len().max(1) as u32, bytes: 0 };
+        for (id, payer) in payers {
+            let context = self.feeds.rooms.context();
+            context.charge(&payer, share);
+            if context.check_budget(&payer).is_err() {
+                self.end(id);
+            }
+        }
     }
 
     /// Members that hold the same heads share one job, and mostly one update.

@@ -10,7 +10,7 @@ use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::{Budget, Cost};
 use roomstate_store::{Folder, Losses, RoomFiles, Store};
 
-use super::{Allowance, Gaps};
+use super::{Allowance, Gaps, Priority};
 use crate::keys::KeyStore;
 use crate::metrics::Metrics;
 use crate::{JobError, Records, Settings, Stop, identity};
@@ -31,6 +31,8 @@ pub struct Context {
     pub room_files: RoomFiles,
     pub(crate) allowance: Allowance,
     pub(crate) budget: Mutex<Budget>,
+    /// For transfers of whole states and histories, which must not use up a sender's other budget.
+    pub(super) bulk_budget: Mutex<Budget>,
     pub(crate) gaps: Box<dyn Gaps>,
     /// What `/metrics` reports.
     pub metrics: Metrics,
@@ -58,7 +60,13 @@ impl Context {
         let client = Client::new(key, &ClientSettings { carrier, ..client_settings(&settings) })?;
         let keys = KeyStore::open(&settings, &folder, &records, client.clone(), &key_file)?;
         let context = Self {
-            budget: Budget::new(settings.limits.sender_rates(), &Timers::DEFAULT).into(),
+            budget: Budget::new(settings.limits.sender_rates(), Timers::DEFAULT.budget_burst)
+                .into(),
+            bulk_budget: Budget::new(
+                settings.limits.sender_rates(),
+                Timers::DEFAULT.bulk_budget_burst,
+            )
+            .into(),
             gaps,
             settings,
             folder,
@@ -75,7 +83,23 @@ impl Context {
 
     /// Refuses with a retry hint while a remote server has used up its budget.
     pub fn check_budget(&self, sender: &Sender) -> Result<(), JobError> {
-        let Some(retry_after) = self.budget.lock().wait(now().time, sender) else { return Ok(()) };
+        self.check_budget_for(Priority::Live, sender)
+    }
+
+    /// The budget that jobs of this priority are charged to.
+    pub(super) fn budget_for(&self, priority: Priority) -> &Mutex<Budget> {
+        if priority == Priority::Bulk { &self.bulk_budget } else { &self.budget }
+    }
+
+    pub(super) fn check_budget_for(
+        &self,
+        priority: Priority,
+        sender: &Sender,
+    ) -> Result<(), JobError> {
+        let wait = self.budget_for(priority).lock().wait(now().time, sender);
+        let Some(retry_after) = wait.filter(|_| !self.is_replica(&sender.name)) else {
+            return Ok(());
+        };
         self.metrics.over_budget.inc();
         let reason = "your server or its address has used up its budget for now".into();
         Err(JobError::Overloaded { reason, retry_after })

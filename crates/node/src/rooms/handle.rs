@@ -7,7 +7,7 @@ use std::time::Instant;
 use parking_lot::{Condvar, Mutex};
 use roomstate_certificate::At;
 use roomstate_event::{Pdu, RoomId, RoomVersion, ServerName};
-use roomstate_federation::now;
+use roomstate_federation::{caller, now};
 use roomstate_protocol::Time;
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Cost;
@@ -267,14 +267,18 @@ impl RoomHandle {
     /// Runs a job with the room to itself, or refuses with 429 if too many wait at that priority.
     ///
     /// The result comes back only once everything that the job wrote or could have seen is
-    /// durable. A job whose caller has gone by the time that its turn comes is skipped.
+    /// durable. A job whose caller has gone by the time that its turn comes is skipped. In a
+    /// handler of a federation request, the job runs [as](Self::run_as) that request's [`caller`].
     pub async fn run<T: Send + 'static>(
         &self,
         priority: Priority,
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
     ) -> Result<T, JobError> {
+        if let Some(sender) = caller() {
+            return self.run_as(sender, priority, job).await;
+        }
         self.check_queue(priority, None)?;
-        self.run_admitted(priority, 1, job).await
+        self.run_admitted_as(None, priority, 1, job).await
     }
 
     /// Like [`run`](Self::run), at a remote server's expense. The job waits behind those of senders
@@ -285,7 +289,7 @@ impl RoomHandle {
         priority: Priority,
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
     ) -> Result<T, JobError> {
-        self.0.context.check_budget(&sender)?;
+        self.0.context.check_budget_for(priority, &sender)?;
         self.check_queue(priority, Some(&sender))?;
         self.run_admitted_as(Some(sender), priority, 1, job).await
     }
@@ -342,14 +346,20 @@ impl RoomHandle {
     }
 
     /// Like [`run`](Self::run), for work that some other limit has let in. It is never refused,
-    /// but its weight counts against later jobs.
+    /// but its weight counts against later jobs. A bulk job waits for its caller's budget.
     pub async fn run_admitted<T: Send + 'static>(
         &self,
         priority: Priority,
         weight: usize,
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
     ) -> Result<T, JobError> {
-        self.run_admitted_as(None, priority, weight, job).await
+        let (sender, context) = (caller(), &self.0.context);
+        while let Some(sender) = sender.as_ref().filter(|_| priority == Priority::Bulk)
+            && let Err(refusal) = context.check_budget_for(priority, sender)
+        {
+            tokio::time::sleep(refusal.retry_after().unwrap_or_default()).await;
+        }
+        self.run_admitted_as(sender, priority, weight, job).await
     }
 
     /// Like [`run_admitted`](Self::run_admitted), and at the expense of `sender`, if there is one.
@@ -362,10 +372,10 @@ impl RoomHandle {
     ) -> Result<T, JobError> {
         let sender = sender.filter(|it| !self.0.context.is_replica(&it.name));
         let ticket = Ticket { priority, weight, sender: sender.clone(), arrived: now().time };
-        let (caller, receiver) = oneshot::channel();
+        let (answer, receiver) = oneshot::channel();
         let name = std::any::type_name_of_val(&job);
         let work = Box::new(move |room: &mut LiveRoom| -> Reply {
-            if caller.is_closed() {
+            if answer.is_closed() {
                 return Box::new(|| ());
             }
             let (began, at_the_door) = (now().time, room.door.time_spent);
@@ -373,9 +383,10 @@ impl RoomHandle {
             if let Some(sender) = sender {
                 // The door has its own rules for who pays for the time that events take.
                 let time = now().since(began).saturating_sub(room.door.time_spent - at_the_door);
-                room.context.charge(&sender, Cost { time, bytes: 0 });
+                let mut budget = room.context.budget_for(priority).lock();
+                budget.charge(now().time, &sender, Cost { time, bytes: 0 });
             }
-            Box::new(move || drop(caller.send(result)))
+            Box::new(move || drop(answer.send(result)))
         });
         let had_worker = {
             let mut inbox = self.0.inbox.lock();

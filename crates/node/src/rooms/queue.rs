@@ -138,7 +138,7 @@ mod tests {
     use super::*;
 
     fn budget() -> Budget {
-        Budget::new(Rates { cpu_percent: 20, bytes_per_second: 0 }, &Timers::DEFAULT)
+        Budget::new(Rates { cpu_percent: 20, bytes_per_second: 0 }, Timers::DEFAULT.budget_burst)
     }
 
     fn ticket(priority: Priority, sender: Option<&str>) -> Ticket {

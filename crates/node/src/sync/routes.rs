@@ -81,11 +81,7 @@ async fn read<T: Send + 'static>(
 ) -> Result<T, JobError> {
     let name = request.origin.clone();
     let job = move |room: &mut LiveRoom| job(Reader::admit(room, &name)?);
-    // Large transfers have limits of their own.
-    match priority {
-        Priority::Live => room.run_as(request.sender(), priority, job).await,
-        _ => room.run(priority, job).await,
-    }
+    room.run_as(request.sender(), priority, job).await
 }
 
 /// Whoever reads from far back is becoming a resident, and must not hold up a heal.
