@@ -33,9 +33,14 @@ pub(super) async fn through_members(
     let Some(member) = matrix.members.taking_part(&room_id) else {
         return Ok(next.run(request).await);
     };
-    let is_join = ["/make_join/", "/send_join/"].iter().any(|it| request.uri().path().contains(it));
+    let wants_template = request.uri().path().contains("/make_join/");
     match Relay::of(request, &keyring).await? {
-        relay if relay.is_roomstate && is_join => Err(member.referral().into()),
+        relay if relay.is_roomstate && wants_template => {
+            if !member.is_public() {
+                member.pass_on(&relay).await?;
+            }
+            Err(member.referral().into())
+        }
         relay => pass_on(&member, &relay).await,
     }
 }

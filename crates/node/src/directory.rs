@@ -39,9 +39,10 @@ impl Directory {
         })
     }
 
-    /// The residents that a newcomer should turn to, if this server is only a member of the room.
+    /// The residents that a newcomer should turn to, if this server is only a member of the
+    /// room, and the room is public.
     pub fn referral(&self, room_id: &RoomId) -> Option<Referral> {
-        self.members.taking_part(room_id).map(|member| member.referral())
+        self.members.taking_part(room_id).filter(|it| it.is_public()).map(|it| it.referral())
     }
 
     /// Starts to hold the room of a create event whose signature the caller has checked. If a room

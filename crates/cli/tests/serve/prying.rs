@@ -1,7 +1,7 @@
 //! Hostile servers at the endpoints for members, and at a member itself.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use axum::Router;
 use axum::response::IntoResponse;
@@ -305,6 +305,81 @@ fn a_member_gives_its_messages_to_no_server_that_cannot_show_that_it_reads_the_r
     });
     assert_eq!(say(&cast, &node).status, 200);
     assert_eq!(rogue.script.asked("deliver").len(), 0);
+}
+
+#[test]
+fn a_server_that_sends_only_heartbeats_gets_no_message_of_a_member() {
+    let cast = Cast::new(room_of(20), 0, &[None; 3]);
+    let [witness, contact, idler] = &cast.rogues[..] else { panic!() };
+    let is_idler_s_turn = Arc::new(AtomicBool::new(false));
+    witness.on("feed", async |_| crate::settling::not_now());
+    idler.on("feed", |exchange| exchange.feed(|_| Message::Heartbeat));
+    let has_ended = is_idler_s_turn.clone();
+    contact.on("feed", move |exchange| exchange.feed_until(has_ended.clone()));
+    let node = cast.newcomer(&[&witness.name], 1);
+    cast.join(&node, &[&contact.name, &idler.name], "verified");
+    eventually(|| standing(&cast, &node)["feeder"] == contact.name);
+    eventually(|| node.get(&cast.path("state")).json["basis"] == "witnesses");
+
+    is_idler_s_turn.store(true, Ordering::Relaxed);
+    eventually(|| standing(&cast, &node)["feeder"] == idler.name);
+    assert_eq!(say(&cast, &node).status, 200);
+    assert_eq!(idler.script.asked("deliver").len(), 0);
+}
+
+#[test]
+fn after_an_acl_a_feeder_gets_a_member_s_events_only_once_it_has_shown_that_it_may_read() {
+    let cast = Cast::new(room_of(20), 1, &[None]);
+    let (witness, feeder) = (&cast.honest[0], &cast.rogues[0]);
+    let mut node = cast.newcomer(&[&witness.name], 1);
+    cast.join(&node, &[&feeder.name], "verified");
+    let has_come = |node: &Node, id: &Value| {
+        let timeline = node.get(&cast.path("timeline?all=true&limit=1000")).json;
+        timeline["events"].as_array().into_iter().flatten().any(|it| it["event_id"] == *id)
+    };
+    let acl = cast.set_state("m.room.server_acl", json!({"allow": ["*"]}));
+    eventually(|| has_come(&node, &json!(acl)));
+    node.kill();
+    node.start();
+    eventually(|| standing(&cast, &node)["stale"] == false);
+    eventually(|| standing(&cast, &node)["feeder"] == feeder.name);
+
+    let first = say(&cast, &node).json["event_id"].take();
+    assert!(first.is_string() && feeder.script.asked("deliver").is_empty());
+    eventually(|| has_come(&node, &first));
+    eventually(|| say(&cast, &node).status == 200 && !feeder.script.asked("deliver").is_empty());
+}
+
+#[test]
+fn a_member_names_a_private_room_s_residents_only_to_a_server_that_may_join() {
+    let scene = Scene::new(2);
+    let node = through(&scene.network, Node::new().with("--witness", &scene.residents[1].name));
+    let mut node = node.with("--threshold", "1").started();
+    let join =
+        json!({"user": node.user("new"), "via": [scene.residents[0].name], "until": "verified"});
+    last_status(&node.in_room(&scene.room_id, "join", join));
+    let (stranger, room) = (Stranger::serving(Router::new()), escape(&scene.room_id).to_string());
+    let user = format!("@sam:{}", stranger.name);
+    let is_referred = |node: &Node| {
+        let template = format!("/_matrix/federation/v1/make_join/{room}/{}?ver=12", escape(&user));
+        let join = stranger.client.put(&node.name, format!("/_roomstate/v1/rooms/{room}/join"));
+        [stranger.client.get(&node.name, template), join.bytes("{}")].map(|request| {
+            let answer = stranger.runtime.block_on(request.send());
+            matches!(answer, Err(ClientError::Refused(error)) if error.has("residents"))
+        })
+    };
+    assert_eq!(is_referred(&node), [true; 2]);
+    scene.set_join_rule("invite");
+    eventually(|| is_referred(&node) == [false; 2]);
+    node.kill();
+    node.start();
+    assert_eq!(is_referred(&node), [false; 2]);
+
+    let invited = scene.new_server();
+    scene.set_membership(0, &invited.user("new"), "invite");
+    scene.converge();
+    let join = json!({"user": invited.user("new"), "via": [node.name]});
+    last_status(&invited.in_room(&scene.room_id, "join", join));
 }
 
 #[test]

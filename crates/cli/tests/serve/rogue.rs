@@ -1,6 +1,7 @@
 //! A federation with rogues in it: real servers whose answers a test can watch, hold up and change.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, to_bytes};
@@ -8,9 +9,9 @@ use axum::extract::{Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use futures::future::BoxFuture;
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use roomstate_event::{EventId, RoomVersion};
+use roomstate_event::{EventId, RoomVersion, Template};
 use roomstate_lab::loopback::{Embedded, copy_folder};
 use roomstate_lab::misbehave::{self, Conduct};
 use roomstate_protocol::feed::wire::{Message, Messages};
@@ -20,7 +21,7 @@ use roomstate_testkit::generate::{GeneratedRoom, Recipe, Shape, generate};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::harness::{Node, Reply, eventually, room_path};
+use crate::harness::{Node, Reply, eventually, resolve, room_path};
 
 /// Servers that mirror one generated room.
 pub struct Cast {
@@ -119,6 +120,28 @@ impl Cast {
 
     pub fn path(&self, rest: &str) -> String {
         room_path(&self.room.manifest.room_id, rest)
+    }
+
+    /// Has the room's creator set some state at an honest resident.
+    pub fn set_state(&self, event_type: &str, content: Value) -> EventId {
+        let (create, mut room) = (&self.room.events[0], resolve(&self.room.events));
+        let mut template = Template {
+            room_id: create.room_id().into(),
+            sender: create.sender().into(),
+            event_type: event_type.into(),
+            state_key: Some(String::new()),
+            content: content.to_string(),
+            prev_events: room.heads(),
+            ..Template::default()
+        };
+        let state = room.state_after(&template.prev_events).unwrap();
+        template.auth_events =
+            room.auth_events_for(state, &template.build(create.version()).unwrap());
+        let keys = self.room.servers.signing_keys();
+        let key = keys.iter().find(|key| *key.server() == *create.origin()).unwrap();
+        let event = template.build(create.version()).unwrap().sign(key);
+        self.honest[0].save(std::slice::from_ref(&event));
+        event.id()
     }
 
     pub fn ask_to_join(&self, node: &Node, via: &[&String], until: &str) -> Reply {
@@ -236,6 +259,14 @@ impl Exchange {
         let mut bytes = to_bytes(answer.into_body(), usize::MAX).await.unwrap().to_vec();
         change(&mut bytes).await;
         bytes.into_response()
+    }
+
+    /// The true feed, which ends once the flag is set.
+    pub async fn feed_until(self, has_ended: Arc<AtomicBool>) -> Response {
+        let goes_on = move |_: &_| std::future::ready(!has_ended.load(Ordering::Relaxed));
+        self.answer()
+            .await
+            .map(|body| Body::from_stream(body.into_data_stream().take_while(goes_on)))
     }
 
     /// A feed with each message changed, unless the answer is an error.

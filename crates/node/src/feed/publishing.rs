@@ -131,7 +131,8 @@ impl Publishing {
         let (id, (out, messages)) = (FeedId(self.next_feed), mpsc::channel(UNREAD_MESSAGES));
         self.next_feed += 1;
         let (unmerged, witnesses) = (Heads::default(), subscriber.witnesses.clone());
-        self.outlets.insert(id, OpenFeed { sender, witnesses, held, unmerged, out, is_packing: false });
+        self.outlets
+            .insert(id, OpenFeed { sender, witnesses, held, unmerged, out, is_packing: false });
         self.tell(Input::Subscribed(id, subscriber));
         self.act();
         if self.outlets.contains_key(&id) && granted.send(messages).is_ok() {

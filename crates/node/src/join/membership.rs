@@ -19,6 +19,7 @@ pub(super) fn beginning(verified: &VerifiedJoin, clocks: Option<Clocks>) -> Opti
     let roomstate_certificate::Basis::Witnesses { threshold, .. } = verified.basis else {
         return None;
     };
+    let entry = |kind| verified.entries.iter().find(|it| it.event_type() == kind).cloned();
     Some(Beginning {
         create: verified.create.clone(),
         join: verified.join.clone(),
@@ -26,11 +27,8 @@ pub(super) fn beginning(verified: &VerifiedJoin, clocks: Option<Clocks>) -> Opti
         state_hash: roots.state,
         entries: roots.entries,
         age: clocks.map(|clocks| clocks.age(signatures, threshold, now())),
-        power_levels: verified
-            .entries
-            .iter()
-            .find(|it| it.event_type() == "m.room.power_levels")
-            .cloned(),
+        power_levels: entry("m.room.power_levels"),
+        join_rules: entry("m.room.join_rules"),
         sender: verified.sender.clone(),
         residents: verified.residents.clone(),
     })

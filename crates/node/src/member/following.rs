@@ -114,6 +114,7 @@ impl Inner {
     fn note_residents(&self, follower: &Follower) {
         let mut contacts = self.contacts.lock();
         contacts.feeder = follower.feeder(now().time).cloned();
+        contacts.proven_feeder = contacts.feeder.clone().filter(|it| follower.has_been_fresh(it));
         contacts.residents = follower.residents();
     }
 }

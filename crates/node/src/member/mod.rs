@@ -6,6 +6,7 @@
 //! the whole picture, and `feed` is the resident's side.
 
 mod answers;
+mod discretion;
 mod error;
 mod following;
 mod invites;
@@ -86,6 +87,8 @@ pub struct Beginning {
     pub age: Option<Age>,
     /// The power levels in that state.
     pub power_levels: Option<Pdu>,
+    /// The join rules in that state.
+    pub join_rules: Option<Pdu>,
     /// The resident that has saved the join.
     pub sender: ServerName,
     /// The residents that the member may ask.

@@ -24,6 +24,7 @@ use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
 use super::Beginning;
+use super::discretion::Discretion;
 use super::sending::Outgoing;
 use super::timeline::Extent;
 
@@ -58,6 +59,8 @@ pub(super) struct Progress {
     pub gap: Option<Gap>,
     pub residents: Vec<ServerName>,
     pub ending: Option<Ending>,
+    #[serde(default)]
+    pub discretion: Discretion,
 }
 
 /// Events that the heads lead to, and that the timeline may lack.
@@ -129,6 +132,7 @@ impl Progress {
             gap: None,
             residents: [sender].into_iter().chain(residents).cloned().collect(),
             ending: None,
+            discretion: Discretion::new(beginning.join_rules.as_ref()),
         }
     }
 

@@ -33,6 +33,12 @@ impl Member {
         Referral { residents: self.residents() }
     }
 
+    /// Whether anybody may be given the [referral](Self::referral). In any other room, a resident has to
+    /// say first that the newcomer may join.
+    pub fn is_public(&self) -> bool {
+        self.view.borrow().progress.discretion.is_public()
+    }
+
     /// Has a resident answer another server's request. They are asked one after another, since each
     /// that takes a Matrix server's join then sends it every event.
     pub async fn pass_on(&self, relay: &Relay) -> Result<Response, MatrixError> {

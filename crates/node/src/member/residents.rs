@@ -24,6 +24,8 @@ pub(super) struct Contacts {
     /// The most promising first.
     pub residents: Vec<ServerName>,
     pub feeder: Option<ServerName>,
+    /// The feeder, if it has shown that it may read the room.
+    pub proven_feeder: Option<ServerName>,
     /// The resident that answered last. Its connection is open.
     pub helper: Option<ServerName>,
 }
@@ -47,7 +49,7 @@ impl<E: Display> From<E> for Miss {
 
 impl Contacts {
     pub fn new(residents: Vec<ServerName>) -> Self {
-        Self { residents, feeder: None, helper: None }
+        Self { residents, feeder: None, proven_feeder: None, helper: None }
     }
 
     /// Whom to ask, in order. Those that are `doubted` come last.

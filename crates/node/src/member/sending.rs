@@ -314,13 +314,16 @@ impl Member {
         Err(MemberError::Undelivered(*id, "some residents have refused an event".into()))
     }
 
-    /// Who is given our events: the feeder and the witnesses, and at first the resident that took the
+    /// Who is given our events: a feeder that has been fresh, the witnesses, and at first the resident that took the
     /// join. Any other may have been banned since it was named, or may never have been in the room.
     fn recipients(&self) -> Vec<ServerName> {
-        let is_new = self.view.borrow().progress.certificate.is_none();
+        let (is_new, trusts_feeders) = {
+            let progress = &self.view.borrow().progress;
+            (progress.certificate.is_none(), progress.discretion.trusts_feeders())
+        };
         let contacts = self.contacts.lock();
-        let first = contacts.helper.iter().filter(|_| is_new).chain(&contacts.feeder);
-        let mut names = Vec::from_iter(first.cloned());
+        let first = contacts.helper.iter().filter(|_| is_new).chain(&contacts.proven_feeder);
+        let mut names = Vec::from_iter(first.filter(|_| trusts_feeders).cloned());
         names.dedup();
         self.before_witnesses(names)
     }

@@ -228,6 +228,10 @@ pub(super) fn append(
     cited.retain(|link| !ids.contains(&link.id));
     view.confirm(member, database, |id| ids.contains(id) || cited.iter().any(|it| it.id == *id))?;
 
+    let own_name = member.services.client.signing_key().server();
+    for event in &new {
+        view.progress.discretion.note(event, own_name, &member.contacts.lock().residents);
+    }
     let extent = &mut view.progress.timeline;
     let anchor = (extent.next + new.len() as u64).saturating_sub(1);
     if let Some(certificate) = certificate.filter(|_| !new.is_empty()) {

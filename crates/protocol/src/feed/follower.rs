@@ -81,6 +81,7 @@ struct Feed {
     fresh_until: Option<Time>,
     /// When its next update is overdue, if the last one was new.
     overdue_at: Option<Time>,
+    has_been_fresh: bool,
 }
 
 /// Something that is done less and less often while it does not help.
@@ -166,6 +167,12 @@ impl Follower {
         audible.max_by_key(|feed| feed.fresh_until).map(|feed| &feed.resident)
     }
 
+    /// Whether a resident's open feed has proven fresh heads. Anybody can send heartbeats, and a
+    /// banned server can prove old heads.
+    pub fn has_been_fresh(&self, resident: &ServerName) -> bool {
+        self.feeds.iter().any(|feed| feed.resident == *resident && feed.has_been_fresh)
+    }
+
     /// The residents that are known, the most promising first.
     pub fn residents(&self) -> Vec<ServerName> {
         let mut residents: Vec<_> = self.residents.iter().collect();
@@ -204,6 +211,7 @@ impl Follower {
         if until <= now {
             return;
         }
+        feed.has_been_fresh = true;
         let others = self.feeds.iter().filter(|feed| feed.resident != *name);
         let staler = others.filter(|it| it.fresh_until < Some(until) && self.fails_at(it) <= now);
         let staler = Vec::from_iter(staler.map(|feed| feed.resident.clone()));
@@ -290,6 +298,7 @@ impl Follower {
             heard: None,
             fresh_until: None,
             overdue_at: None,
+            has_been_fresh: false,
         });
         true
     }
