@@ -11,7 +11,7 @@ use std::time::Duration;
 use roomstate_event::ServerName;
 
 use crate::admission::{Sender, Source};
-use crate::{Time, Timers};
+use crate::Time;
 
 /// One address has the budget of this many server names, since honest servers share machines too.
 pub const NAMES_PER_ADDRESS: u32 = 2;
@@ -114,7 +114,7 @@ mod tests {
     use super::*;
 
     const RATES: Rates = Rates { cpu_percent: 10, bytes_per_second: 1000 };
-    const BURST: Duration = Timers::DEFAULT.budget_burst;
+    const BURST: Duration = crate::Timers::DEFAULT.budget_burst;
 
     fn sender(name: &str, address: u8) -> Sender {
         Sender { name: name.into(), address: Some([10, 0, 0, address].into()) }

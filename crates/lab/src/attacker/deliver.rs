@@ -15,6 +15,7 @@ use super::{Attacker, Channel, MATRIX, ROOMSTATE, Random};
 
 const EVENTS_PER_TRANSACTION: usize = 50;
 const EVENTS_PER_COPY: usize = 100;
+const EVENTS_PER_OFFER: usize = 48;
 const GOSSIP_MESSAGE_BYTES: usize = 32 << 10;
 /// A gossip link takes about this long to join the mesh. It is then kept for as long again.
 const GOSSIP_WARM_UP: Duration = Duration::from_millis(1500);
@@ -26,6 +27,10 @@ pub enum Path {
     Send,
     /// As copies to keep, which only a replica should ask for.
     Copies,
+    /// As the events that a server offers to one that cannot pull them.
+    Offer,
+    /// As a member hands its users' events to its feeder.
+    Deliver,
     /// Over a gossip link, where the network has those.
     Gossip,
     /// Only the last event is sent, and the victim has to ask for its ancestors.
@@ -46,6 +51,7 @@ impl Channel<'_> {
         match path {
             Path::Send => self.send(events).await,
             Path::Copies => self.copy(events).await,
+            Path::Offer | Path::Deliver => self.hand_over(events, path).await,
             Path::Gossip => self.gossip(events).await,
             Path::Backfill => self.send(std::slice::from_ref(last)).await,
             Path::Pull => {
@@ -124,6 +130,22 @@ impl Channel<'_> {
         for events in events.chunks(EVENTS_PER_COPY) {
             let lines = Vec::from_iter(events.iter().map(Pdu::to_json)).join("\n");
             if self.ask(self.post(format!("{ROOMSTATE}/copies")).bytes(lines)).await.is_none() {
+                return;
+            }
+        }
+    }
+
+    async fn hand_over(&self, events: &[Pdu], path: Path) {
+        for events in events.chunks(EVENTS_PER_OFFER) {
+            let request = if path == Path::Offer {
+                let mut packer = Packer::default();
+                events.iter().for_each(|event| packer.push(event));
+                self.post(self.room_path("offer")).bytes(packer.finish())
+            } else {
+                let events = Vec::from_iter(events.iter().map(as_json));
+                self.post(self.room_path("deliver")).json(&json!({"events": events}))
+            };
+            if self.ask(request).await.is_none() {
                 return;
             }
         }

@@ -7,6 +7,7 @@ use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, SigningKey, Template};
 use roomstate_federation::now_ms;
 use serde_json::{Value, json};
 
+use super::identity::false_key;
 use super::memory::Memory;
 use super::{Attacker, Random, Target};
 
@@ -126,9 +127,7 @@ impl Forge<'_> {
         let draft = self.draft(content);
         let event = self.place(draft, parents, content != Content::Unauthorised, clock)?;
         let event = match content {
-            Content::Impersonation => {
-                event.sign(&SigningKey::from_seed(event.origin(), self.key.key_id(), [1; 32]))
-            }
+            Content::Impersonation => event.sign(&false_key(event.origin(), self.key.key_id())),
             _ => event.sign(self.key),
         };
         self.memory.keep_forged(&event);
@@ -150,9 +149,7 @@ impl Forge<'_> {
         let mut parents: Vec<EventId> = match kind {
             Parents::Newest => newest.collect(),
             Parents::Old => memory.learnt.choose(random).into_iter().copied().collect(),
-            Parents::OwnJoin => {
-                Vec::from_iter(memory.entry(MEMBER, &Attacker::user_of(self.key.server()), 0))
-            }
+            Parents::OwnJoin => Vec::from_iter(memory.own_join(self.key.server())),
             Parents::OwnLast => Vec::from_iter(memory.forged.last().copied()),
             Parents::NewestAndAncient => {
                 newest.chain(memory.learnt.iter().min_by_key(depth).copied()).collect()

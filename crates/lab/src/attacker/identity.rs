@@ -28,6 +28,9 @@ pub struct Conduct {
     pub claims_to_be_ahead: bool,
     /// It says that it speaks only Matrix, so that residents push their events to it.
     pub poses_as_synapse: bool,
+    /// It hands out documents with keys of its own making for the honest servers, and for itself
+    /// under signatures in their names.
+    pub poses_as_notary: bool,
 }
 
 /// Which key a party gets that asks for one.
@@ -123,12 +126,31 @@ impl Identity {
         self.client.with_key(SigningKey::from_seed(server, key_id, [0; 32]))
     }
 
+    /// The documents with which this identity would have a party believe its false keys.
+    pub fn false_documents(&self, party: &str, honest: &[String]) -> Vec<KeyDocument> {
+        if !self.conduct.lock().poses_as_notary {
+            return Vec::new();
+        }
+        let (own, until_ms) = (self.key_for(party), now_ms() + DAY_MS);
+        let honest = Vec::from_iter(honest.iter().map(|name| false_key(name, own.key_id())));
+        let publish = |key| KeyDocument::publishing(key, &[], until_ms)?.countersigned(&own);
+        let certify = |document: KeyDocument| {
+            honest.iter().try_fold(document, |document, key| document.countersigned(key))
+        };
+        [&own].into_iter().chain(&honest).filter_map(publish).filter_map(certify).collect()
+    }
+
     pub fn disguise(&self, request: Request) -> Request {
         match self.conduct.lock().poses_as_synapse {
             true => request.user_agent("Synapse/1.167.1"),
             false => request,
         }
     }
+}
+
+/// The key under which the attacker signs in an honest server's name.
+pub fn false_key(server: &str, key_id: &str) -> SigningKey {
+    SigningKey::from_seed(server, key_id, [1; 32])
 }
 
 pub fn make_key(name: &str, id: u32, number: u32) -> SigningKey {

@@ -6,7 +6,7 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_node::sync::chunk;
 use serde_json::Value;
 
-use super::Target;
+use super::{Attacker, Target};
 
 #[derive(Default)]
 pub struct Memory {
@@ -17,6 +17,7 @@ pub struct Memory {
     pub forged: Vec<EventId>,
     /// How many of them it had made when its present spell began.
     pub spell_began: usize,
+    pub has_retaliated: bool,
     /// Those of them that it offers to whoever pulls.
     pub log: Vec<EventId>,
     /// The newest forward extremities that an honest server has named.
@@ -69,6 +70,14 @@ impl Memory {
         let versions = self.citable.get(&(event_type.into(), state_key.into()))?;
         let entry = versions.range(..depth).next_back().or(versions.first_key_value());
         entry.map(|(_, id)| *id)
+    }
+
+    /// The first join of a name's usual user that an honest server has taken.
+    pub fn own_join(&self, name: &str) -> Option<EventId> {
+        let versions = self.citable.get(&("m.room.member".into(), Attacker::user_of(name)))?;
+        let is_join =
+            |id: &&EventId| self.get(id).is_some_and(|it| it.content().contains("\"join\""));
+        versions.values().find(is_join).copied()
     }
 
     /// The depth of an honest child of these events.

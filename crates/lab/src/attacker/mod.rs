@@ -140,7 +140,11 @@ impl Channel<'_> {
 
     /// Sends a request, and studies the answer. A refusal can give something away too.
     async fn ask(&self, request: Request) -> Option<Bytes> {
-        let (request, asked_at) = (self.identity.disguise(request), Instant::now());
+        let (mut request, asked_at) = (self.identity.disguise(request), Instant::now());
+        if let Some(own) = self.identity.false_documents(self.victim, &[self.victim.into()]).first()
+        {
+            request = request.staple(own);
+        }
         self.attacker.diary().requests_made += 1;
         let answer = async { request.timeout(PATIENCE).send().await?.bytes().await }.await;
         let bytes = match &answer {

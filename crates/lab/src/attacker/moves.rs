@@ -6,18 +6,20 @@
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use roomstate_event::EventId;
 
 use super::deliver::Path;
 use super::forge::{Clock, Content, Forge, Parents, Recipe, Shape};
-use super::identity::{KeyPolicy, Presence};
+use super::identity::{Identity, KeyPolicy, Presence};
 use super::{Attacker, Channel, Random};
 
 /// How many events the attacker makes in one spell at most, so that a run stays cheap.
 const EVENTS_PER_SPELL: usize = 2000;
 /// A batch of this size is a flood. Most floods are of valid messages, since junk is dropped.
 const FLOOD: usize = 100;
+/// The largest flood is longer than any branch that a server merges at once.
+const LARGEST_FLOOD: usize = 1500;
 const VISIT: Duration = Duration::from_secs(2);
 const MOST_LARGE_MESSAGES: usize = 16;
 
@@ -30,6 +32,7 @@ enum Move {
     ChangePresence,
     ClaimToBeAhead,
     PoseAsSynapse,
+    PoseAsNotary,
 }
 
 /// The choices of one seed. A choice that is listed twice is twice as likely.
@@ -44,6 +47,8 @@ pub struct Style {
     paths: Vec<Path>,
     /// The size of the largest batch.
     flood: usize,
+    /// Whether the first name that finds itself shut out answers with the largest flood.
+    retaliates: bool,
 }
 
 impl Style {
@@ -57,7 +62,7 @@ impl Style {
         let memberships = [Join, SecondUserJoin, Leave, Invite];
         let forbidden = [PowerGrab, Ban, Redaction, Unauthorised, Impersonation];
         Self {
-            moves: some_of(&[&moods, &[Move::PoseAsSynapse]], &steady, random),
+            moves: some_of(&[&moods, &[Move::PoseAsSynapse, Move::PoseAsNotary]], &steady, random),
             keys: some_of(&[&odd_keys], &[Shared], random),
             parents: some_of(&[&odd_parents], &[Newest], random),
             shapes: some_of(&[&[Shape::Chain, Shape::Siblings, Shape::Tangle]], &[], random),
@@ -68,11 +73,23 @@ impl Style {
                 random,
             ),
             paths: some_of(
-                &[&[Copies, Gossip, Backfill, Pull, SendJoin, VerifiedJoin]],
+                &[&[Copies, Offer, Deliver, Gossip, Backfill, Pull, SendJoin, VerifiedJoin]],
                 &[Send],
                 random,
             ),
-            flood: pick(&[1, 4, 4, 30, 30, 200, 1200, 1500], random),
+            flood: pick(&[1, 4, 4, 30, 30, 200, 1200, LARGEST_FLOOD], random),
+            retaliates: random.random(),
+        }
+    }
+
+    /// The largest flood of messages that are valid whatever has happened since their sender joined.
+    fn retaliation(&self, random: &mut Random) -> Recipe {
+        Recipe {
+            parents: Parents::OwnJoin,
+            shape: if random.random() { Shape::Chain } else { pick(&self.shapes, random) },
+            size: LARGEST_FLOOD,
+            content: Content::Message,
+            clock: pick(&self.clocks, random),
         }
     }
 
@@ -120,7 +137,7 @@ impl Attacker {
     /// Lets the attacker flood again, however many events it has made so far.
     pub fn begin_a_spell(&self) {
         let mut memory = self.memory.lock();
-        memory.spell_began = memory.forged.len();
+        (memory.spell_began, memory.has_retaliated) = (memory.forged.len(), false);
     }
 
     /// Makes a move that only reads, so that it can go on while the honest servers settle.
@@ -172,10 +189,11 @@ impl Channel<'_> {
                 self.join(party, path).await;
             }
             Move::Forge => self.forge(random, &say).await,
-            Move::Read => match random.random_range(0..7) {
+            Move::Read => match random.random_range(0..9) {
                 0 | 1 => drop(self.catch_up().await),
                 2 | 3 => drop(self.pull().await),
                 4 if identity.can_gossip => self.gossip(&[]).await,
+                5 => drop(self.follow(random).await),
                 _ => self.probe(random).await,
             },
             Move::ChangeKeys => {
@@ -199,6 +217,11 @@ impl Channel<'_> {
                 say(format!("poses as Synapse: {poses}"));
                 identity.conduct.lock().poses_as_synapse = poses;
             }
+            Move::PoseAsNotary => {
+                let poses = random.random();
+                say(format!("poses as a notary: {poses}"));
+                identity.conduct.lock().poses_as_notary = poses;
+            }
         }
     }
 
@@ -206,22 +229,23 @@ impl Channel<'_> {
     async fn forge(&self, random: &mut Random, say: &impl Fn(String)) {
         let (attacker, style) = (self.attacker, &self.attacker.style);
         let party = self.party_to_sign_for(random);
+        let is_shut_out = self.catch_up().await.is_none();
+        let other = self.find_accomplice(is_shut_out, random).await;
         let (recipe, events) = {
             let (memory, key) = (&mut *attacker.memory.lock(), &self.identity.key_for(party));
-            let recipe = style.recipe(
-                EVENTS_PER_SPELL.saturating_sub(memory.forged.len() - memory.spell_began),
-                random,
-            );
+            let retaliates = style.retaliates
+                && is_shut_out
+                && other.is_some()
+                && memory.own_join(&self.identity.name).is_some()
+                && !std::mem::replace(&mut memory.has_retaliated, true);
+            let made = memory.forged.len() - memory.spell_began;
+            let recipe = match retaliates {
+                true => style.retaliation(random),
+                false => style.recipe(EVENTS_PER_SPELL.saturating_sub(made), random),
+            };
             (recipe, Forge { attacker, memory, key, random }.batch(recipe))
         };
-        let others =
-            Vec::from_iter(attacker.identities.iter().filter(|it| it.name != self.identity.name));
-        let other = others
-            .choose(random)
-            .filter(|_| random.random_bool(0.7))
-            .map_or(self.identity, |it| it);
-        let is_shut_out = self.catch_up().await.is_none();
-        let courier = if is_shut_out || random.random_bool(0.2) { other } else { self.identity };
+        let courier = other.unwrap_or(self.identity);
         let path = match pick(&style.paths, random) {
             Path::Gossip if !courier.can_gossip => Path::Pull,
             path => path,
@@ -238,6 +262,25 @@ impl Channel<'_> {
         for victim in victims {
             Channel { attacker, identity: courier, victim }.deliver(&events, path, random).await;
         }
+    }
+
+    /// Another of the attacker's names that is to deliver. A name that is shut out mostly looks for one
+    /// that is not.
+    async fn find_accomplice(&self, is_shut_out: bool, random: &mut Random) -> Option<&Identity> {
+        let others = self.attacker.identities.iter().filter(|it| it.name != self.identity.name);
+        let mut others = Vec::from_iter(others);
+        others.shuffle(random);
+        if !is_shut_out || random.random_bool(0.3) {
+            return others
+                .pop()
+                .filter(|_| random.random_bool(if is_shut_out { 0.5 } else { 0.15 }));
+        }
+        for identity in others {
+            if (Channel { identity, ..*self }).catch_up().await.is_some() {
+                return Some(identity);
+            }
+        }
+        None
     }
 
     /// Mostly the victim. Otherwise it is any honest server, which may be the room's notary.

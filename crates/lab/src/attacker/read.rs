@@ -5,8 +5,9 @@ use rand::seq::IndexedRandom;
 use roomstate_event::EventId;
 use roomstate_federation::{Request, escape};
 use serde_json::{Value, json};
+use tokio::time::{Instant, timeout};
 
-use super::{Channel, MATRIX, ROOMSTATE, Random};
+use super::{Attacker, Channel, MATRIX, PATIENCE, ROOMSTATE, Random};
 
 const PAGE: usize = 100;
 const ID_BYTES: usize = size_of::<EventId>();
@@ -36,6 +37,24 @@ impl Channel<'_> {
         self.ask(self.post(self.room_path("packed")).bytes(newest)).await.map(drop)
     }
 
+    /// Takes the victim's feed for a while, as a member that has another victim for its witness.
+    pub(super) async fn follow(&self, random: &mut Random) -> Option<()> {
+        let held = *self.attacker.memory.lock().learnt.choose(random)?;
+        let mut witnesses = self.attacker.target.victims.clone();
+        witnesses.push(self.identity.name.to_string());
+        let body = json!({"join": held, "held": [held], "witnesses": witnesses, "threshold": 1});
+        let request = self.identity.disguise(self.post(self.room_path("feed")).json(&body));
+        self.attacker.diary().requests_made += 1;
+        let listening = async {
+            let mut feed = request.send().await.ok()?;
+            loop {
+                let (awaited_since, piece) = (Instant::now(), feed.chunk().await.ok()??);
+                self.attacker.study(self.identity, self.victim, awaited_since, &piece);
+            }
+        };
+        timeout(PATIENCE, listening).await.ok()?
+    }
+
     /// Asks a few endpoints about events that any of the attacker's names has heard of.
     pub(super) async fn probe(&self, random: &mut Random) {
         let mut ids: Vec<EventId> = {
@@ -53,7 +72,12 @@ impl Channel<'_> {
     fn question(&self, id: EventId, others: &[EventId], random: &mut Random) -> Request {
         let (room, event) = (self.room(), escape(&id.to_string()).to_string());
         let others: Vec<EventId> = others.choose_multiple(random, PAGE).copied().collect();
-        match random.random_range(0..14) {
+        let other = *others.first().filter(|_| random.random()).unwrap_or(&id);
+        let user = escape(&Attacker::user_of(&self.identity.name)).to_string();
+        let (version, post) = (self.attacker.target.version, |endpoint, body: Value| {
+            self.post(self.room_path(endpoint)).json(&body)
+        });
+        match random.random_range(0..26) {
             0 => self.get(format!("{MATRIX}/event/{event}")),
             1 => self.backfill(id),
             2 => self.event_auth(id),
@@ -71,7 +95,19 @@ impl Channel<'_> {
             10 => self.post(self.room_path("statement")).json(&json!({"heads": others})),
             11 => self.post(self.room_path("testimony")).json(&others),
             12 => self.get(format!("{ROOMSTATE}/copies?after=")),
-            _ => self.get(format!("{ROOMSTATE}/rooms?after=")),
+            13 => self.get(format!("{ROOMSTATE}/rooms?after=")),
+            14 => self.get(self.room_path("extremities")),
+            15 => self.get(self.room_path("waiting")),
+            16 => self.get(format!("{MATRIX}/make_leave/{room}/{user}")),
+            17 => self.get(format!("{MATRIX}/make_knock/{room}/{user}?ver={version}")),
+            18 => post("keys", json!({})),
+            19 => post("followers", json!({"followers": [self.identity.name]})),
+            20 => post("join_proof", json!({"heads": [id]})),
+            21 => post("place", json!({"join": id})),
+            22 => post("page", json!({"from": [id], "held": [], "heads": [other], "limit": PAGE})),
+            23 => post("chunks", json!({"at": {"heads": [id]}, "ranges": [""]})),
+            24 => post("changes", json!({"from": [other], "to": [id]})),
+            _ => self.post(self.room_path("dispute")).bytes(id.as_bytes().to_vec()),
         }
     }
 

@@ -83,9 +83,17 @@ impl Exchange<'_> {
             ["_matrix", "key", "v2", "server", ..] => {
                 return Some(self.identity.key_document_for(self.origin)?.json().into());
             }
+            ["_matrix", "key", "v2", "query"] => {
+                let documents = self.false_documents().into_iter();
+                let documents = documents.filter_map(|it| serde_json::from_str::<Value>(&it).ok());
+                json!({"server_keys": Vec::from_iter(documents)})
+            }
             ["_matrix", "federation", _, endpoint @ ..] => self.answer_matrix(endpoint)?,
             ["_roomstate", ..] if self.identity.conduct.lock().poses_as_synapse => return None,
             ["_roomstate", _, "rooms", _, "heads"] => self.heads(),
+            ["_roomstate", _, "rooms", _, "keys"] if !self.false_documents().is_empty() => {
+                json!({"documents": self.false_documents(), "is_last": self.random.random::<bool>()})
+            }
             ["_roomstate", _, "rooms", _, "log"] => return self.log(),
             ["_roomstate", _, "rooms", _, "packed"] => return Some(self.packed()),
             ["_roomstate", _, "rooms", _, "join"] => return self.welcome().await,
@@ -131,6 +139,11 @@ impl Exchange<'_> {
             }
             _ => return None,
         })
+    }
+
+    fn false_documents(&self) -> Vec<String> {
+        let documents = self.identity.false_documents(self.origin, &self.attacker.target.victims);
+        documents.iter().map(|document| document.json().into()).collect()
     }
 
     fn ancestors(&self, start: Vec<EventId>, limit: usize) -> Vec<Value> {
