@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use roomstate_event::ServerName;
 
-use crate::admission::{Sender, Source};
 use crate::Time;
+use crate::admission::{Sender, Source};
 
 /// One address has the budget of this many server names, since honest servers share machines too.
 pub const NAMES_PER_ADDRESS: u32 = 2;
