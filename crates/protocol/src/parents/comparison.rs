@@ -94,6 +94,12 @@ impl Comparison {
         (0..self.tips.len()).max_by_key(weight).map_or(0, |index| 1 << index)
     }
 
+    /// A tip that brings much, and has all that is binding of the parents' ancestors.
+    pub fn far_merge(&self) -> Option<Tips> {
+        let mut tips = (0..self.tips.len()).map(|index| 1 << index);
+        tips.find(|&tip| self.branch(tip, self.parents) != Branch::Near && self.is_allowed(tip))
+    }
+
     /// How `tip` stands to the branch of `ours`.
     pub fn branch(&self, tip: Tips, ours: Tips) -> Branch {
         match (self.adds(tip, ours), self.adds(ours, tip)) {

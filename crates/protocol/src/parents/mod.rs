@@ -58,6 +58,8 @@ pub struct Parents {
     restricting: Vec<Position>,
     last_restricting: Option<Position>,
     last_own: Option<Position>,
+    /// Whether an event or a template has had to merge part of the present backlog.
+    has_merged_amid_backlog: bool,
     arrivals: Arrivals,
     deferred: Deferred,
     templates: Templates,
@@ -104,6 +106,7 @@ impl Parents {
             restricting,
             last_restricting: None,
             last_own: room.forward_extremities().into_iter().rfind(is_own),
+            has_merged_amid_backlog: false,
             arrivals: Arrivals::new(now, room.end()),
             deferred: Deferred::new(timers, random),
             templates: Templates::default(),
@@ -218,6 +221,7 @@ impl Parents {
 
         let has_moved_far = self.move_to(room, &comparison, choice);
         self.deferred.update(now, &extremities, &self.merged);
+        self.has_merged_amid_backlog &= amid_backlog && !has_moved_far;
         if has_moved_far {
             self.deferred.note_merge(now);
             self.deferred.forget(Reason::Lagging);
@@ -268,7 +272,8 @@ impl Parents {
     }
 
     /// The branch to be on, and the new choice. That is the heaviest branch if the move drops
-    /// nothing that is binding, and otherwise our own. Half a backlog is never moved to.
+    /// nothing that is binding, and otherwise our own. Half a backlog is not moved to, unless we
+    /// have had to merge it: otherwise its bans would stay due, and every event would merge again.
     fn pick(
         &self,
         comparison: &Comparison,
@@ -280,13 +285,17 @@ impl Parents {
             near.retain(|&event| comparison.is_near(event, branch));
             comparison.fill(kept, &near, MAX_CHOSEN)
         };
-        if !amid_backlog || self.chosen.is_empty() {
-            let (heaviest, mut kept) = (comparison.heaviest(), self.chosen.clone());
-            kept.retain(|&event| comparison.is_near(event, heaviest));
+        let leader = match amid_backlog && !self.chosen.is_empty() {
+            false => Some(comparison.heaviest()),
+            true => comparison.far_merge().filter(|_| self.has_merged_amid_backlog),
+        };
+        if let Some(leader) = leader {
+            let mut kept = self.chosen.clone();
+            kept.retain(|&event| comparison.is_near(event, leader));
             let choice =
-                fill(if kept.is_empty() { heaviest } else { comparison.set_of(&kept) }, heaviest);
+                fill(if kept.is_empty() { leader } else { comparison.set_of(&kept) }, leader);
             if comparison.is_allowed(choice) {
-                return (heaviest, choice);
+                return (leader, choice);
             }
         }
         (comparison.parents, fill(comparison.parents, comparison.parents))
@@ -341,6 +350,7 @@ impl Parents {
     /// The `prev_events` for a new event that merges the far branches, whether or not that is due.
     pub fn for_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.choose(now, room);
+        self.has_merged_amid_backlog = self.is_amid_backlog(now);
         // One merge is enough for lagging branches. But these parents may never be used, and a
         // restriction must not wait another quiet period for that.
         if self.restrictions(room).is_empty() {

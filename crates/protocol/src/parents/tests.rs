@@ -277,6 +277,28 @@ fn no_backlog_and_no_growing_branch_keeps_a_far_ban_out_for_30_seconds() {
 }
 
 #[test]
+fn a_slow_backlog_full_of_bans_is_not_merged_anew_by_every_event() {
+    for sender in [OWN, "@user:newcomer.example"] {
+        let mut server = Server::new(1);
+        server.room.chain(&[TIP], 5000);
+        server.choose();
+        server.wait(TIMERS.settling);
+        let (mut backlog, mut merges) = (TIP, 0);
+        for _ in 0..60 {
+            server.parents.expect_backlog(server.now, &mut server.room);
+            backlog = server.room.chain(&[backlog], 2000);
+            backlog = server.push(&[backlog], HONEST, Effect::Restricts);
+            let parents =
+                if sender == OWN { server.for_event() } else { server.for_template(WIDE) };
+            merges += usize::from(parents.contains(&backlog));
+            server.push(&parents, sender, Effect::Joins);
+            server.wait(Duration::from_secs(1));
+        }
+        assert!((2..=3).contains(&merges), "{sender}: {merges}");
+    }
+}
+
+#[test]
 fn one_template_merges_a_lagging_branch_but_all_do_if_it_has_a_ban() {
     for (effect, merging) in [(Effect::Message, 1), (Effect::Restricts, 5)] {
         let mut server = Server::new(1);
