@@ -330,6 +330,8 @@ timers! {
     /// A member is stale when its witnesses last called its heads complete this long ago. It then
     /// also holds back state events, since a stale kick can undo a ban.
     member_stale: Duration = secs(5),
+    /// A stale member asks its witnesses for their time again this often, since a clock may have moved.
+    member_clocks: Duration = secs(60),
     /// A member sends nothing when no heads have been proven to it for this long, since a late
     /// event is an expensive merge for everybody.
     member_read_only: Duration = secs(30),

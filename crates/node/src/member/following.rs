@@ -31,6 +31,7 @@ use tokio::time::sleep;
 
 use super::residents::Miss;
 use super::{Inner, Member, TIMERS, View, paging, timeline};
+use crate::witness::Inquiry;
 
 /// A feeder gets no more of a member's line than this, nor more than a fifth of its core.
 const BYTES_A_SECOND: u32 = 1 << 20;
@@ -64,6 +65,7 @@ pub(super) async fn keep_following(member: &Member) {
     let (news, mut heard) = mpsc::unbounded_channel();
     let (mut feeds, mut last_readable) = (HashMap::<_, AbortHandle>::new(), Vec::new());
     let mut requests = FuturesUnordered::<BoxFuture<Outcome>>::new();
+    let mut clocks_learnt_at = now().time;
     if member.view.borrow().recency.is_read_only(now().time, &TIMERS) {
         requests.push(Box::pin(learn_clocks(member)));
     }
@@ -79,6 +81,10 @@ pub(super) async fn keep_following(member: &Member) {
                     feeds.remove(&resident).iter().for_each(AbortHandle::abort)
                 }
                 Action::AskWitnesses => {
+                    if now().since(clocks_learnt_at) >= TIMERS.member_clocks {
+                        clocks_learnt_at = now().time;
+                        requests.push(Box::pin(learn_clocks(member)));
+                    }
                     for witness in member.policy.witnesses() {
                         requests.push(Box::pin(ask_for_place(member, witness.as_str().into())));
                     }
@@ -122,7 +128,9 @@ impl Inner {
 /// Each time that a witness signs is read by its own clock, which a restart has forgotten.
 async fn learn_clocks(member: &Member) -> Outcome {
     let at = At::Event(member.join());
-    let _ = member.ask_witnesses(&at).await;
+    let (room_id, timeout) = (member.room_id(), TIMERS.member_stale);
+    let inquiry = Inquiry { room_id, at: &at, via: "", timeout };
+    member.services.witnesses.ask_all(member.witnesses(), inquiry).count().await;
     Outcome::Nothing
 }
 

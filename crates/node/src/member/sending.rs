@@ -411,23 +411,24 @@ pub(super) async fn keep_offering(member: Member) {
         let is_brought = member.until(|view| view.outgoing(&oldest).is_none().then_some(()));
         tokio::select! {
             () = is_brought => backoff.reset(),
-            () = sleep(backoff.fail(&mut random)) => offer_again(&member, oldest).await,
+            () = sleep(backoff.fail(&mut random)) => offer_again(&member).await,
         }
     }
 }
 
-async fn offer_again(member: &Member, oldest: EventId) {
+/// The newest event of the outbox cites all the others, so it stands for them.
+async fn offer_again(member: &Member) {
     let Some(newest) = member.view.borrow().outbox.last().map(|event| event.pdu.id()) else {
         return;
     };
-    let Ok(anchor) = member.ask_witnesses(&At::Event(oldest)).await else {
+    let Ok(anchor) = member.ask_witnesses(&At::Event(newest)).await else {
         return drop(member.offer(&newest).await);
     };
     // The witnesses have it, but the feed has not brought it. It has either passed in a gap, or it is
     // not merged yet, and later events must go on citing it.
     if member.ending().is_some() || member.is_below_heads(anchor.claim.links()).await {
         let confirm = move |member: &Inner, database: &mut Database, view: &mut View| {
-            view.confirm(member, database, |id| *id == oldest)
+            view.confirm(member, database, |id| *id == newest)
         };
         let _ = member.write(confirm).await;
     }

@@ -76,6 +76,7 @@ impl WitnessClient {
         witness: &ServerName,
         inquiry: Inquiry<'_>,
     ) -> Result<WitnessReply, ClientError> {
+        let asked = now().time;
         let (bytes, received) = (self.send(witness, "statement", question, inquiry).await?, now());
 
         let reply = WitnessReply::from_bytes(&bytes).map_err(bad_response)?;
@@ -85,7 +86,7 @@ impl WitnessClient {
         }
         self.keyring.obtain_one(witness, &signature.key_id).await;
         reply.signed.check(&self.keyring.keys()).map_err(bad_response)?;
-        self.clocks.write().learn(witness, reply.unix_ms, received);
+        self.clocks.write().learn(witness, reply.unix_ms, asked, received);
         Ok(reply)
     }
 

@@ -139,8 +139,9 @@ impl Newcomer {
         let Some(question) = quorum.questions.get_mut(&witness) else { return };
         match result {
             Ok(WitnessReply { signed, behind, unix_ms, .. }) => {
+                let asked = question.sent_at().unwrap_or(self.clock.now.time);
                 question.end();
-                self.witness_clocks.learn(&witness, unix_ms, self.clock.now);
+                self.witness_clocks.learn(&witness, unix_ms, asked, self.clock.now);
                 quorum.votes.insert(witness, Vote { signed, behind: Some(behind) });
             }
             // A witness that is not in the room may be about to get it.

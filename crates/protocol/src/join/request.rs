@@ -24,7 +24,8 @@ pub(super) struct Request {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
     Due(Time),
-    InFlight,
+    /// Since this time.
+    InFlight(Time),
     Ended,
 }
 
@@ -57,7 +58,7 @@ impl Request {
     pub fn take_if_due(&mut self, clock: &Clock) -> bool {
         let is_due = matches!(self.state, State::Due(time) if clock.has_reached(time));
         if is_due {
-            self.state = State::InFlight;
+            self.state = State::InFlight(clock.now.time);
         }
         is_due
     }
@@ -96,7 +97,12 @@ impl Request {
     }
 
     pub fn is_in_flight(&self) -> bool {
-        self.state == State::InFlight
+        self.sent_at().is_some()
+    }
+
+    /// When it was sent, if it is in flight.
+    pub fn sent_at(&self) -> Option<Time> {
+        if let State::InFlight(since) = self.state { Some(since) } else { None }
     }
 
     /// Whether the server has yet to give any answer, good or bad.

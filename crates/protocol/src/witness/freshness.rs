@@ -6,7 +6,7 @@ use std::time::Duration;
 use roomstate_certificate::{Freshness, StatementSignature};
 use roomstate_event::ServerName;
 
-use crate::Now;
+use crate::{Now, Time};
 
 /// How far each witness's clock is ahead of ours. A witness that we have never asked ourselves is
 /// taken to have our time.
@@ -25,9 +25,19 @@ pub struct Age {
 }
 
 impl Clocks {
-    /// Notes the time that a witness has given in a reply to our own question, which came `now`.
-    pub fn learn(&mut self, witness: &str, its_unix_ms: u64, now: Now) {
-        self.ahead_ms.insert(witness.into(), signed(its_unix_ms).saturating_sub(now.unix_ms));
+    /// Notes the time that a witness has given in a reply to our own question, which was sent at
+    /// `asked` and answered `now`.
+    ///
+    /// The witness read its clock at some moment in between, so a slow reply says little. What was
+    /// believed stays if it fits. Otherwise the earliest moment is assumed, since that can only make
+    /// a state look older than it is.
+    pub fn learn(&mut self, witness: &str, its_unix_ms: u64, asked: Time, now: Now) {
+        let least = signed(its_unix_ms).saturating_sub(now.unix_ms);
+        let most = least.saturating_add(now.since(asked).as_millis() as i64);
+        let ahead_ms = self.ahead_ms.entry(witness.into()).or_insert(0);
+        if !(least..=most).contains(ahead_ms) {
+            *ahead_ms = most;
+        }
     }
 
     /// The age of a state, which is that of the oldest of its `threshold` freshest signatures.
@@ -80,7 +90,7 @@ fn signed(unix_ms: u64) -> i64 {
 mod tests {
     use super::*;
 
-    const NOW: Now = Now { time: crate::Time::ZERO, unix_ms: 100_000 };
+    const NOW: Now = Now { time: Time::ZERO, unix_ms: 100_000 };
 
     fn age(clocks: &Clocks, threshold: usize, times: &[(&str, u64, u64)]) -> [Option<u64>; 2] {
         let signatures = Vec::from_iter(times.iter().map(|&(server, complete, restrictions)| {
@@ -110,10 +120,21 @@ mod tests {
     }
 
     #[test]
+    fn a_slow_reply_makes_no_state_look_fresher() {
+        for ahead_ms in [0, -60_000, 60_000] {
+            let its = |unix_ms: i64| (unix_ms + ahead_ms) as u64;
+            let mut clocks = Clocks::default();
+            clocks.learn("a", its(NOW.unix_ms + 10), NOW.time, NOW + Duration::from_secs(3));
+            let [complete, _] = age(&clocks, 1, &[("a", its(95_000), its(95_000))]);
+            assert!(complete.is_some_and(|ms| (5000..=5010).contains(&ms)), "{complete:?}");
+        }
+    }
+
+    #[test]
     fn each_time_is_read_by_its_witness_s_clock() {
         let mut clocks = Clocks::default();
-        clocks.learn("slow", 40_000, NOW);
-        clocks.learn("fast", 160_000, NOW);
+        clocks.learn("slow", 40_000, NOW.time, NOW);
+        clocks.learn("fast", 160_000, NOW.time, NOW);
         assert_eq!(age(&clocks, 1, &[("slow", 39_000, 40_000)]), [Some(1000), Some(0)]);
         assert_eq!(age(&clocks, 1, &[("fast", 100_000, 159_000)]), [Some(60_000), Some(1000)]);
     }

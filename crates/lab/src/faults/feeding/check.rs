@@ -1,13 +1,14 @@
 //! Holds what members have told their clients against an offline resolution.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 
 use anyhow::Result;
 use roomstate_event::{EventId, Pdu};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::{CAST, ROOM};
+use super::ROOM;
 use crate::faults::check::{self, Findings, Oracle, Promise, seconds};
 use crate::faults::clients::Clients;
 use crate::faults::record::{Micros, Place, Record};
@@ -19,14 +20,28 @@ const STALE_AFTER: Micros = 5_000_000;
 /// What the checks need to know beyond the record of calls.
 #[derive(Default)]
 pub struct Minutes {
-    /// When the last member had joined.
-    pub joined: Micros,
     /// Each ban, with a time at which every witness held it.
     pub bans: Vec<(EventId, Micros)>,
-    /// Each member's current states, in order, with the time at which they were asked for.
-    pub states: Vec<(usize, Micros, Present)>,
-    /// Each member's timeline, in order.
-    pub timelines: Vec<(usize, TimelinePage)>,
+    /// The messages that the administrator has tried to redact.
+    pub redacted: Vec<EventId>,
+    /// Each member's lives, the present one last.
+    pub lives: Vec<Life>,
+}
+
+/// What a member has said from a join on, until it lost its disk or the story ended.
+#[derive(Default)]
+pub struct Life {
+    pub member: usize,
+    /// Every event that was sent within this span must be in the timeline.
+    pub span: Range<Micros>,
+    /// The `next` of the last page, which may be of the life before.
+    pub token: Option<String>,
+    /// Whether the client came with such a token, and so must be told that events are missing.
+    pub must_be_limited: bool,
+    /// The current states, in order, with the time at which they were asked for.
+    pub states: Vec<(Micros, Present)>,
+    /// The timeline, in order.
+    pub pages: Vec<TimelinePage>,
 }
 
 /// A member's answer about the current state.
@@ -64,7 +79,36 @@ pub struct Shown {
     event: Value,
 }
 
+impl Minutes {
+    /// A member's present life.
+    pub fn life(&mut self, member: usize) -> &mut Life {
+        let index = self.lives.iter().rposition(|life| life.member == member);
+        &mut self.lives[index.unwrap_or_default()]
+    }
+}
+
+impl Life {
+    /// The acknowledged events that were sent within its span.
+    pub fn due<'a>(&self, record: &'a Record) -> impl Iterator<Item = &'a EventId> + use<'a> {
+        let span = self.span.clone();
+        let calls = record.calls.iter().filter(move |call| span.contains(&call.time.start));
+        calls.flat_map(|call| call.saved())
+    }
+
+    /// The events that its timeline has had, with their content unless that is `redacted`.
+    pub fn whole(&self, redacted: &[EventId]) -> HashSet<EventId> {
+        let events = self.pages.iter().flat_map(|page| &page.events);
+        let shown = events.filter(|it| !it.hidden && (!it.redacted || redacted.contains(&it.event_id)));
+        shown.map(|it| it.event_id).collect()
+    }
+}
+
 impl Present {
+    /// Whether the witnesses have all of the member's own events.
+    pub fn has_delivered(&self) -> bool {
+        self.member.unconfirmed == 0
+    }
+
     /// Whether the member has these heads, and has nothing left to fetch or to deliver.
     pub fn is_settled_at(&self, heads: &[EventId]) -> bool {
         let Standing { stale, has_gap, unconfirmed } = self.member;
@@ -78,26 +122,31 @@ pub fn judge(clients: &Clients, minutes: &Minutes) -> Result<Findings> {
     let mut oracles = oracles(&record, &clients.rooms, &made)?;
     let mut findings = check::check_answers(&record, &mut oracles);
     let (oracle, events) = (&mut oracles[ROOM], made.iter().map(|(_, it)| (it.id(), it)).collect());
-    for member in CAST.newcomer_numbers() {
+    for life in &minutes.lives {
+        let member = life.member;
         let mut blame = |promise, what| findings.add(promise, format!("server {member} {what}"));
-        states_are_right(member, minutes, oracle, &mut blame);
-        let shown = timeline_is_right(member, minutes, oracle, &events, &mut blame);
-        timeline_is_whole(&shown, minutes, &record, &mut blame);
+        states_are_right(life, minutes, oracle, &mut blame);
+        timeline_is_right(life, oracle, &events, &mut blame);
+        // Nobody who talks is banned meanwhile, so every acknowledged event must come.
+        let whole = life.whole(&minutes.redacted);
+        for id in life.due(&record).filter(|id| !whole.contains(id)) {
+            blame(Promise::ShownOnce, format!("never shows {id} with its content"));
+        }
+        findings.answers_checked += life.states.len();
     }
-    findings.answers_checked += minutes.states.len();
     Ok(findings)
 }
 
 /// Each state is true. It lacks a ban of the witnesses' only if it is called stale, and never
 /// after an earlier state had that ban.
 fn states_are_right(
-    member: usize,
+    life: &Life,
     minutes: &Minutes,
     oracle: &mut Oracle,
     blame: &mut impl FnMut(Promise, String),
 ) {
     let mut seen = vec![false; minutes.bans.len()];
-    for (_, asked, present) in minutes.states.iter().filter(|(server, ..)| *server == member) {
+    for (asked, present) in &life.states {
         let (at, right) = (seconds(*asked), oracle.right(&Place::After(present.heads.clone())));
         if right != Some((true, present.state_hash.clone(), present.entries)) {
             blame(Promise::RightState, format!("says {present:?} at {at:.3} s, and not {right:?}"));
@@ -115,20 +164,19 @@ fn states_are_right(
 }
 
 /// Each event is true, and comes once. One that came blank may come again with its content.
-/// Returns whether each has come whole.
 fn timeline_is_right(
-    member: usize,
-    minutes: &Minutes,
+    life: &Life,
     oracle: &mut Oracle,
     events: &HashMap<EventId, &Pdu>,
     blame: &mut impl FnMut(Promise, String),
-) -> HashMap<EventId, bool> {
+) {
     let mut shown = HashMap::new();
-    for (_, stretch) in minutes.timelines.iter().filter(|(server, _)| *server == member) {
-        if stretch.limited {
-            blame(Promise::ShownOnce, format!("has lost events before {}", stretch.next));
+    for (number, page) in life.pages.iter().enumerate() {
+        if page.limited != (number == 0 && life.must_be_limited) {
+            let what = format!("says `limited: {}` before {}", page.limited, page.next);
+            blame(Promise::ShownOnce, what);
         }
-        for event in &stretch.events {
+        for event in &page.events {
             let id = event.event_id;
             let right =
                 oracle.right(&Place::Before(id)).map(|(accepted, hash, _)| (accepted, hash));
@@ -146,25 +194,6 @@ fn timeline_is_right(
             {
                 blame(Promise::ShownOnce, format!("shows {id} twice"));
             }
-        }
-    }
-    shown
-}
-
-/// Nobody who talks is banned, and nothing is redacted. So every acknowledged event must come
-/// whole.
-fn timeline_is_whole(
-    shown: &HashMap<EventId, bool>,
-    minutes: &Minutes,
-    record: &Record,
-    blame: &mut impl FnMut(Promise, String),
-) {
-    let calls = record.calls.iter().filter(|call| call.time.start >= minutes.joined);
-    for id in calls.flat_map(|call| call.saved()) {
-        match shown.get(id) {
-            Some(true) => {}
-            Some(false) => blame(Promise::ShownOnce, format!("shows {id} only as a blank")),
-            None => blame(Promise::ShownOnce, format!("never shows {id}")),
         }
     }
 }

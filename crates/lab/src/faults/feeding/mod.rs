@@ -1,12 +1,13 @@
 //! The feeding scenario: members follow a room and talk in it, and their first feeder is hostile.
 //!
-//! Meanwhile servers are killed, paused, slowed down and cut off, and users are banned. Then
+//! Meanwhile servers are killed, paused, slowed down and cut off, users are banned and messages are
+//! redacted. `mishaps` has the rarer things that befall a member. Then
 //! `check` holds what the members have said against the promises about members in
 //! `docs/promises.md`.
 
 mod check;
+mod mishaps;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -20,15 +21,16 @@ use rand_chacha::ChaCha8Rng as Random;
 use roomstate_event::{EventId, Keys, RoomVersion};
 use serde::de::DeserializeOwned;
 use serde_json::json;
+use tokio::sync::RwLock;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use self::check::{Minutes, Present, TimelinePage};
+use self::check::{Life, Minutes, Present, TimelinePage};
 use super::cast::{Cast, Servers, THRESHOLD, others};
 use super::check::{Findings, Promise};
 use super::clients::{Clients, Wanted};
 use super::ending::Ending;
-use super::record::Got;
+use super::record::{Got, Micros};
 use super::supervisor::Supervisor;
 use super::waiting::{rest, think, within};
 use crate::api::room_path;
@@ -53,8 +55,8 @@ struct Story {
     testbed: Arc<dyn Testbed>,
     supervisor: Arc<Supervisor>,
     minutes: Mutex<Minutes>,
-    /// Where the client of each member is in its timeline.
-    tokens: Mutex<HashMap<usize, String>>,
+    /// A server's clients hold this for each turn, and stand back while it has no membership.
+    turns: Vec<RwLock<()>>,
     is_over: AtomicBool,
 }
 
@@ -76,7 +78,7 @@ pub async fn run(
         supervisor: Supervisor::new(&clients, &testbed, machines),
         clients: clients.clone(),
         minutes: Mutex::default(),
-        tokens: Mutex::default(),
+        turns: (0..NAMES).map(|_| RwLock::default()).collect(),
         is_over: false.into(),
         testbed,
     });
@@ -102,22 +104,28 @@ impl Story {
         let mut tasks = JoinSet::new();
         for member in CAST.newcomer_numbers() {
             self.join(member, FEEDER, "verified").await?;
+            self.minutes.lock().lives.push(Life { member, ..Life::default() });
             tasks.spawn(self.clone().watch(member, Random::from_rng(random)));
         }
-        self.minutes.lock().joined = self.clients.now();
+        let span = self.clients.now()..Micros::MAX;
+        self.minutes.lock().lives.iter_mut().for_each(|life| life.span = span.clone());
         for server in 0..NAMES {
             tasks.spawn(self.clone().talk(server, Random::from_rng(random)));
         }
         for _ in 0..FAULTS {
             rest(1000..6000, random).await;
             tasks.spawn(self.clone().ban_somebody(Random::from_rng(random)));
+            tasks.spawn(self.clone().redact_something(Random::from_rng(random)));
             self.strike(random).await?;
+            self.perhaps_a_mishap(random).await?;
         }
         self.is_over.store(true, Relaxed);
         while let Some(task) = tasks.join_next().await {
             task?;
         }
         self.end().await;
+        self.check_erased().await;
+        self.remove(random.random_range(CAST.newcomer_numbers())).await;
         Ok(())
     }
 
@@ -172,7 +180,9 @@ impl Story {
         while !self.is_over.load(Relaxed) {
             let content = json!({"body": random.random::<u64>().to_string()});
             let event = json!({"sender": sender, "type": "m.room.message", "content": content});
+            let turn = self.turns[server].read().await;
             self.clients.send(server, ROOM, &event).await;
+            drop(turn);
             think(2000.0, &mut random).await;
         }
     }
@@ -196,11 +206,13 @@ impl Story {
     /// A member's client asks for its state, follows its timeline, and asks about events in that.
     async fn watch(self: Arc<Self>, member: usize, mut random: Random) {
         while !self.is_over.load(Relaxed) {
+            let turn = self.turns[member].read().await;
             self.look_at(member).await;
             let newest = self.read_on(member).await.unwrap_or_default().pop();
             if newest.is_some() && random.random_bool(0.3) {
                 self.clients.ask(member, ROOM, newest, Wanted::Inline).await;
             }
+            drop(turn);
             think(300.0, &mut random).await;
         }
     }
@@ -208,17 +220,18 @@ impl Story {
     async fn look_at(&self, member: usize) -> Option<Present> {
         let asked = self.clients.now();
         let present: Present = self.get(member, "state?inline=false").await?;
-        self.minutes.lock().states.push((member, asked, present.clone()));
+        self.minutes.lock().life(member).states.push((asked, present.clone()));
         Some(present)
     }
 
     async fn read_on(&self, member: usize) -> Option<Vec<EventId>> {
-        let from = self.tokens.lock().get(&member).map(|token| format!("&from={token}"));
+        let from = self.minutes.lock().life(member).token.as_ref().map(|token| format!("&from={token}"));
         let rest = format!("timeline?all=true&limit=500{}", from.unwrap_or_default());
-        let stretch: TimelinePage = self.get(member, &rest).await?;
-        let ids = stretch.events.iter().map(|event| event.event_id).collect();
-        self.tokens.lock().insert(member, stretch.next.clone());
-        self.minutes.lock().timelines.push((member, stretch));
+        let page: TimelinePage = self.get(member, &rest).await?;
+        let ids = page.events.iter().map(|event| event.event_id).collect();
+        let mut minutes = self.minutes.lock();
+        minutes.life(member).token = Some(page.next.clone());
+        minutes.life(member).pages.push(page);
         Some(ids)
     }
 
@@ -240,15 +253,8 @@ impl Story {
         clients.record().converged = Some(converged);
         sleep(Duration::from_secs(1)).await;
         if !within(PATIENCE, all_settled).await {
-            let last = self
-                .minutes
-                .lock()
-                .states
-                .iter()
-                .rev()
-                .take(CAST.newcomers)
-                .cloned()
-                .collect::<Vec<_>>();
+            let last_of = |member| self.minutes.lock().life(member).states.last().cloned();
+            let last = Vec::from_iter(CAST.newcomer_numbers().map(last_of));
             clients
                 .record()
                 .breaches
