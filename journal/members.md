@@ -61,6 +61,15 @@ The cost is a branch that grows older during an outage, and at most 64 events un
 The same comparison covers damage on disk, so the copy needs no part in known losses. A copy that answered only for the newest
 state would let no client page through a busy room, whose state changes every second. So the copy remembers its last changes.
 
+## A slow reply made a member think that it was fresh
+
+In 2 of 1,056 simulated seeds a member lacked a ban for over 5 s, and did not say that it was stale. Both had a spell in which the witnesses
+answered 1.2 s late. A member reads each signature by its witness's clock, and took that clock's reading to be of the moment at which the reply came. So one slow reply made
+every later signature look 1.2 s younger. Halving the round trip, as NTP does, would only halve the error. A reply now gives an interval. What the member believed
+stays if it fits, which is exact for clocks that agree, and otherwise it assumes the end that makes states look older. A seed replays only with its own binary, so a unit test stands for these two.
+
+A third seed did not converge because the outbox gave up one event for each back-off, which had grown to a minute. The newest event now stands for all.
+
 ## Wrong guesses
 
 - We expected `GET …/state` on a member that is not stale always to have the basis `witnesses`. Under load a step frame often arrived

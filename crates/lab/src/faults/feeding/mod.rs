@@ -126,6 +126,7 @@ impl Story {
         self.end().await;
         self.check_erased().await;
         self.remove(random.random_range(CAST.newcomer_numbers())).await;
+        self.converge().await;
         Ok(())
     }
 
@@ -248,9 +249,7 @@ impl Story {
         let all_settled =
             || async { !join_all(CAST.newcomer_numbers().map(is_settled)).await.contains(&false) };
         within(PATIENCE, all_settled).await;
-        let converged =
-            Ending { clients, export_patience: PATIENCE }.converge(Instant::now() + PATIENCE).await;
-        clients.record().converged = Some(converged);
+        self.converge().await;
         sleep(Duration::from_secs(1)).await;
         if !within(PATIENCE, all_settled).await {
             let last_of = |member| self.minutes.lock().life(member).states.last().cloned();
@@ -263,6 +262,14 @@ impl Story {
         for member in CAST.newcomer_numbers() {
             while self.read_on(member).await.is_some_and(|events| !events.is_empty()) {}
         }
+    }
+
+    /// The residents must agree. An earlier failure to do so stands.
+    async fn converge(&self) {
+        let ending = Ending { clients: &self.clients, export_patience: PATIENCE };
+        let converged = ending.converge(Instant::now() + PATIENCE).await;
+        let mut record = self.clients.record();
+        record.converged = record.converged.take().filter(Result::is_err).or(Some(converged));
     }
 
     /// A member that is down, or has no feed yet, gives nothing.
