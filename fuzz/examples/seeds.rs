@@ -3,14 +3,14 @@
 use std::error::Error;
 use std::fs;
 
-use roomstate_certificate::Signed;
+use roomstate_certificate::{Seals, SealsSignature, Signed};
 use roomstate_event::codec::Write;
 use roomstate_event::{Pdu, base64};
 use roomstate_federation::KeyDocument;
 use roomstate_fuzz::servers::{Federation, ROOM, assumptions, room_path, runtime};
 use roomstate_fuzz::{ROOMS, TARGETS};
 use roomstate_room::{Log, MemoryLog, Room};
-use roomstate_protocol::feed::wire::{Message, Update};
+use roomstate_protocol::feed::wire::{Message, Unmerged, Update};
 use roomstate_protocol::join::Welcome;
 use roomstate_node::sync::chunk::Packer;
 use roomstate_protocol::witness::WitnessReply;
@@ -161,8 +161,14 @@ fn messages(events: &[Pdu], specimens: &[Vec<u8>], document: &KeyDocument) -> Ve
         messages.push(welcome.to_bytes());
         let update = Update { certificate: vec![1], frame: specimen.clone() };
         let update = Message::Update(vec![signed.signature.clone()], update);
-        messages.push([Message::Heartbeat.to_bytes(), update.to_bytes()].concat());
-        messages.push(WitnessReply { signed, behind: 1, unix_ms: 1, unmerged: None }.to_bytes());
+        let (create, links) = (signed.statement.create, signed.statement.claim.links().to_vec());
+        let covered = Vec::from_iter(links.iter().copied().map(Some));
+        let on_seals = SealsSignature::new(create, &covered, &hostile::signing_key("a.test"));
+        let unmerged = Unmerged { seals: Seals { create, links }, frame: specimen.clone() };
+        let unmerged = Message::Unmerged(vec![on_seals.clone()], unmerged);
+        messages.push([Message::Heartbeat, update, unmerged].map(|it| it.to_bytes()).concat());
+        let unmerged = Some(on_seals.into());
+        messages.push(WitnessReply { signed, behind: 1, unix_ms: 1, unmerged }.to_bytes());
     }
     messages
 }

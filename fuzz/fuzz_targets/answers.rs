@@ -1,11 +1,11 @@
-//! Servers mirror a room and join it, while the answers of one endpoint are changed on their way.
+//! Servers mirror a room, join it and take part, while the answers of one endpoint are changed on their way.
 
 #![no_main]
 
 use roomstate_fuzz::mangle::mangle;
 use roomstate_fuzz::servers::{Federation, runtime};
 
-const ENDPOINTS: [&str; 14] = [
+const ENDPOINTS: [&str; 18] = [
     "/v2/server",
     "/v2/query",
     "/v1/keys",
@@ -20,6 +20,10 @@ const ENDPOINTS: [&str; 14] = [
     "/chunk",
     "/signers",
     "/history",
+    "/feed",
+    "/page",
+    "/deliver",
+    "/changes",
 ];
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

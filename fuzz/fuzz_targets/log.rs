@@ -11,7 +11,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         log.append(record).unwrap();
     }
     let Ok(mut room) = Room::restore(log) else { return };
-    for position in 0..room.len() {
+    for position in room.all_positions() {
         let _ = (room.event_at(position), room.answer(&room.id_at(position)));
     }
     if let Ok(state) = room.state_after(&room.heads()) {

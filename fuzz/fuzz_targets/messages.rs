@@ -12,7 +12,7 @@ use roomstate_protocol::witness::{Question, WitnessReply, read_testimonies, writ
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&room, bytes)) = input.split_first() else { return };
     let create = &roomstate_fuzz::ROOMS[usize::from(room) % 3][0];
-    let (version, room_id) = (create.version(), create.room_id());
+    let (version, room_id) = (create.version(), &create.room_id().into());
     if let Ok(events) = unpack(bytes, version, room_id) {
         let mut packer = Packer::default();
         events.iter().for_each(|event| packer.push(event));

@@ -3,10 +3,10 @@
 #![no_main]
 
 use roomstate_event::{EventId, base64};
-use roomstate_federation::{Claim, HostPort};
+use roomstate_federation::{Authorization, HostPort};
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
-    Claim::parse(text);
+    Authorization::parse(text);
     if let Some(name) = HostPort::parse(text) {
         assert!(text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-.:[]".contains(&byte)));
         assert!(name.ip().is_some() || !text.contains('['));

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::body::{Body, Bytes, to_bytes};
 use axum::http::{Request, Response};
-use futures::FutureExt;
+use futures::{FutureExt, TryStreamExt};
 use futures::future::BoxFuture;
 use roomstate_event::{Pdu, RoomVersion};
 use roomstate_federation::{RequestTransport, ClientError};
@@ -27,6 +27,9 @@ pub const NAMES: [&str; 4] = ["a.test", "b.test", "c.test", "d.test"];
 /// Many inputs rightly make a server wait for seconds, and the fuzzer goes on without the answer.
 pub const PATIENCE: Duration = Duration::from_millis(20);
 const PATIENCE_WITH_A_STEP: Duration = Duration::from_millis(700);
+/// Long enough for a round of the feed.
+const PATIENCE_WITH_A_ROUND: Duration = Duration::from_millis(1500);
+const FEED_HEADER_BYTES: usize = 160;
 
 /// A small room that anybody may join.
 pub static ROOM: LazyLock<GeneratedRoom> = LazyLock::new(|| {
@@ -134,8 +137,24 @@ impl Federation {
             )
             .await;
         }
+        self.take_part_as_member().await;
         self.look_around().await;
         servers
+    }
+
+    /// The first newcomer is a member. It sends a message, waits for its feed, and scrolls back.
+    async fn take_part_as_member(&self) {
+        let user = format!("@new:{}", NAMES[2]);
+        let join = format!(r#"{{"user_id":"{user}","membership":"join"}}"#);
+        let message = format!(r#"{{"sender":"{user}","type":"m.room.message","content":{{}}}}"#);
+        for (method, rest, body) in [
+            ("POST", "membership", join),
+            ("POST", "send", message),
+            ("GET", "messages", String::new()),
+            ("GET", "timeline", String::new()),
+        ] {
+            self.ask_within(PATIENCE_WITH_A_ROUND, 2, method, &room_path(rest), body.into()).await;
+        }
     }
 
     /// Has each running server say what it holds.
@@ -208,10 +227,21 @@ impl RequestTransport for Line {
             wires.heard.lock().unwrap().push([line.as_bytes(), &body].concat());
             let Ok(response) = router.call(Request::from_parts(head, Body::from(body))).await;
             let (mut head, body) = response.into_parts();
-            let mut body = to_bytes(body, usize::MAX).await.unwrap_or_default().to_vec();
-            wires.tamper.lock().unwrap().iter_mut().for_each(|tamper| tamper(&path, &mut body));
             head.headers.remove("content-length");
-            Ok(Response::from_parts(head, body.into()))
+            let is_endless = path.ends_with("/feed");
+            let change = move |bytes: Bytes| {
+                let mut bytes = bytes.to_vec();
+                // Heartbeats and headers are left alone, so that the changes reach a frame.
+                if !is_endless || bytes.len() > FEED_HEADER_BYTES {
+                    wires.tamper.lock().unwrap().iter_mut().for_each(|it| it(&path, &mut bytes));
+                }
+                bytes
+            };
+            let body = match is_endless {
+                true => Body::from_stream(body.into_data_stream().map_ok(change)),
+                false => change(to_bytes(body, usize::MAX).await.unwrap_or_default()).into(),
+            };
+            Ok(Response::from_parts(head, body))
         }
         .boxed()
     }
