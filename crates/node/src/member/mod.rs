@@ -226,7 +226,7 @@ impl Members {
 
     /// The membership that answers for a room, which it does until this server is a resident.
     pub fn in_charge(&self, room_id: &RoomId) -> Option<Member> {
-        self.get(room_id).filter(|member| !matches!(member.ending(), Some(Ending::Resident(_))))
+        self.get(room_id).filter(Member::is_in_charge)
     }
 
     /// The membership by which this server is in a room right now.
@@ -311,6 +311,11 @@ impl Member {
     /// How the membership has ended, if it has.
     pub fn ending(&self) -> Option<Ending> {
         self.view.borrow().progress.ending.clone()
+    }
+
+    /// Whether it answers for its room, which it does until this server is a resident.
+    pub fn is_in_charge(&self) -> bool {
+        !matches!(self.ending(), Some(Ending::Resident(_)))
     }
 
     /// Waits until the membership has ended. It never returns for one that is forgotten first.

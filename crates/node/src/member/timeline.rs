@@ -100,7 +100,7 @@ impl Member {
     /// Lets the room take over, once it has caught up and holds all that this member has reported.
     pub async fn hand_over_to(&self, room: &RoomHandle) {
         let (mut summaries, mut views) = (room.watch(), self.view.subscribe());
-        while !matches!(self.ending(), Some(Ending::Resident(_))) {
+        while self.is_in_charge() {
             summaries.mark_unchanged();
             views.mark_unchanged();
             if room.summary().standing.is_serving() {

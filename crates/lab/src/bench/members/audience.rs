@@ -28,6 +28,7 @@ pub struct Audience {
 struct Heard {
     updates: HashMap<Hash, Update>,
     by_subscriber: Vec<Vec<Hash>>,
+    largest_unmerged: usize,
 }
 
 impl Audience {
@@ -63,7 +64,12 @@ impl Audience {
 
     /// The size of the largest update that any has got: a frame with its certificate.
     pub fn largest_frame(&self) -> usize {
-        self.heard.lock().updates.values().map(|update| update.to_bytes().len()).max().unwrap_or(0)
+        let heard = self.heard.lock();
+        heard
+            .updates
+            .values()
+            .map(|it| it.to_bytes().len())
+            .fold(heard.largest_unmerged, usize::max)
     }
 
     /// Whether every update is true, and every subscriber has got each of the `wanted` events.
@@ -93,6 +99,10 @@ async fn listen(mut response: Response, heard: &Mutex<Heard>, number: usize) -> 
     loop {
         messages.push(&response.chunk().await?.context("the feed has ended")?);
         while let Some(message) = messages.pop()? {
+            if let Message::Unmerged(_, unmerged) = &message {
+                let largest = &mut heard.lock().largest_unmerged;
+                *largest = unmerged.to_bytes().len().max(*largest);
+            }
             let Message::Update(_, update) = message else { continue };
             let hash = Hash::of(&[&update.certificate, &update.frame]);
             let mut heard = heard.lock();

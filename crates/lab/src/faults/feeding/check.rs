@@ -98,7 +98,8 @@ impl Life {
     /// The events that its timeline has had, with their content unless that is `redacted`.
     pub fn whole(&self, redacted: &[EventId]) -> HashSet<EventId> {
         let events = self.pages.iter().flat_map(|page| &page.events);
-        let shown = events.filter(|it| !it.hidden && (!it.redacted || redacted.contains(&it.event_id)));
+        let shown =
+            events.filter(|it| !it.hidden && (!it.redacted || redacted.contains(&it.event_id)));
         shown.map(|it| it.event_id).collect()
     }
 }

@@ -80,7 +80,8 @@ impl Story {
             let mut minutes = self.minutes.lock();
             let redacted = minutes.redacted.clone();
             let whole = minutes.life(member).whole(&redacted);
-            has_delivered && minutes.life(member).due(&self.clients.record()).all(|it| whole.contains(it))
+            has_delivered
+                && minutes.life(member).due(&self.clients.record()).all(|it| whole.contains(it))
         };
         within(PATIENCE, is_done).await;
     }

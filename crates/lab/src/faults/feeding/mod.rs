@@ -226,7 +226,8 @@ impl Story {
     }
 
     async fn read_on(&self, member: usize) -> Option<Vec<EventId>> {
-        let from = self.minutes.lock().life(member).token.as_ref().map(|token| format!("&from={token}"));
+        let from =
+            self.minutes.lock().life(member).token.as_ref().map(|token| format!("&from={token}"));
         let rest = format!("timeline?all=true&limit=500{}", from.unwrap_or_default());
         let page: TimelinePage = self.get(member, &rest).await?;
         let ids = page.events.iter().map(|event| event.event_id).collect();
