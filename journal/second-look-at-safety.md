@@ -16,7 +16,9 @@ the largest skew is nine days. A key document is valid for a week, so to that se
 | Believe any document that its server has just given us | It brings back the key that expired in 1970 and still signs requests |
 | **Read the expiry against the `Date` of the server's answer, if that is earlier than our clock** | Chosen. A server that lies about its date gains what it could have had by publishing a later expiry |
 
-The first two were reasoned about, and not built. The back-off is unchanged.
+The first two were reasoned about, and not built. We counted the 401s for want of a key in the traces of `simulate --seed N --trace`, for
+seeds 300,001 to 300,100. There were 512 at `5a423a3`, with 101 in the worst seed, and 68 after this change, with 16 in the worst.
+The back-off does matter a little, since a replica's copies are refused during it. So for a replica it no longer grows.
 
 ## A third join event
 
@@ -48,6 +50,15 @@ The chain from an old signing key to a new one lay in `server.db`, so an older b
 the key, which systemd's credentials do not allow. Putting that secret into backups would have cured all three, but then a stolen backup could forge
 events in every room for good. The chain is public, so it now lies in the key's own file or beside it, and the secret falls back to the data folder.
 One case is left to the operator: a key in a read-only folder that was made without `--replacing`, with a backup from before it.
+
+## Two more that the simulation found
+
+- A member answered a late retry with its event from the timeline, which has no signatures. It now signs that copy again.
+- "A newcomer has named heads that are resolved nowhere" was put down to step frames, and came back without them. In the trace that we read,
+  the newcomer was a resident, and still held the head. It had pulled an unacknowledged event from a mirror that was then wiped, which is
+  [the known gap in promise 7](../docs/promises.md#what-is-outside-them). The checker had never exported that room from newcomers. It now
+  does, and checks the answer against those events. Heads that are on no disk at all still fail. Of the five earlier seeds, only 109732 had a
+  newcomer that was a resident by then.
 
 ## What trying each promise by hand found
 

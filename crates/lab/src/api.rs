@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use axum::body::{Body, BodyDataStream};
-use axum::http::{Request, Response, header};
+use axum::http::{Request, Response, header, request};
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, stream};
 
@@ -62,7 +62,16 @@ impl Api {
     /// A `GET`, or with a body a `POST`. The caller keeps the time.
     pub async fn open(&self, path: &str, body: Option<String>) -> Result<Reply, NoAnswer> {
         let request = if body.is_some() { Request::post(path) } else { Request::get(path) };
-        let request = request.header(header::HOST, "localhost").body(body.unwrap_or_default());
+        self.send(request, body.unwrap_or_default()).await
+    }
+
+    /// A `DELETE`.
+    pub async fn delete(&self, path: &str) -> Result<Reply, NoAnswer> {
+        self.send(Request::delete(path), String::new()).await
+    }
+
+    async fn send(&self, request: request::Builder, body: String) -> Result<Reply, NoAnswer> {
+        let request = request.header(header::HOST, "localhost").body(body);
         let response = (self.transport)(request.map_err(|_| NoAnswer)?).await.ok_or(NoAnswer)?;
         let retry_hint = response.headers().contains_key(header::RETRY_AFTER);
         Ok(Reply::new(response.status().as_u16(), retry_hint, response.into_body()))

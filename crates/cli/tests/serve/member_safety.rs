@@ -170,6 +170,16 @@ fn the_link_in_a_join_on_history_asks_for_patience_until_the_room_is_here() {
 }
 
 #[test]
+fn a_late_retry_at_a_member_gets_the_same_signed_event() {
+    let harbor = Harbor::new(4, "12");
+    let member = harbor.member();
+    let message = json!({"sender": member.user("new"), "type": "m.room.message", "content": {}, "txn_id": "1"});
+    let first = member.in_room(&harbor.room, "send", message.clone()).json;
+    eventually(|| harbor.standing(&member)["unconfirmed"] == 0);
+    assert_eq!(member.in_room(&harbor.room, "send", message).json["event"], first["event"]);
+}
+
+#[test]
 fn a_member_gets_over_a_known_loss_once_its_witnesses_confirm_its_feed() {
     let harbor = Harbor::new(4, "12");
     let mut member = harbor.member();

@@ -30,6 +30,7 @@ pub(super) struct Fetches {
     slots: FetchSlots<Option<IpAddr>, ServerName>,
     /// Until when each server is left alone.
     paused: LruCache<ServerName, (Time, Backoff)>,
+    replicas: Vec<ServerName>,
 }
 
 impl Default for Fetches {
@@ -38,11 +39,17 @@ impl Default for Fetches {
             running: HashMap::new(),
             slots: FetchSlots::new(MAX_FETCHES),
             paused: LruCache::new(MAX_PAUSED_SERVERS),
+            replicas: Vec::new(),
         }
     }
 }
 
 impl Keyring {
+    /// Names our replicas, whose pauses do not grow. Their copies are refused until we have their keys.
+    pub fn set_replicas(&self, replicas: Vec<ServerName>) {
+        self.0.fetches.lock().replicas = replicas;
+    }
+
     /// Finds a key with this ID by asking its server and, if that fails or is slow, our notaries.
     pub async fn obtain_one(&self, server: &str, key_id: &str) -> Option<VerifyingKey> {
         self.find((server, key_id), None, || self.key(server, key_id).is_some()).await;
@@ -162,10 +169,7 @@ impl Keyring {
         let mut fetches = self.0.fetches.lock();
         fetches.running.remove(&server);
         fetches.slots.release(&address, &server);
-        let earlier = fetches.paused.pop(&server).filter(|_| !is_found);
-        let mut backoff =
-            earlier.map_or_else(|| Backoff::new(&Timers::DEFAULT.key_refetch), |(_, it)| it);
-        fetches.paused.put(server, (now().time + backoff.fail(&mut rand::rng()), backoff));
+        fetches.pause(server, is_found);
     }
 
     /// Queries a server for others' documents. It is believed no more than anybody else:
@@ -211,7 +215,31 @@ impl Keyring {
 }
 
 impl Fetches {
+    /// Leaves a server alone after a fetch, and for longer after each that has failed.
+    fn pause(&mut self, server: ServerName, is_found: bool) {
+        let earlier = self.paused.pop(&server);
+        let earlier = earlier.filter(|_| !is_found && !self.replicas.contains(&server));
+        let mut backoff =
+            earlier.map_or_else(|| Backoff::new(&Timers::DEFAULT.key_refetch), |(_, it)| it);
+        self.paused.put(server, (now().time + backoff.fail(&mut rand::rng()), backoff));
+    }
+
     fn may_ask(&self, server: &str) -> bool {
         self.paused.peek(server).is_none_or(|(until, _)| *until <= now().time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_outage_does_not_lengthen_the_pause_before_a_replica_is_asked_again() {
+        let mut fetches = Fetches { replicas: vec!["replica".into()], ..Fetches::default() };
+        let pauses = ["replica", "stranger"].map(|server| {
+            (0..10).for_each(|_| fetches.pause(server.into(), false));
+            fetches.paused.peek(server).unwrap().1.failures()
+        });
+        assert_eq!(pauses, [1, 10]);
     }
 }

@@ -18,6 +18,7 @@ pub struct Answer {
     state_hash: String,
     entries: u64,
     seal: Option<String>,
+    waiting: Option<usize>,
     certificate: Option<String>,
     checkpoint: Option<Checkpoint>,
     #[serde(default)]
@@ -54,6 +55,7 @@ impl Answer {
             state_hash: self.state_hash.clone(),
             entries: self.entries,
             seals: trusted.chain(self.event_id.zip(self.seal.clone())).collect(),
+            waiting: self.waiting,
             proof,
         }
     }

@@ -263,7 +263,8 @@ impl Clients {
         require_ok(self.servers[server].open(path, body).await?).await
     }
 
-    async fn post(&self, server: usize, path: &str, body: &Value) -> Result<Value, Got> {
+    /// The answer to a request with a JSON body. It is not recorded.
+    pub async fn post(&self, server: usize, path: &str, body: &Value) -> Result<Value, Got> {
         parse(&self.fetch(server, path, Some(body.to_string())).await?)
     }
 

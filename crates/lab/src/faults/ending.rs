@@ -97,6 +97,12 @@ impl Ending<'_> {
             holdings.extend(exports);
         }
         self.clients.record().holdings = holdings;
+        for room in 0..self.clients.rooms.len() {
+            for server in self.holders(room).end..self.clients.cast.honest() {
+                let export = in_time(self.export_patience, self.export(server, room)).await;
+                self.clients.record().at_newcomers.extend(export.unwrap_or_default().events);
+            }
+        }
         outcome
     }
 

@@ -4,7 +4,7 @@
 //! time. After each restart, the server must have every event that it has acknowledged, exactly
 //! once, or else name a loss. It may name one only after its disk was damaged.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ use super::check::Promise;
 use super::clients::Clients;
 use super::nemesis::Fault;
 use super::record::{Got, Injected};
+use super::reply::parse;
 use super::supervisor::Supervisor;
 use super::waiting::{rest, within};
 use crate::api::room_path;
@@ -33,6 +34,7 @@ pub const NAMES: usize = 3;
 const ONLY: usize = 0;
 /// The room that its user talks in. After a known loss, a new one takes this number.
 const ROOM: usize = 0;
+const ROOMS: &str = "/_roomstate/v1/rooms";
 /// How long the lone server may take to be ready, or to name a loss, on a busy machine.
 const RECOVERY: Duration = Duration::from_secs(25);
 
@@ -130,13 +132,21 @@ impl Lone {
             return Ok(());
         }
         let (supervisor, message) = (self.supervisor.clone(), self.message(random));
+        let rooms = self.rooms().await;
         let mut turn = supervisor.take_turn(ONLY).await?;
         // The server dies at some point of a request, which its user then repeats.
         let kill = async {
             rest(0..1 << random.random_range(0..7), random).await;
             self.machine().kill()
         };
-        let (first_try, killed) = tokio::join!(self.clients.send(ONLY, ROOM, &message), kill);
+        // It dies while it creates a room too, unless a loss is about to blur which rooms it has.
+        let creation = json!({"creator": message["sender"], "txn_id": message["txn_id"]});
+        let create = async {
+            (fault == Fault::KillMidSend).then_some(())?;
+            Some(self.clients.post(ONLY, ROOMS, &creation).await.ok())
+        };
+        let (first_try, created, killed) =
+            tokio::join!(self.clients.send(ONLY, ROOM, &message), create, kill);
         self.acknowledged.extend(first_try.saved());
         killed?;
         self.machine().cut_power(1.0, random)?;
@@ -148,9 +158,47 @@ impl Lone {
         drop(turn);
         if self.is_whole().await? {
             self.say(&message).await;
-            self.is_whole().await?;
+            if self.is_whole().await?
+                && let Some(first_try) = created
+            {
+                self.repeat_creation(&creation, first_try, rooms).await;
+            }
         }
         Ok(())
+    }
+
+    /// Two tries leave one whole room beside the `earlier` ones. The operator then deletes it, so that
+    /// it draws no damage away from the room that has the user's events.
+    async fn repeat_creation(
+        &self,
+        request: &Value,
+        first_try: Option<Value>,
+        earlier: BTreeSet<String>,
+    ) {
+        let created = match self.clients.post(ONLY, ROOMS, request).await {
+            Ok(created) => created,
+            Err(_) if self.is_damaged && self.comes_to_name_a_loss().await => return,
+            Err(got) => {
+                return self.blame(Promise::EnoughAnswered, format!("makes no room: {got:?}"));
+            }
+        };
+        let room_id = created["room_id"].as_str().unwrap_or_default();
+        let new = Vec::from_iter(&self.rooms().await - &earlier);
+        if new != [room_id] || first_try.is_some_and(|it| it["events"] != created["events"]) {
+            self.blame(Promise::SentOnce, format!("has made {new:?} for {created}"));
+        }
+        let _ = self.clients.servers[ONLY].delete(&format!("{ROOMS}/{room_id}")).await;
+        if self.rooms().await != earlier {
+            self.blame(Promise::Erased, format!("has not deleted {room_id}, and it alone"));
+        }
+    }
+
+    async fn rooms(&self) -> BTreeSet<String> {
+        let list = || async { parse(&self.clients.fetch(ONLY, ROOMS, None).await?) };
+        within(RECOVERY, || async { list().await.is_ok() }).await;
+        let list = list().await.unwrap_or_default();
+        let rooms = list["rooms"].as_array().into_iter().flatten();
+        rooms.filter_map(|room| room["room_id"].as_str().map(Into::into)).collect()
     }
 
     fn message(&self, random: &mut Random) -> Value {

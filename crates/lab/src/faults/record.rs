@@ -41,6 +41,9 @@ pub struct Record {
     pub converged: Option<Result<Micros, String>>,
     /// What the servers held in the end.
     pub holdings: Vec<Holding>,
+    /// The events that newcomers held in the end of a room that the residents only mirror. A mirror
+    /// may have lost one that it never acknowledged, and cannot read it back from a newcomer.
+    pub at_newcomers: HashSet<EventId>,
 }
 
 /// One request and its outcome.
@@ -101,6 +104,8 @@ pub struct State {
     pub entries: u64,
     /// The seals that the answer gave, or that its certificate started from.
     pub seals: Vec<(EventId, String)>,
+    /// How many events an answer about the present says that it leaves out.
+    pub waiting: Option<usize>,
     pub proof: Proof,
 }
 

@@ -200,8 +200,9 @@ pub fn oracles(record: &Record, rooms: &[TestRoom], made: &[(usize, Pdu)]) -> Re
     let oracle = |(number, room): (usize, &TestRoom)| {
         // What was never acknowledged may have been lost, and is no part of the room then.
         let made = made.iter().filter(|(room, _)| *room == number).map(|(_, event)| event);
-        let made = made.filter(|event| real.contains(&event.id()));
-        Oracle::new(room.events.iter().chain(made))
+        let (made, others): (Vec<_>, Vec<_>) = made.partition(|event| real.contains(&event.id()));
+        let others = others.into_iter().filter(|event| record.at_newcomers.contains(&event.id()));
+        Ok(Oracle::new(room.events.iter().chain(made))?.set_aside(others.cloned().collect()))
     };
     rooms.iter().enumerate().map(oracle).collect()
 }

@@ -52,6 +52,7 @@ pub(super) fn open_keyring(
     let keyring =
         Keyring::new(client, pinned, settings.federation.notaries.clone(), Box::new(save));
     retired.iter().for_each(|(key_id, expired_ms)| keyring.date_retirement(key_id, *expired_ms));
+    keyring.set_replicas(settings.replica_names());
     keyring.limit_spare_documents(settings.limits.stranger_keys_mib << 20);
     keyring.borrow_from(lenders(settings, own_key_is_new)?);
     records.transact(|records| {

@@ -371,6 +371,7 @@ impl Member {
         let member = self.clone();
         let taking_part = async move {
             tokio::select! {
+                biased;
                 _ = member.ended() => {}
                 () = following::keep_following(&member) => {}
                 () = paging::keep_filling_gaps(&member) => {}

@@ -142,7 +142,8 @@ impl Member {
         let outgoing = self.view.borrow().outgoing(&id).map(|event| event.pdu.clone());
         match outgoing {
             Some(event) => Ok(event),
-            None => Ok(self.event(id).await?.pdu),
+            // Feeds and pages leave signatures out.
+            None => Ok(self.event(id).await?.pdu.sign(self.services.client.signing_key())),
         }
     }
 

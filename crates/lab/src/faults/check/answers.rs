@@ -56,15 +56,7 @@ pub fn are_right(record: &Record, calls: &[&Call], oracle: &mut Oracle, findings
 
 /// Nothing is resolved before all its ancestors were posted, and what is called missing is an ancestor.
 pub fn are_no_guesses(calls: &[&Call], oracle: &Oracle, findings: &mut Findings) {
-    let mut first_posted: HashMap<EventId, Micros> = HashMap::new();
-    for call in calls {
-        let Asked::Save(events) = &call.asked else { continue };
-        for event in events {
-            let time = first_posted.entry(*event).or_insert(Micros::MAX);
-            *time = call.time.start.min(*time);
-        }
-    }
-    let complete = oracle.greatest_below(|event| first_posted.get(event).copied().unwrap_or(0));
+    let complete = times_of_completion(calls, oracle);
     for call in calls {
         match (&call.asked, &call.got) {
             (_, Got::State(state)) => {
@@ -91,6 +83,43 @@ pub fn are_no_guesses(calls: &[&Call], oracle: &Oracle, findings: &mut Findings)
             _ => {}
         }
     }
+}
+
+/// A current state counts the events that its server has acknowledged, and that cannot be resolved
+/// because an ancestor has not been posted anywhere.
+pub fn hide_no_gap(record: &Record, calls: &[&Call], oracle: &Oracle, findings: &mut Findings) {
+    let complete = times_of_completion(calls, oracle);
+    let completed_at = |event: &EventId| oracle.position(event).map_or(0, |it| complete[it]);
+    let mut unresolvable = Vec::<(&EventId, &Call)>::new();
+    for &call in calls {
+        unresolvable.extend(call.saved().iter().map(|event| (event, call)));
+        unresolvable.retain(|(event, _)| completed_at(event) > call.time.end);
+        let Some(state) = call.state().filter(|_| call.asked == Asked::Current) else { continue };
+        let binds = |saving: &Call| {
+            saving.server == call.server
+                && saving.time.end < call.time.start
+                && !record.disk_lost(call.server, saving.time.start, call.time.end)
+        };
+        let held = BTreeSet::from_iter(unresolvable.iter().filter(|it| binds(it.1)).map(|it| it.0));
+        if state.waiting < Some(held.len()) {
+            let what =
+                format!("{} events wait, and the answer says {:?}", held.len(), state.waiting);
+            findings.blame(Promise::NoGuess, call, what);
+        }
+    }
+}
+
+/// By position, when the last of an event and its ancestors was first posted.
+fn times_of_completion(calls: &[&Call], oracle: &Oracle) -> Vec<Micros> {
+    let mut first_posted: HashMap<EventId, Micros> = HashMap::new();
+    for call in calls {
+        let Asked::Save(events) = &call.asked else { continue };
+        for event in events {
+            let time = first_posted.entry(*event).or_insert(Micros::MAX);
+            *time = call.time.start.min(*time);
+        }
+    }
+    oracle.greatest_below(|event| first_posted.get(event).copied().unwrap_or(0))
 }
 
 /// A newcomer gives up a verified join, or refuses its current state, only if the room's events do

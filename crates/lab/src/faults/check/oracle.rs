@@ -11,6 +11,8 @@ use crate::faults::record::Place;
 pub struct Oracle {
     room: Room<MemoryLog>,
     right: HashMap<Place, Option<Right>>,
+    /// Events that exist, but that the residents need not end up with.
+    set_aside: Vec<Pdu>,
 }
 
 /// The one right answer at some place: the verdict, the state hash and the number of entries.
@@ -29,7 +31,18 @@ impl Oracle {
         for event in events {
             room.insert(event)?;
         }
-        Ok(Self { room, right: HashMap::new() })
+        Ok(Self { room, right: HashMap::new(), set_aside: Vec::new() })
+    }
+
+    /// Keeps more events, which count only from [`Self::take_in_the_rest`] on.
+    pub fn set_aside(self, set_aside: Vec<Pdu>) -> Self {
+        Self { set_aside, ..self }
+    }
+
+    /// Resolves the events that were set aside.
+    pub fn take_in_the_rest(&mut self) {
+        self.set_aside.drain(..).for_each(|event| drop(self.room.insert(&event)));
+        self.right.retain(|_, right| right.is_some());
     }
 
     /// `None` if the events there, or their ancestors, exist nowhere.

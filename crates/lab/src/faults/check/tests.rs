@@ -68,8 +68,8 @@ impl Story {
         let (accepted, state_hash, entries) = self.oracle.right(&at).unwrap();
         let asked =
             if let Place::Before(event) = at { Asked::StateAt(event) } else { Asked::Current };
-        let state =
-            State { at, accepted, state_hash, entries, seals: Vec::new(), proof: Proof::Verified };
+        let (seals, waiting, proof) = (Vec::new(), Some(0), Proof::Verified);
+        let state = State { at, accepted, state_hash, entries, seals, waiting, proof };
         self.call(server, asked, Got::State(Box::new(state)));
         match &mut self.record.calls.last_mut().unwrap().got {
             Got::State(state) => state,
@@ -138,6 +138,22 @@ fn wrong_answers_and_bad_certificates_are_noticed() {
 fn a_join_that_is_withdrawn_without_a_cause_is_noticed() {
     expect(&[Promise::ClearRefusal], |it| it.call(3, Asked::Current, Got::Forbidden));
     expect(&[], |it| it.call(3, Asked::Join, Got::Forbidden));
+}
+
+#[test]
+fn a_current_state_that_hides_a_gap_is_noticed() {
+    for (waiting, broken) in [(1, &[][..]), (0, &[Promise::NoGuess])] {
+        expect(broken, |it| {
+            let (later, (create, last)) =
+                (it.record.calls.split_off(0), (it.events[0].id(), it.last()));
+            let saved = Got::Saved { saved: vec![create, last], refused: Vec::new(), copies: 1 };
+            it.call(0, Asked::Save(vec![create, last]), saved);
+            it.answer(0, Place::After(vec![create])).waiting = Some(waiting);
+            let delay =
+                |call: Call| Call { time: call.time.start + 20..call.time.end + 20, ..call };
+            it.record.calls.extend(later.into_iter().map(delay));
+        });
+    }
 }
 
 #[test]
