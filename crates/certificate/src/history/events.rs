@@ -1,4 +1,5 @@
-//! Taking in a certificate's events. One thread unpacks a batch while another files the last.
+//! Taking in a certificate's events. One thread unpacks a batch while two others take the last: one
+//! files its events, and one checks who made them.
 
 use roomstate_event::codec::DecodeError;
 use roomstate_resolve::{ClaimedHistory, Event};
@@ -15,7 +16,7 @@ use crate::{At, Finding, Invalid, RoomRef, Trust};
 const LOOK_AHEAD: usize = 64;
 /// So many events are worth handing to another thread. One thread alone takes few enough at a time
 /// for them to stay in its cache.
-const SHARED_BATCH: usize = 2048;
+const SHARED_BATCH: usize = 16_384;
 
 #[derive(Default)]
 pub struct Intake {
@@ -66,7 +67,7 @@ impl Intake {
         trust: Trust,
     ) -> Result<Ancestors, Invalid> {
         self.advance(&finding.room, authors, Threads::Caller)?;
-        self.filed.file(&self.unpacked, &finding.room, authors)?;
+        self.filed.take(&self.unpacked, &finding.room, authors, Threads::Caller)?;
         let Filed { history, mut cited, candidates } = self.filed;
         let mut history = history.ok_or(DecodeError("there are no events"))?;
         let ids = self.unpacker.finish()?;
@@ -88,7 +89,7 @@ impl Intake {
         Ok(Ancestors { ids, segments: Segments::new(history, candidates), is_accepted })
     }
 
-    /// Of two faults, the one in the earlier event is reported.
+    /// A malformed frame is reported only if the events before it are in order.
     fn advance(
         &mut self,
         room: &RoomRef,
@@ -100,31 +101,35 @@ impl Intake {
             self.unpacker.unpack(room, &mut self.frames, &mut self.spent)
         };
         let (unpacking, filing) =
-            threads.join(unpack, || self.filed.file(&self.unpacked, room, authors));
+            threads.join(unpack, || self.filed.take(&self.unpacked, room, authors, threads));
         filing?;
         std::mem::swap(&mut self.unpacked, &mut self.spent);
         unpacking.or_else(|malformed| {
-            self.filed.file(&self.unpacked, room, authors)?;
+            self.filed.take(&self.unpacked, room, authors, threads)?;
             Err(malformed.into())
         })
     }
 }
 
 impl Filed {
-    fn file(
+    fn take(
         &mut self,
         events: &[Unpacked],
         room: &RoomRef,
         authors: &mut Authors,
+        threads: Threads,
     ) -> Result<(), Invalid> {
+        let check_authors = || events.iter().try_for_each(|event| authors.event(&event.pdu));
+        let (filing, checking) = threads.join(|| self.file(events, room), check_authors);
+        filing.and(checking)
+    }
+
+    fn file(&mut self, events: &[Unpacked], room: &RoomRef) -> Result<(), Invalid> {
         for events in events.chunks(LOOK_AHEAD) {
             if let Some(history) = &self.history {
                 history.prefetch(events.iter().flat_map(|event| &event.edges.auth).copied());
             }
-            for event in events {
-                self.add(event, room)?;
-                authors.event(&event.pdu)?;
-            }
+            events.iter().try_for_each(|event| self.add(event, room))?;
         }
         Ok(())
     }

@@ -1,4 +1,5 @@
-//! The one place where a check leaves its caller's thread. No outcome depends on whether it does.
+//! The one place where a check leaves its caller's thread. That changes no answer, though of
+//! several faults another may be the one that is reported.
 
 use rayon::prelude::*;
 

@@ -1,8 +1,10 @@
 //! Certificates on the `history` basis, which are written as they are read.
 
+use std::future::ready;
 use std::sync::Arc;
 
 use axum::body::Body;
+use futures::TryStreamExt;
 use parking_lot::Mutex;
 use roomstate_certificate::At;
 use roomstate_event::{Keys, ServerName};
@@ -64,7 +66,8 @@ impl Proving {
         (prover, stream.incarnation) = room.run(Priority::Bulk, begin).await?;
         stream.streams.lock().pause(now().time, stream.id, prover);
         room.spawn(self.notes.clone().gather(room.clone()));
-        Ok(Body::from_stream(futures::stream::try_unfold(stream, Stream::next_piece)))
+        let pieces = futures::stream::try_unfold(stream, Stream::next_piece);
+        Ok(Body::from_stream(pieces.try_filter(|piece| ready(!piece.is_empty()))))
     }
 }
 

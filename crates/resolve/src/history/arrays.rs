@@ -35,7 +35,8 @@ pub struct Arrays {
     /// The merges of one heal come to nearly the same
     /// state by different ways. Without sharing, each would take megabytes, and be slow to compare.
     shared: HashTable<(u32, u32)>,
-    has_young_shared: bool,
+    /// Those among them that were made since the last collection.
+    young_shared: Vec<u32>,
     hasher: RandomState,
 }
 
@@ -60,7 +61,7 @@ impl Default for Arrays {
             is_old: Vec::new(),
             survivors: 0,
             shared: HashTable::new(),
-            has_young_shared: false,
+            young_shared: Vec::new(),
             hasher: RandomState::default(),
         }
     }
@@ -87,19 +88,21 @@ impl Arrays {
         }
     }
 
-    /// The array that starts with `values`. It shares what it can with `like`.
+    /// The array that starts with `values`. It shares what it can with `like`, and with other
+    /// arrays that were assigned or had a large write.
     pub fn assign(&mut self, like: Array, values: &[u32]) -> Array {
-        let leaves = values.chunks(WIDTH).map(|part| {
+        let mut leaves = values.chunks(WIDTH).map(|part| {
             let mut leaf = [0; WIDTH];
             leaf[..part.len()].copy_from_slice(part);
             leaf
         });
-        self.assign_leaves(like, leaves)
+        Array(self.assign_below(like.0, TOP_SHIFT, &mut leaves, Self::share).unwrap_or(0))
     }
 
-    /// The same for values that come a leaf at a time.
+    /// The same for values that come a leaf at a time. It shares with `like` alone, which is quicker.
     pub fn assign_leaves(&mut self, like: Array, mut leaves: impl Iterator<Item = Leaf>) -> Array {
-        Array(self.assign_below(like.0, TOP_SHIFT, &mut leaves).unwrap_or(0))
+        let add = |arrays: &mut Self, node, _| arrays.add(node);
+        Array(self.assign_below(like.0, TOP_SHIFT, &mut leaves, add).unwrap_or(0))
     }
 
     /// Visits, in order, every index at which two arrays differ, with the value on each side.
@@ -135,9 +138,16 @@ impl Arrays {
         self.is_old.resize(self.nodes.len(), false);
         self.mark(live);
         self.young.retain(|&node| !self.is_old[node as usize]);
-        if is_full || self.has_young_shared {
+        if is_full {
             self.shared.retain(|(node, _)| self.is_old[*node as usize]);
-            self.has_young_shared = false;
+            self.young_shared.clear();
+        }
+        for dead in std::mem::take(&mut self.young_shared)
+            .into_iter()
+            .filter(|&it| !self.is_old[it as usize])
+        {
+            let hash = self.hasher.hash_one(self.nodes[dead as usize].0);
+            _ = self.shared.find_entry(hash, |&(node, _)| node == dead).map(|entry| entry.remove());
         }
         self.free.append(&mut self.young);
         if is_full {
@@ -193,6 +203,7 @@ impl Arrays {
         node: u32,
         shift: u32,
         leaves: &mut impl Iterator<Item = Leaf>,
+        add: impl Fn(&mut Self, Node, u32) -> u32 + Copy,
     ) -> Option<u32> {
         let old = self.nodes[node as usize].0;
         let mut new = [0; WIDTH];
@@ -202,7 +213,7 @@ impl Arrays {
             // Asked for together, the children arrive together.
             black_box(old.iter().fold(0, |any, &child| any | self.nodes[child as usize].0[0]));
             for slot in 0..WIDTH {
-                match self.assign_below(old[slot], shift - BITS, leaves) {
+                match self.assign_below(old[slot], shift - BITS, leaves, add) {
                     Some(child) => new[slot] = child,
                     None if slot == 0 => return None,
                     None => break,
@@ -210,7 +221,7 @@ impl Arrays {
             }
         }
         let differs = (0..WIDTH).fold(0, |bits, at| bits | new[at] ^ old[at]) != 0;
-        Some(if differs { self.add(Node(new)) } else { node })
+        Some(if differs { add(self, Node(new), shift) } else { node })
     }
 
     /// Only nodes of one level are shared: a leaf's values must never pass for children.
@@ -223,7 +234,7 @@ impl Arrays {
         let place = self.add(node);
         let rehash = |&(at, _): &_| self.hasher.hash_one(self.nodes[at as usize].0);
         self.shared.insert_unique(hash, (place, shift), rehash);
-        self.has_young_shared = true;
+        self.young_shared.push(place);
         place
     }
 

@@ -47,7 +47,7 @@ pub struct SegmentResolver {
     /// Those of the events whose children have not all come, and some whose children have.
     awaited: Vec<Event>,
     /// The claimed state after the last handover before those events. It stays ready to read, and the
-    /// other claimed states are made from it. States that share no nodes are slow to compare.
+    /// other claimed states are made from it.
     anchor: StateId,
     /// The state after the last handover.
     handed_over: StateId,
@@ -71,8 +71,12 @@ impl SegmentResolver {
         let earlier = outline.handovers.partition_point(|(it, _)| it.index() < positions.start);
         let (earlier, mut handovers) = outline.handovers.split_at(earlier);
         self.handed_over = earlier.last().map_or(StateId::EMPTY, |&(_, state)| state);
+        // Equal parts of states are quick to compare only if they are the same nodes. Starting
+        // afresh sees to that.
+        self.history.states.forget(0, &Default::default());
+        self.history.arrays = Default::default();
+        self.history.set_reuse(true);
         self.anchor = self.history.snapshot(self.handed_over).id;
-        self.history.states.forget(0, &[self.anchor].into());
         self.start = positions.start;
         self.after.clear();
         self.awaited.clear();

@@ -17,8 +17,8 @@ use hashbrown::{HashMap, HashSet};
 use roomstate_rules::Key;
 
 use self::conflict::{Conflict, Observed};
-use self::power::PowerPhase;
 pub use self::power::power_order;
+use self::power::{PowerPhase, SortKeys};
 pub(crate) use self::replay::replay;
 use self::replay::{Base, Written};
 use crate::tracer::{Rank, Tracer};
@@ -43,6 +43,7 @@ pub fn resolve<W: World>(
 pub(crate) struct Merge {
     conflict: Conflict,
     power: PowerPhase,
+    sort_keys: SortKeys,
     /// The room-wide entries after the power phase. Every later event may read them.
     settings: [Option<Event>; 3],
     /// Mainline positions under those settings, by the power levels that an event cites.
@@ -114,7 +115,8 @@ impl Merge {
             Base { conflict: &self.conflict, unconflicted: from_unconflicted.then_some(first) };
 
         if self.power.is_stale(world, &moved, &dirty)? {
-            let old = std::mem::replace(&mut self.power, PowerPhase::run(world, &base, tracer)?);
+            let new = PowerPhase::run(world, &base, &mut self.sort_keys, tracer)?;
+            let old = std::mem::replace(&mut self.power, new);
             dirty.extend(old.differences(&self.power));
         }
         dirty.extend(moved.iter().map(|&(key, _)| key));

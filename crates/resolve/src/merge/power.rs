@@ -4,7 +4,9 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use hashbrown::hash_map::Entry;
 use hashbrown::{HashMap, HashSet};
+use roomstate_event::EventId;
 use roomstate_rules::{Key, Power, sender_power};
 use smallvec::SmallVec;
 
@@ -23,6 +25,9 @@ pub struct PowerPhase {
     keys_read: HashSet<Key>,
 }
 
+/// What the events of earlier runs were sorted by. It never changes, and is slow to look up.
+pub type SortKeys = HashMap<Event, (Reverse<Power>, i64, EventId)>;
+
 /// An event in the graph that is sorted.
 struct Vertex {
     event: Event,
@@ -36,6 +41,7 @@ impl PowerPhase {
     pub fn run<W: World>(
         world: &mut W,
         base: &Base<W::State>,
+        sort_keys: &mut SortKeys,
         tracer: &mut impl Tracer,
     ) -> Result<Self, W::Error> {
         let mut phase = Self::default();
@@ -43,7 +49,7 @@ impl PowerPhase {
             phase.events_read.insert(cited);
             base.conflict.contains(cited)
         })?;
-        let order = sort(world, graph, tracer)?;
+        let order = sort(world, graph, sort_keys, tracer)?;
         phase.written = replay(world, &order, tracer, |world, key| {
             phase.keys_read.extend(base.unconflicted.map(|_| key));
             base.entry(world, key)
@@ -109,7 +115,7 @@ pub fn power_order<W: World>(
     is_conflicted: impl FnMut(Event) -> bool,
 ) -> Result<Vec<Event>, W::Error> {
     let graph = graph(world, events, is_conflicted)?;
-    sort(world, graph, &mut ())
+    sort(world, graph, &mut SortKeys::new(), &mut ())
 }
 
 /// Like Synapse, this follows `auth_events` only through the full conflicted set.
@@ -143,11 +149,18 @@ fn graph<W: World>(
 fn sort<W: World>(
     world: &mut W,
     mut graph: Vec<Vertex>,
+    sort_keys: &mut SortKeys,
     tracer: &mut impl Tracer,
 ) -> Result<Vec<Event>, W::Error> {
-    let rank = |world: &mut W, event, place| {
-        let power = Reverse(power_of_sender(world, event)?);
-        Ok(Reverse((power, world.timestamp(event)?, world.id(event), place)))
+    let mut rank = |world: &mut W, event, place| {
+        let (power, timestamp, id) = match sort_keys.entry(event) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(new) => {
+                let power = Reverse(power_of_sender(world, event)?);
+                new.insert((power, world.timestamp(event)?, world.id(event))).clone()
+            }
+        };
+        Ok(Reverse((power, timestamp, id, place)))
     };
     let mut ready = BinaryHeap::new();
     for (place, vertex) in graph.iter().enumerate().filter(|(_, v)| v.unsorted_auth_events == 0) {
