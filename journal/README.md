@@ -23,6 +23,7 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 
 - [certificates-of-steps.md](certificates-of-steps.md): why the prover is the verifier with a recorder attached.
 - [history-basis.md](history-basis.md): the check that trusts nobody, and why it misses its target for time.
+- [history-in-segments.md](history-in-segments.md): untrusted hints that let that check use all cores, and a format of three fifths the size.
 - [checkpoint-size.md](checkpoint-size.md): keeping `checkpoint` certificates from growing with the room's age.
 - [attacking-the-certificates.md](attacking-the-certificates.md): what an adversary's reading, lying provers and fuzzing found.
 - [pinning-and-gaps.md](pinning-and-gaps.md): events that pin no room, fields that nobody checked, gaps, and a million signature checks.

@@ -2,7 +2,7 @@
 
 **The problem.** With one untrusted source, every ancestor must be opened, since any could be a ban. The
 targets for #open-harbor (2,216,895 events) are 1/10 of recomputing with origin notes, 1/3 without, 150 bytes
-an event and 400 MiB. **Size and memory are met. Time is not: it is 1/4.9 and 1/2.5.**
+an event and 400 MiB. **Size and memory are met. Time is not: it is 1/4.9 and 1/2.5.** [A later entry](history-in-segments.md) goes on from here.
 
     roomstate-lab bench certificates --room harbor      # generate --scale 1 --seed 1, room version 12
 

@@ -43,9 +43,18 @@ impl<'a> Verifier<'a> {
 
     /// The answer, now that all bytes have come.
     pub fn finish(self) -> Result<Verified, Invalid> {
+        self.finish_unless(|| false)
+    }
+
+    /// The same, for a caller who may stop waiting. A `history` is resolved only now, and a room's
+    /// members can make that long. It is refused as too costly once `is_abandoned` says so.
+    pub fn finish_unless(
+        self,
+        is_abandoned: impl Fn() -> bool + Sync,
+    ) -> Result<Verified, Invalid> {
         match (self.refused, self.history) {
             (Some(refused), _) => Err(refused),
-            (None, Some(history)) => history.finish(),
+            (None, Some(history)) => history.finish(is_abandoned),
             (None, None) => Conditional::read(&self.held, self.trust)?.into_verified(self.trust),
         }
     }

@@ -27,6 +27,15 @@ pub(crate) fn verifier_threads() -> Threads {
     if threads_are_simulated() { Threads::Caller } else { Threads::Pool }
 }
 
+/// For blocking work that a stranger can make long, and that spreads over the current rayon pool.
+/// It gets a pool of its own, or a liar's certificate would hold up the check of an honest one.
+pub(crate) fn in_own_pool<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    match (!threads_are_simulated()).then(|| rayon::ThreadPoolBuilder::new().build()) {
+        Some(Ok(pool)) => pool.install(work),
+        _ => work(),
+    }
+}
+
 /// Starts work that takes long. It must not wait for any task: see `consume`.
 #[expect(clippy::disallowed_methods, reason = "this is what to use in its place")]
 pub fn spawn<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {

@@ -69,7 +69,7 @@ impl<'a> HistoryCheck<'a> {
         Ok(())
     }
 
-    pub fn finish(self) -> Result<Verified, Invalid> {
+    pub fn finish(self, is_abandoned: impl Fn() -> bool + Sync) -> Result<Verified, Invalid> {
         let progress =
             self.progress.filter(|progress| progress.is_complete() && self.partial.is_empty());
         let Progress { finding, sender, authors, ancestors, .. } = progress.ok_or(CUT_SHORT)?;
@@ -77,7 +77,7 @@ impl<'a> HistoryCheck<'a> {
         authors.finish(&ids)?;
         let events = ids.len();
         drop(ids);
-        let answer = segments.resolve(events, self.threads)?;
+        let answer = segments.resolve(events, self.threads, is_abandoned)?;
         if (is_accepted, answer) != (finding.accepted, (finding.state_hash, finding.entries)) {
             return Err(Invalid::WrongAnswer);
         }

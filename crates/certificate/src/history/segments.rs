@@ -1,10 +1,11 @@
 //! Reading the hints that cut a history into segments, and resolving those side by side.
 
 use std::collections::VecDeque;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use roomstate_event::codec::{DecodeError, Reader};
-use roomstate_resolve::{ClaimedHistory, Event, FalseClaim, SegmentResolver};
+use roomstate_resolve::{ClaimedHistory, Event};
 use roomstate_trie::Hash;
 
 use super::LISTED_PER_FRAME;
@@ -72,29 +73,32 @@ impl Segments {
     ///
     /// Segments are begun in order, and all stop at the first failure. So the earliest false hint,
     /// which is checked against true ones, is found no later than an honest check would end.
-    pub fn resolve(mut self, events: usize, threads: Threads) -> Result<(Hash, u64), FalseClaim> {
+    pub fn resolve(
+        mut self,
+        events: usize,
+        threads: Threads,
+        is_abandoned: impl Fn() -> bool + Sync,
+    ) -> Result<(Hash, u64), Invalid> {
         let count = threads.count().min(self.bounds.len()).min(MOST_THREADS);
         if count == 1 {
             self.bounds.truncate(1);
         }
         self.bounds.push(events);
         let (next, has_failed) = (AtomicUsize::new(0), AtomicBool::new(false));
-        let work = |mut resolver: SegmentResolver| {
-            loop {
-                let segment = next.fetch_add(1, Ordering::Relaxed);
-                let &[start, end, ref later @ ..] = self.bounds.get(segment..)? else {
-                    return None;
-                };
-                if resolver.check(start..end, &has_failed).is_err() {
-                    has_failed.store(true, Ordering::Relaxed);
-                    return None;
+        let should_stop = || has_failed.load(Ordering::Relaxed) || is_abandoned();
+        let answer = OnceLock::new();
+        threads.map(self.history.into_resolvers(count), |mut resolver| {
+            while let Some(&[start, end, ref later @ ..]) =
+                self.bounds.get(next.fetch_add(1, Ordering::Relaxed)..)
+            {
+                if should_stop() || resolver.check(start..end, should_stop).is_err() {
+                    return has_failed.store(true, Ordering::Relaxed);
                 } else if later.is_empty() {
-                    return Some(resolver.answer());
+                    answer.get_or_init(|| resolver.answer());
                 }
             }
-        };
-        let answer =
-            threads.map(self.history.into_resolvers(count), work).into_iter().flatten().next();
-        answer.filter(|_| !has_failed.into_inner()).ok_or(FalseClaim)
+        });
+        let answer = answer.into_inner().filter(|_| !has_failed.into_inner());
+        answer.ok_or(if is_abandoned() { Invalid::TooCostly } else { Invalid::WrongHint })
     }
 }

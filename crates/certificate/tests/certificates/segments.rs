@@ -1,7 +1,5 @@
 //! Hints let the segments of a history be resolved side by side. None of them is believed.
 
-use std::sync::atomic::AtomicBool;
-
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
@@ -133,6 +131,15 @@ fn a_hinted_verdict_that_is_false() {
 }
 
 #[test]
+fn a_check_that_nobody_waits_for_stops() {
+    let Banned { mut fixture, at, .. } = Banned::new();
+    let certificate = fixture.on_history_in(3, &at, Vec::new(), false);
+    let mut verifier = Verifier::new(fixture.trust(&at));
+    verifier.feed(&certificate).unwrap();
+    refused!(verifier.finish_unless(|| true), Invalid::TooCostly);
+}
+
+#[test]
 fn there_is_a_limit_to_segments() {
     let mut script = Script::new(RoomVersion::V12);
     (0..MAX_SEGMENTS).for_each(|_| _ = script.add(script.message(&[script.head])));
@@ -178,7 +185,7 @@ fn a_segment_survives_any_claims_about_earlier_ones() {
             claimed.claim_state(handover, &listed).unwrap();
         }
         let mut resolver = claimed.into_resolvers(1).remove(0);
-        resolver.check(cut..end, &AtomicBool::new(false)).map(|()| resolver.answer())
+        resolver.check(cut..end, || false).map(|()| resolver.answer())
     });
     assert!((100..200).contains(&outcomes.filter(Result::is_ok).count()));
 }

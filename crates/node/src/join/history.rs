@@ -1,6 +1,8 @@
 //! Fetching and checking a certificate on the `history` basis: for stage 1 of a newcomer that has no
 //! witnesses or cannot reach them, and for the `history` link in a member's answer.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use roomstate_certificate::{At, Invalid, Trust, Verified, Verifier};
 use roomstate_event::{Keys, Pdu, SignatureError};
@@ -112,6 +114,9 @@ impl Download<'_> {
         let (pieces, received) = mpsc::channel::<Bytes>(PIECES_AHEAD);
         let keys = self.parts.keys.keyring().keys().clone();
         let (at, create) = (self.at.clone(), Some(self.create.id()));
+        // Dropping this future drops `waiting`, and that ends the check.
+        let waiting = Arc::new(());
+        let waiter = Arc::downgrade(&waiting);
         let checking = crate::blocking::consume(received, move |received| {
             let event_keys = event_keys.as_ref();
             let trust = Trust { create, event_keys, ..Trust::new(&at, &keys) };
@@ -119,7 +124,7 @@ impl Download<'_> {
             for piece in received {
                 verifier.feed(&piece)?;
             }
-            verifier.finish()
+            crate::blocking::in_own_pool(|| verifier.finish_unless(|| waiter.strong_count() == 0))
         });
         while let Some(piece) = response.chunk().await.map_err(failure)? {
             observe(&piece);

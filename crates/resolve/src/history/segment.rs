@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use hashbrown::HashMap;
 use roomstate_rules::Names;
@@ -61,11 +60,11 @@ impl SegmentResolver {
     }
 
     /// Checks all claims about the events at `positions`, which are one or more whole segments.
-    /// Gives up once `has_failed` says that a claim elsewhere is false.
+    /// It also fails as soon as `should_stop` says so.
     pub fn check(
         &mut self,
         positions: Range<usize>,
-        has_failed: &AtomicBool,
+        should_stop: impl Fn() -> bool,
     ) -> Result<(), FalseClaim> {
         let outline = self.outline.clone();
         let earlier = outline.handovers.partition_point(|(it, _)| it.index() < positions.start);
@@ -81,7 +80,7 @@ impl SegmentResolver {
         self.after.clear();
         self.awaited.clear();
         for position in positions.clone() {
-            if has_failed.load(Ordering::Relaxed) {
+            if should_stop() {
                 return Err(FalseClaim);
             }
             self.tidy(position);

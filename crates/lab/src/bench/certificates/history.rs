@@ -7,6 +7,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use roomstate_certificate::history::Threads;
 use roomstate_certificate::{At, Finding, OriginNote, Trust, Verifier};
 use roomstate_event::{Keys, Pdu};
 use roomstate_resolve::{History, World};
@@ -69,10 +70,11 @@ pub fn run(
     Ok(recomputing)
 }
 
-/// The work of a measuring process: checks a certificate for the heads, and prints its peak memory.
+/// The work of a measuring process: checks a certificate for the heads on one thread, and prints
+/// its peak memory.
 pub fn measure_memory(harbor: &Harbor, certificate: &Path) -> Result<()> {
     let at = At::heads(harbor.manifest.heads.iter().copied());
-    let mut verifier = Verifier::new(Trust::new(&at, &harbor.keys));
+    let mut verifier = Verifier::on(Trust::new(&at, &harbor.keys), Threads::Caller);
     let (mut file, mut piece) = (File::open(certificate)?, vec![0; 1 << 18]);
     while let read @ 1.. = file.read(&mut piece)? {
         verifier.feed(&piece[..read])?;
