@@ -136,6 +136,8 @@ pub struct Limits {
     pub parked_mib: usize,
     /// A parent is ancient if its state lacks this many entries. Events on those take turns.
     pub ancient_entries: u64,
+    /// Within this time, some resident merges a branch that is on an ancient parent.
+    pub ancient_merge_s: u64,
     /// How long an acknowledgement may wait for its copies.
     pub copy_timeout_ms: u64,
     /// How long a server that has started waits for a majority of its `replicas`, before one will do.
@@ -351,6 +353,7 @@ impl Default for Limits {
             stranger_keys_mib: 32,
             parked_mib: 256,
             ancient_entries: 32_768,
+            ancient_merge_s: 3600,
             copy_timeout_ms: 5000,
             rebuild_wait_s: 600,
         }

@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use rand::Rng;
 use roomstate_event::{EventId, ServerName};
 
 use crate::admission::Sender;
@@ -124,6 +125,17 @@ impl MergeLanes {
     }
 }
 
+/// How long a resident waits before it merges ancient branches with a dummy event.
+///
+/// One merge is enough, and residents do not know how many they are. So the chance of having gone
+/// doubles in each fourteenth of the `longest` time. Among two or two thousand, the first is then
+/// minutes ahead of the second.
+pub fn ancient_merge_delay(longest: Duration, random: &mut impl Rng) -> Duration {
+    const DOUBLINGS: f64 = 14.0;
+    let early = -(1.0 - random.random::<f64>()).log2() / DOUBLINGS;
+    longest.mul_f64(1.0 - early.min(1.0))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -146,6 +158,20 @@ mod tests {
         assert_eq!(rests(Need::AwaitedEvent), [Duration::ZERO; 2]);
         assert_eq!(lanes.ask(now, request(Lane::Ancient, Need::Event, "ada")), 9 * SECOND);
         assert!(!lanes.has_next());
+    }
+
+    #[test]
+    fn one_resident_is_mostly_half_a_minute_ahead_of_the_others_however_many_they_are() {
+        let mut random = <crate::Random as rand::SeedableRng>::seed_from_u64(1);
+        for residents in [2, 50, 2000] {
+            let mut is_clear = || {
+                let draw = |_| ancient_merge_delay(3600 * SECOND, &mut random);
+                let mut delays = Vec::from_iter((0..residents).map(draw));
+                delays.sort_unstable();
+                delays[1] - delays[0] > 30 * SECOND
+            };
+            assert!((0..200).filter(|_| is_clear()).count() > 170, "{residents}");
+        }
     }
 
     #[test]

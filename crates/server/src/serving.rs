@@ -132,6 +132,8 @@ fn start_tasks(server: &Arc<Server>) {
     let is_convicted = move |name: &str| convictions.names(name);
     server.spawn(roomstate_node::intake::keep_evicting(server.rooms.clone(), is_convicted));
     server.rooms.for_each_room(roomstate_node::rooms::keep_resuming);
+    let author = server.author().clone();
+    server.rooms.for_each_room(move |room| author.clone().keep_merging_ancient_branches(room));
     server.rooms.for_each_room(roomstate_node::rooms::keep_checking_log);
     server.sync.start(SyncHost(Arc::downgrade(server)));
     server.replicas().start(SyncHost(Arc::downgrade(server)));

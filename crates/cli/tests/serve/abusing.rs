@@ -91,6 +91,57 @@ fn merges_with_ancient_parents_take_turns_and_get_the_right_answer() {
     assert_eq!(add_member(&node, 31).prev_events(), [head]);
 }
 
+/// A room in which a thousand users have joined since the member did, and its newest event.
+fn room_with_an_ancient_member(node: &Node) -> (String, Member, EventId) {
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let eve = Member::of(node, &room_id);
+    for number in 0..1100 {
+        let request = json!({"user_id": node.user(&format!("u{number}")), "membership": "join"});
+        assert_eq!(node.in_room(&room_id, "membership", request).status, 200);
+    }
+    let head = export(node, &room_id).pop().unwrap().id();
+    (room_id, eve, head)
+}
+
+/// Otherwise one resident's turn for the merge would force it on all others at once.
+#[test]
+fn an_ancient_merge_that_a_replica_passes_on_is_held_back_there_too() {
+    let mut nodes = Node::replicas().map(|it| it.with("--set", "limits.ancient_entries=20"));
+    for node in &mut nodes {
+ node.kill();
+ node.start();
+}
+    nodes.iter().for_each(Node::wait_until_ready);
+    let [first, second] = &nodes;
+    let (room_id, eve, head) = room_with_an_ancient_member(first);
+    let merge = eve.message(vec![head, eve.join.id()]);
+    send(&eve.stranger, first, std::slice::from_ref(&merge)).unwrap();
+    eventually(|| second.state_at(&merge).json["status"] == "accepted");
+    assert_eq!(metric(second, "postponed_events_total"), 1);
+
+    let request = json!({"user_id": second.user("late"), "membership": "join"});
+    assert_eq!(second.in_room(&room_id, "membership", request).status, 200);
+    assert_eq!(export(second, &room_id).pop().unwrap().prev_events(), [head]);
+    second.assert_resolves(&export(second, &room_id));
+}
+
+#[test]
+fn a_dummy_event_merges_an_ancient_branch_and_no_user_builds_on_it_at_once() {
+    let node = Node::new().with("--set", "limits.ancient_entries=20");
+    let node = node.with("--set", "limits.ancient_merge_s=1").started();
+    let (room_id, eve, head) = room_with_an_ancient_member(&node);
+    let ancient = eve.message(vec![eve.join.id()]);
+    send(&eve.stranger, &node, std::slice::from_ref(&ancient)).unwrap();
+    let last = || export(&node, &room_id).pop().unwrap();
+    eventually(|| last().event_type() == "org.matrix.dummy_event");
+    assert_eq!(last().prev_events(), [head, ancient.id()]);
+
+    let request = json!({"user_id": node.user("late"), "membership": "join"});
+    assert_eq!(node.in_room(&room_id, "membership", request).status, 200);
+    assert_eq!(last().prev_events(), [head]);
+    node.assert_resolves(&export(&node, &room_id));
+}
+
 #[test]
 fn a_server_in_the_room_may_leave_waiting_events_when_strangers_have_taken_all() {
     let node = Node::new().with("--set", "limits.all_strangers_waiting_mib=0").started();

@@ -1,5 +1,6 @@
 //! Events and rooms that this server makes for its own users.
 
+mod ancient;
 mod create;
 pub(crate) mod retries;
 

@@ -87,6 +87,8 @@ pub struct Summary {
     pub postponed: usize,
     /// How many large merges have been worked out beside the room since it was read.
     pub merges_adopted: u64,
+    /// While it has ancient branches to merge, a number that changes with each costly merge.
+    pub ancient_round: Option<u64>,
     /// Whether its files may still hold remains of content that a redaction has erased.
     pub needs_scrub: bool,
     /// Whether part of its log has yet to be checked for damage since it was loaded.
@@ -154,6 +156,7 @@ impl RoomHandle {
             waiting: 0,
             postponed: 0,
             merges_adopted: 0,
+            ancient_round: None,
             needs_scrub: false,
             has_unchecked_records: false,
         };

@@ -178,6 +178,7 @@ impl LiveRoom {
             waiting,
             postponed: self.postponed().len(),
             merges_adopted: self.door.merges_adopted,
+            ancient_round: self.present.ancient_round(),
             needs_scrub: self.room.log().needs_scrub(),
             has_unchecked_records: self.room.log().has_unchecked_records(),
         }

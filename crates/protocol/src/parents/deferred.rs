@@ -25,7 +25,7 @@ pub(super) enum Reason {
     Costly,
     /// Merging it would cost as much as the whole room. Anybody can make such a branch, and every
     /// server would merge it at the same time, each in a shape of its own. So no user's event does,
-    /// unless there is a restriction on it.
+    /// unless there is a restriction on it. One resident's dummy event does.
     Ancient,
 }
 
@@ -85,6 +85,14 @@ impl Deferred {
 
     pub fn is_empty(&self) -> bool {
         self.tips.is_empty()
+    }
+
+    pub fn is_held_back(&self, tip: Position) -> bool {
+        self.tips.get(&tip).is_some_and(|(reason, _)| *reason == Reason::Costly)
+    }
+
+    pub fn has_ancient(&self) -> bool {
+        self.because(Reason::Ancient).next().is_some()
     }
 
     /// The tips that are deferred for this reason, oldest first.

@@ -60,6 +60,7 @@ pub struct Parents {
     last_own: Option<Position>,
     /// Whether an event or a template has had to merge part of the present backlog.
     has_merged_amid_backlog: bool,
+    held_back: u64,
     arrivals: Arrivals,
     deferred: Deferred,
     templates: Templates,
@@ -107,6 +108,7 @@ impl Parents {
             last_restricting: None,
             last_own: room.forward_extremities().into_iter().rfind(is_own),
             has_merged_amid_backlog: false,
+            held_back: 0,
             arrivals: Arrivals::new(now, room.end()),
             deferred: Deferred::new(timers, random),
             templates: Templates::default(),
@@ -359,6 +361,20 @@ impl Parents {
         self.extend(now, room, MAX_PREV_EVENTS, true)
     }
 
+    /// The `prev_events` for a dummy event that merges ancient branches.
+    pub fn for_ancient_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
+        self.choose(now, room);
+        let ancient =
+            origins_in_turn(room, &Vec::from_iter(self.deferred.because(Reason::Ancient)));
+        let comparison = self.compare(room, &ancient);
+        comparison.events(comparison.fill(comparison.fewest_parents(), &ancient, MAX_PREV_EVENTS))
+    }
+
+    /// If the last choice left an ancient branch: how many costly merges have been held back.
+    pub fn ancient_round(&self) -> Option<u64> {
+        self.deferred.has_ancient().then_some(self.held_back)
+    }
+
     /// The heads of a member's feed, which leave one slot for the member's own last event. They
     /// merge far branches only when that is overdue, since witnesses must work out their state.
     pub fn for_feed(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
@@ -375,9 +391,10 @@ impl Parents {
         tips
     }
 
-    /// Keeps new events off a stranger's costly merge, for which other servers may have had no
+    /// Keeps new events off a costly merge, for which other servers may have had no
     /// turn yet. It must be called before the next choice.
     pub fn hold_back(&mut self, now: Time, merge: Position) {
+        self.held_back += 1;
         if !self.merged.contains(merge) {
             self.deferred.insert(now, merge, Reason::Costly, merge);
         }
@@ -434,8 +451,10 @@ impl Parents {
         let mut far = Vec::new();
         if merges {
             let mut lagging: Vec<_> = self.deferred.mergeable(now).collect();
-            let own =
-                self.last_own.filter(|it| lagging.contains(it) || *it >= self.arrivals.settled);
+            let own = self.last_own.filter(|&it| {
+                lagging.contains(&it)
+                    || it >= self.arrivals.settled && !self.deferred.is_held_back(it)
+            });
             lagging = origins_in_turn(room, &lagging);
             far = senders_in_turn(room, restrictions.clone());
             far.extend(own.into_iter().chain(self.deferred.because(Reason::OtherSide).take(1)));

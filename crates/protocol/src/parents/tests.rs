@@ -323,6 +323,8 @@ fn no_user_s_event_merges_an_ancient_branch_unless_a_restriction_is_on_it() {
     assert_eq!(server.for_event(), [main, ban]);
     server.wait(TIMERS.costly_deferral);
     assert_eq!(server.for_event(), [main, ban]);
+    let dummy = server.parents.for_ancient_merge(server.now.time, &mut server.room);
+    assert_eq!((dummy, server.parents.ancient_round()), (vec![main, message, ban], Some(0)));
 }
 
 #[test]

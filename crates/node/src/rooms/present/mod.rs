@@ -77,6 +77,10 @@ struct View {
 }
 
 impl PresentMemory {
+    pub(super) fn ancient_round(&self) -> Option<u64> {
+        self.parents.ancient_round()
+    }
+
     /// Goes on from the parents that the room has stored. Parents that cannot be read count as
     /// none: the database reports its own failures.
     pub(super) fn load(room: &mut Room<Database>, own_name: &ServerName) -> Self {
@@ -136,6 +140,11 @@ impl Present<'_> {
         self.derive(|parents, graph| parents.for_event(now().time, graph))
     }
 
+    /// The `prev_events` for a dummy event that merges ancient branches.
+    pub fn parents_for_ancient_merge(&mut self) -> Result<Vec<EventId>, JobError> {
+        self.derive(|parents, graph| parents.for_ancient_merge(now().time, graph))
+    }
+
     /// The heads of a member's feed. They leave a slot for the member's own last event.
     pub fn parents_for_feed(&mut self) -> Result<Vec<EventId>, JobError> {
         self.derive(|parents, graph| parents.for_feed(now().time, graph))
@@ -178,7 +187,7 @@ impl Present<'_> {
         self.memory.parents.note_join(now().time);
     }
 
-    /// Keeps new events off a stranger's costly merge for a while, since other servers may have
+    /// Keeps new events off a costly merge for a while, since other servers may have
     /// had no turn for it yet.
     pub fn hold_back(&mut self, merge: &Pdu) {
         if let Some(event) =

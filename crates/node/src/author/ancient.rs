@@ -1,0 +1,85 @@
+//! Merging ancient branches, with an event that nobody waits for.
+//!
+//! Such a merge costs every server about as much as the whole room, so no user's event makes one.
+//! But the current state is just as costly until somebody has. One resident therefore sends a dummy
+//! event, as Synapse does when a room has too many forward extremities.
+
+use std::time::Duration;
+
+use roomstate_event::{EventId, Pdu};
+use roomstate_protocol::merges::ancient_merge_delay;
+use tokio::time::{sleep, timeout};
+
+use super::{Author, sign_and_admit, uncertified};
+use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
+
+const DUMMY_EVENT: &str = "org.matrix.dummy_event";
+/// Of our users in the room. Most likely all of them may send it, or none.
+const SENDERS_TRIED: usize = 8;
+
+impl Author {
+    /// Merges a room's ancient branches after a random delay. It begins again whenever a costly
+    /// merge resolves, since that may be another resident's.
+    pub async fn keep_merging_ancient_branches(self, room: RoomHandle) {
+        let longest = Duration::from_secs(self.rooms.context().settings.limits.ancient_merge_s);
+        let mut summary = room.watch();
+        while let Ok(round) =
+            summary.wait_for(|it| it.ancient_round.is_some()).await.map(|it| it.ancient_round)
+        {
+            let delay = ancient_merge_delay(longest, &mut rand::rng());
+            if timeout(delay, summary.wait_for(|it| it.ancient_round != round)).await.is_err()
+                && let Err(error) = self.merge_ancient_branches(&room, round).await
+            {
+                tracing::info!(room = %room.room_id(), %error, "cannot merge ancient branches");
+                sleep(longest).await;
+            }
+        }
+    }
+
+    async fn merge_ancient_branches(
+        &self,
+        room: &RoomHandle,
+        round: Option<u64>,
+    ) -> Result<(), JobError> {
+        room.keys().certify_own_key().await.map_err(uncertified)?;
+        let choose =
+            |room: &mut LiveRoom| Ok((senders(room)?, room.present().parents_for_ancient_merge()?));
+        let (senders, parents) = room.run(Priority::Bulk, choose).await?;
+        while !senders.is_empty() && room.summary().ancient_round == round {
+            let (senders, parents, key) = (senders.clone(), parents.clone(), self.key.clone());
+            let merge = move |room: &mut LiveRoom| {
+                room.require_merged(&parents, key.server().into())?;
+                let unsigned = draft_dummy(room, senders, parents)?;
+                let event = sign_and_admit(room, unsigned, &key)?;
+                room.present().hold_back(&event);
+                Ok(())
+            };
+            match room.run(Priority::Bulk, merge).await {
+                Err(JobError::Overloaded { retry_after, .. }) => sleep(retry_after).await,
+                outcome => return outcome,
+            }
+        }
+        Ok(())
+    }
+}
+
+fn senders(room: &mut LiveRoom) -> Result<Vec<String>, JobError> {
+    let (state, own_name) = (room.present().state()?, room.context.settings.name.clone());
+    let joins = room.joins_of(state, &own_name).into_iter().take(SENDERS_TRIED);
+    joins.map(|id| Ok(room.held(&id)?.sender().into())).collect()
+}
+
+fn draft_dummy(
+    room: &mut LiveRoom,
+    senders: Vec<String>,
+    parents: Vec<EventId>,
+) -> Result<Pdu, JobError> {
+    let mut drafts = senders.into_iter().map(|sender| {
+        let draft =
+            Draft { sender, event_type: DUMMY_EVENT.into(), state_key: None, content: "{}".into() };
+        room.present().draft_on(parents.clone(), draft)
+    });
+    drafts
+        .find(Result::is_ok)
+        .unwrap_or_else(|| Err(JobError::forbidden("no user of this server may send it")))
+}
