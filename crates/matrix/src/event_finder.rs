@@ -12,6 +12,9 @@ use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
 use roomstate_protocol::admission::Sender;
 use roomstate_room::Position;
 
+/// How many events are looked at before other jobs get a turn.
+const EVENTS_PER_JOB: usize = 16_384;
+
 #[derive(Default)]
 pub(super) struct EventFinder {
     readers: Mutex<HashMap<RoomId, Readers>>,
@@ -64,33 +67,36 @@ impl EventFinder {
 
     /// A failure is not reported, since it would tell the asker of a room that is not its own.
     async fn update_readers(&self, room: &RoomHandle) {
-        let known = self.readers.lock().get(room.room_id()).map(|it| (it.incarnation, it.end));
-        let (incarnation, events) = known.unwrap_or_default();
-        if events.index() == room.summary().resolved {
-            return;
+        loop {
+            let known = self.readers.lock().get(room.room_id()).map(|it| (it.incarnation, it.end));
+            let (incarnation, events) = known.unwrap_or_default();
+            if events.index() == room.summary().resolved {
+                return;
+            }
+            let read = move |room: &mut LiveRoom| {
+                let start =
+                    if incarnation == room.incarnation() { events } else { Position::FIRST };
+                Ok((readers_since(room, start)?, room.end()))
+            };
+            let Ok((new, end)) = room.run(Priority::Bulk, read).await else { return };
+            let mut readers = self.readers.lock();
+            let readers = readers.entry(room.room_id().into()).or_default();
+            (readers.incarnation, readers.end) = (new.incarnation, new.end);
+            readers.servers.extend(new.servers);
+            readers.everybody |= new.everybody;
+            if new.end == end {
+                return;
+            }
         }
-        let read = move |room: &mut LiveRoom| {
-            readers_since(
-                room,
-                if incarnation == room.incarnation() { events } else { Position::FIRST },
-            )
-        };
-        let Ok(new) = room.run(Priority::Bulk, read).await else { return };
-        let mut readers = self.readers.lock();
-        let readers = readers.entry(room.room_id().into()).or_default();
-        (readers.incarnation, readers.end) = (new.incarnation, new.end);
-        readers.servers.extend(new.servers);
-        readers.everybody |= new.everybody;
     }
 }
 
 fn readers_since(room: &mut LiveRoom, start: Position) -> Result<Readers, JobError> {
-    let mut everybody = false;
-    for position in room.positions_of("m.room.history_visibility", "", start) {
+    let (mut everybody, end) = (false, room.end().min(start + EVENTS_PER_JOB));
+    for position in room.positions_of("m.room.history_visibility", "", start.until(end)) {
         everybody |= room.event_at(position)?.content().contains("world_readable");
     }
-    let origins =
-        start.until(room.end()).filter_map(|position| server_of(room.sender_at(position)));
+    let origins = start.until(end).filter_map(|position| server_of(room.sender_at(position)));
     let servers = HashSet::<_>::from_iter(origins).into_iter().map(ServerName::from).collect();
-    Ok(Readers { incarnation: room.incarnation(), end: room.end(), servers, everybody })
+    Ok(Readers { incarnation: room.incarnation(), end, servers, everybody })
 }

@@ -92,10 +92,13 @@ timers! {
     /// `merge_overdue` that stays under the 30 seconds in which templates must descend from a ban.
     longest_deferral: Duration = secs(15),
     /// Lagging branches that one merge has no slots for wait another quiet period, unless they hold a
-    /// restriction. That goes on for this long at most, which is enough for about 500 branches.
+    /// restriction. That goes on for this long at most, unless the oldest of them is merged.
     longest_merge_series: Duration = secs(120),
     /// A merge that is due is left for this long to events whose state no witness has to sign.
     merge_overdue: Duration = secs(3),
+    /// Feeds leave lagging branches to events for this long. A feed's merge is no event, so no other
+    /// feeder would see it and stand back, and members get those branches' events anyway.
+    feed_merge_overdue: Duration = secs(30),
     /// While another server's large merge is being worked out, ours waits this long for it.
     foreign_merge: Duration = secs(2),
     /// New events keep off a remote server's costly merge for this long.

@@ -108,9 +108,9 @@ fn room_with_an_ancient_member(node: &Node) -> (String, Member, EventId) {
 fn an_ancient_merge_that_a_replica_passes_on_is_held_back_there_too() {
     let mut nodes = Node::replicas().map(|it| it.with("--set", "limits.ancient_entries=20"));
     for node in &mut nodes {
- node.kill();
- node.start();
-}
+        node.kill();
+        node.start();
+    }
     nodes.iter().for_each(Node::wait_until_ready);
     let [first, second] = &nodes;
     let (room_id, eve, head) = room_with_an_ancient_member(first);

@@ -140,7 +140,7 @@ fn first_events(
         let made = room.positions_of(
             &draft.event_type,
             draft.state_key.as_deref().unwrap_or(""),
-            Position::FIRST,
+            room.all_positions(),
         );
         let is_ours =
             |&at: &Position| room.sender_at(at) == draft.sender && room.verdict_at(at).is_ok();

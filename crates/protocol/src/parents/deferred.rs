@@ -37,7 +37,7 @@ pub(super) struct Deferred {
     tips: BTreeMap<Position, (Reason, Position)>,
     /// Since when there have been costly ones, without any of them being merged.
     costly_since: Option<Time>,
-    /// Since when there have been lagging ones, without a break.
+    /// Since when there have been lagging ones, without the oldest of them being merged.
     lagging_since: Option<Time>,
     /// Until when a backlog is expected, or when the last one ended.
     backlog_until: Time,
@@ -91,6 +91,10 @@ impl Deferred {
         self.tips.get(&tip).is_some_and(|(reason, _)| *reason == Reason::Costly)
     }
 
+    pub fn has_other_side(&self) -> bool {
+        self.because(Reason::OtherSide).next().is_some()
+    }
+
     pub fn has_ancient(&self) -> bool {
         self.because(Reason::Ancient).next().is_some()
     }
@@ -109,6 +113,9 @@ impl Deferred {
     pub fn update(&mut self, now: Time, extremities: &[Position], merged: &Ancestors) {
         if self.tips.keys().any(|&tip| merged.contains(tip)) {
             self.note_merge(now);
+        }
+        if self.because(Reason::Lagging).next().is_some_and(|oldest| merged.contains(oldest)) {
+            self.lagging_since = Some(now);
         }
         let has_merged_costly = self.because(Reason::Costly).any(|tip| merged.contains(tip));
         self.tips.retain(|tip, _| !merged.contains(*tip) && extremities.binary_search(tip).is_ok());
@@ -169,7 +176,8 @@ impl Deferred {
         // A burst of joins leaves more lagging branches than one event can cite. If the rest were
         // due at once, every server would merge the same ones before it saw anybody else's merge.
         if let Some(since) = self.lagging_since.filter(|_| !has_restriction && !has_other_side) {
-            deadline = deadline.max(self.merged_at.min(since + self.timers.longest_merge_series));
+            let busy_until = self.merged_at.max(self.foreign_merge_until).max(self.backlog_until);
+            deadline = deadline.max(busy_until.min(since + self.timers.longest_merge_series));
         }
         Some(wanted.max(self.foreign_merge_until).min(deadline + self.quiet_period))
     }

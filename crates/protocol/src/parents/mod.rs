@@ -379,7 +379,10 @@ impl Parents {
     /// merge far branches only when that is overdue, since witnesses must work out their state.
     pub fn for_feed(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.choose(now, room);
-        let merges = self.is_merge_due(now, room, self.timers.merge_overdue);
+        let is_urgent = self.deferred.has_other_side() || !self.restrictions(room).is_empty();
+        let overdue =
+            if is_urgent { self.timers.merge_overdue } else { self.timers.feed_merge_overdue };
+        let merges = self.is_merge_due(now, room, overdue);
         self.extend(now, room, MAX_PREV_EVENTS - 1, merges)
     }
 

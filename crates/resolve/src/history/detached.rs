@@ -11,7 +11,7 @@ use crate::{Event, apply};
 /// What making one parent's state ready to read costs, in differing entries.
 const WORK_PER_PARENT: usize = 32;
 /// Moving a kept merge costs this many times more for each difference than a new merge does.
-const DEARER_SHIFT: usize = 8;
+const DEARER_SHIFT: usize = 2;
 
 /// A resolution that has yet to be worked out.
 #[derive(Debug)]
@@ -28,7 +28,9 @@ pub struct Resolution {
     /// A state that the original has too.
     base: StateId,
     changes: Vec<(Key, Option<Event>)>,
-    kept: Option<Kept>,
+    kept: Vec<Kept>,
+    /// The result, by the name that it has among the `kept` merges.
+    resolved: StateId,
 }
 
 impl History {
@@ -66,9 +68,16 @@ impl History {
 
     /// Prepares to resolve the states after `events` on another thread. That shares the events and
     /// the tree of states with this history, and copies only the states that are ready to read.
-    pub fn detach(&mut self, events: &[Event]) -> Detached {
+    ///
+    /// With `lends_kept`, the large merges that are kept go along, until the result is adopted.
+    pub fn detach(&mut self, events: &[Event], lends_kept: bool) -> Detached {
         let parents = self.states_after(events);
-        Detached { history: History { arrays: self.arrays.clone(), ..self.share() }, parents }
+        let lender = self.reuse.as_mut().filter(|_| lends_kept);
+        let reuse = Some(lender.map(Reuse::lend_large).unwrap_or_default());
+        Detached {
+            history: History { reuse, arrays: self.arrays.clone(), ..self.share() },
+            parents,
+        }
     }
 
     /// A history with the same events and states, but without names, and without the arrays that
@@ -87,11 +96,13 @@ impl History {
     }
 
     /// Remembers a resolution that was [detached](Self::detach) from this very history.
-    pub fn adopt(&mut self, Resolution { parents, base, changes, kept }: Resolution) {
+    pub fn adopt(&mut self, resolution: Resolution) {
+        let Resolution { parents, base, changes, mut kept, resolved: its_name } = resolution;
         self.tidy();
         let base = self.snapshot(base);
         let Ok(resolved) = apply(self, base, changes);
         if let Some(reuse) = &mut self.reuse {
+            kept.iter_mut().for_each(|kept| kept.rename(its_name, resolved.id()));
             reuse.adopt(parents, resolved.id(), kept);
         }
     }
@@ -107,7 +118,7 @@ impl Detached {
         let base = history.snapshot(base.unwrap_or_default());
         let mut changes = Vec::new();
         history.visit_differing_entries([base, resolved], |key, [_, new]| changes.push((key, new)));
-        let kept = history.reuse.and_then(Reuse::into_newest);
-        Resolution { parents, base: base.id(), changes, kept }
+        let kept = history.reuse.map(Reuse::into_kept).unwrap_or_default();
+        Resolution { parents, base: base.id(), changes, kept, resolved: resolved.id() }
     }
 }

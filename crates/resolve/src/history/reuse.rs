@@ -15,6 +15,7 @@ use crate::merge::Merge;
 
 /// A smaller conflict is resolved anew faster than a similar one is found.
 const SMALLEST_KEPT: usize = 32;
+const SMALLEST_LENT: usize = 4096;
 const MOST_KEPT: usize = 8;
 /// In all the kept merges together.
 const MOST_EVENTS_KEPT: usize = 400_000;
@@ -51,6 +52,14 @@ struct Shift {
     events: Vec<Event>,
 }
 
+impl Kept {
+    pub fn rename(&mut self, old: StateId, new: StateId) {
+        if self.resolved == old {
+            self.resolved = new;
+        }
+    }
+}
+
 impl Reuse {
     /// The states that the kept merges will want to read.
     pub fn states(&self) -> impl Iterator<Item = StateId> {
@@ -68,22 +77,20 @@ impl Reuse {
         self.kept.iter().map(|kept| kept.merge.size() * BYTES_PER_EVENT).sum()
     }
 
-    pub fn adopt(
-        &mut self,
-        parents: SmallVec<[StateId; 4]>,
-        resolved: StateId,
-        kept: Option<Kept>,
-    ) {
+    pub fn adopt(&mut self, parents: SmallVec<[StateId; 4]>, resolved: StateId, kept: Vec<Kept>) {
         self.adopted.insert(0, (parents, resolved));
         self.adopted.truncate(MOST_ADOPTED);
-        if let Some(kept) = kept {
-            self.keep(Kept { resolved, ..kept });
-        }
+        kept.into_iter().for_each(|kept| self.keep(kept));
     }
 
-    /// The merge that was kept last.
-    pub fn into_newest(mut self) -> Option<Kept> {
-        self.kept.pop()
+    /// Gives up the large merges that are kept.
+    pub fn lend_large(&mut self) -> Self {
+        let kept = self.kept.extract_if(.., |kept| kept.merge.size() >= SMALLEST_LENT).collect();
+        Self { kept, ..Self::default() }
+    }
+
+    pub fn into_kept(self) -> Vec<Kept> {
+        self.kept
     }
 
     fn keep(&mut self, kept: Kept) {

@@ -1,6 +1,6 @@
 //! What a room can be asked.
 
-use roomstate_event::{EventId, Pdu, RoomId, RoomVersion, ServerName};
+use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, RoomId, RoomVersion, ServerName};
 use roomstate_resolve::{Detached, Event, History, Resolution, Snapshot, StateId, Verdict, World};
 use roomstate_rules::{Key, Membership, check};
 use roomstate_trie::Hash;
@@ -167,17 +167,17 @@ impl<L: Log> Room<L> {
         history.names().name(history.sender_at(position.event())).1
     }
 
-    /// The positions, from `start` on, of the events with this type and state key.
+    /// The positions, `among` some, of the events with this type and state key.
     pub fn positions_of(
         &self,
         event_type: &str,
         state_key: &str,
-        start: Position,
+        among: impl Iterator<Item = Position>,
     ) -> Vec<Position> {
         let history = &self.dag.history;
         let Some(key) = history.names().find(event_type, state_key) else { return Vec::new() };
         let has_key = |at: &Position| history.key_at(at.event()) == Some(key);
-        start.until(self.end()).filter(has_key).collect()
+        among.filter(has_key).collect()
     }
 
     /// The seal of the event at a position below [`Self::end`].
@@ -280,7 +280,9 @@ impl<L: Log> Room<L> {
     /// Lets another thread resolve the states after these events, while the room goes on.
     pub fn detach_merge(&mut self, ids: &[EventId]) -> Result<Detached, RoomError> {
         let events = self.all_resolved(ids)?;
-        Ok(self.dag.history.detach(&events))
+        // An ancient merge is like no other, and would keep those of a heal away for seconds.
+        let lends_kept = events.len() <= MAX_PREV_EVENTS && !self.is_costly(ids)?;
+        Ok(self.dag.history.detach(&events, lends_kept))
     }
 
     /// Takes in the result, so that [`Self::state_after`] finds it. The room must not have been

@@ -224,7 +224,9 @@ impl Present<'_> {
     /// which costs far more than reading an event.
     pub fn was_ever_hidden(&mut self) -> Result<bool, JobError> {
         let secrecy = &mut self.memory.secrecy;
-        for position in self.room.positions_of(VISIBILITY, "", secrecy.searched) {
+        for position in
+            self.room.positions_of(VISIBILITY, "", secrecy.searched.until(self.room.end()))
+        {
             secrecy.ever_hidden |= hides(&visibility_in(Some(self.room.event_at(position)?)));
         }
         secrecy.searched = self.room.end();
