@@ -20,7 +20,7 @@ use super::MEMBER;
 use super::Matrix;
 use super::membership::{read_event, require_version};
 use super::reply::{self, Piece, events_json, large_turn};
-use super::state::{self, PartialState};
+use super::state::{self, Ids, PartialState};
 use super::wire::Incoming;
 
 impl MatrixRelay for Matrix {
@@ -82,7 +82,8 @@ pub(super) async fn send_join(
             room.run_admitted(Priority::Join, 1, move |room| without_members(room, &join)).await?
         }
         false => {
-            room.run_admitted(Priority::Bulk, 1, move |room| with_members(room, &join)).await?
+            let whole = state::whole(&matrix, &room, join.id(), request.sender()).await?;
+            with_members(&room, join, whole).await?
         }
     });
     Ok(reply::stream(room, pieces, turn))
@@ -113,13 +114,18 @@ fn without_members(room: &mut LiveRoom, join: &Pdu) -> Result<Vec<Piece>, JobErr
     ])
 }
 
-fn with_members(room: &mut LiveRoom, join: &Pdu) -> Result<Vec<Piece>, JobError> {
-    let (state, chain) = state::whole(room, &join.id())?;
-    let before = room.state_before(&join.id())?;
-    let partial = PartialState::of(room, before)?;
-    let mut own_chain = room.auth_chain_of(&[join.id()], |id| partial.included.contains(id));
-    own_chain.extend(join.auth_events());
-    let mut unlisted: HashSet<_> = own_chain.into_iter().collect();
+async fn with_members(
+    room: &RoomHandle,
+    join: Pdu,
+    (state, chain): (Ids, Ids),
+) -> Result<Vec<Piece>, JobError> {
+    let own_chain = move |room: &mut LiveRoom| {
+        let before = room.state_before(&join.id())?;
+        let partial = PartialState::of(room, before)?;
+        let own_chain = room.auth_chain_of(&[join.id()], |id| partial.included.contains(id));
+        Ok(own_chain.into_iter().chain(join.auth_events().iter().copied()).collect())
+    };
+    let mut unlisted: HashSet<_> = room.run_admitted(Priority::Bulk, 1, own_chain).await?;
     for id in chain.iter() {
         unlisted.remove(id);
     }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use axum::response::Response;
-use roomstate_certificate::Hash;
-use roomstate_event::{EventId, ServerName};
-use roomstate_federation::{MatrixError, Signed};
-use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
-use roomstate_protocol::Timers;
-use roomstate_room::{Answer, StateId};
+use roomstate_event::EventId;
+use roomstate_federation::{MatrixError, Signed, now};
+use roomstate_node::pace::Pace;
+use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, blocking};
+use roomstate_protocol::admission::Sender;
+use roomstate_protocol::budget::Cost;
+use roomstate_room::StateId;
 use ruma::api::federation::authorization::get_event_authorization;
 use ruma::api::federation::event::{get_room_state, get_room_state_ids};
 
@@ -26,7 +27,7 @@ pub(super) async fn state_ids(
     Incoming(request, asker): Incoming<get_room_state_ids::v1::Request>,
 ) -> Result<Response, MatrixError> {
     let at = (request.room_id.as_str(), event_id(&request.event_id)?);
-    list(&matrix, at, &asker.origin, ["pdu_ids", "auth_chain_ids"], Piece::Ids).await
+    list(&matrix, at, asker.sender(), ["pdu_ids", "auth_chain_ids"], Piece::Ids).await
 }
 
 pub(super) async fn state(
@@ -34,26 +35,21 @@ pub(super) async fn state(
     Incoming(request, asker): Incoming<get_room_state::v1::Request>,
 ) -> Result<Response, MatrixError> {
     let at = (request.room_id.as_str(), event_id(&request.event_id)?);
-    list(&matrix, at, &asker.origin, ["pdus", "auth_chain"], Piece::Events).await
+    list(&matrix, at, asker.sender(), ["pdus", "auth_chain"], Piece::Events).await
 }
 
 async fn list(
     matrix: &Matrix,
     (room_id, event_id): (&str, EventId),
-    reader: &ServerName,
+    reader: Sender,
     [state_field, chain_field]: [&str; 2],
     form: fn(Ids) -> Piece,
 ) -> Result<Response, MatrixError> {
     let (room, turn) = (matrix.room(&room_id.into())?, large_turn(matrix)?);
-    let reader = reader.to_owned();
-    let list = move |room: &mut LiveRoom| {
-        room.present().admit_to(&reader, &event_id)?;
-        Listing::before(room, &event_id)
-    };
-    let (Listing { state, chain, hash }, is_new) = room.run(Priority::Bulk, list).await?;
-    if is_new {
-        matrix.spawn(Listing::forget_later(room.clone(), hash));
-    }
+    let name = reader.name.clone();
+    let admit = move |room: &mut LiveRoom| room.present().admit_to(&name, &event_id);
+    room.run_as(reader.clone(), Priority::Bulk, admit).await?;
+    let (state, chain) = whole(matrix, &room, event_id, reader).await?;
     let pieces = vec![
         Piece::text(format!(r#"{{"{state_field}":["#)),
         form(state),
@@ -81,43 +77,25 @@ pub(super) async fn event_auth(
     Ok(reply::stream(room, pieces, Some(turn)))
 }
 
-type Ids = Arc<[EventId]>;
+pub(super) type Ids = Arc<[EventId]>;
 
-/// The last state that was listed. Synapse asks for a state's IDs and then for its events, and so
-/// does every other server that meets the same gap.
-#[derive(Clone)]
-pub(super) struct Listing {
-    hash: Hash,
-    state: Ids,
-    chain: Ids,
-}
-
-impl Listing {
-    /// Also says whether it had to be made.
-    fn before(room: &mut LiveRoom, event: &EventId) -> Result<(Self, bool), JobError> {
-        let Answer::Resolved(resolved) = room.answer(event)? else { return Err(unknown().into()) };
-        let hash = resolved.state_hash;
-        if let Some(kept) = room.slot::<Option<Listing>>().0.take().filter(|kept| kept.hash == hash)
-        {
-            return Ok((room.slot::<Option<Listing>>().0.insert(kept).clone(), false));
-        }
-        let (state, chain) = whole(room, event)?;
-        Ok((room.slot::<Option<Listing>>().0.insert(Self { hash, state, chain }).clone(), true))
-    }
-
-    async fn forget_later(room: RoomHandle, hash: Hash) {
-        tokio::time::sleep(Timers::DEFAULT.state_listing).await;
-        let forget = move |it: &mut LiveRoom| {
-            Ok(it.slot::<Option<Listing>>().0.take_if(|kept| kept.hash == hash))
-        };
-        let _ = room.run_admitted(Priority::Bulk, 1, forget).await;
-    }
-}
-
-/// The state before an event and that state's auth chain, which is read off its closure.
-pub(super) fn whole(room: &mut LiveRoom, event: &EventId) -> Result<(Ids, Ids), JobError> {
-    let state = state_before(room, event)?;
-    Ok((room.state_ids(state).into(), room.auth_chain(state).into()))
+/// The state before an event, and that state's auth chain. In a large room they take a second to
+/// list, so that is done beside the room, at the expense of `reader`.
+pub(super) async fn whole(
+    matrix: &Matrix,
+    room: &RoomHandle,
+    event: EventId,
+    reader: Sender,
+) -> Result<(Ids, Ids), JobError> {
+    let detach = move |room: &mut LiveRoom| {
+        let state = state_before(room, &event)?;
+        Ok(room.detach_state(state))
+    };
+    let (mut state, began) = (room.run_admitted(Priority::Bulk, 1, detach).await?, now().time);
+    let list = move || Pace::Polite.run(|| (state.event_ids().into(), state.auth_chain().into()));
+    let lists = blocking::spawn(list).await.map_err(JobError::internal);
+    matrix.rooms.context().charge(&reader, Cost { time: now().since(began), bytes: 0 });
+    lists
 }
 
 fn state_before(room: &mut LiveRoom, event: &EventId) -> Result<StateId, JobError> {

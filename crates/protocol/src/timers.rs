@@ -392,8 +392,6 @@ timers! {
     outbox_idle: Duration = secs(30),
     /// A transaction that is not answered in this time is sent again.
     matrix_transaction: Duration = secs(60),
-    /// A listing of a state takes 64 bytes or so for each member, so it is not kept for good.
-    state_listing: Duration = secs(60),
     /// The pauses of a plain join between rounds of asking every known server for what is missing.
     plain_join_rounds: RangeInclusive<Duration> = millis(500)..=secs(60),
 }

@@ -28,7 +28,9 @@ pub use room::redactions::is_kept_whole;
 pub use room::resets::StateChange;
 pub use room::restrictions::{Effect, Restrictions, SERVER_ACL};
 pub use room::{Inserted, Room};
-pub use roomstate_resolve::{Detached, HistoryError, RULE_SET, StateId, Verdict, begins_room};
+pub use roomstate_resolve::{
+    Detached, DetachedState, HistoryError, RULE_SET, StateId, Verdict, begins_room,
+};
 pub use roomstate_rules::{Membership, Power};
 pub use roomstate_trie::Hash;
 pub use view::{Footing, RoomView};

@@ -62,7 +62,7 @@ pub fn assert_agrees(room: &mut TestRoom, events: &[Pdu], name: &str) {
     let (current, expected) = (room.state_after(&heads).unwrap(), reference.state_after(&heads));
     assert_eq!(spelled_out(room, current), expected, "{name}");
     let chain = auth_chain(events, expected.into_values().collect());
-    assert_eq!(BTreeSet::from_iter(room.auth_chain(current)), chain, "{name}");
+    assert_eq!(BTreeSet::from_iter(room.detach_state(current).auth_chain()), chain, "{name}");
 }
 
 /// The accepted events without an accepted descendant.

@@ -1,12 +1,13 @@
-//! Working out a large merge on another thread, so that the history stays free meanwhile.
+//! Working out a large merge, or listing a whole state, on another thread, so that the history stays free meanwhile.
 
+use roomstate_event::EventId;
 use roomstate_rules::{Key, Names};
 use smallvec::SmallVec;
 
 use super::arrays::Arrays;
 use super::reuse::{Kept, Reuse};
-use super::{History, StateId};
-use crate::{Event, apply};
+use super::{History, Snapshot, StateId};
+use crate::{Event, World, apply};
 
 /// What making one parent's state ready to read costs, in differing entries.
 const WORK_PER_PARENT: usize = 32;
@@ -31,6 +32,13 @@ pub struct Resolution {
     kept: Vec<Kept>,
     /// The result, by the name that it has among the `kept` merges.
     resolved: StateId,
+}
+
+/// One state that another thread can read.
+#[derive(Debug)]
+pub struct DetachedState {
+    history: History,
+    state: Snapshot,
 }
 
 impl History {
@@ -80,6 +88,11 @@ impl History {
         }
     }
 
+    /// Lets another thread read a state.
+    pub fn detach_state(&mut self, state: Snapshot) -> DetachedState {
+        DetachedState { history: History { arrays: self.arrays.clone(), ..self.share() }, state }
+    }
+
     /// A history with the same events and states, but without names, and without the arrays that
     /// make any of the states ready to read.
     pub(super) fn share(&mut self) -> Self {
@@ -105,6 +118,25 @@ impl History {
             kept.iter_mut().for_each(|kept| kept.rename(its_name, resolved.id()));
             reuse.adopt(parents, resolved.id(), kept);
         }
+    }
+}
+
+impl DetachedState {
+    /// The state's events.
+    pub fn event_ids(&mut self) -> Vec<EventId> {
+        self.history.entries(self.state).map(|(_, event)| self.history.id(event)).collect()
+    }
+
+    /// The state's auth chain, which is read off its closure. Ancestors come first.
+    pub fn auth_chain(&self) -> Vec<EventId> {
+        let (Self { history, state }, mut chain) = (self, Vec::new());
+        history.visit_differing_counts([Snapshot::default(), *state], |event, [_, count]| {
+            let entry = history.key_at(event).and_then(|key| history.get(*state, key));
+            if count > u32::from(entry == Some(event)) {
+                chain.push(history.id(event));
+            }
+        });
+        chain
     }
 }
 

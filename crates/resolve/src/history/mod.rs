@@ -29,7 +29,7 @@ use roomstate_rules::{AuthFields, Key, Names};
 
 use self::arrays::Arrays;
 pub use self::claimed::{ClaimedHistory, FalseClaim};
-pub use self::detached::{Detached, Resolution};
+pub use self::detached::{Detached, DetachedState, Resolution};
 use self::events::{Arrival, EventTable};
 pub use self::fork::{Fork, Past};
 pub use self::hosted::Hosted;

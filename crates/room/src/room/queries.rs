@@ -1,7 +1,9 @@
 //! What a room can be asked.
 
 use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, RoomId, RoomVersion, ServerName};
-use roomstate_resolve::{Detached, Event, History, Resolution, Snapshot, StateId, Verdict, World};
+use roomstate_resolve::{
+    Detached, DetachedState, Event, History, Resolution, Snapshot, StateId, Verdict, World,
+};
 use roomstate_rules::{Key, Membership, check};
 use roomstate_trie::Hash;
 
@@ -379,15 +381,10 @@ impl<L: Log> Room<L> {
         chain.into_iter().map(|event| history.id(event)).collect()
     }
 
-    /// The auth chain of a state's events, ancestors first.
-    pub fn auth_chain(&mut self, state: StateId) -> Vec<EventId> {
-        let (state, history) = (self.snapshot(state), &mut self.dag.history);
-        let Ok(closure) = history.differing_counts([Snapshot::default(), state]);
-        let in_state =
-            |event| history.key_at(event).and_then(|key| history.get(state, key)) == Some(event);
-        let cited =
-            closure.into_iter().filter(|&(event, [_, count])| count > u32::from(in_state(event)));
-        cited.map(|(event, _)| history.id(event)).collect()
+    /// Lets another thread list a state and its auth chain.
+    pub fn detach_state(&mut self, state: StateId) -> DetachedState {
+        let state = self.snapshot(state);
+        self.dag.history.detach_state(state)
     }
 
     /// Whether a user of `server` is joined.
