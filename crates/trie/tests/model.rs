@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
-use roomstate_trie::{Forest, Hash, Leaves, Path, Root, diff, get, leaves, subtree, subtree_hash};
+use roomstate_trie::{
+    Forest, Hash, Leaves, Nodes, Path, Prefix, Root, diff, get, leaves, subtree, subtree_hash,
+};
 
 /// A leaf is `slot << 8 | value`. Slots differ in their first and their last bits only, which
 /// makes both shallow and very deep subtrees.
@@ -47,6 +49,35 @@ impl Leaves for Valued<'_> {
     }
 }
 
+/// Like [`Valued`], in a trie that is folded at this depth.
+struct Folding<'a>(&'a Model, u32);
+
+impl Leaves for Folding<'_> {
+    type Contents = u32;
+
+    fn path(&self, leaf: u32) -> Path {
+        Slots.path(leaf)
+    }
+
+    fn contents(&self, leaf: u32) -> u32 {
+        Valued(self.0).contents(leaf)
+    }
+
+    fn hash(&self, contents: &u32) -> Hash {
+        Slots.hash(contents)
+    }
+
+    fn within(&self, prefix: Prefix) -> Vec<u32> {
+        let slots =
+            self.0.keys().filter(|&&slot| Prefix::of(&path(slot), prefix.depth()) == prefix);
+        slots.map(|&slot| u32::from(slot) << 8).collect()
+    }
+
+    fn fold_depth(&self) -> Option<u32> {
+        Some(self.1)
+    }
+}
+
 type Model = BTreeMap<u8, u32>;
 type Batch = BTreeMap<u8, Option<u8>>;
 
@@ -76,6 +107,12 @@ fn versions(forest: &mut Forest, batches: Vec<(usize, Batch)>) -> Vec<(Root, Mod
     versions
 }
 
+/// What turns one model into another, for [`Valued`] leaves.
+fn changes(from: &Model, to: &Model) -> Vec<(u32, bool)> {
+    let differing = (0..40).filter(|slot| from.get(slot) != to.get(slot));
+    differing.map(|slot| (u32::from(slot) << 8, to.contains_key(&slot))).collect()
+}
+
 fn batches() -> impl Strategy<Value = Vec<(usize, Batch)>> {
     let batch = prop::collection::btree_map(0..40u8, prop::option::of(0..3u8), 0..12);
     prop::collection::vec((any::<usize>(), batch), 1..12)
@@ -89,7 +126,7 @@ proptest! {
         while let Some((root, model)) = versions.pop() {
             let view = &mut forest.view(Slots);
             let expected = subtree_hash(&hashed(model.values().copied()), 0);
-            prop_assert_eq!(roomstate_trie::Nodes::hash(view, root), expected);
+            prop_assert_eq!(Nodes::hash(view, root), expected);
             for slot in 0..40 {
                 prop_assert_eq!(get(view, root, &path(slot)), Ok(model.get(&slot).copied()));
             }
@@ -116,7 +153,7 @@ proptest! {
         let mut view = forest.view(Slots);
         let root = view.blend([first.0, second.0], changes);
         let expected = subtree_hash(&hashed(wanted.values().copied()), 0);
-        prop_assert_eq!(roomstate_trie::Nodes::hash(&view, root), expected);
+        prop_assert_eq!(Nodes::hash(&view, root), expected);
         forest.release(versions.iter().map(|version| version.0).chain([root]));
         prop_assert_eq!(forest.branches(), 0);
     }
@@ -128,10 +165,6 @@ proptest! {
     ) {
         let versions = versions(&mut Forest::default(), batches);
         let [first, second, wanted] = picks.map(|pick| &versions[pick % versions.len()].1);
-        let changes = |from: &Model, to: &Model| {
-            let differing = (0..40).filter(|slot| from.get(slot) != to.get(slot));
-            differing.map(|slot| (u32::from(slot) << 8, to.contains_key(&slot))).collect()
-        };
         let mut forest = Forest::default();
         let roots = [first, second].map(|model| {
             forest.view(Valued(model)).update(Root::EMPTY, changes(&Model::new(), model))
@@ -139,7 +172,37 @@ proptest! {
         let mut view = forest.view(Valued(wanted));
         let root = view.blend(roots, [first, second].map(|model| changes(model, wanted)));
         let expected = subtree_hash(&hashed(wanted.values().copied()), 0);
-        prop_assert_eq!(roomstate_trie::Nodes::hash(&view, root), expected);
+        prop_assert_eq!(Nodes::hash(&view, root), expected);
+    }
+
+    #[test]
+    fn folded_tries_and_their_tops_have_the_hashes_and_leaves_of_whole_ones(
+        batches in batches(),
+        picks in any::<[usize; 3]>(),
+        mut depths in [0..7u32, 0..7u32],
+    ) {
+        let versions = versions(&mut Forest::default(), batches);
+        let [first, second, wanted] = picks.map(|pick| &versions[pick % versions.len()].1);
+        depths.sort_unstable();
+        let ([top_depth, fold_depth], mut forest) = (depths, Forest::default());
+        let [start, donor] = [first, second].map(|model| {
+            forest.view(Folding(model, fold_depth)).update(Root::EMPTY, changes(&Model::new(), model))
+        });
+        let first_top = forest.view(Folding(first, fold_depth)).top_changes([Root::EMPTY, start], top_depth);
+
+        let mut view = forest.view(Folding(wanted, fold_depth));
+        let updated = view.update(start, changes(first, wanted));
+        let blended = view.blend([start, donor], [first, second].map(|model| changes(model, wanted)));
+        let top = first_top.into_iter().chain(view.top_changes([start, updated], top_depth));
+        let top = BTreeMap::from_iter(top).into_iter().filter_map(|(bits, hash)| Some((bits, hash?)));
+        let planted = view.plant_top(&Vec::from_iter(top), top_depth);
+        for root in [updated, blended, planted] {
+            prop_assert_eq!(view.hash(root), subtree_hash(&hashed(wanted.values().copied()), 0));
+            let slots = wanted.keys().map(|&slot| u32::from(slot) << 8).collect();
+            prop_assert_eq!(leaves(&mut view, root, 0, usize::MAX), Ok(slots));
+        }
+        forest.release([start, donor, updated, blended, planted]);
+        prop_assert_eq!(forest.branches(), 0);
     }
 
     #[test]

@@ -1,11 +1,20 @@
-//! Tries of which only the top is in memory.
+//! Tries of which only the upper levels are in memory.
+//!
+//! Four branches in five lie in the lowest few levels. Whoever can list the leaves with a given
+//! prefix needs none of those: a small subtree is *folded*, which leaves its hash and no more. A
+//! change hashes it again from its leaves, and a read unfolds it.
 //!
 //! The *top* of a trie is the hash of each subtree at one depth. It is small enough to save often,
-//! and a trie can be made from it without reading a leaf. Each of its subtrees is then *folded*: a
-//! hash and no more. It is unfolded from [`Leaves::within`] when somebody first looks inside.
+//! and a trie can be made from it without reading a leaf, by leaving all those subtrees folded.
 
-use super::view::{Placed, split};
-use crate::{Change, Hash, Leaves, Path, Root, View};
+use std::ops::RangeInclusive;
+
+use super::TWIG_LEAVES;
+use crate::{Hash, Leaves, Path, Root, View};
+
+/// A subtree with more leaves stays unfolded, so that nobody can make each change to it costly by
+/// choosing paths that start alike.
+pub(super) const FOLDED_LEAVES: RangeInclusive<usize> = TWIG_LEAVES as usize + 1..=64;
 
 /// The paths that begin with the same few bits. As a number, it is those bits after a leading 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,14 +25,15 @@ pub struct Prefix(pub(super) u32);
 pub type TopEntry = (u32, Option<Hash>);
 
 impl Prefix {
-    /// No top lies deeper.
-    pub const MAX_DEPTH: u32 = 16;
-
     const ALL: Self = Self(1);
 
-    /// The first `depth` bits of a path.
-    pub fn of(Path([a, b, ..]): &Path, depth: u32) -> Self {
-        Self(u32::from_be_bytes([0, 1, *a, *b]) >> (Self::MAX_DEPTH - depth))
+    /// The first `depth` bits of a path, which are at most 30.
+    pub fn of(&Path([a, b, c, d, ..]): &Path, depth: u32) -> Self {
+        Self::of_bits(u32::from_be_bytes([a, b, c, d]), depth)
+    }
+
+    pub(super) fn of_bits(first_bits: u32, depth: u32) -> Self {
+        Self(((1 << 32 | u64::from(first_bits)) >> (u32::BITS - depth)) as u32)
     }
 
     /// How many bits it has.
@@ -71,31 +81,25 @@ impl<L: Leaves> View<'_, L> {
         root
     }
 
-    /// Unfolds the subtrees that these changes fall into. The view must be that of `root`, and this
-    /// must come before they are made.
-    pub fn unfold_for(&mut self, root: Root, changes: &[Change]) {
-        if self.forest.has_folded {
-            self.unfold_along(root, &self.place(changes), 0);
-        }
-    }
-
     /// # Panics
     /// If the leaves are not the ones that the hash covers. No answer may be built on those.
     pub(super) fn unfold(&mut self, node: Root) {
         let Some(prefix) = self.forest.folded(node) else { return };
-        let (planted, hash) = self.plant_within(prefix);
+        let (planted, hash) = self.plant_within(prefix, prefix.depth() + 1);
         assert_eq!(hash, *self.forest.kept_hash(node), "a folded subtree has other leaves");
         self.forest.unfold(node, planted);
     }
 
-    fn unfold_along(&mut self, node: Root, changes: &[Placed], depth: u32) {
-        if changes.is_empty() || !node.keeps_hash() || depth > Prefix::MAX_DEPTH {
-            return;
+    /// Whether a subtree has the right number of leaves to be folded.
+    pub(super) fn may_fold(&self, node: Root) -> bool {
+        let (mut pending, mut leaves) = (vec![node], 0);
+        while let Some(node) = pending.pop().filter(|_| leaves <= *FOLDED_LEAVES.end()) {
+            match node.keeps_hash() {
+                true => pending.extend(self.forest.children(node)),
+                false => leaves += node.few_leaves() as usize,
+            }
         }
-        self.unfold(node);
-        let ([left, right], (lefts, rights)) = (self.forest.children(node), split(changes, depth));
-        self.unfold_along(left, lefts, depth + 1);
-        self.unfold_along(right, rights, depth + 1);
+        FOLDED_LEAVES.contains(&leaves)
     }
 
     fn plant_top_within(
@@ -104,7 +108,7 @@ impl<L: Leaves> View<'_, L> {
         top: &[(u32, Hash)],
         depth: u32,
     ) -> (Root, Hash) {
-        let Some(&(_, hash)) = top.first() else { return self.plant_within(prefix) };
+        let Some(&(_, hash)) = top.first() else { return self.plant_within(prefix, 0) };
         let Some(shift) = depth.checked_sub(prefix.depth() + 1) else {
             return (self.forest.add_folded(prefix, hash), hash);
         };
@@ -114,8 +118,9 @@ impl<L: Leaves> View<'_, L> {
         self.join(children)
     }
 
-    fn plant_within(&mut self, prefix: Prefix) -> (Root, Hash) {
+    /// Nothing above the depth `fold_from` is folded.
+    pub(super) fn plant_within(&mut self, prefix: Prefix, fold_from: u32) -> (Root, Hash) {
         let leaves = self.leaves().within(prefix);
-        self.plant_unordered(leaves.into_iter(), prefix.depth())
+        self.plant_unordered(leaves.into_iter(), prefix.depth(), fold_from)
     }
 }

@@ -26,8 +26,6 @@ pub struct Forest {
     pools: [Pool; 2],
     /// By branch of the first pool. Walking and freeing never read these.
     hashes: Vec<Hash>,
-    /// Whether any subtree was ever folded.
-    has_folded: bool,
 }
 
 /// A subtree in a [`Forest`].
@@ -57,7 +55,7 @@ struct Branch {
 impl Default for Forest {
     fn default() -> Self {
         let pool = || Pool { branches: vec![Branch::default()], free: Vec::new() };
-        Self { pools: [pool(), pool()], hashes: vec![Hash::EMPTY], has_folded: false }
+        Self { pools: [pool(), pool()], hashes: vec![Hash::EMPTY] }
     }
 }
 
@@ -122,7 +120,6 @@ impl Forest {
     fn add_folded(&mut self, Prefix(prefix): Prefix, hash: Hash) -> Root {
         let branch = self.add_of_kind(Root(0), [Root::of_leaf(prefix); 2]);
         self.set_hash(branch, hash);
-        self.has_folded = true;
         branch
     }
 
