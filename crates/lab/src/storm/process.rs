@@ -69,6 +69,7 @@ impl Process {
         let Life { usage, cpu_seconds, .. } = &mut *self.life.lock();
         if let Some(look) = look {
             usage.memory_mib = usage.memory_mib.max(look.memory_mib);
+            usage.own_memory_mib = usage.own_memory_mib.max(look.own_memory_mib);
             usage.disk_mib = usage.disk_mib.max(disk_mib + look.disk_mib);
             usage.connections = usage.connections.max(look.connections);
             usage.cpu_seconds += (look.cpu_seconds - *cpu_seconds).max(0.0);
@@ -87,11 +88,16 @@ impl Process {
 /// The disk in it is that of the deleted files that the process still has open.
 fn look_at(process: &Path) -> Option<Usage> {
     let (status, stat) = (read(&process.join("status"))?, read(&process.join("stat"))?);
-    let peak_kib: f64 = status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
+    let mib = |name| {
+        let kib: f64 = status.split_once(name)?.1.split_whitespace().next()?.parse().ok()?;
+        Some(kib / 1024.0)
+    };
+    let memory_mib = mib("VmHWM:")?;
+    let own_memory_mib = memory_mib - mib("RssFile:")? - mib("RssShmem:")?;
     let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
     let ticks: f64 = times.filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
     let cpu_seconds = ticks / rustix::param::clock_ticks_per_second() as f64;
-    let mut usage = Usage { memory_mib: peak_kib / 1024.0, cpu_seconds, ..Usage::default() };
+    let mut usage = Usage { memory_mib, own_memory_mib, cpu_seconds, ..Usage::default() };
     for descriptor in fs::read_dir(process.join("fd")).ok()?.flatten() {
         let target = fs::read_link(descriptor.path()).unwrap_or_default();
         let target = target.to_string_lossy();

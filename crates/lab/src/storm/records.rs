@@ -189,6 +189,9 @@ pub struct Membership {
 pub struct Usage {
     pub server: usize,
     pub memory_mib: f64,
+    /// The same without the program's pages, which an empty server has too and all servers share.
+    #[serde(default)]
+    pub own_memory_mib: f64,
     pub disk_mib: f64,
     pub cpu_seconds: f64,
     pub connections: usize,

@@ -269,7 +269,9 @@ impl Outcome {
                 figures.push(Figure::new((&name, unit), target, usage.filter_map(value).map(Some)));
             }
         };
-        add("memory of", "MiB", [Some(350.0), Some(32.0), Some(700.0)], |it| Some(it.memory_mib));
+        add("memory of", "MiB", [Some(350.0), None, Some(700.0)], |it| Some(it.memory_mib));
+        let own = |it: &Usage| Some(it.own_memory_mib).filter(|mib| *mib > 0.0);
+        add("  without the program's pages, of", "MiB", [None, Some(32.0), None], own);
         add("disk of", "MiB", [Some(1024.0), None, Some(1024.0)], |it| Some(it.disk_mib));
         add("CPU of", "s", [None; 3], |it| Some(it.cpu_seconds));
         add("sockets of", "", [None; 3], |it| Some(it.connections as f64));
