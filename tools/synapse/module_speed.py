@@ -102,12 +102,15 @@ class Synapse:
             time.sleep(0.01)
 
     def take_at_rest(self, events, figure: str):
-        """Also notes the processor time until this Synapse is idle again."""
+        """Also notes the processor time until this Synapse is idle again, and the module's part."""
+        answering = metric(self.port, "roomstate_answer_seconds_total")
         before = self.rest()
         with self.watching_the_reactor() if figure == "first_fork" else nullcontext():
             for event in events:
                 self.take(event, figure + "_ms")
         self.figures[figure + "_cpu_s"].append(round(self.rest() - before, 2))
+        if seconds := metric(self.port, "roomstate_answer_seconds_total") - answering:
+            self.figures[figure + "_answering_ms"].append(round(1000 * seconds, 1))
 
     @contextmanager
     def watching_the_reactor(self):
@@ -220,7 +223,7 @@ def steps(room: LargeRoom, head, rounds: int):
         yield first + "merge", [head]
     near, far = chain(room, "near", head, NEAR * rounds), chain(room, "far", head, FAR * rounds)
     # In pieces, so that both Synapses meet the same load from whatever else the machine does.
-    for figure, events, piece in (("near_side", near, 10), ("far_side", far, FAR)):
+    for figure, events, piece in (("near_side", near, 10), ("far_side", far, 1)):
         for at in range(0, len(events), piece):
             yield figure, events[at : at + piece]
     yield "heal", [room.by_admin("m.room.message", None, {"body": "healed"}, [near[-1], far[-1]])]

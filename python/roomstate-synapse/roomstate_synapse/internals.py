@@ -35,6 +35,9 @@ SIGNATURES = {
     STORE + "_invalidate_caches_for_room_events": "self room_id",
     STORE + "_send_invalidation_to_replication": "self txn cache_name keys",
     STORE + "register_external_cached_function": "self cache_name func",
+    "synapse.storage.databases.state:StateGroupDataStore.store_state_group": (
+        "self event_id room_id prev_group delta_ids current_state_ids"
+    ),
     JOINING + "_make_and_verify_event": (
         "self target_hosts room_id user_id membership content params"
     ),

@@ -9,6 +9,7 @@ LABEL = "server_name"
 
 INSTALLED = Gauge("roomstate_installed", "1 unless the module has refused this Synapse", [LABEL])
 ANSWERS = Counter("roomstate_answers", "Answers that roomstate has worked out", [LABEL, "job"])
+ANSWER_SECONDS = Counter("roomstate_answer_seconds", "The time that those took", [LABEL, "job"])
 CHECKED = Counter("roomstate_checked", "Answers that Synapse has worked out too", [LABEL, "job"])
 CHECKED_SECONDS = Counter(
     "roomstate_checked_seconds", "The time that each took for those answers", [LABEL, "resolver"]
@@ -29,6 +30,7 @@ class Metrics:
     def __init__(self, server_name: str):
         self.installed = INSTALLED.labels(server_name)
         self.answers = partial(ANSWERS.labels, server_name)
+        self.answer_seconds = partial(ANSWER_SECONDS.labels, server_name)
         self.checked = partial(CHECKED.labels, server_name)
         self.checked_seconds = partial(CHECKED_SECONDS.labels, server_name)
         self.disagreements = DISAGREEMENTS.labels(server_name)

@@ -21,6 +21,8 @@ from .metrics import Metrics
 logger = logging.getLogger(__name__)
 
 EVENTS_AT_ONCE = 2000
+# Looking so many events up takes less time than handing that to a thread.
+FEW_EVENTS = 200
 BYTES_PER_ROOM = 8192
 BYTES_PER_GROUP = 150
 # A room that had to fall back is left to Synapse for this many times as long as the attempt took.
@@ -28,6 +30,10 @@ BYTES_PER_GROUP = 150
 PAUSE_FACTOR = 100
 # With more censored events than this to look at, it is simpler to drop the room.
 MOST_CENSORED = 1000
+# A mirror remembers the state groups that were stored since it was last used, up to so many
+# entries in all. It reads any further ones from the database.
+MOST_NOTED_ENTRIES = 2000
+BYTES_PER_NOTED_ENTRY = 300
 
 
 class Fallback(Exception):
@@ -39,7 +45,7 @@ class Fallback(Exception):
 
 
 class Mirror:
-    """One room. Only whoever has it from `Mirrors.use` may call it.
+    """One room. Only whoever has it from `Mirrors.use` may ask it for a state.
 
     `unsaved` maps IDs to the events that Synapse is about to store, as its own resolver gets them.
     """
@@ -52,16 +58,43 @@ class Mirror:
         self.censored: list[str] = []
         self._mirrors, self._stores, self._run = mirrors, mirrors.stores, mirrors.in_thread
         self._groups: dict[int, roomstate.State] = {}
+        # Groups that it has not been asked about yet: the group that each builds on, and its events.
+        self._noted: dict[int, tuple[int, list[str]]] = {}
+        self._noted_entries = 0
         self._current: tuple[int | None, roomstate.State] = (None, roomstate.EMPTY)
+
+    def note_group(self, group: int, base: int, event_ids: list[str]):
+        """Synapse has stored a group. Anybody may call this, at any time.
+
+        Only groups that lead back to one in memory are noted, since Synapse may delete any other.
+        """
+        entries = self._noted_entries + max(1, len(event_ids))
+        if entries <= MOST_NOTED_ENTRIES and (base in self._groups or base in self._noted):
+            self._noted[group], self._noted_entries = (base, event_ids), entries
 
     async def states_of_groups(self, groups: list[int], unsaved: dict) -> list[roomstate.State]:
         if any(group not in self._groups for group in groups):
-            found = await self._stores.state.db_pool.runInteraction(
-                "roomstate_read_groups", database.read_groups, groups, self._groups
-            )
+            found = self._take_noted(groups)
+            if unread := {it for it in groups if it not in self._groups} - {it[0] for it in found}:
+                found += await self._stores.state.db_pool.runInteraction(
+                    "roomstate_read_groups", database.read_groups, unread, self._groups
+                )
             await self._load([event_id for _, _, ids, _ in found for event_id in ids], unsaved)
             await self._run(self._add_groups, found)
         return [self._groups[group] for group in groups]
+
+    def _take_noted(self, groups: list[int]) -> list:
+        """What the notes have of `database.read_groups`'s answer. All notes are then forgotten."""
+        found = []
+        for group in groups:
+            chain = []
+            while group in self._noted:
+                base, event_ids = self._noted.pop(group)
+                chain.append((group, base, event_ids, []))
+                group = base
+            found.extend(reversed(chain))
+        self._noted, self._noted_entries = {}, 0
+        return found
 
     async def state_of_events(self, event_ids: list[str], unsaved: dict) -> roomstate.State:
         await self._load(event_ids, unsaved)
@@ -91,7 +124,8 @@ class Mirror:
         return await self._run(self.room.derive, base, event_ids, removed)
 
     def measure(self) -> int:
-        return BYTES_PER_ROOM + self.room.bytes() + BYTES_PER_GROUP * len(self._groups)
+        groups = BYTES_PER_GROUP * len(self._groups) + BYTES_PER_NOTED_ENTRY * self._noted_entries
+        return BYTES_PER_ROOM + self.room.bytes() + groups
 
     def _add_groups(self, found):
         for group, base, event_ids, removed in found:
@@ -102,7 +136,10 @@ class Mirror:
 
     async def _load(self, event_ids: list[str], unsaved: dict):
         """Gives the room those of these events and of their auth chains that it lacks."""
-        wanted = await self._run(self.room.missing, event_ids)
+        if len(event_ids) <= FEW_EVENTS:
+            wanted = self.room.missing(event_ids)
+        else:
+            wanted = await self._run(self.room.missing, event_ids)
         while wanted:
             batch, wanted[-EVENTS_AT_ONCE:] = set(wanted[-EVENTS_AT_ONCE:]), []
             events = [unsaved[event_id] for event_id in batch if event_id in unsaved]
@@ -207,6 +244,10 @@ class Mirrors:
             if idle is None or mirror.bytes > self._budget_bytes:
                 raise Fallback("memory", "raise `memory_mib` to make room for it")
             self.evict(idle, "memory")
+
+    def note_group(self, room_id: str, group: int, base: int, event_ids: list[str]):
+        if mirror := self._mirrors.get(room_id):
+            mirror.note_group(group, base, event_ids)
 
     def note_censored(self, room_id: str, event_id: str):
         if mirror := self._mirrors.get(room_id):

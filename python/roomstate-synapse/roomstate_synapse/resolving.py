@@ -73,6 +73,9 @@ class Resolver:
 
         leave_states_unread_in_handler(self._hs.get_state_handler())
 
+        self._store_group = self._stores.state.store_state_group
+        self._stores.state.store_state_group = self.store_group
+
         # Only the workers that write events have this.
         if persistence := self._hs.get_storage_controllers().persistence:
             self._synapse_delta = persistence._calculate_state_delta
@@ -83,6 +86,13 @@ class Resolver:
             self._api.looping_background_call(
                 self._report, REPORT_EVERY_MS, run_on_all_instances=True
             )
+
+    async def store_group(self, event_id, room_id, prev_group, delta_ids, current_state_ids) -> int:
+        """Tells the mirror what has changed. Of every hundredth group, Synapse stores all instead."""
+        group = await self._store_group(event_id, room_id, prev_group, delta_ids, current_state_ids)
+        if current_state_ids is None:
+            self._mirrors.note_group(room_id, group, prev_group, list(delta_ids.values()))
+        return group
 
     async def resolve(self, room_id, room_version, state_sets, event_map, state_res_store):
         """Resolves state groups, or the whole states that gaps and partial state give."""
@@ -123,10 +133,12 @@ class Resolver:
             ours = None
         if ours is None:
             return await job.by_synapse()
+        seconds = time.monotonic() - start
         self._metrics.answers(job.name).inc()
+        self._metrics.answer_seconds(job.name).inc(seconds)
         if random.random() >= self._config.cross_check:
             return ours
-        return await self._check(room_id, room_version, job, ours, time.monotonic() - start)
+        return await self._check(room_id, room_version, job, ours, seconds)
 
     async def _check(self, room_id: str, room_version: str, job, ours, our_seconds: float):
         start = time.monotonic()

@@ -86,6 +86,10 @@ pub(super) fn run(bench: &Bench, report: &mut Report) -> Result<()> {
     refused.push(("restart", lenient.has_true_state("restart")?));
     scene.liar.tell(None);
     ensure!(lenient.join_and_check("unwitnessed", &[home])?, "the lenient setting refuses");
+    let key = lenient.synapse.key.clone();
+    drop(lenient);
+    let without_module = Newcomer::start(&scene, "verifying", key, None)?;
+    ensure!(without_module.join_and_check("honest", &[home])?, "removing the module breaks a room");
     scene.roomstate_joins().context("roomstate joins through Synapse")?;
 
     let accepted = Vec::from_iter(refused.iter().filter(|it| !it.1).map(|it| it.0));
