@@ -6,7 +6,7 @@ import pkgutil
 from importlib.metadata import version
 
 # The releases on which `roomstate-lab module` has passed. Even a patch release may change the rules.
-KNOWN_RELEASES = ("1.162.0", "1.163.2", "1.167.1")
+KNOWN_RELEASES = ("1.162.0", "1.163.1", "1.163.2", "1.167.1")
 
 STATE = "synapse.state:"
 PERSISTENCE = "synapse.storage.controllers.persist_events:EventsPersistenceStorageController."

@@ -1,6 +1,7 @@
 # SPDX-License-Identifier: AGPL-3.0-or-later
 """Verifies joins of rooms on other servers, which may be stock Synapses.
 
+    beside make_join    the witnesses' keys are fetched, which opens the connections to them
     after make_join     the witnesses prove the hash of the state at the template's `prev_events`
     after send_join     all that the answer holds but members must be exactly that state's
     after /state_ids    so must the whole state that Synapse has worked out before the join
@@ -60,13 +61,14 @@ class Joins:
         A contact can keep them from vouching, by naming a parent that it withholds.
         """
         hosts, question = list(target_hosts), (room_id, user_id, membership, content, params)
-        first = made = await self._make_event(hosts, *question)
         if membership != "join":
-            return first
+            return await self._make_event(hosts, *question)
+        keys = self._witnesses.fetch_keys()
+        first = made = await self._make_event(hosts, *question)
         for tries_left in reversed(range(MOST_CONTACTS)):
             contact, join, _ = made
             try:
-                self._proven[join.event_id] = await self._witnesses.prove(join, contact)
+                self._proven[join.event_id] = await self._witnesses.prove(join, contact, keys)
                 return made
             except Unvouched as error:
                 unvouched = error

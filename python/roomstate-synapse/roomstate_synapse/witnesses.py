@@ -7,6 +7,7 @@ import logging
 import os
 from collections import defaultdict
 from dataclasses import asdict, dataclass
+from functools import partial
 from pathlib import Path
 from urllib.parse import quote
 
@@ -14,6 +15,7 @@ import roomstate
 from synapse.api.errors import HttpResponseException
 from synapse.logging.context import PreserveLoggingContext
 from synapse.module_api import make_deferred_yieldable, run_in_background
+from synapse.util.async_helpers import ObservableDeferred
 from twisted.internet.defer import Deferred, DeferredList
 
 from .config import Config
@@ -22,7 +24,11 @@ from .metrics import Metrics
 logger = logging.getLogger(__name__)
 
 # A witness waits three seconds for events that are on their way to it.
-TIMEOUT_MS = 5000
+REQUEST_OPTIONS = {"timeout": 5000, "ignore_backoff": True}
+KEYS_PATH = "/_matrix/key/v2/server"
+
+# By witness: what will give its pairs of key ID and key, or else an exception.
+Keys = dict[str, ObservableDeferred]
 
 
 @dataclass(frozen=True)
@@ -47,7 +53,20 @@ class Witnesses:
         self._api, self._config, self._metrics = api, config, metrics
         self._client = api._hs.get_federation_http_client()
 
-    async def prove(self, join, contact: str) -> Proof:
+    def fetch_keys(self) -> Keys:
+        """Starts to fetch each witness's keys. That also opens the connection for `prove`."""
+
+        async def fetch(witness: str):
+            try:
+                published = await self._client.get_json(witness, KEYS_PATH, **REQUEST_OPTIONS)
+                return [(key_id, it["key"]) for key_id, it in published["verify_keys"].items()]
+            except Exception as error:
+                return error
+
+        start = partial(self._api.run_as_background_process, "roomstate_fetch_keys", fetch)
+        return {witness: ObservableDeferred(start(witness)) for witness in self._config.witnesses}
+
+    async def prove(self, join, contact: str, keys: Keys) -> Proof:
         """Takes one round trip, and returns as soon as enough agree. The contact does not count."""
         if join.room_version.identifier not in roomstate.ROOM_VERSIONS:
             raise Unvouched("roomstate does not know the room's version", suspects_contact=False)
@@ -60,7 +79,7 @@ class Witnesses:
 
         async def hear(witness: str):
             try:
-                hashes = await self._ask(witness, join, contact)
+                hashes = await self._ask(witness, join, contact, keys)
             except Exception as error:
                 failures[witness] = error
                 return
@@ -88,22 +107,16 @@ class Witnesses:
             suspects_contact=len(self._config.witnesses) - absent >= self._config.threshold,
         )
 
-    async def _ask(self, witness: str, join, contact: str) -> tuple[str, str]:
-        parents, options = list(join.prev_event_ids()), {"timeout": TIMEOUT_MS}
-        options["ignore_backoff"] = True
+    async def _ask(self, witness: str, join, contact: str, keys: Keys) -> tuple[str, str]:
+        # Asking before the keys have come would open a second connection, and take longer.
+        own_keys = await make_deferred_yieldable(keys[witness].observe())
+        if isinstance(own_keys, Exception):
+            raise own_keys
+        parents = list(join.prev_event_ids())
         path = f"/_roomstate/v1/rooms/{quote(join.room_id, safe='')}/join_proof"
         question = {"data": {"heads": parents}, "args": {"via": contact}}
-        requests = [
-            run_in_background(self._client.post_json, witness, path, **question, **options),
-            run_in_background(self._client.get_json, witness, "/_matrix/key/v2/server", **options),
-        ]
-        replies = await make_deferred_yieldable(DeferredList(requests, consumeErrors=True))
-        for has_succeeded, reply in replies:
-            if not has_succeeded:
-                reply.raiseException()
-        (_, answer), (_, published) = replies
-        keys = [(key_id, it["key"]) for key_id, it in published["verify_keys"].items()]
-        return roomstate.check_join_proof(answer["proof"], parents, witness, keys)
+        answer = await self._client.post_json(witness, path, **question, **REQUEST_OPTIONS)
+        return roomstate.check_join_proof(answer["proof"], parents, witness, own_keys)
 
 
 def is_not_found(error: Exception) -> bool:
