@@ -5,13 +5,27 @@ and took 21 s on one core and no less on eight. The targets were 120 MB, 12 s on
 
 **The decision.** The certificate leaves out what earlier frames have said, and carries untrusted hints that cut it into segments.
 The verifier first reads all events, and then resolves the segments side by side and checks every hint.
-@SUMMARY@
+**The size is met, at 119 MB. Both times are missed: one core takes 13 to 15 s, and eight took 7 s at best on an overloaded machine.**
 
     roomstate-lab generate --scale 1 --seed 1 --out room
     roomstate prove room/events.jsonl --keys room/keys.json --after-file heads.json --notes room/notes.jsonl --out cert
     roomstate verify cert --keys room/keys.json --after-file heads.json --threads 1      # or 8
 
-@TABLE@
+`heads.json` lists the manifest's heads. Old and new took turns on 32 virtual cores **with a load of 74 to 103**, so eight threads never had eight cores.
+No run was made on a quiet machine. All gave the same state hash.
+
+| Seconds, in three runs | Wall | Processor | Peak MiB |
+|---|---|---|---|
+| Before, one thread | 23.1, 23.4, 21.2 | 21.0, 22.1, 20.6 | 330 |
+| Now, one thread | 15.9, 15.4, 18.1 | 14.3, 15.0, 13.3: **0.68, 0.68 and 0.65** of before | 375 |
+| Before, eight threads | 21.7, 22.1, 22.5 | 20.4, 22.0, 22.4 | 330 |
+| Now, eight threads | 9.4, 7.7, 7.0: **0.43, 0.35 and 0.31** of before | 23.3, 20.7, 20.5 | 549 to 565 |
+| The same, between the runs on one thread | 8.5, 10.8, 14.0 | 19.1, 19.6, 19.3 | 545 to 549 |
+
+Memory has grown: the thread that computes IDs has a copy of them, and each resolving thread has its own states.
+
+One real join without witnesses was verified after 25 s under that load, making and sending the certificate included. It was `roomstate join --trial --keys …`
+over loopback, through a server that had imported the room with its notes.
 
 All other figures here come from a small driver around the same verifier, on the same machine at a load of 20 to 55. There one binary
 varied by a third from run to run, so trust the shares of a profile more than the seconds.
@@ -70,7 +84,7 @@ took up to 330 ms each.
 
 I guessed wrong twice. Making every hinted state from one pinned state did not help, and neither did dropping the merges that were kept from
 the previous segment. What helped was to look up equal nodes whenever a state is counted afresh, as large writes already did, and to begin each segment with
-empty arrays. That also took the peak on eight threads from about 760 MiB to 540.
+empty arrays. That also took the peak on eight threads from about 760 MiB to 550.
 
 ## One core
 
