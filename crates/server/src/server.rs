@@ -85,7 +85,7 @@ impl Server {
     pub fn open_on(settings: Settings, carrier: Option<Carrier>) -> Result<Arc<Self>> {
         settings.check()?;
         let data = settings.data.clone();
-        let (context, client) = Context::open(settings, carrier, Box::new(AssumedGaps))
+        let (context, client) = Context::open(settings, carrier)
             .with_context(|| format!("cannot use {}", data.display()))?;
         let (settings, keyring) = (&context.settings, context.keys.keyring().clone());
         let convictions =
@@ -94,7 +94,9 @@ impl Server {
         let witness_client =
             witness::WitnessClient::new(client.clone(), keyring.clone(), convictions);
         let unfinished = join::unfinished_rooms(&context.records)?;
-        let rooms = Rooms::find(context.clone(), |room_id| unfinished.contains(room_id))?;
+        let rooms = Rooms::find(context.clone(), Arc::new(AssumedGaps), |room_id| {
+            unfinished.contains(room_id)
+        })?;
         let disputes = witness::Disputes::new(client.clone(), rooms.clone(), witnessing.clone());
         let join_parts = join::Parts {
             client: client.clone(),

@@ -5,21 +5,12 @@
 //! membership usually means a few invites, and the closure's counts show that none was left out.
 
 use hashbrown::HashMap;
-use roomstate_event::EventId;
 use roomstate_resolve::{Event, Roots, SETTINGS, World};
 
 use super::partial::Partial;
+use super::transcript::Cited;
 use crate::Invalid;
 use crate::invalid::require;
-
-/// An event in one closure.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Cited {
-    /// The closure is that of the state after this event.
-    pub after: EventId,
-    /// The event in it.
-    pub event: EventId,
-}
 
 impl Partial<'_> {
     /// Whether the source shows that `event` is no setting, and that none in the closure of `state`

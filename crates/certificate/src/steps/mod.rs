@@ -9,18 +9,18 @@ mod citers;
 mod contents;
 mod fraud;
 mod partial;
-mod reading;
+mod plan;
 mod transcript;
 mod wrong_room;
 
-pub use certificate::{Anchor, Conditional, Plan, prove};
-pub use citers::Cited;
-pub use contents::{Case, Draft};
-pub use fraud::{Accusation, check_fraud, prove_fraud, room_of_fraud};
-pub(crate) use reading::Tries;
-pub(crate) use transcript::Recorder;
-pub use transcript::{Source, Transcript, TrieLeaf, TrieNode};
-pub use wrong_room::prove_wrong_room;
+pub use self::certificate::{Conditional, prove};
+pub use self::contents::{Case, Draft};
+pub use self::fraud::{Accusation, check_fraud, prove_fraud, room_of_fraud};
+pub(crate) use self::partial::reading::Tries;
+pub use self::plan::{Anchor, Plan};
+pub(crate) use self::transcript::Recorder;
+pub use self::transcript::{Cited, Source, Transcript, TrieLeaf, TrieNode};
+pub use self::wrong_room::prove_wrong_room;
 
 /// The size of the largest certificate of steps. A merge of 50,000 conflicts takes half of it.
 pub const MAX_BYTES: usize = 256 << 20;

@@ -8,7 +8,7 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{ClosureLeaf, Record, state_leaf};
 use roomstate_trie::{Hash, Node, Path};
 
-use super::{Cited, MAX_EVENTS, MAX_NAMED, MAX_NODES};
+use super::{MAX_EVENTS, MAX_NAMED, MAX_NODES};
 use crate::invalid::require;
 use crate::wire::{Decoder, Encoder};
 use crate::{Invalid, RoomRef, authorship};
@@ -56,6 +56,15 @@ pub struct Transcript {
 pub(crate) struct Recorder<'a> {
     pub source: &'a mut dyn Source,
     pub transcript: Transcript,
+}
+
+/// An event in one closure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Cited {
+    /// The closure is that of the state after this event.
+    pub after: EventId,
+    /// The event in it.
+    pub event: EventId,
 }
 
 pub(super) fn hash_of(node: &TrieNode) -> Hash {

@@ -15,7 +15,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
 use super::clients::Clients;
-use super::nemesis::Fault;
+use super::fault::Fault;
 use super::profile::Profile;
 use super::record::Asked;
 use super::rooms::MAIN;

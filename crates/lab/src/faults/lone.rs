@@ -17,9 +17,9 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::cast::Cast;
-use super::check::Promise;
 use super::clients::Clients;
-use super::nemesis::Fault;
+use super::fault::Fault;
+use super::promise::Promise;
 use super::record::{Got, Injected};
 use super::reply::parse;
 use super::supervisor::Supervisor;

@@ -4,7 +4,6 @@
 //! up after a while and heed no retry hint. Only what is answered in time counts as useful.
 
 use std::collections::VecDeque;
-use std::fmt::{self, Display};
 use std::io;
 use std::ops::Range;
 use std::time::Duration;
@@ -14,13 +13,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use roomstate_event::Pdu;
-use serde::Serialize;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, interval, timeout};
 
 use super::answer::Answer;
 use super::clients::{Clients, PATIENCE};
+use super::figures::Figures;
 use super::record::{Asked, Got, Proof};
 use super::reply::{acknowledgement, parse, require_ok};
 use super::rooms::MAIN;
@@ -35,21 +34,6 @@ const EVENTS_PER_POST: usize = 20;
 const POST_EVERY: usize = 3;
 /// About as many as one address has ports for. Past this, fewer requests are offered.
 const MOST_OPEN: usize = 20_000;
-const LEAST_SHARE_OF_PEAK: f64 = 0.8;
-const LEAST_SHARE_AFTERWARDS: f64 = 0.95;
-const MOST_GROWTH_MIB: f64 = 256.0;
-
-/// Requests a second, and the server's peak memory.
-#[derive(Clone, Debug, Serialize)]
-pub struct Figures {
-    peak: f64,
-    offered: f64,
-    useful: f64,
-    /// The share that was answered of a light load, soon after.
-    afterwards: f64,
-    mib_before: f64,
-    mib_after: f64,
-}
 
 struct Overload<'a> {
     clients: &'a Clients,
@@ -204,30 +188,5 @@ impl Overload<'_> {
         let bytes =
             text.lines().find_map(|line| line.strip_prefix("roomstate_peak_resident_bytes "));
         Ok(bytes.context("no metric of memory")?.parse::<f64>()? / f64::from(1 << 20))
-    }
-}
-
-impl Figures {
-    /// Whether the server stayed useful and small, and recovered.
-    pub fn are_good(&self) -> bool {
-        self.useful >= LEAST_SHARE_OF_PEAK * self.peak
-            && self.afterwards >= LEAST_SHARE_AFTERWARDS
-            && self.mib_after <= self.mib_before + MOST_GROWTH_MIB
-    }
-}
-
-impl Display for Figures {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { peak, offered, useful, afterwards, mib_before, mib_after } = self;
-        write!(
-            f,
-            "at most {peak:.0} requests a second; of {offered:.0} offered, {useful:.0} were useful "
-        )?;
-        write!(
-            f,
-            "({:.0}% of that peak); {mib_before:.0} to {mib_after:.0} MiB; ",
-            100.0 * useful / peak
-        )?;
-        write!(f, "afterwards {:.1}% answered", 100.0 * afterwards)
     }
 }

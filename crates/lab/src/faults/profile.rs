@@ -6,7 +6,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::nemesis::Fault::{self, *};
+use super::fault::Fault;
+use super::fault::Fault::*;
 
 /// The sizes, rates and lengths of the scenario. Times without a unit in their type are in
 /// milliseconds. A `think` is a mean, and a range is drawn from evenly.

@@ -8,12 +8,13 @@ use std::io::{BufWriter, Write};
 use std::ops::Range;
 use std::path::Path;
 
+use anyhow::Result;
 use roomstate_event::EventId;
 use serde::Serialize;
 
-use super::check::Promise;
-use super::nemesis::Fault;
-use super::overload::Figures;
+use super::fault::Fault;
+use super::figures::Figures;
+use super::promise::Promise;
 
 pub type Micros = u64;
 

@@ -7,9 +7,10 @@ use std::path::PathBuf;
 use clap::ValueEnum;
 use serde::Serialize;
 
-use super::check::{Findings, Promise, seconds};
-use super::nemesis::Fault;
-use super::overload::Figures;
+use super::check::{Findings, seconds};
+use super::fault::Fault;
+use super::figures::Figures;
+use super::promise::Promise;
 use super::record::{Asked, Call, Got, Proof, Record};
 
 /// How many breaches of one promise are spelled out.

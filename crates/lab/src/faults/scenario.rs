@@ -13,13 +13,14 @@ use tokio::time::{Instant, timeout_at};
 
 use super::abuse::Abuse;
 use super::cast::{Cast, Servers};
-use super::check::{self, Findings, Oracle, Promise};
+use super::check::{self, Findings, Oracle};
 use super::clients::{Clients, Wanted};
 use super::ending::Ending;
 use super::load::Load;
 use super::lone::Lone;
 use super::nemesis::{Dealing, Nemesis};
 use super::profile::Profile;
+use super::promise::Promise;
 use super::record::{Call, Micros, Record};
 use super::rooms::{Due, MAIN, Rooms, TestRoom};
 use super::supervisor::Supervisor;

@@ -33,6 +33,8 @@ pub struct Report {
     pub other_join_ms: Spread,
     /// The joins whose parents were too new for a witness on their own side of the partition.
     pub too_new_joins: usize,
+    /// Those of them that began in the 30 seconds after the heal.
+    pub too_new_after_heal: usize,
     /// The joins that were verified, but stale.
     pub stale_joins: usize,
     /// The templates that each newcomer has asked for.
@@ -93,6 +95,7 @@ impl Report {
         };
         Self {
             join_ms: joins.clone().map(wait_ms).collect(),
+            too_new_after_heal: after_heal.clone().filter(|it| it.1.was_too_new).count(),
             join_ms_after_heal: after_heal.map(wait_ms).collect(),
             other_join_ms: others.map(wait_ms).collect(),
             too_new_joins: joins.clone().filter(|it| it.1.was_too_new).count(),
@@ -172,8 +175,11 @@ impl fmt::Display for Report {
             self.large_merges.iter().take(40).map(|ms| format!("{:.1}", *ms as f64 / 1000.0)),
         );
         let (events, large, stale) = (self.events, self.large_merges.len(), self.stale_joins);
-        let too_new = self.too_new_joins;
-        writeln!(out, "{stale} joins were stale, and {too_new} too new for a witness.")?;
+        let (too_new, after_heal) = (self.too_new_joins, self.too_new_after_heal);
+        writeln!(
+            out,
+            "{stale} joins were stale, and {too_new} too new for a witness, {after_heal} of those after the heal."
+        )?;
         writeln!(out, "{large} of {events} events were large merges.")?;
         writeln!(out, "The first were made so many seconds after the heal: {}", seconds.join(" "))
     }

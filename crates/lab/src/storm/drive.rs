@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::api::Api;
 use super::cast::Cast;
+use super::clock::Clock;
 use super::fleet::{Fleet, until_ready};
 use super::inbox::Readers;
 use super::network::Network;
@@ -23,23 +24,6 @@ use super::records::{Answer, Goals, Join, Outage, Record, Recorder, User, place_
 use super::schedule::{Blow, Fault};
 
 const RETRY: Duration = Duration::from_millis(250);
-
-/// The storm's time.
-#[derive(Clone, Copy)]
-pub struct Clock {
-    pub start: Instant,
-}
-
-impl Clock {
-    pub fn at(self, ms: u64) -> Instant {
-        self.start + Duration::from_millis(ms)
-    }
-
-    /// To a tenth of a millisecond.
-    pub fn now_ms(self) -> f64 {
-        (self.start.elapsed().as_micros() / 100) as f64 / 10.0
-    }
-}
 
 pub struct Driver<'a> {
     pub cast: &'a Cast,

@@ -8,7 +8,8 @@ use anyhow::Result;
 use futures::future::{FutureExt, join_all, pending};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use super::drive::{Clock, Driver};
+use super::clock::Clock;
+use super::drive::Driver;
 use super::fleet::{Fleet, Yard};
 use super::inbox::Readers;
 use super::network::Network;

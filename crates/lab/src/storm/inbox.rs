@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::api::Api;
 use super::cast::Cast;
-use super::drive::Clock;
+use super::clock::Clock;
 
 const RETRY: Duration = Duration::from_millis(250);
 

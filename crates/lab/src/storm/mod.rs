@@ -9,6 +9,7 @@
 mod api;
 mod args;
 mod cast;
+mod clock;
 mod delivery;
 mod drive;
 mod figure;

@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio::time::Instant;
 
 use super::cast::Cast;
-use super::drive::Clock;
+use super::clock::Clock;
 use crate::loopback::{Fate, Hop, Links, serve_proxy};
 
 /// 200 Mbit/s.

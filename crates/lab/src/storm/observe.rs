@@ -13,7 +13,7 @@ use tokio::time::sleep;
 
 use super::api::Api;
 use super::cast::Cast;
-use super::drive::Clock;
+use super::clock::Clock;
 use super::inbox::Authors;
 use super::records::{Record, Timeline};
 use super::stock::{Preamble, Stock, VERSION};

@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, sleep_until, timeout};
 
 use super::cast::Cast;
-use super::drive::Clock;
+use super::clock::Clock;
 use super::records::{Record, Recorder};
 
 const PATIENCE: Duration = Duration::from_secs(60);

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::client::failure;
-use super::newcomer::Parts;
+use super::parts::Parts;
 use super::verified::invalid;
 use crate::JobError;
 use crate::member::Member;

@@ -8,9 +8,9 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rand::SeedableRng;
-use roomstate_certificate::{At, Policy, Signed, Trust};
+use roomstate_certificate::{At, Signed, Trust};
 use roomstate_event::{EventId, Pdu, RoomId, ServerName};
-use roomstate_federation::{Client, KeyDocument, now, sleep_until};
+use roomstate_federation::{KeyDocument, now, sleep_until};
 use roomstate_protocol::join::{
     Action, Config, Delivery, Failure, Input, Joined, Newcomer, NotJoined, TemplateQuery,
     TemplateResponse, Welcome,
@@ -20,40 +20,14 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::client::{self, failure};
-use super::verified::{VerifiedJoin, invalid};
+use super::parts::Parts;
+use super::verified::{Passed, VerifiedJoin, invalid};
 use super::{history, saved};
-use crate::keys::KeyStore;
-use crate::witness::{Disputes, Inquiry, WitnessClient};
-use crate::{JobError, Records, Stop};
-
-/// The parts of a server that stage 1 needs.
-#[derive(Clone)]
-pub struct Parts {
-    /// For requests to contacts and residents.
-    pub client: Client,
-    /// The keys that count in each room.
-    pub keys: KeyStore,
-    /// Asks this server's witnesses.
-    pub witnesses: WitnessClient,
-    /// Which witnesses count and how many are needed, if the operator has named any.
-    pub policy: Option<Policy>,
-    /// Pursues those who sign what is wrong.
-    pub disputes: Disputes,
-    /// Where joins are saved.
-    pub records: Records,
-    /// Runs the joins' tasks.
-    pub stop: Stop,
-}
+use crate::JobError;
+use crate::witness::Inquiry;
 
 /// The residents that have answered a join event with a welcome.
 pub(super) type Holders = Arc<Mutex<BTreeSet<Delivery>>>;
-
-/// A join that has passed stage 1.
-pub(super) struct Passed {
-    pub verified: VerifiedJoin,
-    pub joined: Joined,
-    pub certificate_bytes: u64,
-}
 
 /// What the requests and checks of one join share.
 struct JoinContext {

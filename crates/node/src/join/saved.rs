@@ -10,11 +10,9 @@ use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use super::newcomer::Passed;
-use super::verified::{SealedJoin, VerifiedJoin};
+use super::verified::{Passed, SealedJoin, VerifiedJoin};
 use super::{JoinStatus, Stage};
-use crate::JobError;
-use crate::Records;
+use crate::{JobError, Records};
 
 /// A [`Saved`] for each room ID.
 const JOINS_TABLE: &str = "joins";

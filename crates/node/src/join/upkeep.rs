@@ -9,7 +9,8 @@ use roomstate_protocol::join::Failure;
 use roomstate_protocol::{Backoff, Timers};
 use tokio::time::sleep;
 
-use super::newcomer::{Parts, holders_of};
+use super::newcomer::holders_of;
+use super::parts::Parts;
 use super::{Join, JoinStatus, Saved, Stage, VerifiedJoin, Withdrawal, client};
 use crate::rooms::membership_of;
 use crate::witness::Convictions;

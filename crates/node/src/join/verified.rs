@@ -6,7 +6,7 @@ use roomstate_certificate::{
     At, Basis, Conditional, Finding, Invalid, Link, Signed, Trust, Verified,
 };
 use roomstate_event::{Pdu, ServerName};
-use roomstate_protocol::join::{Failure, Welcome, first_entries};
+use roomstate_protocol::join::{Failure, Joined, Welcome, first_entries};
 
 /// All that stage 1 has established.
 #[derive(Clone, Debug)]
@@ -39,6 +39,13 @@ pub struct SealedJoin {
     pub statements: Vec<Signed>,
     /// The sender's certificate. It is empty if the sender speaks only Matrix.
     pub certificate: Vec<u8>,
+}
+
+/// A join that has passed stage 1.
+pub(super) struct Passed {
+    pub verified: VerifiedJoin,
+    pub joined: Joined,
+    pub certificate_bytes: u64,
 }
 
 impl VerifiedJoin {

@@ -9,7 +9,6 @@ mod seek;
 mod status;
 mod stored;
 mod succession;
-mod verified;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -25,11 +24,11 @@ use tokio::sync::{mpsc, watch};
 
 pub use self::operator::OperatorError;
 pub use self::room::RoomKeys;
+pub use self::room::verified::{Unverified, Verified};
 pub(crate) use self::seek::{DocumentPage, DocumentQuery};
 pub use self::status::{KeyStatus, WantedKey};
 pub(crate) use self::stored::pin;
 pub use self::succession::create_successor;
-pub use self::verified::{Unverified, Verified};
 use crate::{Records, Settings};
 
 /// Documents that wait to be compared with our own sources. More are not compared.

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use super::paging::Wanted;
 use super::progress::{ANCHORS, Progress};
-use super::{Inner, Member, MemberError, TIMERS, View, timeline};
+use super::{Inner, Member, MemberError, TIMERS, View, entries};
 use crate::witness::Inquiry;
 
 /// A state with its certificate.
@@ -88,9 +88,7 @@ impl Member {
 
     /// An event of the room, from the timeline or else from a resident.
     pub async fn event(&self, id: EventId) -> Result<SealedEvent, MemberError> {
-        match self
-            .read(move |member, database, _| timeline::entry_of(member, database, &id))
-            .await?
+        match self.read(move |member, database, _| entries::entry_of(member, database, &id)).await?
         {
             Some((_, entry)) => Ok(entry.event),
             None => self.fetch_event(&self.ask_witnesses(&At::Event(id)).await?).await,
@@ -236,7 +234,7 @@ fn way_to(
     database: &mut Database,
     id: &EventId,
 ) -> io::Result<(Option<Record>, Option<Way>)> {
-    let Some((position, entry)) = timeline::entry_of(member, database, id)? else {
+    let Some((position, entry)) = entries::entry_of(member, database, id)? else {
         return Ok((None, None));
     };
     let stored = database.get(ANCHORS, &member.tables.key(entry.anchor.to_be_bytes()))?;
@@ -252,7 +250,7 @@ fn way_to(
         && let Some((next, child)) = unvisited.pop_front()
     {
         if !visited.contains_key(&next)
-            && let Some((at, found)) = timeline::entry_of(member, database, &next)?
+            && let Some((at, found)) = entries::entry_of(member, database, &next)?
             && at >= position
         {
             unvisited.extend(found.event.record.prev.iter().map(|link| (link.id, Some(next))));

@@ -30,7 +30,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::residents::Miss;
-use super::{Inner, Member, TIMERS, View, paging, timeline};
+use super::{Inner, Member, TIMERS, View, entries, paging, timeline};
 use crate::witness::Inquiry;
 
 /// A feeder gets no more of a member's line than this, nor more than a fifth of its core.
@@ -333,7 +333,7 @@ fn take(
     lacking.extend(timeline::unknown_among(member, database, seals.iter().copied())?);
     lacking.retain(|link: &Link| !held.contains(&link.id));
     for link in blank {
-        let entry = timeline::entry_of(member, database, &link.id)?;
+        let entry = entries::entry_of(member, database, &link.id)?;
         lacking.extend(entry.filter(|(_, entry)| entry.is_blank()).map(|_| link));
     }
     view.confirm(member, database, |id| below.contains(id))?;

@@ -7,9 +7,13 @@
 
 mod answers;
 mod discretion;
+mod ending;
+mod entries;
 mod error;
+mod extent;
 mod following;
 mod invites;
+mod outgoing;
 mod paging;
 mod progress;
 mod redactions;
@@ -38,13 +42,13 @@ use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 
 pub use self::answers::Proven;
+pub use self::ending::Ending;
 pub use self::error::MemberError;
+pub(crate) use self::extent::Cursor;
+use self::outgoing::Outgoing;
 pub(crate) use self::paging::going_back;
-pub use self::progress::Ending;
 use self::progress::{Progress, Tables};
 pub use self::residents::Chunk;
-use self::sending::Outgoing;
-pub(crate) use self::timeline::Cursor;
 use self::whole_state::WholeState;
 pub(crate) use self::whole_state::remove_whole_state;
 use crate::author::retries::Refusals;
@@ -458,7 +462,7 @@ impl Member {
     }
 
     /// Ends the member's tasks and deletes its rows. Returns its timeline, which is now empty.
-    async fn erase(&self) -> Result<timeline::Extent, MemberError> {
+    async fn erase(&self) -> Result<extent::Extent, MemberError> {
         self.closed.cancel();
         self.read(|member, database, view| {
             let mut extent = view.progress.timeline;

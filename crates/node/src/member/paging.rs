@@ -13,13 +13,13 @@ use roomstate_room::Reach;
 use roomstate_store::Database;
 use tokio::time::sleep;
 
-use super::progress::{Ending, Gap, Progress, ids_of};
+use super::ending::Ending;
+use super::extent::LARGEST_GAP;
+use super::progress::{Gap, Progress, ids_of};
 use super::residents::Miss;
 use super::{Inner, Member, MemberError, TIMERS, View, timeline};
 use crate::rooms::{membership_of, reach_under};
 
-/// A gap of more events than this is left unfilled. The backlog of a long partition fits.
-pub(super) const LARGEST_GAP: usize = 40_000;
 /// Gaps are filled no faster than this. After a heal all members have one at the same moment, and
 /// the residents' uplinks must stay free for joins.
 const BYTES_A_SECOND: u32 = 1 << 20;

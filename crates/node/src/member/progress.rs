@@ -13,7 +13,6 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
 
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{At, Checkpoint, Link};
@@ -25,8 +24,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Beginning;
 use super::discretion::Discretion;
-use super::sending::Outgoing;
-use super::timeline::Extent;
+use super::ending::Ending;
+use super::extent::Extent;
+use super::outgoing::Outgoing;
 
 const ROOMS: &str = "member rooms";
 const PROGRESS: &str = "member progress";
@@ -72,45 +72,6 @@ pub(super) struct Gap {
     pub held: Vec<EventId>,
     /// How many events have been fetched for it.
     pub fetched: usize,
-}
-
-/// How a membership has ended.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Ending {
-    /// The witnesses have said that this server is no longer in the room. This user's event has
-    /// removed it, unless state resolution has.
-    Removed(Option<String>),
-    /// The join has been shown to be wrong, so nothing that followed from it can be trusted.
-    Refuted,
-    /// This server has become a resident.
-    Resident(#[serde(with = "shared")] Arc<Handover>),
-}
-
-/// What lets a client that follows the timeline carry on from a member's to a resident's.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Handover {
-    /// The member's last events, and then those of the room that it had not got yet.
-    pub events: Vec<EventId>,
-    /// The position of the first of them in the member's timeline.
-    pub first: u64,
-    /// Whether the member lacked more events than could be listed.
-    #[serde(default)]
-    pub is_limited: bool,
-    /// The room's newest event at that moment.
-    pub newest: EventId,
-}
-
-/// An ending is cloned for every request, and a handover can list a whole heal.
-mod shared {
-    use super::*;
-
-    pub fn serialize<S: serde::Serializer>(it: &Handover, to: S) -> Result<S::Ok, S::Error> {
-        it.serialize(to)
-    }
-
-    pub fn deserialize<'a, D: serde::Deserializer<'a>>(from: D) -> Result<Arc<Handover>, D::Error> {
-        Handover::deserialize(from).map(Arc::new)
-    }
 }
 
 /// The keys of one room's rows.

@@ -9,8 +9,8 @@ use roomstate_event::{EventId, Pdu};
 use roomstate_room::{Reach, is_kept_whole};
 use roomstate_store::Database;
 
+use super::entries::{Entry, entry_of, store};
 use super::progress::REDACTED;
-use super::timeline::{Entry, entry_of, store};
 use super::{Cursor, Inner, Member, MemberError};
 use crate::rooms::reach_under;
 

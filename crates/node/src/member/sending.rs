@@ -13,6 +13,7 @@ use roomstate_store::Database;
 use serde_json::value::RawValue;
 use tokio::time::{sleep, timeout};
 
+use super::outgoing::Outgoing;
 use super::paging::Wanted;
 use super::progress::{OUTBOX, TRANSACTIONS};
 use super::residents::Miss;
@@ -28,30 +29,6 @@ const MAX_GIVEN_UP: usize = 4096;
 /// A transaction ID is remembered for a day. Older ones are cleared out at one send in so many.
 const TRANSACTION_MS: i64 = 24 * 60 * 60 * 1000;
 const SENDS_BETWEEN_CLEARINGS: u32 = 1024;
-
-/// One of our events that lies under no statement of the witnesses yet.
-#[derive(Clone)]
-pub(super) struct Outgoing {
-    pub pdu: Pdu,
-    /// The residents that have said in this run that they have saved it.
-    saved_by: Vec<ServerName>,
-}
-
-impl Outgoing {
-    pub fn new(pdu: Pdu) -> Self {
-        Self { pdu, saved_by: Vec::new() }
-    }
-
-    pub fn saved(pdu: Pdu, by: ServerName) -> Self {
-        Self { saved_by: vec![by], ..Self::new(pdu) }
-    }
-
-    /// Each cites the one before it, so it is the deeper one.
-    pub fn in_order(mut outbox: Vec<Self>) -> Vec<Self> {
-        outbox.sort_by_key(|event| (event.pdu.depth(), event.pdu.origin_server_ts()));
-        outbox
-    }
-}
 
 impl View {
     /// Our events that the heads do not lead to, ancestors first.

@@ -7,10 +7,11 @@ use roomstate_certificate::Link;
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_event::{EventId, server_of};
 use roomstate_store::Database;
-use serde::{Deserialize, Serialize};
 
-use super::paging::LARGEST_GAP;
-use super::progress::{ANCHORS, Ending, Handover, POSITIONS, TIMELINE, ids_of};
+use super::ending::{Ending, Handover};
+use super::entries::{Entry, entry_at, entry_of, position_of, store};
+use super::extent::{Cursor, Extent, LARGEST_GAP};
+use super::progress::{ANCHORS, POSITIONS, TIMELINE, ids_of};
 use super::{Inner, Member, MemberError, View, redactions};
 use crate::keys::Verified;
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
@@ -18,46 +19,12 @@ use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
 /// How many of its last events a member hands over when it becomes a resident.
 const HANDED_OVER: usize = 1024;
 
-/// Which positions a timeline holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Extent {
-    /// Tells this timeline from one that was lost with a disk, whose positions meant other events.
-    pub epoch: u32,
-    pub first: u64,
-    pub next: u64,
-}
-
-/// A place in a member's timeline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Cursor {
-    pub(crate) epoch: u32,
-    /// The position in the timeline.
-    pub position: u64,
-}
-
 /// Some events of the timeline.
 pub struct TimelinePage {
     pub events: Vec<SealedEvent>,
     pub next: Cursor,
     /// Whether events between the cursor that was given and these are missing.
     pub is_limited: bool,
-}
-
-/// An event in the timeline.
-pub(super) struct Entry {
-    pub event: SealedEvent,
-    /// The position of the last event that came with it, where their certificate is kept.
-    pub anchor: u64,
-    /// Whether a redaction in the timeline has erased its content.
-    pub is_redacted: bool,
-    /// Whether it came before the heads led to it. The timeline may then lack its ancestors.
-    pub is_unmerged: bool,
-}
-
-impl Extent {
-    pub fn new() -> Self {
-        Self { epoch: rand::random(), first: 0, next: 0 }
-    }
 }
 
 impl Member {
@@ -319,45 +286,6 @@ pub(super) fn prune(
     Ok(())
 }
 
-/// The entry of an event, with its position.
-pub(super) fn entry_of(
-    member: &Inner,
-    database: &mut Database,
-    id: &EventId,
-) -> io::Result<Option<(u64, Entry)>> {
-    let Some(position) = position_of(member, database, id)? else { return Ok(None) };
-    let entry = entry_at(member, database, position)?;
-    Ok(entry.filter(|entry| entry.event.pdu.id() == *id).map(|entry| (position, entry)))
-}
-
-fn position_of(member: &Inner, database: &mut Database, id: &EventId) -> io::Result<Option<u64>> {
-    let stored = database.get(POSITIONS, &member.tables.key(id.as_bytes()))?;
-    Ok(stored.and_then(|bytes| bytes.try_into().ok()).map(u64::from_be_bytes))
-}
-
-fn entry_at(member: &Inner, database: &mut Database, position: u64) -> io::Result<Option<Entry>> {
-    let stored = database.get(TIMELINE, &member.tables.key(position.to_be_bytes()))?;
-    Ok(stored.and_then(|bytes| {
-        let (anchor, rest) = bytes.split_first_chunk()?;
-        let (flags, event) = rest.split_first()?;
-        let event = SealedEvent::from_bytes(event, &member.room).ok()?;
-        let (is_redacted, is_unmerged) = (flags & 1 != 0, flags & 2 != 0);
-        Some(Entry { event, anchor: u64::from_be_bytes(*anchor), is_redacted, is_unmerged })
-    }))
-}
-
-pub(super) fn store(
-    member: &Inner,
-    database: &mut Database,
-    position: u64,
-    entry: &Entry,
-) -> io::Result<()> {
-    let flags = u8::from(entry.is_redacted) | u8::from(entry.is_unmerged) << 1;
-    let header = [&entry.anchor.to_be_bytes()[..], &[flags]].concat();
-    let key = member.tables.key(position.to_be_bytes());
-    database.put(TIMELINE, &key, &[header, entry.event.to_bytes()].concat())
-}
-
 /// Once a user's membership has changed, its entry must be asked for again.
 fn note_own_membership(member: &Inner, SealedEvent { pdu, record, .. }: &SealedEvent) {
     let own_name = member.services.client.signing_key().server();
@@ -367,12 +295,5 @@ fn note_own_membership(member: &Inner, SealedEvent { pdu, record, .. }: &SealedE
         && member.known_entry("m.room.member", user).is_some_and(|known| known.id() != pdu.id())
     {
         member.known_entries.lock().remove(&("m.room.member".into(), user.into()));
-    }
-}
-
-impl Entry {
-    /// Whether it came without its content, although no redaction that we know explains that.
-    pub fn is_blank(&self) -> bool {
-        self.event.is_shown && !self.event.pdu.is_whole() && !self.is_redacted
     }
 }

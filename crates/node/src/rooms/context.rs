@@ -10,7 +10,7 @@ use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::{Budget, Cost};
 use roomstate_store::{Folder, Losses, RoomFiles, Store};
 
-use super::{Allowance, Gaps, Priority};
+use super::{Allowance, Priority};
 use crate::keys::KeyStore;
 use crate::metrics::Metrics;
 use crate::{JobError, Records, Settings, Stop, identity};
@@ -33,7 +33,6 @@ pub struct Context {
     pub(crate) budget: Mutex<Budget>,
     /// For transfers of whole states and histories, which must not use up a sender's other budget.
     pub(super) bulk_budget: Mutex<Budget>,
-    pub(crate) gaps: Box<dyn Gaps>,
     /// What `/metrics` reports.
     pub metrics: Metrics,
     /// To stop the server, or to wait for that.
@@ -46,7 +45,6 @@ impl Context {
     pub fn open(
         settings: Settings,
         carrier: Option<Carrier>,
-        gaps: Box<dyn Gaps>,
     ) -> anyhow::Result<(Arc<Self>, Client)> {
         let (metrics, stop) = (Metrics::new(), Stop::default());
         let stopper = stop.clone();
@@ -67,7 +65,6 @@ impl Context {
                 Timers::DEFAULT.bulk_budget_burst,
             )
             .into(),
-            gaps,
             settings,
             folder,
             records,

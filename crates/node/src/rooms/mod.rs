@@ -4,10 +4,10 @@
 //! sits behind a [`RoomHandle`], which queues jobs for it and borrows a thread only while there
 //! are some. An idle room costs no thread, and a busy one holds up nobody else.
 
+mod allowance;
 mod checking;
 mod commits;
 mod context;
-mod door;
 mod freshness;
 mod handle;
 mod live;
@@ -17,8 +17,10 @@ mod present;
 mod queue;
 mod redactions;
 pub mod restricted;
+mod resuming;
+mod scrubbing;
 mod slots;
-mod worker;
+mod standing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,32 +31,31 @@ pub use roomstate_protocol::admission::Source;
 use roomstate_room::{Answer, MemoryLog, Room};
 use tokio::sync::mpsc;
 
+pub(crate) use self::allowance::{Allowance, Entitlement};
 pub use self::checking::keep_checking_log;
 pub use self::commits::{Commit, Commits};
 pub use self::context::Context;
-pub(crate) use self::door::Allowance;
-pub use self::door::Delivery;
-pub(crate) use self::door::Entitlement;
-pub use self::door::Gaps;
-pub use self::door::{add_join_contact, keep_resuming, role_as_source};
-pub(crate) use self::door::{is_in_room, join_contacts};
 pub(crate) use self::freshness::{freshness_of, has_lost_its_place};
-pub use self::handle::{RoomHandle, Standing, Summary};
+pub use self::handle::RoomHandle;
 pub use self::live::LiveRoom;
-pub use self::membership::membership_in;
-pub use self::membership::membership_of;
+pub use self::live::door::{Delivery, Gaps, add_join_contact, role_as_source};
+pub(crate) use self::live::door::{is_in_room, join_contacts};
+pub use self::membership::{membership_in, membership_of};
 pub use self::preload::preload;
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
 pub(crate) use self::present::{UNDECIDED, UP_TO};
 pub use self::queue::Priority;
-pub use self::redactions::keep_scrubbing;
 pub(crate) use self::redactions::{creators, reach_under};
+pub use self::resuming::keep_resuming;
+pub use self::scrubbing::keep_scrubbing;
+pub use self::standing::{Standing, Summary};
 use crate::JobError;
 
 /// The rooms that a server holds. Cheap to clone.
 #[derive(Clone)]
 pub struct Rooms {
     context: Arc<Context>,
+    gaps: Arc<dyn Gaps>,
     registry: Arc<RwLock<Registry>>,
     /// Held while a room is added, so that the slow part does not hold up look-ups.
     adding: Arc<Mutex<()>>,
@@ -69,8 +70,12 @@ struct Registry {
 
 impl Rooms {
     /// Finds the rooms in the data folder. Each is read from disk by its first job.
-    pub fn find(context: Arc<Context>, is_joining: impl Fn(&str) -> bool) -> anyhow::Result<Self> {
-        let rooms = Self { context, registry: Arc::default(), adding: Arc::default() };
+    pub fn find(
+        context: Arc<Context>,
+        gaps: Arc<dyn Gaps>,
+        is_joining: impl Fn(&str) -> bool,
+    ) -> anyhow::Result<Self> {
+        let rooms = Self { context, gaps, registry: Arc::default(), adding: Arc::default() };
         for create in rooms.context.room_files.find()? {
             let is_joining = is_joining(create.room_id());
             let standing = if is_joining { Standing::Joining } else { Standing::Consulting };
@@ -174,7 +179,7 @@ impl Rooms {
     }
 
     fn insert(&self, create: Pdu, standing: Standing) -> RoomHandle {
-        let handle = RoomHandle::new(self.context.clone(), create, standing);
+        let handle = RoomHandle::new(self.context.clone(), self.gaps.clone(), create, standing);
         let mut registry = self.registry.write();
         registry.handles.insert(handle.room_id().into(), handle.clone());
         registry.listeners.retain(|listener| listener.send(handle.clone()).is_ok());

@@ -4,12 +4,11 @@
 //! judged after the job that resolved them, and before any other job runs.
 
 use roomstate_event::{EventId, Pdu, json};
-use roomstate_protocol::Timers;
 use roomstate_room::{Position, Power, Reach, Room};
 use roomstate_store::Database;
 
-use super::{LiveRoom, Priority, RoomHandle};
-use crate::{JobError, Records};
+use super::LiveRoom;
+use crate::JobError;
 
 const MEMBER: &str = "m.room.member";
 const POWER_LEVELS: &str = "m.room.power_levels";
@@ -107,17 +106,4 @@ pub(crate) fn creators(create: &Pdu) -> Vec<String> {
     let more = more.filter(|_| create.version().privileged_creators());
     let more = more.into_iter().flat_map(json::elements).filter_map(json::string);
     [create.sender().into()].into_iter().chain(more.map(Into::into)).collect()
-}
-
-/// Gets erased content out of a room's write-ahead log and file. `server.db` is covered too,
-/// because the content may have been parked there.
-pub async fn keep_scrubbing(room: RoomHandle, records: Records) {
-    let mut summary = room.watch();
-    while summary.wait_for(|summary| summary.needs_scrub).await.is_ok() {
-        tokio::time::sleep(Timers::DEFAULT.scrub_delay).await;
-        // The room's file comes last, because scrubbing it withdraws the request.
-        if records.run(Database::scrub).await.unwrap_or(false) {
-            let _ = room.run_admitted(Priority::Live, 1, |room| Ok(room.log_mut().scrub()?)).await;
-        }
-    }
 }

@@ -3,49 +3,25 @@
 //! Pulling brings all that a roomstate server has accepted. This is for the rest: ancestors that
 //! only a Matrix server has, that are themselves waiting elsewhere, or that we once dropped.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use roomstate_event::{EventId, ServerName};
 use roomstate_protocol::Backoff;
+use roomstate_protocol::admission::Role;
 use roomstate_protocol::sync::Input;
 use roomstate_room::Inserted;
-use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::client::Remote;
-use super::room::RoomSync;
+use super::room::{MAX_HOLDERS, RoomSync};
 use super::{Syncing, TIMERS};
 use crate::rooms::role_as_source;
 use crate::{LiveRoom, Outcomes, Priority, Source};
-use roomstate_protocol::admission::Role;
 
 /// Each request is for a random few of many, so that IDs which nobody has cannot starve the rest.
 pub const CONSIDERED: usize = 4096;
 const ASKED: usize = 128;
-const MAX_HOLDERS: usize = 8;
-
-/// The servers that speak only Matrix and are likely to have what a room's events wait for.
-#[derive(Default)]
-pub(super) struct MatrixHolders {
-    /// The newest first.
-    names: Mutex<VecDeque<ServerName>>,
-    added: Notify,
-    /// Each backfill that is under way holds a clone.
-    pub backfills: Arc<()>,
-}
-
-impl MatrixHolders {
-    pub fn add(&self, server: &ServerName) {
-        let mut names = self.names.lock();
-        names.retain(|name| name != server);
-        names.push_front(server.into());
-        names.truncate(MAX_HOLDERS);
-        self.added.notify_one();
-    }
-}
 
 #[derive(Clone)]
 enum Holder {

@@ -5,6 +5,7 @@
 
 mod agreement;
 mod client;
+mod driver;
 mod log;
 mod missing;
 mod offer;
@@ -148,7 +149,7 @@ impl Syncing {
             room.spawn(spread::keep_publishing(syncing.clone(), sync.clone()));
             room.spawn(missing::keep_fetching_ancestors(syncing.clone(), sync.clone()));
             room.spawn(missing::keep_fetching_whole_copies(syncing.clone(), sync.clone()));
-            room::Driver::new(syncing, sync).run()
+            driver::Driver::new(syncing, sync).run()
         });
     }
 

@@ -1,27 +1,20 @@
 //! One room's sync: the handle that other parts use, and the task that carries out its decisions.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use rand::SeedableRng;
-use rand::seq::IteratorRandom;
 use roomstate_event::{RoomId, ServerName};
-use roomstate_federation::{Gossip, HostPort, now, sleep_until};
-use roomstate_protocol::readiness::Need;
-use roomstate_protocol::sync::{self as protocol, Action, Contacts, Input, Report};
+use roomstate_federation::{Gossip, HostPort, now};
+use roomstate_protocol::sync::{self as protocol, Contacts, Input};
 use roomstate_protocol::{Random, Timers};
-use roomstate_store::{Cause, Losses};
+use roomstate_store::Losses;
 use tokio::sync::Notify;
-use tokio::task::JoinSet;
 
-use super::missing::MatrixHolders;
-use super::{Syncing, pull, spread};
-use crate::rooms::{Context, add_join_contact, join_contacts};
-use crate::{JobError, LiveRoom, Priority, RoomHandle, Standing};
-
-/// The number of joined servers that are looked up at a time, as possible residents.
-const GUESSES: usize = 32;
+use crate::rooms::{Context, add_join_contact};
+use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// The exchange of one room's events with the other servers that hold it.
 pub struct RoomSync {
@@ -30,9 +23,19 @@ pub struct RoomSync {
     /// Only the busiest rooms have a mesh. The others rely on comparing.
     pub(super) gossip: Mutex<Option<Gossip>>,
     pub(super) matrix_holders: MatrixHolders,
-    wake: Notify,
+    pub(super) wake: Notify,
     /// The serial number of the newest known loss that the room has caught up after.
-    recovered: AtomicU64,
+    pub(super) recovered: AtomicU64,
+}
+
+/// The servers that speak only Matrix and are likely to have what a room's events wait for.
+#[derive(Default)]
+pub(super) struct MatrixHolders {
+    /// The newest first.
+    pub(super) names: Mutex<VecDeque<ServerName>>,
+    pub(super) added: Notify,
+    /// Each backfill that is under way holds a clone.
+    pub backfills: Arc<()>,
 }
 
 impl RoomSync {
@@ -145,174 +148,19 @@ impl RoomSync {
     }
 }
 
-/// Carries out what a room's state machine decides.
-pub(super) struct Driver {
-    syncing: Syncing,
-    sync: Arc<RoomSync>,
-    /// Each gives the input that answers its action, if there is one.
-    tasks: JoinSet<Option<Input>>,
-    /// Why the room is catching up, with the serial number of the newest loss at that time.
-    need: Option<(Need, u64)>,
-}
+pub(super) const MAX_HOLDERS: usize = 8;
 
-impl Driver {
-    pub fn new(syncing: Syncing, sync: Arc<RoomSync>) -> Self {
-        Self { syncing, sync, tasks: JoinSet::new(), need: None }
-    }
-
-    pub async fn run(mut self) {
-        let (sync, mut losses) = (self.sync.clone(), self.syncing.context().losses.watch());
-        let mut summary = sync.room.watch();
-        let mut replicas_heard = self.syncing.replicas_heard.clone();
-        let _ = summary.wait_for(|it| it.loaded).await;
-        self.recall_residents().await;
-        loop {
-            let standing = summary.borrow_and_update().standing;
-            self.follow_standing(standing).await;
-            let (is_in_background, rooms_held) =
-                (sync.room.is_in_background(), self.syncing.rooms.count());
-            sync.machine.lock().handle(now(), Input::Load { is_in_background, rooms_held });
-            while let Some(action) = { sync.machine.lock().poll_action() } {
-                self.act(action).await;
-            }
-            let timeout = sync.machine.lock().poll_timeout();
-            let input = tokio::select! {
-                Some(answer) = self.tasks.join_next() => answer.ok().flatten(),
-                () = sleep_until(timeout) => Some(Input::Timeout),
-                () = sync.wake.notified() => None,
-                _ = losses.changed() => None,
-                _ = replicas_heard.changed() => Some(Input::Timeout),
-                () = async { drop(summary.wait_for(|it| it.standing != standing).await) } => None,
-            };
-            input.into_iter().for_each(|input| sync.machine.lock().handle(now(), input));
-        }
-    }
-
-    async fn recall_residents(&self) {
-        let list = |room: &mut LiveRoom| Ok(Vec::from_iter(join_contacts(room).cloned()));
-        let stored = self.sync.room.run_admitted(Priority::Live, 1, list).await;
-        stored.into_iter().flatten().for_each(|name| self.sync.tell(Input::Introduced(name)));
-    }
-
-    /// Starts over when the room has a new reason to catch up, since earlier syncs then say nothing.
-    async fn follow_standing(&mut self, standing: Standing) {
-        let need = self.need_in(standing);
-        if need == std::mem::replace(&mut self.need, need) {
-            return;
-        }
-        let Some((need, _)) = need else { return self.sync.tell(Input::CaughtUp) };
-        self.tasks = JoinSet::new();
-        self.sync.tell(Input::CatchUp(need));
-        let fall_behind = move |room: &mut LiveRoom| {
-            room.fall_behind(need.is_loss());
-            Ok(())
-        };
-        let _ = self.sync.room.run_admitted(Priority::Live, 1, fall_behind).await;
-    }
-
-    fn need_in(&self, standing: Standing) -> Option<(Need, u64)> {
-        let mut losses = self.syncing.context().losses.outstanding_in(self.sync.room.room_id());
-        losses.retain(|loss| loss.serial > self.sync.recovered.load(Ordering::Acquire));
-        let newest = losses.iter().map(|loss| loss.serial).max().unwrap_or(0);
-        let was_waiting_after_loss =
-            self.need.is_some_and(|(it, _)| it.is_loss() || it == Need::AcceptedLoss);
-        let need = match standing {
-            Standing::Joining => Need::History,
-            _ if losses.iter().any(|loss| loss.cause != Cause::Restored) => Need::Loss,
-            _ if !losses.is_empty() => Need::Restore,
-            Standing::Current => return None,
-            _ if was_waiting_after_loss
-                || self.syncing.has_accepted_loss.load(Ordering::Acquire) =>
-            {
-                Need::AcceptedLoss
-            }
-            Standing::Behind | Standing::Consulting => Need::Restart,
-        };
-        Some((need, newest))
-    }
-
-    async fn act(&mut self, action: Action) {
-        let (syncing, sync) = (self.syncing.clone(), self.sync.clone());
-        match action {
-            Action::SyncWith(request) => drop(self.tasks.spawn(async move {
-                let report = pull::sync_with(&syncing, &sync, &request).await;
-                let is_linked = sync
-                    .mesh()
-                    .is_none_or(|it| it.neighbours().iter().any(|it| request.name == **it));
-                Some(Input::Synced(Report { is_linked, ..report }))
-            })),
-            Action::ListJoinedServers => {
-                let is_loss = self.need.is_some_and(|(need, _)| need == Need::Loss);
-                let list = move |room: &mut LiveRoom| joined_servers(room, is_loss);
-                self.tasks.spawn(async move { sync.room.run(Priority::Live, list).await.ok() });
-            }
-            Action::DeclareCaughtUp => self.declare_caught_up().await,
-            Action::Dial(name) => drop(self.tasks.spawn(async move {
-                // A contact may be there on hearsay, or banned since, and a link shows every event.
-                let mesh = sync.mesh()?;
-                let permit = mesh.permit(&name);
-                sync.room.run_for(&name, Priority::Live, |_| Ok(())).await.ok()?;
-                mesh.dial(permit);
-                None
-            })),
-            Action::HangUp(name) => sync.mesh().iter().for_each(|mesh| mesh.hang_up(&name)),
-            Action::Disconnect(name) => sync.mesh().iter().for_each(|mesh| mesh.expel(&name)),
-            Action::CheckNeighbours => drop(self.tasks.spawn(async move {
-                let mesh = sync.mesh().filter(|mesh| !mesh.neighbours().is_empty())?;
-                let expel = move |room: &mut LiveRoom| {
-                    spread::expel_unwelcome(room, &mesh);
-                    Ok(())
-                };
-                sync.room.run(Priority::Live, expel).await.ok()?;
-                None
-            })),
-        }
-    }
-
-    async fn declare_caught_up(&mut self) {
-        let Some((need, serial)) = self.need else { return };
-        // A replica may be about to say that our disk has gone back, or to return what it has parked.
-        if need != Need::History && !*self.syncing.replicas_heard.borrow() {
-            return;
-        }
-        let syncing = self.syncing.clone();
-        let known = serial.max(self.sync.recovered.load(Ordering::Acquire));
-        let declare = move |room: &mut LiveRoom| {
-            let is_caught_up = newest_loss(&room.context.losses, room.room_id()) <= known
-                && syncing.host().may_take_over(room)?;
-            if is_caught_up {
-                room.mark_caught_up();
-            }
-            Ok(is_caught_up)
-        };
-        if matches!(self.sync.room.run_admitted(Priority::Live, 1, declare).await, Ok(true)) {
-            self.sync.recovered.fetch_max(serial, Ordering::AcqRel);
-            self.syncing.recovery.notify_one();
-            self.need = None;
-            self.sync.tell(Input::CaughtUp);
-        }
-    }
-}
-
-/// The task ends when its room is deleted.
-impl Drop for Driver {
-    fn drop(&mut self) {
-        self.syncing.forget(&self.sync);
+impl MatrixHolders {
+    pub fn add(&self, server: &ServerName) {
+        let mut names = self.names.lock();
+        names.retain(|name| name != server);
+        names.push_front(server.into());
+        names.truncate(MAX_HOLDERS);
+        self.added.notify_one();
     }
 }
 
 /// The serial number of the newest outstanding loss in a room, or 0.
-fn newest_loss(losses: &Losses, room_id: &RoomId) -> u64 {
+pub(super) fn newest_loss(losses: &Losses, room_id: &RoomId) -> u64 {
     losses.outstanding_in(room_id).iter().map(|loss| loss.serial).max().unwrap_or(0)
-}
-
-/// The servers that may share the room with us. None does while we have no user in it, unless our
-/// own join is among what was lost.
-fn joined_servers(room: &mut LiveRoom, is_after_loss: bool) -> Result<Input, JobError> {
-    let (state, context) = (room.present().state()?, room.context.clone());
-    let is_in_room = is_after_loss || room.has_joined_member(state, &context.settings.name);
-    let servers = if is_in_room { room.joined_servers(state) } else { Vec::new() };
-    let names = servers.iter().filter(|name| HostPort::parse(name).is_some());
-    let sample = names.map(|name| name.as_str().into()).choose_multiple(&mut rand::rng(), GUESSES);
-    Ok(Input::JoinedServers { sample, is_complete: servers.len() <= GUESSES })
 }

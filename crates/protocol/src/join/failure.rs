@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use roomstate_certificate::Invalid;
-
-use super::Referral;
+use roomstate_event::ServerName;
+use serde::{Deserialize, Serialize};
 
 /// Why a request or a check has failed. Each text continues "the server …: ".
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -57,6 +57,14 @@ pub struct Refusal {
     pub errcode: String,
     /// The server's own words.
     pub message: String,
+}
+
+/// How a member answers `make_join` or `PUT …/join` from a roomstate server: with 404
+/// `M_NOT_FOUND`, and these fields beside `errcode`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Referral {
+    /// Residents of the room. The first [`MAX_REFERRALS`] take the member's place as contacts.
+    pub residents: Vec<ServerName>,
 }
 
 impl Failure {

@@ -17,7 +17,6 @@ mod outcome;
 mod quorum;
 mod request;
 mod room_name;
-mod second_template;
 mod template;
 #[cfg(test)]
 mod tests;
@@ -29,12 +28,12 @@ use std::fmt;
 use roomstate_certificate::{At, Policy, Signed, Statement};
 use roomstate_event::{EventId, Pdu, ServerName, SigningKey};
 
-pub use self::failure::{Failure, Refusal};
+pub use self::failure::{Failure, Referral, Refusal};
 pub use self::kept::{KeptStatements, SignedParents};
 pub use self::newcomer::Newcomer;
 pub use self::room_name::{RoomAddress, RoomName};
 pub use self::template::{
-    AUTHORISER, JoinTemplate, MAX_REFERRALS, MAX_TEMPLATE_BYTES, MAX_WITNESSES_NAMED, Referral,
+    AUTHORISER, JoinTemplate, MAX_REFERRALS, MAX_TEMPLATE_BYTES, MAX_WITNESSES_NAMED,
     TemplateQuery, TemplateResponse,
 };
 pub use self::welcome::{MAX_RESIDENTS, MAX_WELCOME_BYTES, Welcome, first_entries};

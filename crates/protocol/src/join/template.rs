@@ -53,14 +53,6 @@ pub struct TemplateResponse {
     pub key_documents: Vec<String>,
 }
 
-/// How a member answers `make_join` or `PUT …/join` from a roomstate server: with 404
-/// `M_NOT_FOUND`, and these fields beside `errcode`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Referral {
-    /// Residents of the room. The first [`MAX_REFERRALS`] take the member's place as contacts.
-    pub residents: Vec<ServerName>,
-}
-
 /// A membership event that one of our users could sign. Only its place in the history is another
 /// server's choice, and in a restricted room which of that server's users vouches for it.
 #[derive(Clone, Debug)]

@@ -13,7 +13,7 @@ use roomstate_rules::{AuthFields, Key, Rule};
 
 use super::events::Arrival;
 use super::prefetch::touch;
-use super::segment::{Outline, SegmentResolver};
+use super::segment::{FalseClaim, Outline, SegmentResolver};
 use super::{History, HistoryError, StateId};
 use crate::step::{derive_facts, verdict};
 use crate::{Edges, Event};
@@ -31,10 +31,6 @@ pub struct ClaimedHistory {
     /// By key, the entry in the state that was claimed last.
     entries: Vec<Option<Event>>,
 }
-
-/// A claimed verdict or state is not the one that follows from the events.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FalseClaim;
 
 impl ClaimedHistory {
     /// An empty history. `create` must be added too.

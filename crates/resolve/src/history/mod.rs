@@ -28,7 +28,7 @@ use roomstate_event::{EventId, Pdu, RoomId, RoomVersion};
 use roomstate_rules::{AuthFields, Key, Names};
 
 use self::arrays::Arrays;
-pub use self::claimed::{ClaimedHistory, FalseClaim};
+pub use self::claimed::ClaimedHistory;
 pub use self::detached::{Detached, DetachedState, Resolution};
 use self::events::{Arrival, EventTable};
 pub use self::fork::{Fork, Past};
@@ -36,7 +36,7 @@ pub use self::hosted::Hosted;
 use self::reading::few;
 use self::reuse::Reuse;
 pub use self::saved::Saved;
-pub use self::segment::SegmentResolver;
+pub use self::segment::{FalseClaim, SegmentResolver};
 use self::states::States;
 pub use self::states::{Change, Moment, Snapshot, StateId};
 use crate::closure::recount;

@@ -8,7 +8,6 @@ use roomstate_rules::Names;
 use roomstate_trie::Hash;
 use smallvec::SmallVec;
 
-use super::claimed::FalseClaim;
 use super::reuse::Reuse;
 use super::{Change, History, PINNED_HEADS, Snapshot, StateId};
 use crate::Event;
@@ -51,6 +50,10 @@ pub struct SegmentResolver {
     /// The state after the last handover.
     handed_over: StateId,
 }
+
+/// A claimed verdict or state is not the one that follows from the events.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FalseClaim;
 
 impl SegmentResolver {
     pub(super) fn new(mut history: History, outline: Arc<Outline>) -> Self {

@@ -6,12 +6,11 @@ use axum::http::StatusCode;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use roomstate_certificate::{At, Checkpoint};
 use roomstate_event::{EventId, RoomId};
-use roomstate_federation::{KeyName, MatrixError};
+use roomstate_federation::MatrixError;
 use roomstate_node::member::{MemberStatus, Proven};
 use roomstate_node::proving::{InlineError, Start};
 use roomstate_node::{JobError, LiveRoom, RoomHandle};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use utoipa::{IntoParams, ToSchema};
 
 use super::place::{Located, MAX_HEADS_IN_LINK, Present, link, parse_event_ids};
@@ -68,21 +67,6 @@ pub(super) struct Resolved {
     /// Only from a member, about the present: how up to date it is.
     #[serde(skip_serializing_if = "Option::is_none")]
     member: Option<MemberStatus>,
-}
-
-/// The event is saved, and has no state yet.
-#[derive(ToSchema)]
-#[expect(dead_code, reason = "it describes what `not_yet_resolvable` sends")]
-pub(super) struct NotYetResolvable {
-    event_id: String,
-    /// "not_yet_resolvable". Or "assumed", and then it has the fields of an `AssumedAnswer` too.
-    status: String,
-    /// Ancestors that have not come. At most 64.
-    missing: Vec<String>,
-    /// Unknown signing keys of the event or its ancestors, as pairs of server and key ID.
-    missing_keys: Vec<Vec<String>>,
-    /// The missing events of which a redacted copy has lately come, where only a whole one counts.
-    only_redacted: Option<Vec<String>>,
 }
 
 #[derive(Default, Deserialize, IntoParams)]
@@ -217,23 +201,6 @@ impl Resolved {
         }
         Ok(self)
     }
-}
-
-/// 409. It is an answer, and has the fields of an error as well, for clients that expect those.
-pub(super) fn not_yet_resolvable(
-    id: &EventId,
-    missing: &[EventId],
-    keys: &[KeyName],
-) -> MatrixError {
-    MatrixError::new(
-        StatusCode::CONFLICT,
-        "M_NOT_YET_RESOLVABLE",
-        "an ancestor or a key is missing",
-    )
-    .with("event_id", id.to_string())
-    .with("status", "not_yet_resolvable")
-    .with("missing", json!(missing))
-    .with("missing_keys", json!(keys))
 }
 
 /// Matrix leaves the padding out, but `base64 -d` wants it.

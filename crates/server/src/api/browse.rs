@@ -17,9 +17,9 @@ use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Error;
-use super::answer::NotYetResolvable;
 use super::place::{Located, Place, Present};
 use super::reader::{LiveReader, RoomReader};
+use super::unresolvable::NotYetResolvable;
 use crate::Server;
 
 /// `$` and five characters, which few events of a room share.

@@ -15,8 +15,8 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Error;
-use super::answer::NotYetResolvable;
 use super::place::Place;
+use super::unresolvable::NotYetResolvable;
 use crate::Server;
 
 #[derive(Deserialize, IntoParams)]

@@ -15,8 +15,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
-use super::answer::{AnswerQuery, NotYetResolvable, Resolved, padded_base64};
+use super::answer::{AnswerQuery, Resolved, padded_base64};
 use super::place::Place;
+use super::unresolvable::NotYetResolvable;
 use super::{Error, raw_json};
 use crate::Server;
 

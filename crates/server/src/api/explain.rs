@@ -18,10 +18,10 @@ use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Error;
-use super::answer::NotYetResolvable;
 use super::place::{Located, Place, parse_event_id};
 use super::reader::{EVENTS_PER_SLICE, LiveReader, RoomReader};
 use super::state::resolved;
+use super::unresolvable::NotYetResolvable;
 use crate::Server;
 
 const MOST_RESETS: usize = 500;

@@ -25,6 +25,7 @@ mod rooms;
 mod state;
 mod status;
 mod timeline;
+mod unresolvable;
 
 use std::sync::Arc;
 

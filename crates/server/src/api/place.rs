@@ -11,7 +11,7 @@ use roomstate_room::Answer;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::answer;
+use super::unresolvable;
 use crate::Server;
 
 /// A link spells out at most this many heads, which keeps it within the 8 KiB that proxies take.
@@ -145,7 +145,9 @@ impl Place {
             return Ok((at, None));
         };
         Err(match room.answer(id)? {
-            Answer::Waiting { missing } => answer::not_yet_resolvable(id, &missing, &[]).into(),
+            Answer::Waiting { missing } => {
+                unresolvable::not_yet_resolvable(id, &missing, &[]).into()
+            }
             _ => room.unknown_event(),
         })
     }

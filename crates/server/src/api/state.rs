@@ -15,8 +15,9 @@ use roomstate_node::{LiveRoom, Priority, errors};
 use roomstate_room::Answer;
 use roomstate_room::assumed::Subject;
 
-use super::answer::{AnswerQuery, NotYetResolvable, Resolved, not_yet_resolvable};
+use super::answer::{AnswerQuery, Resolved};
 use super::place::{Located, Place, parse_event_id};
+use super::unresolvable::{NotYetResolvable, not_yet_resolvable};
 use super::{Error, assumed};
 use crate::Server;
 

@@ -11,7 +11,6 @@ mod acts;
 mod dice;
 mod graph;
 mod spelling;
-mod third_party;
 
 use std::collections::HashMap;
 

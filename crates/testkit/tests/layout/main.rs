@@ -107,7 +107,7 @@ fn the_pure_crates_have_no_io_and_no_clock_and_no_global_randomness() {
 }
 
 #[test]
-fn no_crate_has_a_cycle_of_top_level_modules() {
+fn no_crate_has_a_cycle_of_modules_at_any_depth() {
     assert_holds(|_, folder| Modules::read(&folder.join("src")).cycles());
 }
 
@@ -136,6 +136,20 @@ fn a_clock_is_noticed_outside_tests() {
     assert_eq!(found("use std::time::{Duration, Instant};"), ["std::time::Instant"]);
     assert_eq!(found("use std::time; fn f() { time::Instant::now(); }").len(), 1);
     assert!(found("#[cfg(test)] mod tests { use std::time::Instant; }").is_empty());
+}
+
+#[test]
+fn a_cycle_is_noticed_inside_a_module() {
+    let with = |second| {
+        Modules::parse([
+            ("lib.rs", "mod a;"),
+            ("a/mod.rs", "mod b; mod c; pub use b::B; pub struct A(B);"),
+            ("a/b.rs", "pub struct B(super::c::C);"),
+            ("a/c.rs", second),
+        ])
+    };
+    assert!(with("use super::A;").cycles().is_empty());
+    assert_eq!(with("use super::B;").cycles(), ["a::b uses a::c", "a::c uses a::b"]);
 }
 
 #[test]

@@ -52,12 +52,15 @@ impl Modules {
         self.resolved(|module| &module.paths).map(|(_, path)| path.join("::"))
     }
 
-    /// The uses between top-level modules that lie on a cycle.
+    /// The uses between sibling modules, at any depth, that lie on a cycle. A module counts together
+    /// with all that is below it, so it and its own children may use each other.
     pub fn cycles(&self) -> Vec<String> {
         let uses = self.resolved(|module| &module.paths).filter_map(|(from, to)| {
-            Some((from.get(1)?.clone(), self.home_of(&to).get(1)?.clone()))
+            let to = self.home_of(&to);
+            let depth = from.iter().zip(to).position(|(ours, theirs)| ours != theirs)?;
+            Some((from[1..=depth].join("::"), to[1..=depth].join("::")))
         });
-        let uses = BTreeSet::from_iter(uses.filter(|(from, to)| from != to));
+        let uses = BTreeSet::from_iter(uses);
         let reaches = |start: &String, goal: &String| {
             let (mut seen, mut stack) = (BTreeSet::new(), vec![start.clone()]);
             while let Some(module) = stack.pop() {

@@ -7,49 +7,12 @@
 //! The *top* of a trie is the hash of each subtree at one depth. It is small enough to save often,
 //! and a trie can be made from it without reading a leaf, by leaving all those subtrees folded.
 
-use std::ops::RangeInclusive;
-
-use super::TWIG_LEAVES;
-use crate::{Hash, Leaves, Path, Root, View};
-
-/// A subtree with more leaves stays unfolded, so that nobody can make each change to it costly by
-/// choosing paths that start alike.
-pub(super) const FOLDED_LEAVES: RangeInclusive<usize> = TWIG_LEAVES as usize + 1..=64;
-
-/// The paths that begin with the same few bits. As a number, it is those bits after a leading 1.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Prefix(pub(super) u32);
+use super::prefix::{FOLDED_LEAVES, Prefix};
+use crate::{Hash, Leaves, Root, View};
 
 /// One subtree of a top: the bits of its prefix, and its hash. It has none if it has so few leaves
 /// that they are simply read again.
 pub type TopEntry = (u32, Option<Hash>);
-
-impl Prefix {
-    const ALL: Self = Self(1);
-
-    /// The first `depth` bits of a path, which are at most 30.
-    pub fn of(&Path([a, b, c, d, ..]): &Path, depth: u32) -> Self {
-        Self::of_bits(u32::from_be_bytes([a, b, c, d]), depth)
-    }
-
-    pub(super) fn of_bits(first_bits: u32, depth: u32) -> Self {
-        Self(((1 << 32 | u64::from(first_bits)) >> (u32::BITS - depth)) as u32)
-    }
-
-    /// How many bits it has.
-    pub fn depth(self) -> u32 {
-        self.0.ilog2()
-    }
-
-    /// Its bits, as a number.
-    pub fn bits(self) -> u32 {
-        self.0 ^ 1 << self.depth()
-    }
-
-    fn halves(self) -> [Self; 2] {
-        [Self(2 * self.0), Self(2 * self.0 + 1)]
-    }
-}
 
 impl<L: Leaves> View<'_, L> {
     /// What turns the top of `old` into that of `new`, in order. The view must be that of `new`.

@@ -1,11 +1,13 @@
 //! Many versions of a large trie, in little memory.
 
 mod folding;
+mod prefix;
 mod view;
 
 use std::hint::black_box;
 
-pub use self::folding::{Prefix, TopEntry};
+pub use self::folding::TopEntry;
+pub use self::prefix::Prefix;
 pub use self::view::{Change, Leaves, View};
 use crate::Hash;
 

@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::hint::black_box;
 
-use super::folding::FOLDED_LEAVES;
+use super::prefix::FOLDED_LEAVES;
 use crate::{Forest, Hash, Node, Nodes, Path, Prefix, Root, subtree_hash};
 
 /// How many changes are made together. All that they touch should fit in the cache.

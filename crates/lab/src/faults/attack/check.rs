@@ -9,8 +9,9 @@ use serde_json::Value;
 use super::ROOM;
 use super::story::{BAN_DELAY, Minutes, Restriction, Story};
 use crate::attacker::{Attacker, Diary, Secret, Sighting, canary};
-use crate::faults::check::{self, Findings, Oracle, Promise, seconds};
+use crate::faults::check::{self, Findings, Oracle, seconds};
 use crate::faults::clients::Clients;
+use crate::faults::promise::Promise;
 use crate::faults::record::{Asked, Call, Micros, Record};
 use crate::faults::scenario::oracles;
 

@@ -1,7 +1,8 @@
 //! What the honest servers and their users do while they are under attack.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -19,9 +20,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::{HOME, MODERATED, Plot, ROOM, Sanction};
 use crate::api::room_path;
 use crate::attacker::{Attacker, canary};
-use crate::faults::check::{Promise, seconds};
+use crate::faults::check::seconds;
 use crate::faults::clients::{Clients, Wanted};
 use crate::faults::ending::Ending;
+use crate::faults::promise::Promise;
 use crate::faults::record::{Got, Micros};
 use crate::faults::supervisor::Supervisor;
 use crate::faults::waiting::{rest, think, within};

@@ -4,7 +4,8 @@ use std::collections::{BTreeSet, HashMap};
 
 use roomstate_event::EventId;
 
-use super::{Findings, Oracle, Promise, seconds};
+use super::{Findings, Oracle, seconds};
+use crate::faults::promise::Promise;
 use crate::faults::record::{Asked, Call, Got, Micros, Place, Proof, Record};
 
 /// Every state is the offline one, and every certificate holds. So no state changes, either.

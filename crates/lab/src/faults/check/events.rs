@@ -4,7 +4,8 @@ use std::collections::{HashMap, HashSet};
 
 use roomstate_event::{EventId, Pdu};
 
-use super::{Findings, Promise, seconds};
+use super::{Findings, seconds};
+use crate::faults::promise::Promise;
 use crate::faults::record::{Asked, Call, Got, Micros, Record};
 
 /// A join leaves one event, or two if it needed a second template.

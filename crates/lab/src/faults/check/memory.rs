@@ -5,7 +5,8 @@ use std::collections::{HashMap, HashSet};
 use roomstate_event::EventId;
 
 use super::oracle::Events;
-use super::{Findings, Oracle, Promise, seconds};
+use super::{Findings, Oracle, seconds};
+use crate::faults::promise::Promise;
 use crate::faults::record::{Asked, Call, Got, Micros, Place, Record};
 
 /// When a server showed that it had something.

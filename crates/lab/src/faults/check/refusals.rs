@@ -6,8 +6,9 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use super::{Findings, Promise};
-use crate::faults::nemesis::{Fault, Lane};
+use super::Findings;
+use crate::faults::fault::{Fault, Lane};
+use crate::faults::promise::Promise;
 use crate::faults::record::{Asked, Call, Got, Injected, Micros, Record};
 
 /// A short queue may be full, so one in this many may go without an answer, or else `FEW`.

@@ -3,8 +3,9 @@
 use roomstate_event::{EventId, Pdu};
 use roomstate_testkit::hostile;
 
-use super::{Oracle, Promise, check};
-use crate::faults::nemesis::Fault;
+use super::{Oracle, check};
+use crate::faults::fault::Fault;
+use crate::faults::promise::Promise;
 use crate::faults::record::*;
 
 /// Three servers that are given one room and asked about it, one call after the other.

@@ -9,8 +9,9 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::ROOM;
-use crate::faults::check::{self, Findings, Oracle, Promise, seconds};
+use crate::faults::check::{self, Findings, Oracle, seconds};
 use crate::faults::clients::Clients;
+use crate::faults::promise::Promise;
 use crate::faults::record::{Micros, Place, Record};
 use crate::faults::scenario::oracles;
 

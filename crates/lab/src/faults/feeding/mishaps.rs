@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::check::Life;
 use super::{CAST, FAULTS, FEEDER, HOME, NAMES, PATIENCE, ROOM, Story};
-use crate::faults::check::Promise;
+use crate::faults::promise::Promise;
 use crate::faults::record::Micros;
 use crate::faults::waiting::{rest, within};
 use crate::testbed::disk;

@@ -9,7 +9,8 @@ mod check;
 mod mishaps;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
@@ -27,9 +28,10 @@ use tokio::time::{Instant, sleep};
 
 use self::check::{Life, Minutes, Present, TimelinePage};
 use super::cast::{Cast, Servers, THRESHOLD, others};
-use super::check::{Findings, Promise};
+use super::check::Findings;
 use super::clients::{Clients, Wanted};
 use super::ending::Ending;
+use super::promise::Promise;
 use super::record::{Got, Micros};
 use super::supervisor::Supervisor;
 use super::waiting::{rest, think, within};

@@ -8,11 +8,11 @@ use roomstate_resolve::{
 use roomstate_rules::{AuthFields, Key};
 use roomstate_trie::{Hash, Node, Nodes, Path, diff, get, update};
 
-use super::partial::Partial;
-use super::transcript::{Source, TrieLeaf, TrieNode, hash_of};
-use super::{MAX_INVITE_KEYS, MAX_NODES, MAX_READS};
+use super::Partial;
 use crate::Invalid;
 use crate::invalid::require;
+use crate::steps::transcript::{Source, TrieLeaf, TrieNode, hash_of};
+use crate::steps::{MAX_INVITE_KEYS, MAX_NODES, MAX_READS, USUAL_NODES};
 
 /// The trie nodes that have been opened or made, by their hashes.
 pub(crate) struct Tries<'a> {
@@ -26,12 +26,7 @@ pub(crate) struct Tries<'a> {
 
 impl<'a> Tries<'a> {
     pub fn new(source: &'a mut dyn Source) -> Self {
-        Self {
-            source,
-            nodes: HashMap::with_capacity(super::USUAL_NODES),
-            branches_opened: 0,
-            reads: 0,
-        }
+        Self { source, nodes: HashMap::with_capacity(USUAL_NODES), branches_opened: 0, reads: 0 }
     }
 
     /// Counts one read of a node or a record. Making a node takes one too.

@@ -7,29 +7,16 @@
 use std::time::Duration;
 
 use roomstate_event::{EventId, Pdu};
-use roomstate_federation::{now, sleep_until};
+use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::admission::{OwnMembership, Sender, Source};
 use roomstate_protocol::budget::Cost;
 use roomstate_protocol::merges::Need;
 
 use super::beside::{self, Begun};
+use super::turn::Turn;
 use super::{Entry, TIMERS, ancient_rest, check_against_own_past, in_merge_budget};
-use crate::{JobError, LiveRoom, Priority, RoomHandle};
-
-/// When a postponed event is next worth a look.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Turn {
-    At(Time),
-    /// When a merge beside the room has ended, which may be its own.
-    AfterMerge,
-}
-
-impl Turn {
-    fn after(wait: Duration) -> Self {
-        Self::At(now().time + wait)
-    }
-}
+use crate::{JobError, LiveRoom};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Occasion {
@@ -38,22 +25,6 @@ enum Occasion {
     Delivery,
     /// A job of its own, behind all live ones.
     OwnJob,
-}
-
-/// Gives postponed events their turns and lets waiting ones expire, behind all live jobs.
-pub async fn keep_resuming(room: RoomHandle) {
-    let mut due = room.watch_door();
-    loop {
-        let time = *due.borrow_and_update();
-        tokio::select! {
-            biased;
-            _ = due.changed() => {}
-            () = sleep_until(time) => match room.run_admitted(Priority::Backlog, 1, resume_all).await {
-                Ok(begun) => begun.into_iter().for_each(|it| room.spawn(beside::finish(room.clone(), it))),
-                Err(_) => sleep_until(Some(now().time + TIMERS.retry_hint)).await,
-            }
-        }
-    }
 }
 
 /// Resolves the events that were postponed since the last look, as far as they are cheap and fit
@@ -67,7 +38,8 @@ pub(super) fn resume_new(
     resume(room, began, if is_operator { Occasion::Operator } else { Occasion::Delivery })
 }
 
-fn resume_all(room: &mut LiveRoom) -> Result<Vec<Begun>, JobError> {
+/// Gives every postponed event that is due its turn. Returns the merges that have begun.
+pub(crate) fn resume_all(room: &mut LiveRoom) -> Result<Vec<Begun>, JobError> {
     let LiveRoom { door, room: inner, .. } = room;
     door.ledger.expire(inner, now().time)?;
     door.turns.retain(|id, _| inner.is_waiting(id));

@@ -6,9 +6,9 @@
 
 use roomstate_event::ServerName;
 
-use super::attempt::Attempt;
-use super::newcomer::Remote;
-use super::{Failure, JoinTemplate, Newcomer};
+use super::Remote;
+use crate::join::attempt::Attempt;
+use crate::join::{Failure, JoinTemplate, Newcomer};
 use crate::{Backoff, Time, Timers};
 
 /// How many join events one join may leave.
@@ -74,7 +74,7 @@ impl Newcomer {
     }
 
     /// Whether a stale join, which is verified, may yet be bettered.
-    pub(super) fn may_become_fresh(&self) -> bool {
+    pub(crate) fn may_become_fresh(&self) -> bool {
         let is_open =
             |attempt: &Attempt| self.quorum(&attempt.parents).is_some_and(|it| it.is_open());
         let is_pending = |attempt: &Attempt| {
@@ -95,7 +95,7 @@ impl Newcomer {
     }
 
     /// Whether another join event could be signed now or later.
-    pub(super) fn may_sign_another(&self) -> bool {
+    pub(crate) fn may_sign_another(&self) -> bool {
         self.attempts.len() < MAX_JOIN_EVENTS || self.are_all_dead() || self.needs_history()
     }
 
@@ -165,7 +165,7 @@ impl Newcomer {
     }
 
     /// Asks the contacts for templates again, for the sake of the residents that those name.
-    pub(super) fn ask_contacts_again(&mut self) {
+    pub(crate) fn ask_contacts_again(&mut self) {
         if self.clock.has_reached(self.search.next_names) {
             let contacts = self.servers.values_mut().filter(|remote| remote.contact_of.is_some());
             contacts.for_each(|remote| remote.request.repeat());

@@ -1,5 +1,7 @@
 //! Which faults strike whom, and when. Several go on at once, one in each lane.
 
+mod strikes;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,16 +9,16 @@ use anyhow::Result;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng as Random;
-use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use self::strikes::Strikes;
 use super::abuse::Abuse;
 use super::clients::Clients;
+use super::fault::{Fault, Lane};
 use super::load::Load;
 use super::profile::Profile;
 use super::record::{Injected, Micros};
-use super::strikes::Strikes;
 use super::supervisor::Supervisor;
 use super::waiting::{rest, within};
 use crate::testbed::weather::Trouble;
@@ -25,73 +27,6 @@ use crate::testbed::{Defects, Testbed};
 /// How long after the end of the other faults the disk faults may still take.
 const REBUILDING: Duration = Duration::from_secs(120);
 const CALM_BEFORE_LONG_PARTITION: Duration = Duration::from_secs(5);
-
-/// Something that is done to the servers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum Fault {
-    Kill,
-    Pause,
-    /// SIGTERM, and a start soon after.
-    Restart,
-    KillMidJoin,
-    KillMidMerge,
-    KillMidRecovery,
-    /// Every write that no fsync has followed is lost.
-    PowerCut,
-    /// Some sectors of those writes are lost.
-    TornTail,
-    /// All servers lose power at once, so no copy can cover for a write that was not durable.
-    Blackout,
-    FullDisk,
-    FailedFsync,
-    SkewedClock,
-    EmptyDisk,
-    OldDisk,
-    FlippedBits,
-    /// A machine and its disk are gone just after an acknowledgement.
-    DestroyAfterAck,
-    /// The same, after it has sent events while it could reach every server but its replicas.
-    WipeAfterCutOff,
-    Partition,
-    OneWayPartition,
-    Delay,
-    Loss,
-    /// Events that cannot be resolved, from the operator and from a stranger.
-    Flood,
-    AncientMerge,
-    SlowReaders,
-    /// A stranger joins, promises to keep copies, perhaps leaves, and vanishes.
-    Visit,
-    /// The server on default settings loses power in the middle of a request.
-    KillMidSend,
-    /// The same, and then one of its files has one bit flipped, is cut short or is emptied.
-    QuietDamage,
-}
-
-/// Faults of one lane follow each other, and the lanes run side by side.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Lane {
-    Process,
-    Disk,
-    Network,
-    Abuse,
-    /// The server on default settings, and strangers.
-    Lone,
-}
-
-impl Fault {
-    pub fn lane(self) -> Lane {
-        use Fault::*;
-        match self {
-            EmptyDisk | OldDisk | FlippedBits | DestroyAfterAck | WipeAfterCutOff => Lane::Disk,
-            Visit | KillMidSend | QuietDamage => Lane::Lone,
-            Partition | OneWayPartition | Delay | Loss => Lane::Network,
-            Flood | AncientMerge | SlowReaders => Lane::Abuse,
-            _ => Lane::Process,
-        }
-    }
-}
 
 /// Which faults a run has, and when.
 #[derive(Clone)]

@@ -1,14 +1,16 @@
 //! The state machine of stage 1. After each input it applies all of its rules again.
 
+mod second_template;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use roomstate_certificate::{At, Signed, Statement};
 use roomstate_event::ServerName;
 
+use self::second_template::Search;
 use super::attempt::{Attempt, Basis, Sender};
 use super::quorum::{Quorum, Vote};
 use super::request::{Clock, Request};
-use super::second_template::Search;
 use super::{Action, Config, Delivery, Failure, Input, JoinTemplate, MAX_REFERRALS, Referral};
 use crate::witness::{Clocks, WitnessReply};
 use crate::{Now, Time};
@@ -21,9 +23,9 @@ pub struct Newcomer {
     /// The contacts and the witnesses.
     pub(super) servers: BTreeMap<ServerName, Remote>,
     pub(super) attempts: Vec<Attempt>,
-    pub(super) quorums: Vec<Quorum>,
+    quorums: Vec<Quorum>,
     pub(super) witness_clocks: Clocks,
-    pub(super) search: Search,
+    search: Search,
     /// When the first check of a history began.
     pub(super) history_since: Option<Time>,
     /// When most contacts had said no.
@@ -208,7 +210,7 @@ impl Newcomer {
         }
     }
 
-    pub(super) fn fail_sender(&mut self, delivery: &Delivery, failure: Failure) {
+    fn fail_sender(&mut self, delivery: &Delivery, failure: Failure) {
         let Some(attempt) = self.attempts.iter_mut().find(|it| it.join.id() == delivery.join)
         else {
             return;
@@ -241,7 +243,7 @@ impl Newcomer {
 /// Rules.
 impl Newcomer {
     /// Signs a server's template, and sends the join to all contacts.
-    pub(super) fn sign_template_of(&mut self, proposer: &ServerName) {
+    fn sign_template_of(&mut self, proposer: &ServerName) {
         let Some(template) = self.template_of(proposer) else { return };
         let helpers = self.helpers_named_by(template);
         let join = match template.sign(self.clock.now.unix_ms, &self.config.key) {
@@ -264,7 +266,7 @@ impl Newcomer {
         self.attempts.push(attempt);
     }
 
-    pub(super) fn ask_witnesses(&mut self, at: At, via: &ServerName) {
+    fn ask_witnesses(&mut self, at: At, via: &ServerName) {
         let witnesses = self.servers.iter().filter(|(_, remote)| remote.is_witness);
         let questions =
             witnesses.map(|(name, _)| (name.clone(), Request::new(&self.config.timers))).collect();

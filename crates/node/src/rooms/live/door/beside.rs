@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use roomstate_event::EventId;
+use roomstate_event::{EventId, RoomId};
 use roomstate_federation::now;
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Cost;
@@ -15,7 +15,7 @@ use roomstate_room::Detached;
 
 use super::{TIMERS, Turn};
 use crate::pace::Pace;
-use crate::{JobError, LiveRoom, Priority, RoomHandle, blocking};
+use crate::{JobError, LiveRoom, blocking};
 
 impl LiveRoom {
     /// Refuses with a retry hint while the state after `parents` is a large merge that has yet to
@@ -57,7 +57,7 @@ pub(super) fn ask(
 }
 
 /// A merge whose turn has come.
-pub(super) struct Begun {
+pub(crate) struct Begun {
     request: Request,
     detached: Detached,
     incarnation: u64,
@@ -73,22 +73,28 @@ pub(super) fn begin(room: &mut LiveRoom) -> Result<Vec<Begun>, JobError> {
     Ok(begun)
 }
 
-/// Works out a merge, and has the room adopt it and look at its postponed events again.
-pub(super) async fn finish(room: RoomHandle, Begun { request, detached, incarnation }: Begun) {
-    let began = now().time;
-    // New events wait for the merges of a heal, so those compete on equal terms.
-    let pace = if request.lane == Lane::Ancient { Pace::Polite } else { Pace::Full };
-    let resolution = blocking::spawn(move || pace.run(|| detached.resolve())).await;
-    let took = now().since(began);
-    tracing::debug!(room = room.room_id().as_str(), %request.origin.name, ?request.lane, ?request.need, ?took, "merged beside the room");
-    let adopt = move |room: &mut LiveRoom| {
-        room.require_incarnation(incarnation)?;
-        room.door.lanes.end(now().time, &request, took, &TIMERS);
-        room.context.charge(&request.origin, Cost { time: took, bytes: 0 });
-        room.door.turns.retain(|_, turn| *turn != Turn::AfterMerge);
-        room.door.wake_at(Some(now().time));
-        room.door.merges_adopted += 1;
-        resolution.map(|it| room.adopt_merge(it)).map_err(JobError::internal)
-    };
-    let _ = room.run_admitted(Priority::Live, 1, adopt).await;
+impl Begun {
+    /// Works out the merge. Returns a job that adopts it, and has the room look at its postponed
+    /// events again.
+    pub async fn work_out(
+        self,
+        room_id: &RoomId,
+    ) -> impl FnOnce(&mut LiveRoom) -> Result<(), JobError> + use<> {
+        let Self { request, detached, incarnation } = self;
+        let began = now().time;
+        // New events wait for the merges of a heal, so those compete on equal terms.
+        let pace = if request.lane == Lane::Ancient { Pace::Polite } else { Pace::Full };
+        let resolution = blocking::spawn(move || pace.run(|| detached.resolve())).await;
+        let took = now().since(began);
+        tracing::debug!(room = room_id.as_str(), %request.origin.name, ?request.lane, ?request.need, ?took, "merged beside the room");
+        move |room: &mut LiveRoom| {
+            room.require_incarnation(incarnation)?;
+            room.door.lanes.end(now().time, &request, took, &TIMERS);
+            room.context.charge(&request.origin, Cost { time: took, bytes: 0 });
+            room.door.turns.retain(|_, turn| *turn != Turn::AfterMerge);
+            room.door.wake_at(Some(now().time));
+            room.door.merges_adopted += 1;
+            resolution.map(|it| room.adopt_merge(it)).map_err(JobError::internal)
+        }
+    }
 }

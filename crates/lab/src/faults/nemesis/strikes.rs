@@ -11,11 +11,12 @@ use roomstate_event::EventId;
 use serde_json::json;
 use tokio::time::timeout;
 
-use super::clients::Wanted;
-use super::nemesis::{Fault, Nemesis};
-use super::record::{DiskLoss, Micros};
-use super::rooms::MAIN;
-use super::waiting::{rest, within};
+use super::Nemesis;
+use crate::faults::clients::Wanted;
+use crate::faults::fault::Fault;
+use crate::faults::record::{DiskLoss, Micros};
+use crate::faults::rooms::MAIN;
+use crate::faults::waiting::{rest, within};
 use crate::testbed::{Defects, Machine, disk};
 
 /// How long a fault waits for a server to come back. Only the end of a run insists on it.

@@ -1,5 +1,7 @@
 //! A room as a job sees it.
 
+pub(super) mod door;
+
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
@@ -10,10 +12,10 @@ use roomstate_protocol::Timers;
 use roomstate_room::{Position, Room, StateId};
 use roomstate_store::Database;
 
-use super::door::Door;
+use self::door::Door;
 use super::present::{self, Present, PresentMemory};
 use super::slots::Slots;
-use super::{Context, Source, Standing, Summary};
+use super::{Context, Gaps, Source, Standing, Summary};
 use crate::JobError;
 
 /// The [`Room`], to which it dereferences, and what the server keeps beside it.
@@ -30,6 +32,7 @@ pub struct LiveRoom {
     /// How long the last commit took.
     pub(super) commit_time: Duration,
     slots: Slots,
+    gaps: Arc<dyn Gaps>,
     /// What all rooms share.
     pub context: Arc<Context>,
 }
@@ -39,6 +42,7 @@ impl LiveRoom {
         mut room: Room<Database>,
         standing: Standing,
         context: Arc<Context>,
+        gaps: Arc<dyn Gaps>,
     ) -> io::Result<Self> {
         Ok(Self {
             door: Door::load(&mut room, &context)?,
@@ -49,6 +53,7 @@ impl LiveRoom {
             deliveries: Vec::new(),
             commit_time: Duration::ZERO,
             slots: Slots::default(),
+            gaps,
             context,
         })
     }

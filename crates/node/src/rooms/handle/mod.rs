@@ -1,5 +1,7 @@
 //! The way to a room from any task.
 
+mod worker;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
@@ -12,12 +14,12 @@ use roomstate_protocol::Time;
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Cost;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
-
 use tokio_util::sync::CancellationToken;
 
 use super::commits::{CommitLog, Commits};
 use super::queue::{Queue, Ticket};
-use super::{Context, LiveRoom, Priority, worker};
+use super::standing::{Standing, Summary};
+use super::{Context, Gaps, LiveRoom, Priority};
 use crate::JobError;
 use crate::keys::RoomKeys;
 use crate::pace::Pace;
@@ -26,84 +28,14 @@ use crate::pace::Pace;
 /// core is behind, or the room has stood still for a second of a storm.
 const MAX_TEMPLATES: usize = 128;
 const MAX_RECALL_JOBS: usize = 8;
-const LARGE_ROOM_EVENTS: usize = 100_000;
 
 /// A room that the server holds. Cheap to clone.
 #[derive(Clone)]
 pub struct RoomHandle(Arc<Shared>);
 
-/// Whether a room may be missing events that this server once had, or has never had them all.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, utoipa::ToSchema,
-)]
-#[serde(rename_all = "snake_case")]
-pub enum Standing {
-    /// New to this server, which is still fetching its history.
-    Joining,
-    /// It may lack acknowledged events, and has yet to catch up with the replicas or a resident.
-    Behind,
-    /// Restarted without replicas, and waiting for a word from the room's other servers. Meanwhile
-    /// the server offers joins and the current state and makes events, but does not witness.
-    Consulting,
-    /// Caught up.
-    Current,
-}
-
-impl Standing {
-    /// Whether the server has caught up with the room, and so may witness. [`readiness`](roomstate_protocol::readiness)
-    /// decides when that is.
-    pub fn is_caught_up(self) -> bool {
-        self == Self::Current
-    }
-
-    /// Whether the server offers joins and the current state, and makes events.
-    pub fn is_serving(self) -> bool {
-        matches!(self, Self::Consulting | Self::Current)
-    }
-
-    /// The standing of a room that has just been read from a disk, which cannot tell its own age.
-    pub(super) fn after_restart(self, context: &Context, room_id: &RoomId) -> Self {
-        let is_alone = context.settings.replica_names().is_empty();
-        match self {
-            Self::Joining => Self::Joining,
-            _ if is_alone && context.losses.outstanding_in(room_id).is_empty() => Self::Consulting,
-            _ => Self::Behind,
-        }
-    }
-}
-
-/// A room as of its last commit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Summary {
-    /// Whether it has been read from disk. Until then the counts are 0.
-    pub loaded: bool,
-    /// Whether it is caught up.
-    pub standing: Standing,
-    /// Events that have a state. They are at the positions `0..resolved`.
-    pub resolved: usize,
-    /// Events that wait for ancestors.
-    pub waiting: usize,
-    /// Those of them that only wait for their turn, as a costly merge or in their sender's budget.
-    pub postponed: usize,
-    /// How many large merges have been worked out beside the room since it was read.
-    pub merges_adopted: u64,
-    /// While it has ancient branches to merge, a number that changes with each costly merge.
-    pub ancient_round: Option<u64>,
-    /// Whether its files may still hold remains of content that a redaction has erased.
-    pub needs_scrub: bool,
-    /// Whether part of its log has yet to be checked for damage since it was loaded.
-    pub has_unchecked_records: bool,
-}
-
-impl Summary {
-    /// Whether work on the whole room takes noticeable time and memory.
-    pub(crate) fn is_large(&self) -> bool {
-        self.resolved >= LARGE_ROOM_EVENTS
-    }
-}
-
 pub(super) struct Shared {
     pub context: Arc<Context>,
+    pub gaps: Arc<dyn Gaps>,
     pub room_id: RoomId,
     pub create: Pdu,
     pub keys: RoomKeys,
@@ -147,7 +79,12 @@ pub(super) struct Job {
 pub(super) type Reply = Box<dyn FnOnce() + Send>;
 
 impl RoomHandle {
-    pub(super) fn new(context: Arc<Context>, create: Pdu, standing: Standing) -> Self {
+    pub(super) fn new(
+        context: Arc<Context>,
+        gaps: Arc<dyn Gaps>,
+        create: Pdu,
+        standing: Standing,
+    ) -> Self {
         let inbox = Mutex::new(Inbox { queue: Queue::new(), has_worker: false });
         let summary = Summary {
             loaded: false,
@@ -163,6 +100,7 @@ impl RoomHandle {
         let summary = watch::Sender::new(summary);
         Self(Arc::new(Shared {
             room_id: create.room_id().into(),
+            gaps,
             closed: context.stop.child_token(),
             is_removed: AtomicBool::new(false),
             commits: watch::Sender::default(),

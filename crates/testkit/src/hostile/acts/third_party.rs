@@ -3,9 +3,9 @@
 use roomstate_event::{SigningKey, base64};
 use serde_json::{Value, json};
 
-use super::acts::{Act, Scene, THIRD_PARTY_INVITE, odd_value};
-use super::dice::Dice;
-use super::{USERS, signing_key};
+use super::{Act, Scene, THIRD_PARTY_INVITE, odd_value};
+use crate::hostile::dice::Dice;
+use crate::hostile::{USERS, signing_key};
 
 /// The first is the one that is mostly used.
 const IDENTITY_SERVERS: [&str; 2] = ["id.test", "another-id.test"];

@@ -15,8 +15,9 @@ use roomstate_room::{Inserted, Room};
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
 
-use super::{Entitlement, TIMERS};
+use super::TIMERS;
 use crate::rooms::Context;
+use crate::rooms::allowance::Entitlement;
 use crate::{JobError, LiveRoom};
 
 const TABLE: &str = "waiting_from";
@@ -184,12 +185,11 @@ pub(super) fn insert_waiting(
 /// Closes the entries of events that have an assumed answer, and returns whether there were any.
 /// Otherwise a room with a gap that never closes could not be followed for long.
 fn settle_assumed(room: &mut LiveRoom) -> Result<bool, JobError> {
-    let context = room.context.clone();
-    if !context.gaps.are_assumed(room)? {
+    if !room.gaps.clone().are_assumed(room)? {
         return Ok(false);
     }
     let waiting = room.door.ledger.entries.keys().copied().collect();
-    let answered = context.gaps.answerable(room, waiting)?;
+    let answered = room.gaps.clone().answerable(room, waiting)?;
     answered.iter().try_for_each(|id| room.door.ledger.remove(&mut room.room, id))?;
     Ok(!answered.is_empty())
 }

@@ -1,9 +1,11 @@
 //! What the users of a hostile room try to do. Mostly it is allowed, or nearly so.
 
+mod third_party;
+
 use serde_json::{Value, json};
 
 use super::dice::Dice;
-use super::{CREATOR, USERS, third_party};
+use super::{CREATOR, USERS};
 
 pub const CREATE: &str = "m.room.create";
 pub const MEMBER: &str = "m.room.member";

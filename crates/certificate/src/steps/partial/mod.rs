@@ -3,6 +3,8 @@
 //! A seal becomes known in four ways only: from an anchor, from the record of a known seal, from a
 //! leaf under a known closure root, or from a step.
 
+pub(super) mod reading;
+
 use hashbrown::{HashMap, HashSet};
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{
@@ -11,7 +13,7 @@ use roomstate_resolve::{
 use roomstate_rules::{AuthFields, Key, Names};
 use roomstate_trie::{Hash, get};
 
-use super::reading::Tries;
+use self::reading::Tries;
 use super::transcript::{Source, TrieLeaf};
 use super::{Cited, MAX_NAMED};
 use crate::{Invalid, RoomRef};

@@ -7,7 +7,7 @@ use roomstate_event::{Pdu, SignatureError};
 use roomstate_federation::{KeyDocument, MatrixError};
 use roomstate_protocol::Timers;
 
-use super::{MissingKey, RoomKeys};
+use crate::keys::{MissingKey, RoomKeys};
 
 /// An event whose signatures hold under keys that count in its room.
 #[derive(Clone)]

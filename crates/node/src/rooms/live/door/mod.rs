@@ -5,12 +5,12 @@
 //! This module gathers the facts for those rules, and charges what each event costs.
 #![expect(clippy::disallowed_methods, reason = "only the door inserts and resumes events")]
 
-mod allowance;
 mod beside;
 mod dropped;
 mod ledger;
 mod postponed;
 mod roles;
+mod turn;
 
 use std::collections::HashMap;
 use std::io;
@@ -28,24 +28,24 @@ use roomstate_protocol::{Time, Timers};
 use roomstate_room::{Inserted, Room};
 use roomstate_store::Database;
 
-pub(crate) use self::allowance::Allowance;
-pub(crate) use self::allowance::Entitlement;
+pub(crate) use self::beside::Begun;
 use self::dropped::Dropped;
 pub use self::ledger::Gaps;
 use self::ledger::{Entry, Ledger};
-pub use self::postponed::keep_resuming;
-use self::postponed::{Turn, resume_new};
+pub(crate) use self::postponed::resume_all;
+use self::postponed::resume_new;
 use self::roles::Roles;
 pub use self::roles::{add_join_contact, role_as_source};
 pub(crate) use self::roles::{is_in_room, join_contacts};
-use super::{Context, LiveRoom, Standing};
+use self::turn::Turn;
 use crate::JobError;
 use crate::keys::Verified;
+use crate::rooms::{Context, Entitlement, LiveRoom, Standing};
 
 const TIMERS: Timers = Timers::DEFAULT;
 
 /// What a room remembers about those who deliver to it.
-pub(super) struct Door {
+pub(crate) struct Door {
     ledger: Ledger,
     lanes: MergeLanes,
     /// How many merges have been worked out beside the room.

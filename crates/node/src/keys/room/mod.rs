@@ -1,5 +1,7 @@
 //! Checking the signatures of one room's events, under the keys that are known now.
 
+pub(super) mod verified;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;

@@ -104,7 +104,7 @@ fn is_history_source(room: &mut LiveRoom, server: &ServerName) -> Result<bool, J
 pub(super) fn role_by_state(room: &mut LiveRoom, server: &ServerName) -> Result<Role, JobError> {
     Ok(if is_in_room(room, server)? {
         Role::InRoom
-    } else if room.standing() == Standing::Joining || room.context.clone().gaps.are_assumed(room)? {
+    } else if room.standing() == Standing::Joining || room.gaps.clone().are_assumed(room)? {
         Role::Undecided
     } else if room.door.ledger.has_membership_from(server)
         || has_taken_our_waiting_join(room, server)

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use roomstate_federation::now;
 use roomstate_store::is_damage;
 
-use super::handle::{Job, Reply, Shared};
-use super::{LiveRoom, Standing, Summary};
+use super::{Job, Reply, Shared};
 use crate::pace::Pace;
+use crate::rooms::{LiveRoom, Standing, Summary};
 
 /// How long a finished job may be kept waiting so that later ones can share its fsync.
 const GROUPING: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(20);
@@ -114,14 +114,14 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
     }
     let summary = room.summary();
     if summary.waiting < shared.summary.borrow().waiting {
-        shared.context.gaps.have_narrowed(room);
+        shared.gaps.have_narrowed(room);
     }
     shared.summary.send_if_modified(|old| std::mem::replace(old, summary) != summary);
     shared.door_due.send_if_modified(|due| std::mem::replace(due, room.door.due) != *due);
     let deliveries = std::mem::take(&mut room.deliveries);
     shared.commits.send_if_modified(|log| log.extend(room.incarnation(), room.end(), deliveries));
     replies.into_iter().for_each(|reply| reply());
-    super::freshness::note_arrivals(room);
+    crate::rooms::freshness::note_arrivals(room);
     Ok(())
 }
 
@@ -140,7 +140,12 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
     }
     let took_ms = start.elapsed().as_millis() as u64;
     tracing::info!(room = room_id.as_str(), events = room.len(), took_ms, "loaded");
-    let mut room = LiveRoom::new(room, shared.summary.borrow().standing, shared.context.clone())?;
+    let mut room = LiveRoom::new(
+        room,
+        shared.summary.borrow().standing,
+        shared.context.clone(),
+        shared.gaps.clone(),
+    )?;
     judge_redactions(&mut room);
     Ok(room)
 }
@@ -148,7 +153,7 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
 /// A failure of the disk surfaces in the commit. After any other, the next job brings another try.
 fn judge_redactions(room: &mut LiveRoom) {
     if !room.log_mut().has_failed()
-        && let Err(error) = super::redactions::judge_new(room)
+        && let Err(error) = crate::rooms::redactions::judge_new(room)
     {
         tracing::warn!(room = room.room_id().as_str(), %error, "cannot judge a redaction yet");
     }

@@ -1,0 +1,45 @@
+//! How a server stops being a member.
+
+use std::sync::Arc;
+
+use roomstate_event::EventId;
+use serde::{Deserialize, Serialize};
+
+/// How a membership has ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ending {
+    /// The witnesses have said that this server is no longer in the room. This user's event has
+    /// removed it, unless state resolution has.
+    Removed(Option<String>),
+    /// The join has been shown to be wrong, so nothing that followed from it can be trusted.
+    Refuted,
+    /// This server has become a resident.
+    Resident(#[serde(with = "shared")] Arc<Handover>),
+}
+
+/// What lets a client that follows the timeline carry on from a member's to a resident's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Handover {
+    /// The member's last events, and then those of the room that it had not got yet.
+    pub events: Vec<EventId>,
+    /// The position of the first of them in the member's timeline.
+    pub first: u64,
+    /// Whether the member lacked more events than could be listed.
+    #[serde(default)]
+    pub is_limited: bool,
+    /// The room's newest event at that moment.
+    pub newest: EventId,
+}
+
+/// An ending is cloned for every request, and a handover can list a whole heal.
+mod shared {
+    use super::*;
+
+    pub fn serialize<S: serde::Serializer>(it: &Handover, to: S) -> Result<S::Ok, S::Error> {
+        it.serialize(to)
+    }
+
+    pub fn deserialize<'a, D: serde::Deserializer<'a>>(from: D) -> Result<Arc<Handover>, D::Error> {
+        Handover::deserialize(from).map(Arc::new)
+    }
+}

@@ -1,0 +1,29 @@
+//! Positions in a member's timeline.
+
+use serde::{Deserialize, Serialize};
+
+/// Which positions a timeline holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Extent {
+    /// Tells this timeline from one that was lost with a disk, whose positions meant other events.
+    pub epoch: u32,
+    pub first: u64,
+    pub next: u64,
+}
+
+/// A place in a member's timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Cursor {
+    pub(crate) epoch: u32,
+    /// The position in the timeline.
+    pub position: u64,
+}
+
+impl Extent {
+    pub fn new() -> Self {
+        Self { epoch: rand::random(), first: 0, next: 0 }
+    }
+}
+
+/// A gap of more events than this is left unfilled. The backlog of a long partition fits.
+pub(super) const LARGEST_GAP: usize = 40_000;

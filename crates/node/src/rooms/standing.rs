@@ -1,0 +1,77 @@
+//! Whether a room has caught up, and what can be known of it without a job.
+
+use roomstate_event::RoomId;
+
+use super::Context;
+
+const LARGE_ROOM_EVENTS: usize = 100_000;
+
+/// Whether a room may be missing events that this server once had, or has never had them all.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, utoipa::ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// New to this server, which is still fetching its history.
+    Joining,
+    /// It may lack acknowledged events, and has yet to catch up with the replicas or a resident.
+    Behind,
+    /// Restarted without replicas, and waiting for a word from the room's other servers. Meanwhile
+    /// the server offers joins and the current state and makes events, but does not witness.
+    Consulting,
+    /// Caught up.
+    Current,
+}
+
+impl Standing {
+    /// Whether the server has caught up with the room, and so may witness. [`readiness`](roomstate_protocol::readiness)
+    /// decides when that is.
+    pub fn is_caught_up(self) -> bool {
+        self == Self::Current
+    }
+
+    /// Whether the server offers joins and the current state, and makes events.
+    pub fn is_serving(self) -> bool {
+        matches!(self, Self::Consulting | Self::Current)
+    }
+
+    /// The standing of a room that has just been read from a disk, which cannot tell its own age.
+    pub(super) fn after_restart(self, context: &Context, room_id: &RoomId) -> Self {
+        let is_alone = context.settings.replica_names().is_empty();
+        match self {
+            Self::Joining => Self::Joining,
+            _ if is_alone && context.losses.outstanding_in(room_id).is_empty() => Self::Consulting,
+            _ => Self::Behind,
+        }
+    }
+}
+
+/// A room as of its last commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// Whether it has been read from disk. Until then the counts are 0.
+    pub loaded: bool,
+    /// Whether it is caught up.
+    pub standing: Standing,
+    /// Events that have a state. They are at the positions `0..resolved`.
+    pub resolved: usize,
+    /// Events that wait for ancestors.
+    pub waiting: usize,
+    /// Those of them that only wait for their turn, as a costly merge or in their sender's budget.
+    pub postponed: usize,
+    /// How many large merges have been worked out beside the room since it was read.
+    pub merges_adopted: u64,
+    /// While it has ancient branches to merge, a number that changes with each costly merge.
+    pub ancient_round: Option<u64>,
+    /// Whether its files may still hold remains of content that a redaction has erased.
+    pub needs_scrub: bool,
+    /// Whether part of its log has yet to be checked for damage since it was loaded.
+    pub has_unchecked_records: bool,
+}
+
+impl Summary {
+    /// Whether work on the whole room takes noticeable time and memory.
+    pub(crate) fn is_large(&self) -> bool {
+        self.resolved >= LARGE_ROOM_EVENTS
+    }
+}
