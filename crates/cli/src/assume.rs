@@ -12,7 +12,8 @@ use serde_json::{Value, json};
 
 use crate::NOT_YET_RESOLVABLE;
 use crate::api::LocalApi;
-use crate::assumed::{print_gaps, read_state};
+use crate::input::read_state;
+use crate::output::print_gaps;
 use crate::output::{Printable, Printer};
 
 const EXAMPLES: &str = "\

@@ -12,13 +12,14 @@ use roomstate_node::keys::KeyStatus;
 use serde_json::{Value, json};
 
 use crate::api::LocalApi;
-use crate::files;
 use crate::output::{Printable, tell};
+use crate::{fetch_keys, files};
 
 const EXAMPLES: &str = "\
-Each prints the server's answer as JSON. docs/keys.md says when to use which.
+All but `fetch` print the server's answer as JSON. docs/keys.md says when to use which.
 
 Examples:
+  roomstate keys fetch events.jsonl --notary matrix.org --out keys.json
   roomstate keys approve gone.example ed25519:abc --from synapse.example
   roomstate keys appoint other.example
   roomstate keys appoint this.example ed25519:next --key 'unpadded+base64'
@@ -35,6 +36,8 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Ask a notary for the keys that a room's events are signed with. It needs no running server.
+    Fetch(fetch_keys::Args),
     /// Believe a key for good. A room's notary also signs it for all servers of that room.
     Approve(KeyChoice),
     /// Make a key a notary key wherever this server's key is one. That cannot be taken back.
@@ -73,6 +76,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         args.server.open().call::<Value>("POST", &format!("/_roomstate/v1/{path}"), body)
     };
     match &args.action {
+        Action::Fetch(args) => return fetch_keys::run(args),
         Action::Approve(choice) => println!("{}", post("keys/approve", &choice.request(None))?),
         Action::Appoint { choice, room } => {
             let answer = post("keys/appoint", &choice.request(room.as_ref()))?;

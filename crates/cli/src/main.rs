@@ -5,18 +5,20 @@ mod accept_loss;
 mod allocator;
 mod api;
 mod assume;
-mod assumed;
+mod audit;
 mod completions;
 mod delete_room;
 mod demo;
 mod diff;
 mod entries;
 mod explain;
+mod fetch_keys;
 mod files;
 mod follow;
 mod forget_join;
 mod import;
 mod input;
+mod inspect;
 mod join;
 mod keys;
 mod output;
@@ -48,6 +50,10 @@ enum Command {
     Explain(explain::Args),
     /// Find where two servers or exports differ, and which is at fault.
     Diff(diff::Args),
+    /// List every state reset and every wrongly stored state in a homeserver's database.
+    Audit(audit::Args),
+    /// Open the inspector on a file of events or a homeserver's database.
+    Inspect(inspect::Args),
     /// Make a certificate for the state at an event.
     Prove(prove::Args),
     /// Check a certificate or a fraud proof.
@@ -78,7 +84,7 @@ enum Command {
     DeleteRoom(delete_room::Args),
     /// Let a running server go on without what its disk has lost.
     AcceptLoss(accept_loss::Args),
-    /// Have a running server approve a key, or appoint a notary.
+    /// Fetch keys from a notary, or have a running server approve a key or appoint a notary.
     Keys(keys::Args),
     /// Print the completions for a shell.
     Completions(completions::Args),
@@ -104,6 +110,8 @@ fn main() -> ExitCode {
         Command::Resolve(args) => resolve::run(args),
         Command::Explain(args) => explain::run(args),
         Command::Diff(args) => diff::run(args),
+        Command::Audit(args) => audit::run(args),
+        Command::Inspect(args) => inspect::run(args),
         Command::Prove(args) => prove::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Witness(args) => vouch::witness(args),

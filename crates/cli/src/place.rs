@@ -3,14 +3,13 @@
 use anyhow::Result;
 use roomstate_certificate::At;
 use roomstate_event::EventId;
-use roomstate_room::Room;
+use roomstate_room::{Answer, Room};
 use roomstate_store::FileLog;
 use roomstate_store::import::Imported;
 
 use crate::files;
 use crate::input::RoomFiles;
-use crate::output::{EventAnswer, Printer, Status};
-use crate::resolve::status;
+use crate::output::{EventAnswer, Missing, Printer, Status};
 
 /// Before one event, or after several.
 #[derive(clap::Args)]
@@ -56,7 +55,8 @@ pub fn room_with(
 pub fn import_with(files: &RoomFiles, events: &[EventId], json: bool) -> Result<Imported<FileLog>> {
     let (mut imported, mut printer, mut all_resolved) = (files.import()?, Printer::new(json), true);
     for &event_id in events {
-        if let status @ Status::NotYetResolvable(_) = status(&mut imported, &event_id, false)? {
+        if let Answer::Waiting { missing } = imported.answer(&event_id)? {
+            let status = Status::NotYetResolvable(Missing::new(missing, |id| imported.lack(id)));
             printer.print(&EventAnswer { event_id, status })?;
             all_resolved = false;
         }

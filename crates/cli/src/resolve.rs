@@ -5,16 +5,16 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use roomstate_event::{EventId, RoomId, RoomVersion};
-use roomstate_room::assumed::Assumptions;
-use roomstate_room::{Answer, Position, Room};
+use roomstate_offline::OpenedRoom;
+use roomstate_room::{Answer, Footing, Position, Room, RoomView};
 use roomstate_store::FileLog;
-use roomstate_store::import::Imported;
 use serde::Serialize;
 
 use crate::NOT_YET_RESOLVABLE;
-use crate::assumed::{Assume, print_gaps};
-use crate::input::RoomFiles;
-use crate::output::{Assumed, EventAnswer, Missing, Printable, Printer, State, Status, Waiting};
+use crate::input::{ASSUMPTIONS, EVENTS_HELP, Reading};
+use crate::output::{
+    Assumed, EventAnswer, Missing, Printable, Printer, State, Status, Waiting, print_gaps,
+};
 
 /// The current state names at most this many of the events that others wait for.
 const MOST_NAMED: usize = 64;
@@ -27,13 +27,15 @@ Examples:
   roomstate resolve events.jsonl --keys keys.json
   roomstate resolve events.jsonl --keys keys.json --at '$…' --with-state
   roomstate resolve events.jsonl --keys keys.json --assume-state '$…=state_ids.json'
+  roomstate resolve dump.json state.json --unverified
+  roomstate resolve homeserver.db --room '!room:example.org' --at '$…'
   roomstate resolve - --keys keys.json --all --json < events.jsonl";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    #[command(flatten)]
-    files: RoomFiles,
+    #[arg(required = true, help = EVENTS_HELP)]
+    events: Vec<String>,
     /// An event to answer for: its verdict and the state before it. May be repeated.
     #[arg(long, value_name = "EVENT_ID")]
     at: Vec<EventId>,
@@ -47,34 +49,29 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    assume: Assume,
+    reading: Reading,
+    /// Instead of answering, list the events at which states have to be assumed for an answer: at
+    /// each --at, or at every event.
+    #[arg(long, conflicts_with = "all", help_heading = ASSUMPTIONS)]
+    gaps: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let mut assumptions = args.assume.read_states()?;
-    let mut imported = args.files.import_keeping(&args.assume.assume_copy)?;
-    args.assume.complete(&mut assumptions, &mut imported)?;
-    if let Some(room) = imported.room.as_mut().filter(|_| args.assume.gaps) {
-        let gaps = args.at.iter().map(|&id| assumptions.gaps(room, id));
-        let gaps = gaps.collect::<Result<Vec<_>, _>>()?;
-        return print_gaps(gaps.into_iter().flatten().collect(), args.json);
+    let mut opened = args.reading.open(&args.events, None)?;
+    let asked = if args.gaps && args.at.is_empty() { opened.unresolved() } else { args.at };
+    if let Some(room) = opened.room.as_mut().filter(|_| args.gaps) {
+        return print_gaps(room.gaps(asked)?, args.json);
     }
-    let mut printer = Printer::new(args.json);
+    let mut printer = Printer::new(args.json).verified(opened.is_verified);
     let mut all_resolved = true;
-    if args.at.is_empty() && !args.all {
-        let current = current(&mut imported, &mut assumptions, args.with_state)?;
+    if asked.is_empty() && !args.all {
+        let current = current(&mut opened, args.with_state)?;
         all_resolved = matches!(current, Present::Current(_));
         printer.print(&current)?;
     }
-    for event_id in if args.all { all_events(&imported, args.at) } else { args.at } {
-        let mut status = status(&mut imported, &event_id, args.with_state)?;
-        all_resolved &= !matches!(status, Status::NotYetResolvable(_));
-        if let Some(room) = &mut imported.room
-            && let Some(assumed) = assumptions.answer(room, &event_id, args.with_state)?
-            && let Status::NotYetResolvable(missing) = status
-        {
-            status = Status::Assumed(Assumed::new(assumed, missing));
-        }
+    for event_id in if args.all { all_events(&mut opened, asked) } else { asked } {
+        let status = status(&mut opened, &event_id, args.with_state)?;
+        all_resolved &= matches!(status, Status::Accepted { .. } | Status::Rejected { .. });
         printer.print(&EventAnswer { event_id, status })?;
     }
     printer.finish()?;
@@ -82,24 +79,27 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 /// If the file has no usable create event, prints that nothing is resolvable, and gives the exit code.
-pub fn report_if_unresolvable(
-    imported: &mut Imported<FileLog>,
-    json: bool,
-) -> Result<Option<ExitCode>> {
-    if imported.room.is_some() {
+pub fn report_if_unresolvable(opened: &mut OpenedRoom, json: bool) -> Result<Option<ExitCode>> {
+    if opened.room.is_some() {
         return Ok(None);
     }
-    let mut printer = Printer::new(json);
-    printer.print(&current(imported, &mut Assumptions::default(), false)?)?;
+    let mut printer = Printer::new(json).verified(opened.is_verified);
+    printer.print(&current(opened, false)?)?;
     printer.finish()?;
     Ok(Some(NOT_YET_RESOLVABLE.into()))
 }
 
 /// The status of any event, whether the file has it or not.
-pub fn status(imported: &mut Imported<FileLog>, id: &EventId, with_state: bool) -> Result<Status> {
-    let missing = match imported.answer(id)? {
+pub fn status(opened: &mut OpenedRoom, id: &EventId, with_state: bool) -> Result<Status> {
+    if let Some(room) = &mut opened.room
+        && let Some(assumed) = room.answer(id, with_state)
+    {
+        let missing = Missing::new(room.lacking(&assumed.rests_on), |id| opened.lack(id));
+        return Ok(Status::Assumed(Assumed::new(assumed, missing)));
+    }
+    let missing = match opened.answer(id)? {
         Answer::Resolved(resolved) => {
-            let state = match &mut imported.room {
+            let state = match opened.room.as_mut().map(|it| it.room_mut()) {
                 Some(room) if with_state => Some(room.state(room.state_before(id)?)),
                 _ => None,
             };
@@ -108,14 +108,21 @@ pub fn status(imported: &mut Imported<FileLog>, id: &EventId, with_state: bool) 
         Answer::Waiting { missing } => missing,
         Answer::Unknown => vec![*id],
     };
-    Ok(Status::NotYetResolvable(Missing::new(missing, |id| imported.lack(id))))
+    Ok(Status::NotYetResolvable(Missing::new(missing, |id| opened.lack(id))))
 }
 
-/// Every event in the file and in `asked`, once, in an order that the file's order has no part in.
-fn all_events(imported: &Imported<FileLog>, mut asked: Vec<EventId>) -> Vec<EventId> {
-    let mut events = imported.room.as_ref().map(ancestors_first).unwrap_or_default();
-    asked.retain(|id| imported.room.as_ref().is_none_or(|room| room.position(id).is_none()));
-    asked.extend(imported.unresolved());
+/// Every event in the file and in `asked`, once, in an order that the file's order has no part in:
+/// the resolved ones, the assumed ones, and the rest. The assumed ones are hashed on the way.
+fn all_events(opened: &mut OpenedRoom, mut asked: Vec<EventId>) -> Vec<EventId> {
+    let mut events = Vec::new();
+    asked.extend(opened.unresolved());
+    if let Some(room) = &mut opened.room {
+        room.hash_all();
+        events = ancestors_first(room.room());
+        let assumed = room.all_with_state().filter(|&it| room.footing(it) != Footing::Resolved);
+        events.extend(assumed.map(|event| room.id_of(event)));
+        asked.retain(|id| room.with_state(id).is_err());
+    }
     asked.sort_unstable();
     asked.dedup();
     events.append(&mut asked);
@@ -170,29 +177,27 @@ struct AfterHeads {
     missing: Missing,
 }
 
-fn current(
-    imported: &mut Imported<FileLog>,
-    assumptions: &mut Assumptions,
-    with_state: bool,
-) -> Result<Present> {
-    let unresolved = imported.unresolved();
-    let mut missing = imported.missing_create.clone();
-    if let Some(room) = &imported.room {
+fn current(opened: &mut OpenedRoom, with_state: bool) -> Result<Present> {
+    let unresolved = opened.unresolved();
+    let waiting = unresolved.len();
+    if let Some(room) = &mut opened.room
+        && let Some(assumed) = room.current(with_state)?
+    {
+        let missing = Missing::new(room.lacking(&assumed.rests_on), |id| opened.lack(id));
+        return Ok(Present::Assumed { waiting, assumed: Assumed::new(assumed, missing) });
+    }
+    let mut missing = opened.missing_create().to_vec();
+    if let Some(room) = opened.room.as_ref().map(|it| it.room()) {
         missing.extend(room.missing(usize::MAX));
         missing.extend(unresolved.iter().filter(|id| !room.is_waiting(id)));
     }
     missing.sort_unstable();
     missing.dedup();
     missing.truncate(MOST_NAMED);
-    let missing = Missing::new(missing, |id| imported.lack(id));
-
-    let waiting = unresolved.len();
-    let Some(room) = &mut imported.room else {
+    let missing = Missing::new(missing, |id| opened.lack(id));
+    let Some(room) = opened.room.as_mut().map(|it| it.room_mut()) else {
         return Ok(Present::NotYetResolvable { waiting, missing });
     };
-    if let Some(assumed) = assumptions.current(room, with_state)? {
-        return Ok(Present::Assumed { waiting, assumed: Assumed::new(assumed, missing) });
-    }
     let heads = room.heads();
     let after = room.state_after(&heads)?;
     let state = State {

@@ -1,9 +1,7 @@
 //! A room to ask about: an export, which is resolved here, or a running server's copy.
 
 use std::collections::HashSet;
-use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use roomstate_certificate::At;
@@ -11,38 +9,29 @@ use roomstate_event::{EventId, Pdu, RoomId, RoomVersion};
 use roomstate_explain::{Explanation, Question, SealPage, explain, keys_of, seals_of};
 use roomstate_federation::escape;
 use roomstate_node::sync::room_path;
-use roomstate_room::{RULE_SET, Room};
+use roomstate_offline::OpenedRoom;
+use roomstate_room::reconstruction::Reconstruction;
+use roomstate_room::{RULE_SET, RoomView};
 use roomstate_store::FileLog;
-use roomstate_store::import::Imported;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::api::{Api, Refusal};
-use crate::input::RoomFiles;
+use crate::input::Reading;
 use crate::output::Missing;
 
 /// What it takes to open a source.
 #[derive(clap::Args)]
 pub struct Access {
-    /// For an export: the servers' keys, as {"server": {"ed25519:id": "unpadded base64"}}.
-    #[arg(long)]
-    keys: Option<PathBuf>,
-    /// For an export: the room's create event [default: that of most events].
-    #[arg(long, value_name = "EVENT_ID")]
-    create: Option<EventId>,
-    /// For an export: how many threads check signatures [default: one for each core].
-    #[arg(long, value_name = "N")]
-    threads: Option<NonZeroUsize>,
-    /// For a server: the room [default: its only one].
-    #[arg(long, value_name = "ROOM_ID")]
-    pub room: Option<RoomId>,
+    #[command(flatten)]
+    reading: Reading,
     /// For a server: its api_token. With two servers that have different ones, give both in order.
     #[arg(long, env = "ROOMSTATE_API_TOKEN", hide_env_values = true)]
     token: Vec<String>,
 }
 
 pub enum Source {
-    File(Box<Imported<FileLog>>),
+    File(Box<OpenedRoom>),
     Server(Api, RoomId),
 }
 
@@ -55,34 +44,76 @@ pub struct Holding {
     pub unresolved: usize,
 }
 
-/// A resolved event's verdict, and the state before it.
+/// An event's verdict, and the state before it.
 #[derive(Deserialize, Serialize)]
 pub struct Answer {
     pub status: String,
+    /// The verdict, if the status is "assumed".
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub verdict: Option<String>,
     pub state_hash: String,
     pub entries: u64,
-    pub seal: String,
+    /// An assumed answer has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub seal: Option<String>,
+}
+
+impl Answer {
+    /// "accepted" or "rejected", whether that is assumed or not.
+    pub fn verdict(&self) -> &str {
+        self.verdict.as_ref().unwrap_or(&self.status)
+    }
+
+    /// Whether the two have the same verdict and the same state.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        self.verdict() == other.verdict() && self.state_hash == other.state_hash
+    }
 }
 
 impl Access {
-    /// Opens a file or a URL. If it is a server, it is the `nth` that was named.
-    pub fn open(&self, argument: &str, nth: usize, room: Option<&RoomId>) -> Result<Source> {
-        if Api::is_url(argument) {
-            let token = self.token.get(nth).or(self.token.first());
-            let api = Api::new(argument, token.map(String::as_str));
-            let room = self.room.as_ref().or(room);
-            let room = room.map_or_else(|| api.only_room(), |room| Ok(room.clone()))?;
-            return Ok(Source::Server(api, room));
+    /// Opens files, a database or a server's URL. If it is a server, it is the `nth` that was named.
+    pub fn open(&self, names: &[String], nth: usize, room: Option<&str>) -> Result<Source> {
+        match names {
+            [url] if Api::is_url(url) => {
+                let token = self.token.get(nth).or(self.token.first());
+                let api = Api::new(url, token.map(String::as_str));
+                let room = self.reading.choice.room.as_deref().or(room);
+                let room = room.map_or_else(|| api.only_room(), |room| Ok(room.into()))?;
+                Ok(Source::Server(api, room))
+            }
+            _ => Ok(Source::File(self.reading.open(names, room)?.into())),
         }
-        let keys = self.keys.clone().with_context(|| format!("to read {argument}, give --keys"))?;
-        let Self { create, threads, .. } = *self;
-        Ok(Source::File(
-            RoomFiles { events: argument.into(), keys, create, threads }.import()?.into(),
-        ))
     }
 }
 
 impl Source {
+    /// Whether all its events' signatures were checked.
+    pub fn is_verified(&self) -> bool {
+        !matches!(self, Self::File(opened) if !opened.is_verified)
+    }
+
+    /// Whether any of its states rests on an assumption. Those of a server never do here.
+    pub fn assumes_anything(&self) -> bool {
+        let Self::File(opened) = self else { return false };
+        opened.room.as_ref().is_some_and(Reconstruction::assumes_anything)
+    }
+
+    /// Prepares for questions about most of its events.
+    pub fn expect_all_answers(&mut self) {
+        if let Self::File(opened) = self {
+            opened.room.iter_mut().for_each(Reconstruction::hash_all);
+        }
+    }
+
+    /// For each of up to a page of events, whether it has a state here.
+    pub fn have_states(&mut self, ids: &[EventId]) -> Result<Vec<bool>> {
+        let Self::File(opened) = self else {
+            return Ok(self.seals(ids)?.iter().map(Option::is_some).collect());
+        };
+        let room = room_of(opened)?;
+        Ok(ids.iter().map(|id| room.with_state(id).is_ok()).collect())
+    }
+
     /// The explanation, or what the place waits for. Without a place, it is of the current state.
     pub fn explain(
         &mut self,
@@ -96,10 +127,12 @@ impl Source {
             }
         }
         Ok(Ok(match self {
-            Self::File(imported) => {
-                let waiting = at.is_none().then(|| imported.unresolved().len());
-                let room = room_of(imported)?;
-                let at = at.unwrap_or_else(|| At::heads(room.heads()));
+            Self::File(opened) => {
+                let unresolved = opened.unresolved().len();
+                let room = room_of(opened)?;
+                let waiting = at.is_none().then(|| room.without_state(unresolved));
+                let at = at.map_or_else(|| heads_of(room).map(At::heads), Ok)?;
+                ensure!(!at.events().is_empty(), "a list of state has no events to explain it by");
                 Explanation { waiting, ..explain(room, Question { at, key, limit })? }
             }
             Self::Server(api, room) => {
@@ -129,9 +162,10 @@ impl Source {
                 }
             }
         };
+        let is_assumed_here = answer["status"] == "assumed" && matches!(self, Self::File(_));
         Ok(match answer.get("missing") {
-            Some(_) => Err(serde_json::from_value(answer)?),
-            None => Ok(serde_json::from_value(answer)?),
+            Some(_) if !is_assumed_here => Err(serde_json::from_value(answer)?),
+            _ => Ok(serde_json::from_value(answer)?),
         })
     }
 
@@ -139,11 +173,15 @@ impl Source {
         // A server answers this once it has read the room from disk.
         self.page(0..1, false)?;
         match self {
-            Self::File(imported) => {
-                let unresolved = imported.unresolved().len();
-                let room = room_of(imported)?;
-                let (room_id, version) = (room.room_id().into(), room.version());
-                Ok(Holding { room_id, version, resolved: room.len(), unresolved })
+            Self::File(opened) => {
+                let unresolved = opened.unresolved().len();
+                let room = room_of(opened)?;
+                Ok(Holding {
+                    room_id: room.room().room_id().into(),
+                    version: room.room().version(),
+                    resolved: room.all_with_state().count(),
+                    unresolved: room.without_state(unresolved),
+                })
             }
             Self::Server(api, room) => {
                 let mut overview = api.overview(Some(room))?;
@@ -166,10 +204,17 @@ impl Source {
         }
     }
 
-    /// The resolved events at some positions with their seals, or only the tips among them.
+    /// The resolved events at some positions with their seals, or only the tips among them. Where
+    /// anything is assumed, it is the events that have a state, with empty seals.
     pub fn page(&mut self, positions: Range<usize>, tips: bool) -> Result<Vec<(EventId, String)>> {
         let page = match self {
-            Self::File(imported) => SealPage::of(room_of(imported)?, positions, tips),
+            Self::File(opened) => match room_of(opened)? {
+                room if room.assumes_anything() => {
+                    let events = room.all_with_state().skip(positions.start).take(positions.len());
+                    SealPage { seals: events.map(|it| (room.id_of(it), String::new())).collect() }
+                }
+                room => SealPage::of(room.room(), positions, tips),
+            },
             Self::Server(api, room) => {
                 let Range { start, end } = positions;
                 api.get(&room_path(room, &format!("seals?from={start}&to={end}&tips={tips}")))?
@@ -182,7 +227,7 @@ impl Source {
     /// The seal of each of up to a page of events, if it is resolved.
     pub fn seals(&mut self, ids: &[EventId]) -> Result<Vec<Option<String>>> {
         let seals = match self {
-            Self::File(imported) => seals_of(room_of(imported)?, ids),
+            Self::File(opened) => seals_of(room_of(opened)?.room(), ids),
             Self::Server(api, room) => {
                 api.call("POST", &room_path(room, "seals"), &serde_json::to_string(ids)?)?
             }
@@ -194,7 +239,7 @@ impl Source {
     /// An event, if it is here.
     pub fn event(&mut self, id: &EventId, version: RoomVersion) -> Result<Option<Pdu>> {
         match self {
-            Self::File(imported) => Ok(room_of(imported)?.event(id)?),
+            Self::File(opened) => Ok(room_of(opened)?.copy_of(id)?),
             Self::Server(api, room) => {
                 let reply = api.get::<Value>(&room_path(room, &format!("events/{id}")));
                 match reply.as_ref().err().and_then(Refusal::behind) {
@@ -208,7 +253,7 @@ impl Source {
     /// Its heads. Of a server that has very many, some.
     pub fn heads(&mut self) -> Result<Vec<EventId>> {
         match self {
-            Self::File(imported) => Ok(room_of(imported)?.heads()),
+            Self::File(opened) => heads_of(room_of(opened)?),
             Self::Server(api, room) => {
                 let detail = api.overview(Some(room))?.rooms.pop().and_then(|room| room.detail);
                 Ok(detail.with_context(|| format!("{} is busy: try again", api.url()))?.heads)
@@ -219,11 +264,13 @@ impl Source {
     /// The events of the state at a place, or of the current one.
     pub fn state(&mut self, at: Option<&At>) -> Result<HashSet<EventId>> {
         match self {
-            Self::File(imported) => {
-                let room = room_of(imported)?;
-                let state =
-                    room.state_at(&at.cloned().unwrap_or_else(|| At::heads(room.heads())))?;
-                Ok(room.state_ids(state).into_iter().collect())
+            Self::File(opened) => {
+                let room = room_of(opened)?;
+                let state = match at {
+                    Some(at) => room.state_at(at)?,
+                    None => room.present()?.state,
+                };
+                Ok(room.list(state).into_iter().map(|(.., id)| id).collect())
             }
             Self::Server(api, room) => {
                 api.get(&room_path(room, &format!("state_ids?{}", place(at))))
@@ -234,7 +281,7 @@ impl Source {
     /// The type and state key of each event, if it is a resolved state event.
     pub fn keys(&mut self, ids: &[EventId]) -> Result<Vec<Option<(String, String)>>> {
         let pages = ids.chunks(SealPage::EVENTS).map(|ids| match self {
-            Self::File(imported) => Ok(keys_of(room_of(imported)?, ids)),
+            Self::File(opened) => Ok(keys_of(room_of(opened)?, ids)),
             Self::Server(api, room) => {
                 api.call("POST", &room_path(room, "state_keys"), &serde_json::to_string(ids)?)
             }
@@ -243,8 +290,12 @@ impl Source {
     }
 }
 
-fn room_of(imported: &mut Imported<FileLog>) -> Result<&mut Room<FileLog>> {
-    imported.room.as_mut().context("the export has no create event under a known key")
+fn heads_of(room: &mut Reconstruction<FileLog>) -> Result<Vec<EventId>> {
+    Ok(room.present()?.heads.into_iter().map(|head| room.id_of(head)).collect())
+}
+
+fn room_of(opened: &mut OpenedRoom) -> Result<&mut Reconstruction<FileLog>> {
+    opened.room.as_mut().context("the export has no create event under a known key")
 }
 
 fn holds(api: &Api, room: &RoomId) -> Result<bool> {

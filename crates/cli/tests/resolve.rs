@@ -145,12 +145,16 @@ fn bad_lines_are_named_and_the_others_count() {
         let lines: Vec<_> = bad.iter().map(|(line, _)| line.clone()).chain(story.lines()).collect();
         let run = resolve_all(&lines);
         assert_eq!((run.code, &run.stdout), (0, &resolve_all(&story.lines()).stdout));
-        assert_eq!(run.stderr.lines().count(), bad.len() + 1, "{}", run.stderr);
-        for ((told, (_, reason)), number) in run.stderr.lines().zip(&bad).zip(1..) {
-            assert!(
-                told.starts_with(&format!("line {number}: ")) && told.contains(reason),
-                "{told}"
-            );
+        // Each kind has its count, and at most three examples. Alone, every line is an example.
+        let counts = run.stderr.lines().filter(|line| !line.starts_with(' '));
+        let counts = counts.map(|line| line.rsplit(' ').next().unwrap().parse::<usize>().unwrap());
+        assert_eq!(counts.sum::<usize>(), bad.len(), "{}", run.stderr);
+        for (number, (line, reason)) in bad.iter().enumerate() {
+            let lines = [vec![String::new(); number], vec![line.clone()], story.lines()].concat();
+            let told = resolve_all(&lines).stderr;
+            let [_, example, _] = told.lines().collect::<Vec<_>>()[..] else { panic!("{told}") };
+            let is_named = example.starts_with(&format!("    line {}: ", number + 1));
+            assert!(is_named && example.contains(reason), "{told}");
         }
     }
 }

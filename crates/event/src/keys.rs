@@ -44,6 +44,11 @@ impl KeyHint {
     }
 }
 
+/// The elements of an array, or any other value alone.
+fn as_list(value: &Value) -> &[Value] {
+    value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice)
+}
+
 impl Keys {
     /// Adds a key beside any others with its ID, and says whether it is new.
     pub fn insert(&mut self, server: &str, key_id: &str, key: VerifyingKey) -> bool {
@@ -161,27 +166,53 @@ impl Keys {
     }
 
     /// Reads the good entries of a keys file, and says what is wrong with each of the others.
+    ///
+    /// The file may also hold key documents as servers publish them: alone, one after another, in
+    /// a list, or in a notary's answer. Whoever gives such a file vouches for it, so their
+    /// signatures are not checked.
     pub fn read_file(json: &[u8]) -> Result<(Self, Vec<KeyError>), KeyError> {
-        let file: BTreeMap<String, Value> = serde_json::from_slice(json).map_err(|error| {
+        let unusable = |error: &dyn fmt::Display| {
             KeyError(format!(r#"expected {{"server": {{"ed25519:id": "key"}}}}: {error}"#))
-        })?;
+        };
+        let values = serde_json::Deserializer::from_slice(json).into_iter();
+        let values: Vec<Value> = values.collect::<Result<_, _>>().map_err(|it| unusable(&it))?;
+        let listed = values.iter().flat_map(|it| as_list(it.get("server_keys").unwrap_or(it)));
+        if !listed.clone().any(Value::is_object) {
+            return Err(unusable(&"there is no such object"));
+        }
         let (mut keys, mut problems) = (Self::default(), Vec::new());
-        for (server, by_id) in &file {
-            if !by_id.is_object() {
-                problems.push(KeyError(format!("the entry of {server} is no object of key IDs")));
+        for value in listed {
+            match (value["server_name"].as_str(), value.as_object()) {
+                (Some(server), _) => {
+                    keys.read_entry(server, &value["verify_keys"], &mut problems);
+                    let retired = Some(&value["old_verify_keys"]).filter(|it| !it.is_null());
+                    retired.into_iter().for_each(|it| keys.read_entry(server, it, &mut problems));
+                }
+                (None, Some(file)) => {
+                    file.iter().for_each(|(server, it)| keys.read_entry(server, it, &mut problems));
+                }
+                (None, None) => problems.push(KeyError("an entry is no key document".into())),
             }
-            for (key_id, listed) in by_id.as_object().into_iter().flatten() {
-                for text in listed.as_array().map_or(std::slice::from_ref(listed), Vec::as_slice) {
-                    let key = text.as_str().and_then(VerifyingKey::from_base64);
-                    match key.filter(|_| key_id.starts_with(KEY_ID_PREFIX)) {
-                        Some(key) => drop(keys.insert(server, key_id, key)),
-                        None => problems
-                            .push(KeyError(format!("{key_id} of {server} is no Ed25519 key"))),
+        }
+        Ok((keys, problems))
+    }
+
+    /// Reads one server's keys by their IDs. In a key document, each is an object with a `key`.
+    fn read_entry(&mut self, server: &str, by_id: &Value, problems: &mut Vec<KeyError>) {
+        if !by_id.is_object() {
+            problems.push(KeyError(format!("the entry of {server} is no object of key IDs")));
+        }
+        for (key_id, listed) in by_id.as_object().into_iter().flatten() {
+            for text in as_list(listed.get("key").unwrap_or(listed)) {
+                let key = text.as_str().and_then(VerifyingKey::from_base64);
+                match key.filter(|_| key_id.starts_with(KEY_ID_PREFIX)) {
+                    Some(key) => drop(self.insert(server, key_id, key)),
+                    None => {
+                        problems.push(KeyError(format!("{key_id} of {server} is no Ed25519 key")))
                     }
                 }
             }
         }
-        Ok((keys, problems))
     }
 
     /// Writes what [`from_json`](Self::from_json) reads.

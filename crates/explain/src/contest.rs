@@ -18,6 +18,8 @@ pub struct Selection {
     pub power_phase: usize,
     pub refused: usize,
     pub resets: usize,
+    /// Every entry that went backwards, shown or not, with the one that took its place.
+    pub rolled_back: Vec<(RolledBackKey, Option<Event>)>,
 }
 
 /// One key.
@@ -50,7 +52,9 @@ impl Selection {
         for &(key, winner) in &replay.entries {
             let held = replay.held(key)?;
             let is_contested = held.iter().any(|&entry| entry != winner);
-            let rollback = rollbacks.at(&held, winner)?;
+            let rolled_back = rollbacks.at(&held, winner)?;
+            let rollback = rolled_back.first().copied();
+            selection.rolled_back.extend(rolled_back.into_iter().map(|it| (it, winner)));
             selection.contested += usize::from(is_contested);
             selection.resets += usize::from(rollback.is_some_and(|it| it.overruled_by.is_none()));
             if wanted(key, is_contested) {

@@ -8,6 +8,7 @@ use roomstate_room::{Footing, RoomView};
 use roomstate_rules::{Key, sender_power};
 
 use crate::contest::{Fate, Selection, Shown};
+use crate::excerpt::predecessor;
 use crate::question::Subject;
 use crate::replay::Replay;
 use crate::rollback::RolledBackKey;
@@ -234,7 +235,7 @@ impl<'a, R: RoomView> ExplanationWriter<'a, R> {
         for event in self.named {
             let pdu = room.pdu(event)?;
             let is_levels = room.events().key_at(event) == Some(Key::POWER_LEVELS);
-            let levels = sentences::predecessor(room.events(), event).filter(|_| is_levels);
+            let levels = predecessor(room.events(), event).filter(|_| is_levels);
             let levels = levels.map(|it| room.pdu(it)).transpose()?;
             let summary = EventSummary {
                 event_type: pdu.event_type().into(),

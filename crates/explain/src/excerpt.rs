@@ -51,6 +51,15 @@ pub struct Row {
     underlies_settings: bool,
 }
 
+/// The entry that an event replaced. An outlier has no state, and only its `auth_events` can tell.
+pub fn predecessor(history: &History, event: Event) -> Option<Event> {
+    if history.after(event) != StateId::EMPTY {
+        return history.replaced_by(event);
+    }
+    let key = history.key_at(event)?;
+    history.auth_of(event).iter().copied().find(|&cited| history.key_at(cited) == Some(key))
+}
+
 impl Excerpt {
     pub fn new(history: &History, parents: Vec<StateId>) -> Self {
         Self {
@@ -139,7 +148,7 @@ impl Excerpt {
                 auth_fields: history.auth_fields_at(event),
                 timestamp,
                 auth: history.auth_of(event).into(),
-                replaced: history.replaced(event),
+                replaced: predecessor(history, event),
                 facts,
                 count_in_first: history.count_in(first, event),
                 involves_others: history.may_involve_others(event),

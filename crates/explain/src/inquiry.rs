@@ -42,15 +42,6 @@ impl Inquiry {
     /// Begins.
     pub fn new(room: &mut impl RoomView, mut question: Question) -> Result<Self, ExplainError> {
         question.limit = question.limit.clamp(1, Question::MAX_LIMIT);
-        Self::begin(room, question)
-    }
-
-    /// Begins to trace a merge for all its [resets](crate::ResetSearch::describe), however many.
-    pub fn for_resets(room: &mut impl RoomView, at: At) -> Result<Self, ExplainError> {
-        Self::begin(room, Question { at, key: None, limit: usize::MAX })
-    }
-
-    fn begin(room: &mut impl RoomView, question: Question) -> Result<Self, ExplainError> {
         let named = question.at.events().iter().map(|id| room.with_state(id));
         let (named, history) = (named.collect::<Result<Vec<_>, _>>()?, room.events());
         let (event, parents) = match question.at {
@@ -113,11 +104,10 @@ impl Findings {
         false
     }
 
-    /// The keys that the merge sets back, in the order in which their lost events were replayed.
+    /// The entries that the merge undoes, in the order in which they were replayed.
     pub(crate) fn rollbacks(&self) -> Vec<Undone> {
         let Some((replay, selection)) = &self.merge else { return Vec::new() };
-        let keys = selection.shown.iter().filter_map(|it| Some((it.rollback?, it.winner)));
-        let mut keys = Vec::from_iter(keys);
+        let mut keys = selection.rolled_back.clone();
         keys.sort_unstable_by_key(|(rollback, _)| rollback.lost);
         keys.into_iter().map(|(rollback, winner)| rollback.undone(replay, winner)).collect()
     }

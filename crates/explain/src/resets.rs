@@ -11,10 +11,11 @@ use roomstate_room::{Footing, RoomError, RoomView};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::excerpt::predecessor;
 use crate::repair::{Repair, repairs};
 use crate::rollback::{Cause, Undone};
-use crate::sentences::{predecessor, why_undone};
-use crate::{ExplainError, Findings, Inquiry};
+use crate::sentences::why_undone;
+use crate::{ExplainError, Findings, Inquiry, Question};
 
 /// Comparing a merge with its parents counts as much as sweeping over this many events.
 const MERGE_COST: usize = 256;
@@ -70,9 +71,9 @@ pub struct ResetSearch {
     present: StateId,
     /// The number of the next event.
     next: usize,
-    /// The lost and winning entries that have been traced, and those that have been reported.
+    /// The losses of one key that have been traced together, and those that have been reported.
     /// Many merges of the same two branches lose the same entries.
-    traced: HashSet<Loss>,
+    traced: HashSet<Vec<Loss>>,
     reported: HashSet<Loss>,
     found: Vec<Reset>,
 }
@@ -133,9 +134,12 @@ impl ResetSearch {
             let losses = backward_changes(room.states(), &parents, before, footing);
             if footing == Footing::AfterGap {
                 let undone = |(lost, winner)| Undone { lost, winner, cause: Cause::Gap };
-                losses.into_iter().try_for_each(|it| self.report(room, Some(event), undone(it)))?;
+                losses
+                    .into_iter()
+                    .flatten()
+                    .try_for_each(|it| self.report(room, Some(event), undone(it)))?;
             } else if self.is_news(losses) {
-                return Inquiry::for_resets(room, At::Event(room.events().id(event))).map(Some);
+                return trace(room, At::Event(room.events().id(event))).map(Some);
             }
         }
         Ok(None)
@@ -152,7 +156,7 @@ impl ResetSearch {
         let losses = |it| backward_changes(it, &parents, self.present, Footing::Resolved);
         let losses = is_traceable.then(|| room.states()).map(losses).unwrap_or_default();
         let at = At::heads(heads.iter().map(|&head| room.events().id(head)));
-        self.is_news(losses).then(|| Inquiry::for_resets(room, at)).transpose()
+        self.is_news(losses).then(|| trace(room, at)).transpose()
     }
 
     /// Takes in the trace of a merge.
@@ -169,7 +173,7 @@ impl ResetSearch {
         &self.found
     }
 
-    fn is_news(&mut self, losses: Vec<Loss>) -> bool {
+    fn is_news(&mut self, losses: Vec<Vec<Loss>>) -> bool {
         let known = self.traced.len();
         self.traced.extend(losses);
         self.traced.len() > known
@@ -214,6 +218,10 @@ impl ResetSearch {
     }
 }
 
+fn trace(room: &mut impl RoomView, at: At) -> Result<Inquiry, ExplainError> {
+    Inquiry::new(room, Question { at, key: None, limit: 1 })
+}
+
 /// The distinct states after those of some events that have one.
 fn states_of_parents(room: &impl RoomView, parents: &[Event]) -> Vec<StateId> {
     let parents = parents.iter().filter(|&&parent| room.footing(parent) != Footing::Outlier);
@@ -224,13 +232,13 @@ fn states_of_parents(room: &impl RoomView, parents: &[Event]) -> Vec<StateId> {
 }
 
 /// The parents' entries that give way to nothing, to an entry that they had replaced, or in a
-/// merge to an unrelated one that no parent has.
+/// merge to an unrelated one that no parent has. They are grouped by key.
 fn backward_changes(
     history: &mut History,
     parents: &[StateId],
     merged: StateId,
     footing: Footing,
-) -> Vec<Loss> {
+) -> Vec<Vec<Loss>> {
     history.tidy();
     let merged = history.snapshot(merged);
     let (mut changes, mut lacking) = (Vec::new(), HashMap::<_, usize>::new());
@@ -249,9 +257,13 @@ fn backward_changes(
             is_revived && !descends(history, new, old)
         }
     };
-    let mut losses = Vec::from_iter(changes.into_iter().filter(goes_back).map(|(_, loss)| loss));
-    losses.sort_unstable();
-    losses
+    changes.retain(goes_back);
+    changes.sort_unstable();
+    changes.dedup();
+    changes
+        .chunk_by(|a, b| a.0 == b.0)
+        .map(|it| it.iter().map(|(_, loss)| *loss).collect())
+        .collect()
 }
 
 /// Whether `newer` took the place of `older`, or of an entry that did, and so on.

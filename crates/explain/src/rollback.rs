@@ -81,12 +81,12 @@ impl<'a> RolledBackKeys<'a> {
         Ok(rollbacks)
     }
 
-    /// The worst that happened to a key whose parents `held` these entries.
+    /// What went backwards at a key whose parents `held` these entries, the worst first.
     pub fn at(
         &mut self,
         held: &[Option<Event>],
         winner: Option<Event>,
-    ) -> Result<Option<RolledBackKey>, NotCopied> {
+    ) -> Result<Vec<RolledBackKey>, NotCopied> {
         let losers = held.iter().flatten().copied().filter(|&event| Some(event) != winner);
         let (mut undone, mut unrelated) = (Vec::new(), Vec::new());
         for event in losers {
@@ -102,7 +102,9 @@ impl<'a> RolledBackKeys<'a> {
                 (self.replay.place(event)?, self.overruled.get(&event).copied());
             Some(RolledBackKey { lost, overruled_by })
         });
-        Ok(found.min_by_key(|it| (it.kind(), std::cmp::Reverse(it.lost))))
+        let mut found = Vec::from_iter(found);
+        found.sort_unstable_by_key(|it| (it.kind(), std::cmp::Reverse(it.lost)));
+        Ok(found)
     }
 
     /// Puts back what a refused event cites wherever it read news from another branch. If the rules

@@ -1,9 +1,10 @@
 //! Events, and what became of them, in sentences that name the people concerned.
 
 use roomstate_event::{Pdu, json};
-use roomstate_resolve::{Event, History, StateId};
+use roomstate_resolve::{Event, StateId};
 use roomstate_room::{RoomError, RoomView};
 
+use crate::excerpt::predecessor;
 use crate::rollback::{Cause, Undone};
 use crate::summary::summarise;
 
@@ -61,13 +62,6 @@ pub(crate) fn why_undone(room: &mut impl RoomView, undone: Undone) -> Result<Str
         None => "Nothing takes its place".into(),
     };
     Ok(format!("{} was undone, {reason}. {outcome}.", lost.noun()))
-}
-
-/// The entry that an event replaced. Of an outlier, only its `auth_events` can tell that.
-pub(crate) fn predecessor(history: &History, event: Event) -> Option<Event> {
-    let key = history.key_at(event)?;
-    let mut cited = history.auth_of(event).iter().copied();
-    history.replaced_by(event).or_else(|| cited.find(|&it| history.key_at(it) == Some(key)))
 }
 
 impl Change {

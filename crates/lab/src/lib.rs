@@ -4,9 +4,12 @@
 
 pub mod api;
 pub mod attacker;
+#[cfg(target_os = "linux")]
+pub mod audit;
 pub mod bench;
 #[cfg(target_os = "linux")]
 pub mod faults;
+pub mod gaps;
 pub mod generate;
 pub mod interop;
 pub mod judge;

@@ -22,6 +22,11 @@ enum Command {
     /// Check and time the Synapse module, in real Synapses with and without it.
     #[cfg(target_os = "linux")]
     Module(roomstate_lab::module::Args),
+    /// Check `roomstate audit` on the database of a real Synapse that has gaps and a state reset.
+    #[cfg(target_os = "linux")]
+    Audit(roomstate_lab::audit::Args),
+    /// Write generated rooms with gaps: as a file with assumptions, or as a database like Synapse's.
+    Gaps(roomstate_lab::gaps::Args),
     /// Time joins of one room by Synapse and by roomstate, side by side.
     #[cfg(target_os = "linux")]
     Race(roomstate_lab::race::Args),
@@ -55,6 +60,9 @@ fn main() -> ExitCode {
         #[cfg(target_os = "linux")]
         Command::Simulate(args) => roomstate_lab::simulation::run(args),
         Command::Scale(args) => roomstate_lab::scale::run(args),
+        #[cfg(target_os = "linux")]
+        Command::Audit(args) => roomstate_lab::audit::run(args),
+        Command::Gaps(args) => roomstate_lab::gaps::run(args),
         Command::Spread(args) => roomstate_lab::spread::run(args),
         Command::Storm(args) => roomstate_lab::storm::run(*args),
         Command::Misbehave(args) => roomstate_lab::misbehave::run(args),

@@ -50,6 +50,11 @@ pub trait RoomView {
         self.events().prev_of(event)
     }
 
+    /// The ID of an event that has a verdict.
+    fn id_of(&self, event: Event) -> EventId {
+        self.events().id(event)
+    }
+
     /// The copy of an event that has a verdict.
     fn pdu(&mut self, event: Event) -> Result<Pdu, RoomError> {
         let id = self.events().id(event);

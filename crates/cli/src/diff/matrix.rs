@@ -12,6 +12,7 @@ use roomstate_certificate::At;
 use roomstate_event::{EventId, Keys};
 use roomstate_explain::SealPage;
 use roomstate_federation::{Client, ClientError, ClientSettings, Lane, escape};
+use roomstate_offline::Input;
 use serde::Deserialize;
 use serde_json::Value;
 use tokio::runtime::Runtime;
@@ -64,7 +65,7 @@ struct Search {
 /// Compares our side, which is `names[0]`, with the server `theirs`.
 pub fn compare(args: &super::Args, names: [&str; 2], theirs: &str) -> Result<Report> {
     let mut search = Search::new(args, names[0], theirs)?;
-    let mut sides = [Side::of(names[0], &search.holding), Side::unknown(names[1])];
+    let mut sides = [Side::of(Input::label(names[0]), &search.holding), Side::unknown(names[1])];
     let mut starts = Vec::new();
     for head in args.matrix.at.map_or_else(|| search.their_heads(), |at| vec![at]) {
         match search.ours.answer(&head)? {
@@ -99,7 +100,7 @@ pub fn compare(args: &super::Args, names: [&str; 2], theirs: &str) -> Result<Rep
     }
     report.states_compared =
         Some(search.probes.values().filter(|it| **it != Probe::Unknown).count());
-    Ok(report)
+    Ok(report.labelled((search.ours.assumes_anything(), search.ours.is_verified())))
 }
 
 impl Search {
@@ -107,7 +108,7 @@ impl Search {
         let Args { signing_key, name, trial, .. } = &args.matrix;
         let key_file =
             signing_key.as_ref().context("to ask over federation, give --signing-key")?;
-        let mut ours = args.access.open(ours, 0, None)?;
+        let mut ours = args.access.open(&[ours.into()], 0, None)?;
         let name = match (name, &ours) {
             (Some(name), _) => name.clone(),
             (None, Source::Server(api, room)) => api.overview(Some(room))?.name.into(),
@@ -204,7 +205,13 @@ impl Search {
 
     fn parents(&mut self, id: &EventId) -> Result<Vec<EventId>> {
         let event = self.ours.event(id, self.holding.version)?;
-        Ok(event.context("an event has gone")?.prev_events().into())
+        let mut parents = event.context("an event has gone")?.prev_events().to_vec();
+        // After a gap, our side has no state to compare at some of them.
+        if self.ours.assumes_anything() {
+            let mut have_states = self.ours.have_states(&parents)?.into_iter();
+            parents.retain(|_| have_states.next() == Some(true));
+        }
+        Ok(parents)
     }
 
     /// Where our side has a resolved event, which is likely to be just below `end`.

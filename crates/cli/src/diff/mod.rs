@@ -1,5 +1,7 @@
 //! `roomstate diff`: where two copies of a room part, and whose fault that is.
 
+mod assumed;
+mod lists;
 mod matrix;
 mod report;
 mod seals;
@@ -10,6 +12,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use roomstate_event::EventId;
+use roomstate_offline::Input;
 
 use self::report::{DifferingEntry, Finding, Report};
 use crate::api::Api;
@@ -19,16 +22,17 @@ use crate::source::{Access, Source};
 use crate::{NOT_YET_RESOLVABLE, REFUSED};
 
 const EXAMPLES: &str = "\
-A side is an export, the URL of a roomstate server's local API, or matrix://NAME for any Matrix
-server, such as a Synapse. That one is asked over federation, in the name of a server that is in
-the room.
+A side is an export, Synapse's database, the URL of a roomstate server's local API, or matrix://NAME
+for any Matrix server. That one is asked over federation, in the name of a server that is in the
+room. Or both sides are plain lists of state: event IDs, or answers to /state or /state_ids.
 
-Exit codes: 0 the same; 1 one has computed another result; 3 one only lacks events, or events
-are waiting and could not be compared.
+Exit codes: 0 the same; 1 one has computed another result, or the lists differ; 3 one only lacks
+events, events are waiting and could not be compared, or the states are only assumed.
 
 Examples:
   roomstate diff http://127.0.0.1:8008 http://10.0.0.2:8008 --room '!room'
   roomstate diff ours.jsonl theirs.jsonl --keys keys.json
+  roomstate diff our-state.json their-state.json
   roomstate diff http://127.0.0.1:8008 matrix://synapse.example --signing-key data/signing.key";
 
 #[derive(clap::Args)]
@@ -52,6 +56,12 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let names = [args.a.as_str(), &args.b];
+    if let Some(report) = lists::compare(names, args.limit)? {
+        let mut printer = Printer::new(args.json).verified(false);
+        printer.print(&report)?;
+        printer.finish()?;
+        return Ok(if report.is_same() { ExitCode::SUCCESS } else { REFUSED.into() });
+    }
     let mut report = match names.map(|name| name.strip_prefix("matrix://")) {
         [Some(_), Some(_)] => bail!("one side must be an export or a roomstate server"),
         [None, Some(other)] => matrix::compare(&args, names, other)?,
@@ -63,17 +73,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     report.entries.truncate(args.limit);
     let code = match report.status {
-        Finding::Same => ExitCode::SUCCESS,
-        Finding::LacksEvents => NOT_YET_RESOLVABLE.into(),
+        Finding::Same if !report.assumed => ExitCode::SUCCESS,
+        Finding::Same | Finding::LacksEvents => NOT_YET_RESOLVABLE.into(),
         Finding::ComputedDifferently => REFUSED.into(),
     };
-    let mut printer = Printer::new(args.json);
+    let mut printer = Printer::new(args.json).verified(report.is_verified);
     printer.print(&report)?;
     printer.finish()?;
     Ok(code)
 }
 
-/// Two sides that have seals. An export of which nothing is resolvable gives only an exit code.
+/// Two exports, databases or roomstate servers. An export of which nothing is resolvable gives only an exit code.
 fn between_our_own(args: &Args, names: [&str; 2]) -> Result<Result<Report, ExitCode>> {
     // An export tells which of a server's rooms is meant, so it is opened first.
     if Api::is_url(names[0]) && !Api::is_url(names[1]) {
@@ -83,16 +93,20 @@ fn between_our_own(args: &Args, names: [&str; 2]) -> Result<Result<Report, ExitC
         Source::File(imported) => report_if_unresolvable(imported, args.json),
         Source::Server(..) => Ok(None),
     };
-    let mut a = args.access.open(names[0], 0, None)?;
+    let mut a = args.access.open(&[names[0].into()], 0, None)?;
     if let Some(code) = unresolvable(&mut a)? {
         return Ok(Err(code));
     }
     let room_id = a.holding()?.room_id;
-    let mut b = args.access.open(names[1], Api::is_url(names[0]).into(), Some(&room_id))?;
-    match unresolvable(&mut b)? {
-        Some(code) => Ok(Err(code)),
-        None => seals::compare(names, [a, b]).map(Ok),
+    let mut b =
+        args.access.open(&[names[1].into()], Api::is_url(names[0]).into(), Some(&room_id))?;
+    if let Some(code) = unresolvable(&mut b)? {
+        return Ok(Err(code));
     }
+    let is_assumed = a.assumes_anything() || b.assumes_anything();
+    let labels = (is_assumed, a.is_verified() && b.is_verified());
+    let compare = if is_assumed { assumed::compare } else { seals::compare };
+    Ok(Ok(compare(names.map(Input::label), [a, b])?.labelled(labels)))
 }
 
 /// Where two states differ, in the order of type and state key. `keys` gives those of some of one

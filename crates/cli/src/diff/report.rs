@@ -15,6 +15,12 @@ const LETTERS: [char; 2] = ['A', 'B'];
 pub struct Report {
     pub status: Finding,
     room_id: RoomId,
+    /// Whether some of the states that were compared rest on assumptions.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub assumed: bool,
+    /// Whether all signatures were checked. The printer says it if not.
+    #[serde(skip)]
+    pub is_verified: bool,
     /// How many events the two sides hold and cannot resolve yet. Those are not compared.
     waiting: usize,
     sides: [Side; 2],
@@ -102,6 +108,8 @@ impl Report {
         Self {
             status: if is_lacking { Finding::LacksEvents } else { Finding::Same },
             room_id: room_id.into(),
+            assumed: false,
+            is_verified: true,
             waiting,
             sides,
             split: None,
@@ -119,6 +127,15 @@ impl Report {
     pub fn set_entries(&mut self, compared: Compared, entries: Vec<DifferingEntry>) {
         (self.compared, self.differing_entries) = (Some(compared), entries.len());
         self.entries = entries;
+    }
+
+    /// Labels the report with what a side has not checked.
+    pub fn labelled(self, (assumed, is_verified): (bool, bool)) -> Self {
+        Self {
+            assumed: self.assumed || assumed,
+            is_verified: self.is_verified && is_verified,
+            ..self
+        }
     }
 
     /// The same with A and B exchanged.
@@ -162,6 +179,10 @@ impl Display for Report {
             (None, _) => write!(f, "\n\n{}", style::<String>(agreement).green())?,
         }
         self.compared.iter().try_for_each(|&compared| self.write_entries(f, compared))?;
+        if self.assumed {
+            let warning = "ASSUMED: states after a gap rest on another server's word, and may differ for that reason.";
+            write!(f, "\n\n{}", style(warning).yellow().bold())?;
+        }
         if self.waiting > 0 { write!(f, "\n\n{}", Waiting(self.waiting)) } else { Ok(()) }
     }
 }
@@ -174,25 +195,33 @@ impl Report {
             Compared::Current if self.waiting > 0 => "The states of what each can resolve".into(),
             Compared::Current => "The current states".into(),
         };
-        match self.differing_entries {
-            0 => write!(f, "\n\n{states} are the same.")?,
-            count => write!(f, "\n\n{states} differ in {}:", Count(count, "entry"))?,
+        write_entries(f, &states, self.differing_entries, &self.entries)
+    }
+}
+
+/// Says in how many entries two `states` differ, and lists some of those.
+pub fn write_entries(
+    f: &mut Formatter<'_>,
+    states: &str,
+    count: usize,
+    entries: &[DifferingEntry],
+) -> fmt::Result {
+    match count {
+        0 => write!(f, "\n\n{states} are the same.")?,
+        count => write!(f, "\n\n{states} differ in {}:", Count(count, "entry"))?,
+    }
+    for DifferingEntry { event_type, state_key, event_ids } in entries {
+        match event_type.as_ref().zip(state_key.as_ref()) {
+            Some((event_type, state_key)) => write!(f, "\n  {}", KeyName(event_type, state_key))?,
+            None => write!(f, "\n  (a key that is not known)")?,
         }
-        for DifferingEntry { event_type, state_key, event_ids } in &self.entries {
-            match event_type.as_ref().zip(state_key.as_ref()) {
-                Some((event_type, state_key)) => {
-                    write!(f, "\n  {}", KeyName(event_type, state_key))?
-                }
-                None => write!(f, "\n  (a key that is not known)")?,
-            }
-            for (letter, id) in LETTERS.iter().zip(event_ids) {
-                write!(f, "\n    {letter}  {}", id.map_or("none".into(), |id| id.to_string()))?;
-            }
+        for (letter, id) in LETTERS.iter().zip(event_ids) {
+            write!(f, "\n    {letter}  {}", id.map_or("none".into(), |id| id.to_string()))?;
         }
-        match self.differing_entries - self.entries.len() {
-            0 => Ok(()),
-            more => write!(f, "\n  ... and {more} more: raise --limit"),
-        }
+    }
+    match count - entries.len() {
+        0 => Ok(()),
+        more => write!(f, "\n  ... and {more} more: raise --limit"),
     }
 }
 
@@ -219,7 +248,7 @@ impl Display for Split {
         };
         write!(f, "{} They first differ at {}", style(headline).red().bold(), self.event_id)?;
         for (letter, it) in LETTERS.iter().zip(self.answers.iter().flatten()) {
-            let (status, hash) = (Printable(&it.status), Printable(&it.state_hash));
+            let (status, hash) = (Printable(it.verdict()), Printable(&it.state_hash));
             write!(
                 f,
                 "\n  {letter}  {status}; state before it {hash} ({})",
@@ -228,6 +257,9 @@ impl Display for Split {
         }
         match (&self.answers, self.wrong) {
             (None, _) => write!(f, "\n  They have the same state before each of its parents.")?,
+            (Some(answers), _) if answers.iter().any(|it| it.seal.is_none()) => {
+                write!(f, "\n  They agree on all its ancestors that both have a state for.")?
+            }
             (_, None) => {
                 write!(f, "\n  They agree on all its ancestors. Neither proves its step.")?
             }

@@ -12,7 +12,7 @@ use super::report::{Compared, DifferingEntry, Gap, Report, Side, Split};
 use super::{differing, step};
 use crate::api::Refusal;
 use crate::output::tell;
-use crate::source::Source;
+use crate::source::{Holding, Source};
 
 /// Once the smaller side is seen to lack more than this, the rest is arithmetic.
 const MOST_COUNTED: usize = 2 * SealPage::EVENTS;
@@ -27,16 +27,7 @@ struct Scan {
 }
 
 pub fn compare(names: [&str; 2], mut sources: [Source; 2]) -> Result<Report> {
-    let [a, b] = &mut sources;
-    let holdings = [a.holding()?, b.holding()?];
-    let creates = [a.page(0..1, false)?[0].0, b.page(0..1, false)?[0].0];
-    ensure!(
-        creates[0] == creates[1],
-        "these are two rooms, created by {} and {}",
-        creates[0],
-        creates[1]
-    );
-
+    let holdings = same_room(&mut sources)?;
     let lengths = holdings.each_ref().map(|it| it.resolved);
     let (small, large) = if lengths[0] <= lengths[1] { (0, 1) } else { (1, 0) };
     let [smaller, larger] = sources.get_disjoint_mut([small, large])?;
@@ -60,6 +51,14 @@ pub fn compare(names: [&str; 2], mut sources: [Source; 2]) -> Result<Report> {
         None => {}
     }
     Ok(report)
+}
+
+/// What each side holds, if it is the same room.
+pub fn same_room([a, b]: &mut [Source; 2]) -> Result<[Holding; 2]> {
+    let holdings = [a.holding()?, b.holding()?];
+    let [of_a, of_b] = [a.page(0..1, false)?[0].0, b.page(0..1, false)?[0].0];
+    ensure!(of_a == of_b, "these are two rooms, created by {of_a} and {of_b}");
+    Ok(holdings)
 }
 
 /// Looks up the first `length` events of `source` in `other`, until that lacks more than `most`.
@@ -112,7 +111,8 @@ fn split(
         |side: usize| sources[side].answer(&event_id)?.ok().context("an event has gone");
     let answers = [answer(0)?, answer(1)?];
     let right = step::right_seal(sources, event_id, version)?;
-    let wrong = right.map(|seal| answers.each_ref().map(|answer| answer.seal != seal));
+    let wrong =
+        right.map(|seal| answers.each_ref().map(|answer| answer.seal.as_ref() != Some(&seal)));
     let (compared, at) = match answers[0].state_hash == answers[1].state_hash {
         true => (Compared::After(event_id), At::heads([event_id])),
         false => (Compared::Before(event_id), At::Event(event_id)),
@@ -123,7 +123,7 @@ fn split(
 }
 
 /// What the lacking events make of the current states.
-fn current(report: &mut Report, sources: &mut [Source; 2]) -> Result<()> {
+pub fn current(report: &mut Report, sources: &mut [Source; 2]) -> Result<()> {
     match entries(sources, None) {
         Ok(entries) => report.set_entries(Compared::Current, entries),
         Err(error) if Refusal::behind(&error).is_some_and(|it| it.status == 503) => {
@@ -135,7 +135,7 @@ fn current(report: &mut Report, sources: &mut [Source; 2]) -> Result<()> {
 }
 
 /// Where the two sides' states differ. Those are fetched side by side.
-fn entries(sources: &mut [Source; 2], at: Option<&At>) -> Result<Vec<DifferingEntry>> {
+pub fn entries(sources: &mut [Source; 2], at: Option<&At>) -> Result<Vec<DifferingEntry>> {
     let [a, b] = sources;
     let (of_a, of_b) = rayon::join(|| a.state(at), || b.state(at));
     differing(&[of_a?, of_b?], |side, ids| sources[side].keys(ids))

@@ -9,6 +9,7 @@ use roomstate_certificate::At;
 use roomstate_explain::Question;
 
 use self::report::Report;
+use crate::input::EVENTS_HELP;
 use crate::output::{EventAnswer, Printer, Status};
 use crate::place::PointArgs;
 use crate::resolve::report_if_unresolvable;
@@ -18,7 +19,7 @@ use crate::{NOT_YET_RESOLVABLE, REFUSED};
 const EXAMPLES: &str = "\
 With neither --at nor --after: how the room's heads resolve to its current state. With --type,
 an earlier merge that dropped a change of that entry is found and explained too. The exit code is
-3 if the current state leaves out events that are not yet resolvable.
+3 if the answer is only assumed, or if the current state leaves out events that are not yet resolvable.
 
 Examples:
   roomstate explain events.jsonl --keys keys.json --at '$…'
@@ -28,9 +29,8 @@ Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// A room's events, one PDU a line (`-` is standard input), or the URL of a server's local API.
-    #[arg(value_name = "EVENTS|URL")]
-    source: String,
+    #[arg(required = true, value_name = "EVENTS|URL", help = format!("{EVENTS_HELP}. Or the URL of a server's local API"))]
+    source: Vec<String>,
     #[command(flatten)]
     place: PointArgs,
     /// Go into the entry of this type alone.
@@ -51,20 +51,21 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut source = args.access.open(&args.source, 0, None)?;
-    if let (Source::File(imported), None) = (&mut source, args.place.get())
-        && let Some(code) = report_if_unresolvable(imported, args.json)?
+    if let (Source::File(opened), None) = (&mut source, args.place.get())
+        && let Some(code) = report_if_unresolvable(opened, args.json)?
     {
         return Ok(code);
     }
     let key = args.event_type.map(|event_type| (event_type, args.state_key.unwrap_or_default()));
-    let (mut printer, mut code) = (Printer::new(args.json), ExitCode::SUCCESS);
+    let (mut printer, mut code) =
+        (Printer::new(args.json).verified(source.is_verified()), ExitCode::SUCCESS);
     match source.explain(args.place.get(), key.clone(), args.limit)? {
         Err((event_id, missing)) => {
             printer.print(&EventAnswer { event_id, status: Status::NotYetResolvable(missing) })?;
             code = NOT_YET_RESOLVABLE.into();
         }
         Ok(explanation) => {
-            if explanation.waiting > Some(0) {
+            if explanation.waiting > Some(0) || explanation.status.as_deref() == Some("assumed") {
                 code = NOT_YET_RESOLVABLE.into();
             }
             let loss = explanation.entry.as_ref().and_then(|entry| entry.lost);

@@ -10,7 +10,7 @@ use roomstate_explain::{
 };
 use serde::Serialize;
 
-use crate::output::{Count, KeyName, Printable, Waiting};
+use crate::output::{Count, KeyName, Printable, Waiting, date};
 
 /// The power of a version 12 room's creators.
 const CREATOR_POWER: i64 = 1 << 53;
@@ -24,6 +24,15 @@ impl Display for Report {
         self.heading(f)?;
         if let Some(waiting @ 1..) = self.0.waiting {
             write!(f, "\n{} `roomstate resolve` and `status` name those.", Waiting(waiting))?;
+        }
+        if self.0.status.as_deref() == Some("assumed") {
+            let warning = match self.0.after_gap {
+                true => {
+                    "ASSUMED: a gap lies right before this event, so its state is another server's word."
+                }
+                false => "ASSUMED: this rests on a state or a copy that is taken on trust.",
+            };
+            write!(f, "\n{}", style(warning).yellow().bold())?;
         }
         if let Some(unmerged @ 1..) = self.0.unmerged {
             write!(f, "\nThese are a new event's parents. They leave out {unmerged} more heads.")?;
@@ -39,7 +48,7 @@ impl Display for Report {
         }
         match &self.0.merge {
             Some(merge) => self.merge(f, merge)?,
-            None if self.0.entry.is_none() => {
+            None if self.0.entry.is_none() && !self.0.after_gap => {
                 write!(f, "\n\nNothing is merged here: there are no two states that differ.")?;
             }
             None => {}
@@ -55,7 +64,7 @@ impl Report {
             let heads = Count(heads.as_ref().map_or(0, Vec::len), "head");
             return write!(f, "{}", style(format!("The state after {heads}")).bold());
         };
-        let verdict = match self.0.status.as_deref() {
+        let verdict = match self.0.verdict.as_deref().or(self.0.status.as_deref()) {
             Some("accepted") => style("accepted").green(),
             _ => style("rejected").red(),
         };
@@ -262,13 +271,5 @@ impl Report {
     fn number(&self, step: &Step) -> String {
         let width = self.0.merge.as_ref().map_or(0, |merge| merge.replayed.to_string().len());
         format!("#{:<width$}", step.place)
-    }
-}
-
-/// In UTC, unless the sender has made up a time that no calendar has.
-fn date(milliseconds: i64) -> String {
-    match time::UtcDateTime::from_unix_timestamp(milliseconds.div_euclid(1000)) {
-        Ok(it) => format!("{} {:02}:{:02}:{:02}", it.date(), it.hour(), it.minute(), it.second()),
-        Err(_) => format!("{milliseconds} ms"),
     }
 }

@@ -2,9 +2,10 @@
 
 mod assumed;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 use std::io::{self, BufWriter, StdoutLock, Write};
+use std::process::ExitCode;
 
 use roomstate_certificate::{At, Finding};
 use roomstate_event::{EventId, RoomId, SignatureError};
@@ -24,27 +25,69 @@ pub fn tell(message: impl Display) {
 pub struct Printer {
     out: BufWriter<StdoutLock<'static>>,
     json: bool,
+    is_verified: bool,
 }
 
 impl Printer {
     /// For people, or one JSON object a line.
     pub fn new(json: bool) -> Self {
-        Self { out: BufWriter::with_capacity(1 << 16, io::stdout().lock()), json }
+        let out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+        Self { out, json, is_verified: true }
+    }
+
+    /// Unless all signatures were checked, every answer is going to say so.
+    pub fn verified(self, is_verified: bool) -> Self {
+        Self { is_verified, ..self }
     }
 
     /// Prints one answer.
     pub fn print(&mut self, answer: &(impl Serialize + Display)) -> io::Result<()> {
-        if self.json {
-            serde_json::to_writer(&mut self.out, answer)?;
-            writeln!(self.out)
-        } else {
-            writeln!(self.out, "{answer}")
+        if self.json { self.print_json(answer) } else { self.print_text(answer) }
+    }
+
+    /// Prints one JSON object.
+    pub fn print_json(&mut self, answer: &impl Serialize) -> io::Result<()> {
+        #[derive(Serialize)]
+        struct Unverified<T> {
+            #[serde(flatten)]
+            answer: T,
+            verified: bool,
         }
+        match self.is_verified {
+            true => serde_json::to_writer(&mut self.out, answer)?,
+            false => serde_json::to_writer(&mut self.out, &Unverified { answer, verified: false })?,
+        }
+        writeln!(self.out)
+    }
+
+    /// Prints one answer for people.
+    pub fn print_text(&mut self, answer: &impl Display) -> io::Result<()> {
+        writeln!(self.out, "{answer}")?;
+        let warning = console::style("UNVERIFIED: not all signatures were checked.").yellow();
+        if self.is_verified { Ok(()) } else { writeln!(self.out, "  {warning}") }
     }
 
     /// Writes out what is buffered.
     pub fn finish(mut self) -> io::Result<()> {
         self.out.flush()
+    }
+}
+
+/// Prints the events right after some gaps.
+pub fn print_gaps(events: BTreeSet<EventId>, json: bool) -> anyhow::Result<ExitCode> {
+    let mut out = io::stdout().lock();
+    events.iter().try_for_each(|id| match json {
+        true => writeln!(out, "{}", serde_json::json!({"assume_at": id})),
+        false => writeln!(out, "{id}"),
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// In UTC, unless the sender has made up a time that no calendar has.
+pub fn date(milliseconds: i64) -> String {
+    match time::UtcDateTime::from_unix_timestamp(milliseconds.div_euclid(1000)) {
+        Ok(it) => format!("{} {:02}:{:02}:{:02}", it.date(), it.hour(), it.minute(), it.second()),
+        Err(_) => format!("{milliseconds} ms"),
     }
 }
 

@@ -1,10 +1,16 @@
 //! The classic state resets, and merges that look like one and are none.
 
+use std::collections::BTreeSet;
+
 use roomstate_certificate::At;
 use roomstate_event::{EventId, RoomVersion};
 use roomstate_explain::{
-    Contest, Explanation, Loss, Outcome, Question, RollbackKind, TieBreak, explain,
+    Contest, Explanation, Loss, Outcome, Question, Repair, Reset, RollbackKind, TieBreak, explain,
+    resets,
 };
+use roomstate_room::{MemoryLog, Room, RoomView};
+use roomstate_testkit::fixture::Fixture;
+use roomstate_testkit::hostile;
 use serde_json::{Value, json};
 
 use roomstate_testkit::script::{ALICE, BOB, MEMBER, POWER_LEVELS, Script};
@@ -165,4 +171,60 @@ fn a_newer_entry_that_no_parent_has_is_no_reset() {
         let read = &carol.candidates.last().unwrap().read;
         assert_eq!(read.iter().find_map(|read| read.sender_power), Some(0));
     }
+}
+
+fn all_resets(room: &mut Room<MemoryLog>) -> Vec<Reset> {
+    let (ids, heads) = (room.heads(), Vec::from_iter(room.events().heads()));
+    let present = room.state_after(&ids).unwrap();
+    resets(room, &heads, present).unwrap()
+}
+
+#[test]
+fn the_list_of_a_room_s_resets_is_what_explaining_every_merge_finds() {
+    let mut total = 0;
+    for seed in 0..150 {
+        let events = hostile::room_of(seed).pdus;
+        let mut room = Fixture::of(events.clone(), Default::default()).room;
+        let accepted = events.iter().map(|it| it.id());
+        let accepted = accepted.filter(|id| room.verdict_at(room.position(id).unwrap()).is_ok());
+        let places = Vec::from_iter(accepted.map(At::Event).chain([At::heads(room.heads())]));
+        // Where several parents lose their entries of one key, an explanation names only the worst.
+        let (mut expected, mut allowed) = (BTreeSet::new(), BTreeSet::new());
+        for at in places {
+            let merge = explain(&mut room, Question { at, key: None, limit: 200 }).unwrap().merge;
+            for key in merge.into_iter().flat_map(|merge| merge.keys) {
+                let Some(rollback) = key.rollback else { continue };
+                expected.insert((rollback.lost, key.winner));
+                allowed.extend(key.held.iter().flatten().map(|&held| (held, key.winner)));
+            }
+        }
+        let listed = all_resets(&mut room);
+        let found = BTreeSet::from_iter(listed.iter().map(|it| (it.lost, it.winner)));
+        assert_eq!(found.len(), listed.len(), "seed {seed}");
+        assert!(expected.is_subset(&found) && found.is_subset(&allowed), "seed {seed}");
+        total += expected.len();
+    }
+    assert!(total > 100, "only {total} resets");
+}
+
+#[test]
+fn a_reset_says_who_lost_what_and_its_repairs_pass_the_rules() {
+    let mut script = room(RoomVersion::V11);
+    let (fork, dave) = (script.head, "@dave:b.test");
+    let closed = set(&mut script, ALICE, JOIN_RULES, "", json!({"join_rule": "invite"}));
+    script.head = fork;
+    let join = script.join(dave);
+    let at = script.add(script.message(&[closed, join]));
+
+    let [reset] = &all_resets(&mut script.fixture.room)[..] else { panic!("not one reset") };
+    let why = "@dave:b.test's join was undone, because @alice:a.test set the join rule to invite \
+               on another branch. Nothing takes its place.";
+    assert_eq!((reset.at, reset.because_of, reset.why.as_str()), (Some(at), Some(closed), why));
+    assert!(reset.in_effect && reset.repairs.len() == 2, "{reset:?}");
+    for Repair { sender, event_type, state_key, content } in reset.repairs.clone() {
+        let id = set(&mut script, &sender.unwrap(), &event_type, &state_key, content);
+        let room = &script.fixture.room;
+        assert_eq!(room.verdict_at(room.position(&id).unwrap()), Ok(()));
+    }
+    assert!(!all_resets(&mut script.fixture.room)[0].in_effect);
 }

@@ -57,6 +57,16 @@ impl Postgres {
         json!({"name": "psycopg2", "args": args})
     }
 
+    /// The URL under which this role reaches Synapse's database.
+    pub fn url(&self, role: &str) -> String {
+        let socket = self.data.path().display().to_string();
+        format!(
+            "postgresql://{role}@{}:{}/postgres",
+            roomstate_federation::escape(&socket),
+            self.port
+        )
+    }
+
     /// The rows of a query, as text.
     pub fn rows(&self, query: &str) -> Result<Vec<String>> {
         self.rows_in("postgres", query)

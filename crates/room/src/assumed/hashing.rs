@@ -30,8 +30,8 @@ impl Hasher {
     }
 }
 
-/// The hashes of many states, each at the cost of its changes to the state that it was made from.
-pub fn state_hashes(history: &History, wanted: &[StateId]) -> HashMap<StateId, Hash> {
+/// The hashes and sizes of many states, each at the cost of its changes to the state that it was made from.
+pub fn state_hashes(history: &History, wanted: &[StateId]) -> HashMap<StateId, (Hash, u64)> {
     // For each state on the way to a wanted one: how many of those are made from it.
     let mut users = BTreeMap::<StateId, u32>::new();
     for &state in wanted {
@@ -45,14 +45,17 @@ pub fn state_hashes(history: &History, wanted: &[StateId]) -> HashMap<StateId, H
         }
     }
     let (mut forest, mut open) = (Forest::default(), HashMap::<StateId, (Root, u32)>::new());
-    let mut hashes = HashMap::with_capacity(users.len());
+    let mut hashes = HashMap::<StateId, (Hash, u64)>::with_capacity(users.len());
     for (state, users) in users {
         let (base, changes) = history.derivation(state);
         let leaf = |&[old, new]: &Change| Some((new.or(old)?.index() as u32, new.is_some()));
         let (from, left) = open.remove(&base).unwrap_or((Root::EMPTY, 1));
         let mut view = forest.view(Entries(history));
         let root = view.update(from, changes.iter().filter_map(leaf).collect());
-        hashes.insert(state, view.hash(root));
+        let [gone, come] =
+            [0, 1].map(|side| changes.iter().filter_map(|it| it[side]).count() as u64);
+        hashes
+            .insert(state, (view.hash(root), hashes.get(&base).map_or(0, |it| it.1) + come - gone));
         for (state, root, users) in [(base, from, left - 1), (state, root, users)] {
             match users {
                 0 => forest.release([root]),

@@ -163,7 +163,8 @@ impl<L: Log> Builder<'_, L> {
         Ok(())
     }
 
-    /// The stored state before an event. If the one after it is stored, the event is taken out.
+    /// The stored state before an event. If the one after it is stored, the event is taken out,
+    /// and what it is said to have replaced is put back. Failing that, it is what the event cites.
     fn group_before(&mut self, pdu: &Pdu, auth: &[Event], stored: StoredState) -> Group {
         let (StoredState::After(after), Some(state_key)) = (stored, pdu.state_key()) else {
             return stored.group();
@@ -177,13 +178,8 @@ impl<L: Log> Builder<'_, L> {
         let key = (pdu.event_type(), state_key);
         let has_key = |&cited: &Event| history.key_at(cited) == history.names().find(key.0, key.1);
         let cited = auth.iter().copied().find(has_key).map(|cited| history.id(cited));
-        let replaced = match *groups.changes(after) {
-            [(added, true), (removed, false)] if added == own => Some(removed),
-            _ => {
-                let said = self.room.stored.replaced.get(&pdu.id()).copied();
-                said.or(cited).map(|id| self.room.stored.groups.number(id, Some(key)))
-            }
-        };
+        let replaced = self.room.stored.replaced.get(&pdu.id()).copied().or(cited);
+        let replaced = replaced.map(|id| self.room.stored.groups.number(id, Some(key)));
         self.room.stored.groups.add_changes(after, replaced, [own])
     }
 

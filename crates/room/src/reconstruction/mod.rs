@@ -8,9 +8,11 @@ mod build;
 mod compare;
 mod stored;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hashbrown::{HashMap, HashSet};
+use roomstate_certificate::At;
 use roomstate_event::{EventId, Pdu};
 use roomstate_resolve::{Event, Events, Fork, History, StateId, World};
 use roomstate_trie::Hash;
@@ -40,7 +42,7 @@ pub struct Reconstruction<L> {
     /// A stored state that belongs to no event, and is all that is known of the present.
     loose_state: Option<StateId>,
     hasher: Hasher,
-    hashes: HashMap<StateId, Hash>,
+    hashes: HashMap<StateId, (Hash, u64)>,
 }
 
 /// The nearest assumptions in an event's past: a gap hides those before it. At most 64, in order.
@@ -121,6 +123,29 @@ impl<L: Log> Reconstruction<L> {
         events.filter(move |&event| self.footing(event) == footing)
     }
 
+    /// The events that have a state, real or assumed, ancestors first.
+    pub fn all_with_state(&self) -> impl Iterator<Item = Event> {
+        let events = (0..self.events().len()).map(Event::from_index);
+        events.filter(|&event| self.footing(event) != Footing::Outlier)
+    }
+
+    /// Of so many events that the room itself cannot resolve, how many have no assumed state either.
+    pub fn without_state(&self, unresolved: usize) -> usize {
+        unresolved.saturating_sub(self.all_with_state().count() - self.room.len())
+    }
+
+    /// The state before an event, or after several.
+    pub fn state_at(&mut self, at: &At) -> Result<StateId, RoomError> {
+        let events = at.events().iter().map(|id| self.with_state(id));
+        let (events, history) = (events.collect::<Result<Vec<_>, _>>()?, self.states());
+        history.tidy();
+        let Ok(state) = match at {
+            At::Event(_) => return Ok(history.before(events[0])),
+            At::Heads(_) => history.state_after(&events),
+        };
+        Ok(state.id())
+    }
+
     /// Whether any event has a state that rests on an assumption.
     pub fn assumes_anything(&self) -> bool {
         let is_assumed = |at| self.footing(Event::from_index(at)) != Footing::Outlier;
@@ -192,23 +217,22 @@ impl<L: Log> Reconstruction<L> {
         Ok(Present { heads, state: state.id(), is_assumed })
     }
 
-    /// The events right after a gap at which a state has to be assumed for `id` to get an answer.
-    /// Where history forks, one gap may take several.
-    pub fn gaps(&mut self, id: EventId) -> Result<Vec<EventId>, RoomError> {
-        let (mut pending, mut found) = (vec![id], Vec::new());
-        let mut seen = HashSet::new();
+    /// The events right after a gap at which a state has to be assumed for these events to get
+    /// answers. Where history forks, one gap may take several.
+    pub fn gaps(&mut self, mut pending: Vec<EventId>) -> Result<BTreeSet<EventId>, RoomError> {
+        let (mut seen, mut found) = (HashSet::new(), BTreeSet::new());
         while let Some(id) = pending.pop() {
             let is_open = self.with_state(&id).is_err() && seen.insert(id);
             let Some(event) = self.copy_of(&id)?.filter(|_| is_open) else { continue };
             let prev = event.prev_events().iter().filter(|id| self.with_state(id).is_err());
             let prev = Vec::from_iter(prev.copied());
             // If all its parents have a state, the gap lies behind one of its `auth_events`.
-            match prev.is_empty() || !prev.iter().all(|id| self.has(id)) {
-                true => found.push(id),
-                false => pending.extend(prev),
+            if prev.is_empty() || !prev.iter().all(|id| self.has(id)) {
+                found.insert(id);
+            } else {
+                pending.extend(prev);
             }
         }
-        found.sort_unstable();
         Ok(found)
     }
 
@@ -267,11 +291,9 @@ impl<L: Log> Reconstruction<L> {
     fn hash(&mut self, state: StateId) -> (Hash, u64) {
         match &mut self.fork {
             None => (self.room.state_hash(state), self.room.entries(state)),
-            Some(fork) => {
-                let known = self.hashes.get(&state).copied();
-                let hash = known.unwrap_or_else(|| self.hasher.state_hash(fork, state));
-                (hash, fork.snapshots([state])[0].entries())
-            }
+            Some(fork) => self.hashes.get(&state).copied().unwrap_or_else(|| {
+                (self.hasher.state_hash(fork, state), fork.snapshots([state])[0].entries())
+            }),
         }
     }
 

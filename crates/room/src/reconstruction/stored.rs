@@ -11,6 +11,8 @@ use smallvec::SmallVec;
 pub struct Stored {
     /// The states.
     pub groups: StateGroups,
+    /// What a database calls them.
+    pub group_numbers: HashMap<Group, i64>,
     /// The state before or after some events.
     pub states: HashMap<EventId, StoredState>,
     /// The entry that a state event replaced. It turns the state after it into the one before it.
@@ -33,7 +35,7 @@ pub enum StoredState {
 }
 
 /// One state of some [`StateGroups`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Group(u32);
 
 /// The number of a [`StoredEntry`] in some [`StateGroups`].
@@ -136,7 +138,7 @@ impl StateGroups {
     }
 
     /// What a group adds to the one that it was made from (`true`), and what it removes.
-    pub fn changes(&self, group: Group) -> &[(EntryNumber, bool)] {
+    fn changes(&self, group: Group) -> &[(EntryNumber, bool)] {
         &self.changes[self.rows[group.0 as usize].changes.clone()]
     }
 

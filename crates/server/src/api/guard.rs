@@ -10,7 +10,6 @@ use roomstate_federation::{HostPort, MatrixError};
 use sha2::{Digest, Sha256};
 
 use super::inspector;
-use crate::Server;
 
 /// Events are written by strangers. With no trusted type allowed, a browser refuses to turn any
 /// string into markup or code, even if the inspector should try.
@@ -29,12 +28,12 @@ const FOR_BROWSERS: [(&str, &str); 4] = [
 /// Probes and the inspector's files need no token: neither a load balancer nor an address bar has
 /// one, and they tell nothing about this server or any room.
 pub(super) async fn guard(
-    State(server): State<Arc<Server>>,
+    State(token): State<Option<Arc<str>>>,
     request: Request,
     next: Next,
 ) -> Result<Response, MatrixError> {
     let path = request.uri().path();
-    match &server.settings().api_token {
+    match &token {
         _ if matches!(path, "/health" | "/ready") || inspector::serves(path) => {}
         Some(token) => require_token(request.headers(), token)?,
         None => refuse_other_sites(&request)?,

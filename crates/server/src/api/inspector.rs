@@ -4,8 +4,6 @@ use axum::Router;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::routing::get;
 
-use crate::AppState;
-
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 macro_rules! file {
@@ -33,7 +31,7 @@ const FILES: &[(&str, &str, &str)] = &[
     file!("words.js", SCRIPT),
 ];
 
-pub(super) fn routes() -> Router<AppState> {
+pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     FILES.iter().fold(Router::new(), |routes, &(path, kind, text)| {
         routes.route(path, get(([(CONTENT_TYPE, kind), (CACHE_CONTROL, "no-cache")], text)))
     })

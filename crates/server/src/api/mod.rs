@@ -18,6 +18,7 @@ mod lines;
 mod losses;
 mod member;
 mod members;
+pub(crate) mod offline;
 mod overview;
 mod place;
 mod reader;
@@ -120,7 +121,10 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
     guarded
         .route("/openapi.json", get(async move || Json(description)))
         .merge(inspector::routes())
-        .layer(middleware::from_fn_with_state(server.clone(), guard::guard))
+        .layer(middleware::from_fn_with_state(
+            server.settings().api_token.as_deref().map(Arc::from),
+            guard::guard,
+        ))
 }
 
 fn raw_json(event: &Pdu) -> Result<Box<RawValue>, MatrixError> {

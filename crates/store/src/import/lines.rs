@@ -1,5 +1,6 @@
 //! Going through a file of lines on several cores, in order and in bounded memory.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::num::NonZeroUsize;
@@ -31,23 +32,43 @@ pub struct LineLocation {
 impl EventsFile {
     /// Opens a file. `-` is standard input. That, or a pipe, is first copied to a scratch file.
     pub fn open(path: &Path) -> io::Result<Self> {
+        Self::of(Self::open_seekable(path)?)
+    }
+
+    /// The same as a plain file, for a caller that wants to look at it first.
+    pub fn open_seekable(path: &Path) -> io::Result<File> {
         if path == Path::new("-") {
-            return Self::spool(io::stdin().lock());
+            return copy_to_scratch(io::stdin().lock());
         }
         let file = File::open(path)?;
-        let metadata = file.metadata()?;
-        if metadata.is_file() {
-            Ok(Self { file, bytes: metadata.len() })
-        } else {
-            Self::spool(file)
-        }
+        if file.metadata()?.is_file() { Ok(file) } else { copy_to_scratch(file) }
+    }
+
+    /// Takes a file that can be read from its start again.
+    pub fn of(file: File) -> io::Result<Self> {
+        Ok(Self { bytes: file.metadata()?.len(), file })
     }
 
     /// Copies a stream to a scratch file in `TMPDIR`.
-    pub fn spool(mut input: impl Read) -> io::Result<Self> {
-        let mut file = tempfile::tempfile()?;
-        let bytes = io::copy(&mut input, &mut file)?;
-        Ok(Self { file, bytes })
+    pub fn spool(input: impl Read) -> io::Result<Self> {
+        Self::of(copy_to_scratch(input)?)
+    }
+
+    /// The servers and key IDs that its events have signatures of.
+    pub fn signing_keys(&mut self) -> io::Result<BTreeSet<(String, String)>> {
+        #[derive(Default, serde::Deserialize)]
+        struct Event {
+            signatures: BTreeMap<String, BTreeMap<String, serde::de::IgnoredAny>>,
+        }
+        let (mut keys, threads) = (BTreeSet::new(), thread::available_parallelism()?);
+        let parse = |line: &[u8]| serde_json::from_slice::<Event>(line).unwrap_or_default();
+        self.for_each_line(threads, parse, |_, event| {
+            for (server, by_id) in event.signatures {
+                keys.extend(by_id.into_keys().map(|key_id| (server.clone(), key_id)));
+            }
+            Ok::<_, io::Error>(())
+        })?;
+        Ok(keys)
     }
 
     /// The file's size when it was opened. What is added later is not read.
@@ -72,6 +93,13 @@ impl EventsFile {
             lines?.into_iter().try_for_each(|(place, prepared)| consume(place, prepared))
         })
     }
+}
+
+fn copy_to_scratch(mut input: impl Read) -> io::Result<File> {
+    let mut file = tempfile::tempfile()?;
+    io::copy(&mut input, &mut file)?;
+    file.rewind()?;
+    Ok(file)
 }
 
 struct ChunkReader<R> {

@@ -14,10 +14,11 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod exported;
 mod lines;
 mod survey;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -25,20 +26,35 @@ use std::sync::Arc;
 use roomstate_event::{EventError, EventId, Keys, Pdu, RoomVersion, SignatureError};
 use roomstate_room::{Answer, HistoryError, Log, Room, RoomError, begins_room};
 
+pub use exported::parse_exported;
 pub use lines::EventsFile;
 use survey::{Create, Subject, unsupported_version};
 
 /// How to import.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Import<'a> {
     /// The servers' keys.
     pub keys: &'a Keys,
     /// The room's create event. By default, that of the room to which most events belong.
     pub create: Option<EventId>,
+    /// The room's ID. By default, the one that most events have.
+    pub room_id: Option<&'a str>,
+    /// Whether to take events that are unsigned, or signed under unknown keys. A signature that is
+    /// wrong under a known key still keeps its event out.
+    pub unverified: bool,
     /// How many threads check signatures. With one, all is done on the calling thread.
     pub threads: NonZeroUsize,
     /// The events whose redacted copies go into [`Imported::redacted_copies`].
-    pub keep_redacted: &'a [EventId],
+    pub keep_redacted: KeepRedacted,
+}
+
+/// Which redacted copies to keep, of events that count only whole.
+#[derive(Clone, Debug)]
+pub enum KeepRedacted {
+    /// Those of these events.
+    Only(Vec<EventId>),
+    /// All of them.
+    All,
 }
 
 /// Hears how an import goes.
@@ -64,6 +80,8 @@ pub enum Stage {
     FindingRoom,
     /// Checking signatures and resolving.
     Resolving,
+    /// Working out the events that wait. An import itself never does that.
+    CrossingGaps,
 }
 
 /// What a file came to.
@@ -75,6 +93,8 @@ pub struct Imported<L> {
     pub missing_create: Vec<EventId>,
     /// Validly signed copies that were asked for, and that the room refuses for being redacted.
     pub redacted_copies: HashMap<EventId, Pdu>,
+    /// How many lines were taken [unverified](Import::unverified), by what kept them from being checked.
+    pub unchecked: BTreeMap<SignatureError, u64>,
     /// The events that are in the file but not in the room.
     left_out: HashMap<EventId, Arc<Lack>>,
 }
@@ -124,6 +144,12 @@ pub enum ImportError {
         /// Which version it has.
         error: EventError,
     },
+    /// The same, as a database says.
+    #[error(transparent)]
+    Version(EventError),
+    /// No event has the room ID that was asked for.
+    #[error("none of its events is of the room {0}")]
+    NoSuchRoom(String),
     /// The room's log failed.
     #[error(transparent)]
     Room(#[from] RoomError),
@@ -133,7 +159,8 @@ impl<'a> Import<'a> {
     /// An import on all cores.
     pub fn new(keys: &'a Keys) -> Self {
         let threads = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-        Self { keys, create: None, threads, keep_redacted: &[] }
+        let keep_redacted = KeepRedacted::Only(Vec::new());
+        Self { keys, create: None, room_id: None, unverified: false, threads, keep_redacted }
     }
 
     /// Reads the file into a new room, which is kept in the empty `log`.
@@ -149,7 +176,7 @@ impl<'a> Import<'a> {
             }
         })?;
         let (mut room, mut missing_create) = match &subject.create {
-            Create::Found(create) if Lack::of(create, self.keys).is_none() => {
+            Create::Found(create) if self.admits(create) => {
                 (Some(Room::create(Pdu::clone(create), log)?), Vec::new())
             }
             Create::Found(create) => (None, vec![create.id()]),
@@ -157,18 +184,19 @@ impl<'a> Import<'a> {
         };
 
         let (mut left_out, mut redacted_copies) = (LeftOut::default(), HashMap::new());
-        let version = room.as_ref().map(Room::version);
-        let check = |line: &[u8]| match subject.check_line(line, self.keys) {
-            Err(LineError::Lacking(id, Lack::WholeCopy)) if self.keep_redacted.contains(&id) => {
-                let copy = version.and_then(|version| Pdu::parse(line, version).ok());
-                (Err(LineError::Lacking(id, Lack::WholeCopy)), copy.map(Box::new))
-            }
-            checked => (checked, None),
-        };
-        file.for_each_line(self.threads, check, |place, (checked, copy)| {
+        let mut unchecked = BTreeMap::new();
+        let check = |line: &[u8]| subject.check_line(line, self);
+        file.for_each_line(self.threads, check, |place, checked| {
             observer.progress(Stage::Resolving, place.bytes_read);
-            redacted_copies.extend(copy.map(|copy| (copy.id(), *copy)));
+            let checked = checked.map(|(pdu, flaw)| {
+                flaw.into_iter().for_each(|flaw| *unchecked.entry(flaw).or_default() += 1);
+                pdu
+            });
             match (checked, &mut room) {
+                (Ok(pdu), _) if is_too_redacted(&pdu) => {
+                    left_out.note(pdu.id(), &Lack::WholeCopy);
+                    redacted_copies.insert(pdu.id(), pdu);
+                }
                 (Ok(pdu), Some(room)) => match room.insert(&pdu) {
                     Err(RoomError::Refused(error)) => observer.bad_line(place.number, error.into()),
                     inserted => drop(inserted?),
@@ -193,7 +221,22 @@ impl<'a> Import<'a> {
                 .retain(|id| left_out.get(id).is_none_or(|lack| **lack != Lack::Create)),
         }
         missing_create.sort_unstable();
-        Ok(Imported { room, missing_create, redacted_copies, left_out })
+        Ok(Imported { room, missing_create, redacted_copies, unchecked, left_out })
+    }
+
+    /// Whether this copy can be part of a room.
+    fn admits(&self, pdu: &Pdu) -> bool {
+        self.check_signatures(pdu).is_ok() && !is_too_redacted(pdu)
+    }
+
+    /// If the event is taken unverified, gives what kept it from being checked.
+    fn check_signatures(&self, pdu: &Pdu) -> Result<Option<SignatureError>, SignatureError> {
+        match pdu.verify(self.keys) {
+            Err(error) if !self.unverified || matches!(error, SignatureError::Bad { .. }) => {
+                Err(error)
+            }
+            checked => Ok(checked.err()),
+        }
     }
 
     /// Says what is wrong with each line of a file in which none looks like an event.
@@ -234,13 +277,12 @@ impl<L: Log> Imported<L> {
     }
 }
 
-impl Lack {
-    /// What keeps this copy from being admitted.
-    fn of(pdu: &Pdu, keys: &Keys) -> Option<Self> {
-        let signature = pdu.verify(keys).err().map(Self::Signature);
-        signature.or_else(|| (pdu.needs_whole() && !pdu.is_whole()).then_some(Self::WholeCopy))
-    }
+fn is_too_redacted(pdu: &Pdu) -> bool {
+    pdu.needs_whole() && !pdu.is_whole()
 }
+
+/// A usable copy of an event, with what kept its signatures from being checked, if anything did.
+type Checked = (Pdu, Option<SignatureError>);
 
 /// With the wrong keys a whole room ends up here, so equal reasons are shared.
 #[derive(Default)]
@@ -262,8 +304,8 @@ impl LeftOut {
 
 impl Subject {
     /// A line as an admissible copy of an event of this room.
-    fn check_line(&self, line: &[u8], keys: &Keys) -> Result<Pdu, LineError> {
-        let check = |version| self.check_line_as(line, version, keys);
+    fn check_line(&self, line: &[u8], import: &Import) -> Result<Checked, LineError> {
+        let check = |version| self.check_line_as(line, version, import);
         let checked = match &self.create {
             Create::Found(create) => check(create.version()),
             Create::Among(_) if EventId::from_room_id(&self.room_id).is_some() => {
@@ -288,9 +330,9 @@ impl Subject {
         &self,
         line: &[u8],
         version: RoomVersion,
-        keys: &Keys,
-    ) -> Result<Pdu, LineError> {
-        let pdu = Pdu::parse(line, version)?;
+        import: &Import,
+    ) -> Result<Checked, LineError> {
+        let pdu = parse_exported(line, version)?;
         if pdu.room_id() != self.room_id {
             return Err(HistoryError::OtherRoom(pdu.room_id().into()).into());
         }
@@ -301,9 +343,13 @@ impl Subject {
         if let Some(create) = create.filter(|&create| begins_room(&pdu) && create != pdu.id()) {
             return Err(HistoryError::OtherCreate(create).into());
         }
-        match Lack::of(&pdu, keys) {
-            Some(lack) => Err(LineError::Lacking(pdu.id(), lack)),
-            None => Ok(pdu),
+        let lacking = |lack| LineError::Lacking(pdu.id(), lack);
+        let unchecked = import.check_signatures(&pdu).map_err(|it| lacking(Lack::Signature(it)))?;
+        match &import.keep_redacted {
+            KeepRedacted::Only(kept) if is_too_redacted(&pdu) && !kept.contains(&pdu.id()) => {
+                Err(lacking(Lack::WholeCopy))
+            }
+            _ => Ok((pdu, unchecked)),
         }
     }
 }

@@ -7,10 +7,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
 
-use roomstate_event::{EventError, EventId, Keys, Pdu, RoomVersion, json};
+use roomstate_event::{EventError, EventId, Pdu, RoomVersion, json};
 use roomstate_room::begins_room;
 
-use super::{EventsFile, Import, ImportError, Lack, Observer, Stage};
+use super::{EventsFile, Import, ImportError, Observer, Stage, parse_exported};
 
 /// The room that a file is about.
 pub struct Subject {
@@ -60,7 +60,12 @@ impl Import<'_> {
         file: &mut EventsFile,
         observer: &mut dyn Observer,
     ) -> Result<Subject, ImportError> {
-        let claims = self.claims(file, observer)?;
+        let mut claims = self.claims(file, observer)?;
+        if let Some(wanted) = self.room_id.filter(|_| !claims.is_empty()) {
+            let claim =
+                claims.remove_entry(wanted).ok_or(ImportError::NoSuchRoom(wanted.into()))?;
+            claims = HashMap::from([claim]);
+        }
         let rank = |(room_id, claim): &(String, RoomSurvey)| {
             let asked_for = self.create.is_some_and(|create| {
                 claim.creates.contains_key(&create) || *room_id == create.to_room_id()
@@ -100,7 +105,7 @@ impl Import<'_> {
     ) -> Result<HashMap<String, RoomSurvey>, ImportError> {
         let (mut claims, mut seen) = (HashMap::<String, RoomSurvey>::new(), Seen::new());
         let hasher = RandomState::new();
-        let glance = |line: &[u8]| LineSummary::at(line, self.keys, &hasher);
+        let glance = |line: &[u8]| LineSummary::at(line, self, &hasher);
         file.for_each_line(self.threads, glance, |place, glance| {
             observer.progress(Stage::FindingRoom, place.bytes_read);
             let Some(glance) = glance else { return Ok(()) };
@@ -129,7 +134,7 @@ impl Import<'_> {
         let (mut citations, mut seen) = (HashMap::<EventId, u32>::new(), Seen::new());
         let hasher = RandomState::new();
         // Version 6 has the loosest limits, and the IDs do not matter here beyond telling repeats.
-        let parse = |line: &[u8]| Pdu::parse(line, RoomVersion::V6).ok();
+        let parse = |line: &[u8]| parse_exported(line, RoomVersion::V6).ok();
         file.for_each_line(self.threads, parse, |place, pdu| {
             observer.progress(Stage::FindingRoom, place.bytes_read);
             if let Some(pdu) = pdu.filter(|pdu| pdu.room_id() == room_id)
@@ -159,7 +164,7 @@ fn most_cited(creates: BTreeMap<EventId, Candidate>, citations: HashMap<EventId,
 }
 
 impl LineSummary {
-    fn at(line: &[u8], keys: &Keys, hasher: &RandomState) -> Option<Self> {
+    fn at(line: &[u8], import: &Import, hasher: &RandomState) -> Option<Self> {
         let event = json::canonical_with_any_numbers(line).ok()?;
         let (mut room_id, mut hashes, mut is_create) = (None, None, false);
         for (key, value) in json::members(&event) {
@@ -170,7 +175,7 @@ impl LineSummary {
                 _ => {}
             }
         }
-        let creates = if is_create { candidates(line, keys) } else { Vec::new() };
+        let creates = if is_create { candidates(line, import) } else { Vec::new() };
         let unsupported = is_create.then(|| unsupported_version(line)).flatten();
         let derived = creates.first().map(|candidate| candidate.pdu.room_id().into());
         // The create event of an unknown version may have no room ID that we can work out.
@@ -185,15 +190,15 @@ impl LineSummary {
 }
 
 /// The readings of a line as the event that begins a room.
-fn candidates(line: &[u8], keys: &Keys) -> Vec<Candidate> {
+fn candidates(line: &[u8], import: &Import) -> Vec<Candidate> {
     let declared = RoomVersion::of_create_event(line).ok();
     let readings =
-        RoomVersion::ALL.into_iter().filter_map(|version| Pdu::parse(line, version).ok());
+        RoomVersion::ALL.into_iter().filter_map(|version| parse_exported(line, version).ok());
     // Before version 11, a redacted copy of a create event no longer declares its version.
     let fits =
         |pdu: &Pdu| declared == Some(pdu.version()) || (pdu.needs_whole() && !pdu.is_whole());
     let candidates = readings.filter(|pdu| begins_room(pdu) && fits(pdu));
-    candidates.map(|pdu| Candidate { admissible: Lack::of(&pdu, keys).is_none(), pdu }).collect()
+    candidates.map(|pdu| Candidate { admissible: import.admits(&pdu), pdu }).collect()
 }
 
 /// The complaint about a line that is the create event of a room that we do not support.

@@ -12,14 +12,15 @@ use modules::Modules;
 
 /// A crate may depend only on those before it.
 const ORDER: &str = "event trie rules resolve hosted certificate room explain protocol testkit \
-                     store federation node matrix api server sandbox cli lab";
+                     store offline federation node matrix api server sandbox cli lab";
 
 /// What a crate must not know, although it comes earlier.
 const KEPT_APART: &[(&str, &str)] = &[
     ("trie", "event"),
     ("store", "protocol testkit"),
-    ("federation", "room store testkit"),
-    ("node", "testkit"),
+    ("offline", "protocol testkit"),
+    ("federation", "room store offline testkit"),
+    ("node", "offline testkit"),
     ("matrix", "store testkit"),
     ("api", "matrix testkit"),
     ("server", "testkit"),

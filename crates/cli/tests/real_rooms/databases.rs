@@ -1,0 +1,174 @@
+//! Gaps, on a file of assumptions and on a database's stored states. `roomstate-lab audit` has the
+//! test against a real Synapse.
+
+use roomstate_event::{Pdu, RoomVersion};
+use roomstate_lab::gaps::{RoomWithGaps, create_database};
+use roomstate_testkit::generate::{Recipe, Shape, generate};
+use serde_json::{Value, json};
+
+use crate::support::Story;
+use crate::{Desk, keys, lines};
+
+/// A room with a partition and 60 gaps, in all the files of `roomstate-lab gaps` and in `db`.
+fn harbor() -> (Desk, Vec<Pdu>) {
+    let (desk, recipe) = (Desk::new(), Recipe::new(Shape::Harbor, RoomVersion::V11, 0.0005, 1));
+    let generated = generate(&recipe).unwrap();
+    let mut room = RoomWithGaps::new(generated.events.clone(), 60).unwrap();
+    let (folder, keys) = (desk.0.path(), generated.servers.keys());
+    room.write_files(folder, &keys).unwrap();
+    room.write_to(&create_database(&folder.join("db")).unwrap(), &keys).unwrap();
+    (desk, generated.events)
+}
+
+fn change(desk: &Desk, statement: &str) {
+    let database = rusqlite::Connection::open(desk.0.path().join("db")).unwrap();
+    assert!(database.execute(statement, []).unwrap() > 0, "{statement}");
+}
+
+fn findings(desk: &Desk, kind: &str) -> Vec<Value> {
+    let all = desk.run("audit db --json").answers().into_iter();
+    all.filter(|line| line["finding"] == kind).collect()
+}
+
+const FILE: &str = "gaps.jsonl --assumptions assumptions.jsonl --keys keys.json";
+
+#[test]
+fn resolve_and_explain_cross_gaps_and_say_so() {
+    let (desk, events) = harbor();
+    let whole = desk.run("resolve whole.jsonl --keys keys.json --all --json").answers();
+    let real = |id: &Value| whole.iter().find(|it| it["event_id"] == *id).unwrap();
+    let merge = events
+        .iter()
+        .rfind(|it| it.prev_events().len() > 1 && it.state_key().is_some())
+        .unwrap()
+        .id();
+    let explained = desk
+        .run(&format!("explain whole.jsonl --keys keys.json --at {merge} --json"))
+        .answer(merge);
+    for source in [FILE, "db"] {
+        let run = desk.run(&format!("resolve {source} --all --json"));
+        let (answers, mut assumed) = (run.answers(), 0);
+        assert_eq!((run.code, answers.len(), &*run.stderr), (3, events.len() - 60, ""));
+        for answer in &answers {
+            let real = real(&answer["event_id"]);
+            if answer["status"] != "assumed" {
+                assert_eq!(answer, real);
+                continue;
+            }
+            let found =
+                json!([answer["verdict"], answer["state_hash"], answer["entries"], answer["seal"]]);
+            assert_eq!(found, json!([real["status"], real["state_hash"], real["entries"], null]));
+            // Only the nearest gaps are named, so an answer does not grow with the room.
+            assert!((1..10).contains(&answer["assumptions"].as_array().unwrap().len()), "{answer}");
+            assumed += 1;
+        }
+        assert!(assumed > events.len() / 2);
+        let run = desk.run(&format!("explain {source} --at {merge} --json"));
+        let found = run.answer(merge);
+        assert_eq!((run.code, &found["status"]), (3, &json!("assumed")));
+        assert_eq!(
+            (&found["state_hash"], &found["merge"]),
+            (&explained["state_hash"], &explained["merge"])
+        );
+        let [present, real] = [source, "whole.jsonl --keys keys.json"]
+            .map(|it| desk.run(&format!("resolve {it} --json")).answers().remove(0));
+        assert_eq!(
+            (&present["status"], &present["state_hash"]),
+            (&json!("assumed"), &real["state_hash"])
+        );
+    }
+    let gaps = desk.run("resolve gaps.jsonl --keys keys.json --gaps").stdout.lines().count();
+    assert!(gaps >= 50 && desk.run(&format!("resolve {FILE} --gaps")).stdout.is_empty());
+    assert_eq!(desk.run(&format!("prove db --keys keys.json --at {merge} --out proof")).code, 3);
+}
+
+#[test]
+fn diff_crosses_gaps_and_finds_a_state_that_was_assumed_wrongly() {
+    let (desk, _) = harbor();
+    let diff = |other: &str| desk.run(&format!("diff db {other} --keys keys.json --json"));
+    let run = diff("whole.jsonl");
+    let report = &run.answers()[0];
+    assert_eq!((run.code, &report["assumed"], &report["split"]), (3, &json!(true), &Value::Null));
+    assert_eq!(
+        (&report["sides"][0]["lacks"]["events"], &report["differing_entries"]),
+        (&json!(60), &json!(0))
+    );
+    assert_eq!(diff("db").answers()[0]["status"], "same");
+
+    let text = std::fs::read_to_string(desk.0.path().join("assumptions.jsonl")).unwrap();
+    let mut assumptions: Vec<Value> =
+        text.lines().map(|it| serde_json::from_str(it).unwrap()).collect();
+    let last = assumptions
+        .iter_mut()
+        .rfind(|it| it["add"].as_array().is_some_and(|it| it.len() > 2))
+        .unwrap();
+    let (at, lost) = (last["event_id"].clone(), last["add"].as_array_mut().unwrap().pop().unwrap());
+    desk.write("wrong", lines(assumptions));
+    let run = desk.run("diff whole.jsonl gaps.jsonl --keys keys.json --assumptions wrong --json");
+    let report = &run.answers()[0];
+    assert_eq!((run.code, &report["split"]["event_id"]), (1, &at));
+    assert_eq!(report["entries"][0]["event_ids"], json!([lost, null]));
+}
+
+#[test]
+fn an_audit_finds_each_kind_of_damage_and_changes_nothing() {
+    let (desk, events) = harbor();
+    let file = || std::fs::read(desk.0.path().join("db")).unwrap();
+    let before = file();
+    assert!(
+        findings(&desk, "wrong_state").is_empty() && findings(&desk, "wrong_verdict").is_empty()
+    );
+    assert!(before == file());
+
+    change(&desk, "DELETE FROM current_state_events WHERE type = 'm.room.join_rules'");
+    let [wrong] = &findings(&desk, "wrong_state")[..] else { panic!("not one wrong state") };
+    assert_eq!(
+        (&wrong["event_id"], &wrong["entries"][0]["type"]),
+        (&Value::Null, &json!("m.room.join_rules"))
+    );
+
+    change(&desk, "DELETE FROM state_group_edges WHERE state_group = 3");
+    let wrong = findings(&desk, "wrong_state").remove(0);
+    assert_eq!((&wrong["event_id"], &wrong["state_group"]), (&json!(events[2].id()), &json!(3)));
+
+    change(&desk, &format!("INSERT INTO rejections VALUES ('{}')", events[1].id()));
+    assert_eq!(findings(&desk, "wrong_verdict")[0]["event_id"], json!(events[1].id()));
+
+    change(&desk, "INSERT INTO rooms VALUES ('!old:a.example', '1')");
+    change(&desk, "INSERT INTO events VALUES (NULL, 1, '$1:a.example', '!old:a.example')");
+    assert_eq!(findings(&desk, "skipped")[0]["room_id"], "!old:a.example");
+    let text = desk.run("audit db").stdout;
+    for words in ["WRONG STORED STATE", "WRONG VERDICT", "NOT AUDITED", "Audited 1 room"] {
+        assert!(text.contains(words), "{text}");
+    }
+    assert!(desk.run("resolve db").stderr.contains("name one with --room"));
+}
+
+#[test]
+fn a_database_s_redacted_power_levels_are_assumed_and_a_forged_event_is_not() {
+    let (desk, story) = (Desk::new(), Story::new(RoomVersion::V11, "!room:a.example", 0));
+    let mut room = RoomWithGaps::new(story.events().map(Pdu::clone).into(), 0).unwrap();
+    room.write_to(&create_database(&desk.0.path().join("db")).unwrap(), &keys()).unwrap();
+    let replace = |event: &Pdu| {
+        change(
+            &desk,
+            &format!(
+                "UPDATE event_json SET json = '{}' WHERE event_id = '{}'",
+                event.to_json(),
+                event.id()
+            ),
+        )
+    };
+    let real = desk.run("resolve db --all --json");
+    assert_eq!((real.code, &*real.stderr), (0, ""));
+
+    replace(&story.power.redacted());
+    let found = desk.run("resolve db --all --json").answer(story.merge.id());
+    assert_eq!(found["assumptions"], json!([{"kind": "copy", "event_id": story.power.id()}]));
+    assert_eq!(found["state_hash"], real.answer(story.merge.id())["state_hash"]);
+
+    replace(&story.rejoin.sign(&roomstate_event::SigningKey::from_seed("b.example", "1", [0; 32])));
+    let run = desk.run("resolve db --all --json");
+    assert_eq!(run.answer(story.rejoin.id())["status"], "not_yet_resolvable");
+    assert!(run.stderr.contains("signatures are wrong: 1"), "{}", run.stderr);
+}

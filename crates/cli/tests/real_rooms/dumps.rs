@@ -1,0 +1,217 @@
+//! Every format gives the answers that one PDU a line gives.
+
+use roomstate_event::{Pdu, RoomVersion, base64};
+use roomstate_federation::KeyDocument;
+use serde_json::{Value, json};
+
+use crate::support::{BOB, SERVERS, Story, key};
+use crate::{Desk, lines, value};
+
+const ALL: &str = "--keys keys --all --json";
+
+fn story(version: RoomVersion) -> (Story, Desk) {
+    let (story, desk) = (Story::new(version, "!room:a.example", 0), Desk::new());
+    desk.write("plain", lines(story.lines()));
+    (story, desk)
+}
+
+fn values(events: &[&Pdu]) -> Vec<Value> {
+    events.iter().map(|event| value(event)).collect()
+}
+
+#[test]
+fn arrays_documents_and_several_files_are_read_like_lines() {
+    for version in RoomVersion::ALL {
+        let (story, desk) = story(version);
+        let (expected, events) =
+            (desk.run(&format!("resolve plain {ALL}")), values(&story.events()));
+        desk.write("array", json!(events));
+        desk.write("pretty", format!("\u{feff}{:#}", json!(events)));
+        desk.write("jq", lines(events.iter().map(|event| format!("{event:#}"))));
+        desk.write("tardis", json!({"tardis_version": 1, "events": events}));
+        desk.write("backfill", json!({"origin": "a.example", "pdus": events[4..]}));
+        desk.write("start", lines(&events[..5]).trim_end());
+        for files in ["array", "pretty", "jq", "tardis", "backfill start", "start array plain"] {
+            let run = desk.run(&format!("resolve {files} {ALL}"));
+            assert_eq!((run.code, &run.stdout, &*run.stderr), (0, &expected.stdout, ""), "{files}");
+        }
+        let prove =
+            format!("prove backfill start --keys keys --at {} --out proof", story.merge.id());
+        assert_eq!(desk.run(&prove).code, 0);
+        desk.write("cut", &format!("{:#}", json!(events))[..900]);
+        let cut = desk.run("resolve cut --keys keys");
+        assert!(
+            cut.code == 2 && cut.stderr.lines().count() == 1 && cut.stderr.contains("EOF"),
+            "{cut:?}"
+        );
+    }
+}
+
+#[test]
+fn only_the_fields_that_the_content_hash_does_not_cover_are_dropped() {
+    for version in RoomVersion::ALL {
+        let (story, desk) = story(version);
+        // The sender's own odd field is covered. Power levels count only if the hash matches.
+        let mut power = value(&story.power);
+        (power["prev_events"], power["org.example.own"]) = (json!([story.merge.id()]), json!(1));
+        let power = Pdu::from_unhashed_json(power.to_string().as_bytes(), version).unwrap();
+        let power = power.sign(&key("a.example"));
+        let mut events = values(&[&story.events()[..], &[&power]].concat());
+        desk.write("plain", lines(&events));
+        for event in &mut events {
+            event["__shortstatehash"] = json!(u64::MAX);
+            event["origin"] = json!("exporter.example");
+            event["room_id"] = json!(story.create.room_id());
+        }
+        desk.write("exported", lines(&events));
+        let [expected, run] =
+            ["plain", "exported"].map(|it| desk.run(&format!("resolve {it} {ALL}")));
+        assert_eq!((run.code, &run.stdout, &*run.stderr), (0, &expected.stdout, ""));
+        assert_eq!(run.answer(power.id())["status"], "accepted");
+    }
+}
+
+#[test]
+fn an_answer_to_send_join_or_state_is_an_assumption() {
+    for version in RoomVersion::ALL {
+        let (story, desk) = story(version);
+        let Story { create, alice, power, rules, bob, ban, merge, rejoin, .. } = &story;
+        let real = desk.run(&format!("resolve plain {ALL}")).answer(rejoin.id());
+        let (state, chain) = (values(&[create, alice, power, rules, ban]), values(&[bob]));
+        let mut joined = json!({"state": state, "auth_chain": chain, "event": value(rejoin)});
+        desk.write("v2", &joined);
+        desk.write("v1", json!([200, joined]));
+        desk.write("state", json!({"pdus": state, "auth_chain": chain, "event_id": merge.id()}));
+        desk.write("later", lines(values(&[merge, rejoin])));
+        for files in ["v2", "v1", "state later"] {
+            let run = desk.run(&format!("resolve {files} {ALL}"));
+            let found = run.answer(rejoin.id());
+            assert_eq!(
+                (run.code, &found["status"], found.get("seal")),
+                (3, &json!("assumed"), None)
+            );
+            assert_eq!(
+                (&found["verdict"], &found["state_hash"]),
+                (&real["status"], &real["state_hash"])
+            );
+            let signed =
+                desk.run(&format!("prove {files} --keys keys --at {} --out proof", rejoin.id()));
+            assert!(signed.code == 3 && !desk.0.path().join("proof").exists(), "{signed:?}");
+        }
+        joined["members_omitted"] = json!(true);
+        desk.write("partial", &joined);
+        let partial = desk.run(&format!("resolve partial {ALL}")).answer(rejoin.id());
+        assert_eq!(partial["status"], "not_yet_resolvable");
+    }
+}
+
+#[test]
+fn a_tardis_scenario_with_made_up_ids_is_resolved_and_audited() {
+    let desk = Desk::new();
+    let event = |id: &str, kind: &str, key: &str, content: &str, prev: &str, auth: &str| {
+        format!(
+            "{{event_id: '{id}', type: 'm.room.{kind}', sender: '@a:x', state_key: '{key}', \
+             content: {content}, prev_events: [{prev}], auth_events: [{auth}]}}, // a comment\n"
+        )
+    };
+    let auth = "'$CREATE', '$JOIN'";
+    let events = [
+        event("$CREATE", "create", "", "{creator: '@a:x'}", "", ""),
+        event("$JOIN", "member", "@a:x", "{membership: 'join'}", "'$CREATE'", "'$CREATE'"),
+        event("$OLD", "topic", "", "{topic: 'old'}", "'$JOIN'", auth),
+        event("$NEW", "topic", "", "{topic: 'new'}", "'$OLD'", auth),
+        event("$LATE", "name", "", "{name: 'Lounge'}", "'$NEW', '$MISSING'", auth),
+    ];
+    let stored = "precalculated_state_after: {$LATE: ['$CREATE', '$JOIN', '$OLD', '$LATE']}";
+    desk.write(
+        "a.json5",
+        format!("{{tardis_version: 1, {stored}, events: [{}]}}", events.concat()),
+    );
+    let run = desk.run("audit a.json5 --unverified --json");
+    let [reset, _] = &run.answers()[..] else { panic!("{run:?}") };
+    assert_eq!(
+        (run.code, &reset["kind"], &reset["room_name"]),
+        (1, &json!("gap"), &json!("Lounge"))
+    );
+    assert!(run.stderr.contains(&format!("{} $NEW", reset["lost"].as_str().unwrap())), "{run:?}");
+    assert_eq!(reset["repairs"][0]["content"], json!({"topic": "new"}));
+}
+
+#[test]
+fn without_keys_every_answer_is_labelled_and_nothing_is_signed() {
+    let (story, desk) = story(RoomVersion::V12);
+    let at = story.merge.id();
+    for command in
+        ["resolve plain", "resolve plain --all", "explain plain", "diff plain plain", "audit plain"]
+    {
+        let checked = desk.run(&format!("{command} --keys keys --json"));
+        let unchecked = desk.run(&format!("{command} --unverified --json"));
+        assert!(unchecked.code == checked.code && !checked.stdout.contains(r#""verified""#));
+        for (mut expected, found) in checked.answers().into_iter().zip(unchecked.answers()) {
+            expected["verified"] = json!(false);
+            expected.get_mut("unverified_rooms").into_iter().for_each(|it| *it = json!(1));
+            assert_eq!(expected, found);
+        }
+        assert!(desk.run(&format!("{command} --unverified")).stdout.contains("UNVERIFIED"));
+        assert!(desk.run(command).stderr.contains("--unverified"));
+    }
+    for command in ["prove", "checkpoint"] {
+        assert_eq!(desk.run(&format!("{command} plain --unverified --at {at} --out x")).code, 2);
+    }
+}
+
+#[test]
+fn key_documents_are_keys_and_a_bad_entry_spoils_only_itself() {
+    let (_, desk) = story(RoomVersion::V11);
+    let expected = desk.run(&format!("resolve plain {ALL}")).stdout;
+    let document = |server| KeyDocument::publishing(&key(server), &[], 0).unwrap();
+    let [a, mut b] = SERVERS.map(|it| serde_json::from_str::<Value>(document(it).json()).unwrap());
+    b["old_verify_keys"] = b["verify_keys"].take();
+    b["verify_keys"] = json!({"ed25519:short": {"key": base64::encode([1; 5])}});
+    for keys in
+        [lines([&a, &b]), json!([a, b]).to_string(), json!({"server_keys": [a, b]}).to_string()]
+    {
+        desk.write("keys", keys);
+        let run = desk.run(&format!("resolve plain {ALL}"));
+        assert!(
+            run.stdout == expected && run.stderr.contains("ed25519:short of b.example"),
+            "{run:?}"
+        );
+    }
+}
+
+#[test]
+fn a_wrong_file_is_summed_up_in_a_few_lines() {
+    let (story, desk) = story(RoomVersion::V11);
+    desk.write("many", lines(std::iter::repeat_n(story.lines(), 2000).flatten()));
+    desk.write("junk", "not JSON\n".repeat(70_000));
+    desk.write("none", "{}");
+    for (command, told) in [
+        ("resolve many --keys none", ["keys are unknown: 18000", "roomstate keys fetch"]),
+        ("resolve junk --keys keys", ["not canonical JSON: 70000", "line 3: "]),
+        ("resolve plain junk --keys keys", ["not canonical JSON: 70000", "junk, line 3: "]),
+    ] {
+        let stderr = desk.run(command).stderr;
+        let lines = stderr.lines().filter(|line| !line.contains("% read after"));
+        assert!(lines.count() <= 7 && told.iter().all(|it| stderr.contains(it)), "{stderr}");
+    }
+}
+
+#[test]
+fn two_lists_of_state_are_compared() {
+    let (story, desk) = story(RoomVersion::V12);
+    let Story { create, alice, bob, ban, .. } = &story;
+    let for_clients = |it: &Pdu| json!({"event_id": it.id(), "type": it.event_type(), "state_key": it.state_key(), "sender": it.sender()});
+    desk.write("clients", json!([create, alice, bob].map(for_clients)));
+    desk.write("state", json!({"pdus": values(&[create, alice, ban]), "auth_chain": []}));
+    desk.write("ids", json!({"pdu_ids": [create.id(), alice.id(), ban.id()]}));
+    desk.write("text", lines([ban.id(), alice.id(), create.id()]));
+    for same in ["state ids", "ids text"] {
+        assert_eq!(desk.run(&format!("diff {same}")).code, 0);
+    }
+    let run = desk.run("diff clients state --json");
+    let entry =
+        json!({"type": "m.room.member", "state_key": BOB, "event_ids": [bob.id(), ban.id()]});
+    assert_eq!((run.code, &run.answers()[0]["entries"]), (1, &json!([entry])));
+    assert_eq!(desk.run("diff clients plain --keys keys").code, 2);
+}

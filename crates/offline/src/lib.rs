@@ -1,0 +1,23 @@
+//! Reads rooms from what an admin has: dumps in many formats, and Synapse's database.
+//!
+//! Every source comes down to the same [`RoomData`]: a file with one event a line, and somebody's
+//! word about the room's states. That is imported as any file of events is, and whatever then
+//! waits behind a gap is worked out in a [reconstruction](roomstate_room::reconstruction).
+//! `docs/real-rooms.md` is the admin's side.
+
+mod assumptions;
+mod data;
+mod dump;
+mod error;
+mod input;
+mod opened;
+mod problems;
+mod synapse;
+
+pub use assumptions::Assumptions;
+pub use data::{Options, RoomData, RoomListing};
+pub use dump::{ListedEntry, read_state_list};
+pub use error::InputError;
+pub use input::Input;
+pub use opened::OpenedRoom;
+pub use problems::Problems;

@@ -1,0 +1,62 @@
+//! Events as exporters write them, with fields that their servers never signed.
+
+use roomstate_event::{EventError, Pdu, RoomVersion, json};
+
+/// The fields of every PDU, and those that [`Pdu::parse`] drops by itself.
+const USUAL: [&str; 13] = [
+    "auth_events",
+    "content",
+    "depth",
+    "event_id",
+    "hashes",
+    "origin_server_ts",
+    "prev_events",
+    "room_id",
+    "sender",
+    "signatures",
+    "state_key",
+    "type",
+    "unsigned",
+];
+/// Fields that some servers do put into their events.
+const TRADITIONAL: [&str; 4] = ["membership", "origin", "prev_state", "redacts"];
+/// Of so many doubtful fields, every combination is tried.
+const MOST_COMBINED: usize = 5;
+
+/// Reads an event, without the top-level fields that its content hash does not cover.
+///
+/// An exporter may have added a field such as `__shortstatehash`, or a `room_id` to a version 12
+/// create event. But a sender may put any field into an event too, and then the hash covers it. So
+/// fields are dropped only if that makes the hash match.
+pub fn parse_exported(line: &[u8], version: RoomVersion) -> Result<Pdu, EventError> {
+    let as_it_is = Pdu::parse(line, version);
+    if matches!(&as_it_is, Err(EventError::TooLong)) || as_it_is.as_ref().is_ok_and(Pdu::is_whole) {
+        return as_it_is;
+    }
+    let Ok(event) = json::canonical_with_any_numbers(line) else { return as_it_is };
+    let has_derived_id =
+        version.room_id_is_create_id() && json::get(&event, "type") == Some(r#""m.room.create""#);
+    let members = Vec::from_iter(json::members(&event));
+    let is_doubtful = |key: &&str| !USUAL.contains(key) || (has_derived_id && *key == "room_id");
+    let doubtful = Vec::from_iter(members.iter().map(|(key, _)| &**key).filter(is_doubtful));
+    let without = |dropped: &[&str]| {
+        let kept = members.iter().filter(|(key, _)| !dropped.contains(&&**key));
+        let kept = kept.map(|(key, value)| format!("{}:{value}", serde_json::Value::from(&**key)));
+        Pdu::parse(format!("{{{}}}", Vec::from_iter(kept).join(",")).as_bytes(), version).ok()
+    };
+    let foreign = Vec::from_iter(doubtful.iter().copied().filter(|it| !TRADITIONAL.contains(it)));
+    let likeliest = (!foreign.is_empty()).then(|| without(&foreign)).flatten();
+    if let Some(whole) = likeliest.as_ref().filter(|it| it.is_whole()) {
+        return Ok(whole.clone());
+    }
+    let combinations = if doubtful.len() <= MOST_COMBINED { 1 << doubtful.len() } else { 0 };
+    let combination = |bits: u32| {
+        let chosen = (0..).zip(&doubtful).filter(|(place, _)| bits >> place & 1 == 1);
+        without(&Vec::from_iter(chosen.map(|(_, key)| *key))).filter(Pdu::is_whole)
+    };
+    // Redaction drops foreign fields anyway, so without them a redacted copy is the same event.
+    match (1..combinations).rev().find_map(combination) {
+        Some(whole) => Ok(whole),
+        None => as_it_is.or_else(|error| likeliest.filter(|_| !has_derived_id).ok_or(error)),
+    }
+}
