@@ -44,6 +44,12 @@ Such an event is sent twice, since it comes again under the heads. That keeps th
 heads alone, and a feeder that drops the extra frames can only cause the old delay. A witness that signs a false seal in this way cannot be convicted by it,
 but it takes `threshold` of them to mislead a member, as always.
 
+## A join that the heads have left behind
+
+Reading the same code showed that a member could be locked out just when it was new. An event left the outbox once the witnesses had it, merged or not, and in a heal
+the heads can move to a branch that lacks a recent join. The user's next message then cited heads without that join, and got a 403. The storm sends only first
+messages, so it could not show this. An event now stays in the outbox until the heads lead to it, and a join that they have left is cited again.
+
 ## A feeder that withholds
 
 A member used to look for another feeder only when it was stale, after 5 s. A feeder now follows a round that had news with another a second

@@ -1,6 +1,7 @@
 //! Timelines show new events also while the room has more forward extremities than it can merge.
 
 use roomstate_event::EventId;
+use roomstate_protocol::parents::NEAR;
 use serde_json::json;
 
 use crate::federating::through;
@@ -36,21 +37,21 @@ fn a_resident_shows_the_messages_of_users_whose_joins_it_has_not_merged() {
     assert_eq!(reader.bodies().len(), BRANCHES);
 }
 
-/// A room of three residents, and a member whose witnesses are the last two.
-fn with_member() -> (Scene, Node) {
-    let scene = Scene::new(3);
+/// A member whose witnesses are all residents but the first.
+fn join_as_member(scene: &Scene) -> Node {
     let witnesses = scene.residents[1..].iter();
     let member = witnesses.fold(Node::new(), |node, it| node.with("--witness", &it.name));
     let member = through(&scene.network, member).started();
     let via = [&scene.residents[0].name];
     let join = json!({"user": member.user("new"), "via": via, "until": "verified"});
     last_status(&member.in_room(&scene.room_id, "join", join));
-    (scene, member)
+    member
 }
 
 #[test]
 fn a_member_shows_messages_before_they_are_merged_and_not_again_afterwards() {
-    let (scene, member) = with_member();
+    let scene = Scene::new(3);
+    let member = join_as_member(&scene);
     let (mut player, mut reader) = (scene.add_player(), Reader::new(&scene.room_id));
     scene.converge();
     let mut sketch = scene.sketch(0);
@@ -74,7 +75,8 @@ fn a_member_shows_messages_before_they_are_merged_and_not_again_afterwards() {
 
 #[test]
 fn nobody_shows_an_unmerged_message_that_evades_a_ban_or_a_closed_door() {
-    let (scene, member) = with_member();
+    let scene = Scene::new(3);
+    let member = join_as_member(&scene);
     let (mut player, mut reader) = (scene.add_player(), Reader::new(&scene.room_id));
     let (troll, mut at_resident) = (scene.add_player(), Reader::new(&scene.room_id));
     scene.converge();
@@ -99,4 +101,21 @@ fn nobody_shows_an_unmerged_message_that_evades_a_ban_or_a_closed_door() {
         fair.iter().chain([&last]).for_each(|id| reader.until(node, id));
         assert!(!reader.bodies().contains(&"hello"));
     }
+}
+
+#[test]
+fn a_member_goes_on_talking_when_the_room_moves_to_a_branch_that_lacks_its_join() {
+    let scene = Scene::new(3);
+    let player = scene.add_player();
+    scene.converge();
+    let mut sketch = scene.sketch(0);
+    let far = sketch.messages(&player, sketch.head(), 2 * NEAR).to_string();
+    let (member, mut reader) = (join_as_member(&scene), Reader::new(&scene.room_id));
+    reader.until(&member, &scene.say(0).to_string());
+    scene.deliver(0, &mut sketch);
+    reader.until(&member, &far);
+
+    let message = json!({"sender": member.user("new"), "type": "m.room.message", "content": {}});
+    let sent = member.in_room(&scene.room_id, "send", message);
+    assert_eq!(sent.status, 200, "{}", sent.json);
 }

@@ -325,6 +325,9 @@ fn take(
         return Ok(false);
     }
 
+    if how == Move::Jump {
+        member.doubt_own_joins();
+    }
     let heads = events.iter().filter(|event| finding.at.events().contains(&event.pdu.id()));
     let depth = heads.map(|event| event.pdu.depth()).fold(view.progress.depth, u64::max);
     let blank = events.iter().filter(|event| event.is_shown && !event.pdu.is_whole());

@@ -120,6 +120,8 @@ pub struct Inner {
     given_up: Mutex<VecDeque<(EventId, MemberError)>>,
     /// The events of entries that were proven lately: the power levels and our users' joins.
     known_entries: Mutex<BTreeMap<(String, String), Pdu>>,
+    /// Our users' joins from before the heads last moved to another branch, which may lack them.
+    doubted_joins: Mutex<BTreeMap<String, Pdu>>,
     contacts: Mutex<residents::Contacts>,
     refusals: Refusals,
     /// The copy of the whole state, while one is kept.
@@ -273,6 +275,7 @@ impl Member {
             authoring: tokio::sync::Mutex::default(),
             given_up: Mutex::default(),
             known_entries: Mutex::default(),
+            doubted_joins: Mutex::default(),
             refusals: Refusals::default(),
             whole_state: Mutex::default(),
             erased: tokio::sync::Notify::new(),

@@ -20,7 +20,9 @@ use super::residents::Miss;
 use super::{Inner, Member, MemberError, TIMERS, View};
 use crate::Draft;
 use crate::author::retries::{self, Digest, Transaction};
+use crate::rooms::membership_of;
 
+const MEMBER: &str = "m.room.member";
 const MAX_DEPTH: u64 = (1 << 53) - 1;
 /// The most events that may be on their way. They all fit in one delivery.
 const MAX_OUTBOX_BYTES: usize = 2 << 20;
@@ -50,6 +52,16 @@ impl View {
 
     pub(super) fn outgoing(&self, id: &EventId) -> Option<&Outgoing> {
         self.outbox.iter().find(|event| event.pdu.id() == *id)
+    }
+}
+
+impl Inner {
+    /// Has the next event of each of our users look its sender's membership up again.
+    pub(super) fn doubt_own_joins(&self) {
+        let mut known = self.known_entries.lock();
+        let memberships = known.extract_if(.., |(event_type, _), _| event_type == MEMBER);
+        let joins = memberships.filter(|(_, it)| membership_of(it).as_deref() == Some("join"));
+        self.doubted_joins.lock().extend(joins.map(|((_, user), join)| (user, join)));
     }
 }
 
@@ -138,7 +150,8 @@ impl Member {
         let sketch = template.build(self.create.version())?;
         let view = self.view_that_allows(&sketch).await?;
 
-        let entries = self.entries_for(&sketch, &view).await?;
+        let mut entries = self.entries_for(&sketch, &view).await?;
+        let unmerged_join = self.restore_join(sketch.sender(), &mut entries);
         let is_same = |entry: &&Pdu| {
             (entry.event_type(), entry.state_key(), entry.sender(), entry.content())
                 == (sketch.event_type(), sketch.state_key(), sketch.sender(), sketch.content())
@@ -151,7 +164,7 @@ impl Member {
 
         // Until the feed has brought any heads, the join is in the outbox, and is cited alone.
         let (progress, own_last) = (&view.progress, view.outbox.last().map(|event| &event.pdu));
-        template.prev_events.extend(own_last.map(Pdu::id));
+        template.prev_events.extend(own_last.map(Pdu::id).or(unmerged_join));
         if progress.certificate.is_some() || own_last.is_none() {
             template.prev_events.extend(progress.head_ids());
         }
@@ -208,6 +221,21 @@ impl Member {
         let (at, state_hash) = (view.progress.at(), view.progress.parsed_state_hash()?);
         entries.extend(self.fetch_entries(&at, state_hash, &keys).await?);
         Ok(entries)
+    }
+
+    /// Puts a user's join among the `entries` and returns it, if the heads have moved to a branch
+    /// from before that join. The user's next event must then cite it, or would be rejected.
+    fn restore_join(&self, user: &str, entries: &mut Vec<Pdu>) -> Option<EventId> {
+        let is_users = |it: &Pdu| it.event_type() == MEMBER && it.state_key() == Some(user);
+        let mut doubted = self.doubted_joins.lock();
+        let join = doubted.get(user)?.clone();
+        if entries.iter().any(|it| is_users(it) && !join.auth_events().contains(&it.id())) {
+            doubted.remove(user);
+            return None;
+        }
+        entries.retain(|it| !is_users(it));
+        entries.push(join);
+        entries.last().map(Pdu::id)
     }
 
     pub(super) async fn enqueue(
