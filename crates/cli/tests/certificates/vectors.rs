@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::desk::{Desk, after, at, run};
 use crate::support::{ALICE, BOB};
 
-const VERSIONS: [RoomVersion; 2] = [RoomVersion::V10, RoomVersion::V12];
+const VERSIONS: [RoomVersion; 3] = [RoomVersion::V8, RoomVersion::V10, RoomVersion::V12];
 const SENDER: &str = "--signing-key sender.key";
 const POLICY: &str = "--policy policy.json";
 

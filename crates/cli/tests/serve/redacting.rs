@@ -249,6 +249,27 @@ fn a_redaction_counts_only_if_its_sender_had_the_right_when_it_arrived() {
 }
 
 #[test]
+fn in_old_rooms_a_level_may_be_a_string_and_only_version_8_keeps_joins_whole() {
+    for version in [RoomVersion::V7, RoomVersion::V8, RoomVersion::V9] {
+        let mut scene = Scene::new(version);
+        let levels = json!({"redact": "60", "users": {ALICE: "100", BOB: " 0_60", CAROL: "59"}});
+        scene.add(ALICE, "m.room.power_levels", Some(""), levels);
+        let profile = json!({"membership": "join", "displayname": "spam"});
+        let join = scene.add(CAROL, "m.room.member", Some(CAROL), profile);
+        let (carol_s, bob_s) = (scene.say(CAROL, "spam"), scene.say(BOB, "no spam"));
+        let mut last = bob_s.clone();
+        for (sender, target) in [(BOB, &join), (BOB, &carol_s), (CAROL, &bob_s)] {
+            last = scene.redact_after(&last, sender, target);
+        }
+
+        let node = node();
+        node.save(&scene.events);
+        let served = [&join, &carol_s, &bob_s].map(|event| serves_whole(&node, event));
+        assert_eq!(served, [version == RoomVersion::V8, false, true], "version {version}");
+    }
+}
+
+#[test]
 fn events_that_must_stay_whole_do_and_an_imported_room_is_erased_when_it_loads() {
     let mut scene = Scene::new(RoomVersion::V11);
     let target = scene.say(CAROL, SECRET);

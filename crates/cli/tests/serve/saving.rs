@@ -34,10 +34,11 @@ fn rooms_in_any_order_and_across_kills_give_the_offline_answers() {
 fn before_its_create_event_an_event_is_saved_under_its_right_id_or_not_at_all() {
     let node = Node::new().with_keys(&hostile::room_of(0).keys).started();
     let (mut told_by_signature, mut refused) = (0, 0);
-    for seed in 0..40 {
-        let version = [RoomVersion::V10, RoomVersion::V11][seed as usize % 2];
+    let old = [RoomVersion::V6, RoomVersion::V7, RoomVersion::V8, RoomVersion::V9].repeat(3);
+    let versions = [RoomVersion::V10, RoomVersion::V11].repeat(20).into_iter().chain(old);
+    for (seed, version) in (0..).zip(versions) {
         let ambiguous = |event: &&Pdu| {
-            let readings = [RoomVersion::V10, RoomVersion::V11]
+            let readings = [RoomVersion::V6, RoomVersion::V11]
                 .map(|it| Pdu::parse(event.to_json().as_bytes(), it));
             matches!(readings, [Ok(older), Ok(newer)] if older.id() != newer.id())
         };
