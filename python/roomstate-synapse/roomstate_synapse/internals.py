@@ -38,6 +38,7 @@ SIGNATURES = {
     "synapse.storage.databases.state:StateGroupDataStore.store_state_group": (
         "self event_id room_id prev_group delta_ids current_state_ids"
     ),
+    JOINING + "do_invite_join": "self target_hosts room_id joinee content",
     JOINING + "_make_and_verify_event": (
         "self target_hosts room_id user_id membership content params"
     ),
@@ -45,9 +46,6 @@ SIGNATURES = {
     RECEIVING + "_compute_event_context_with_maybe_missing_prevs": "self dest event",
     CLIENT + "send_join": "self destinations pdu room_version partial_state",
     CLIENT + "_do_send_join": "self room_version destination pdu omit_members",
-    CLIENT + "_try_destination_list": (
-        "self description destinations callback failover_errcodes failover_on_unknown_endpoint"
-    ),
 }
 
 

@@ -15,7 +15,6 @@ from pathlib import Path
 
 import roomstate
 from synapse.api.errors import Codes, FederationError, SynapseError
-from synapse.federation.federation_client import InvalidResponseError
 
 from .config import Config
 from .internals import Overlay
@@ -30,6 +29,14 @@ MOST_CONTACTS = 3
 ESSENTIAL_KEYS = {("m.room.create", ""), ("m.room.power_levels", ""), ("m.room.join_rules", "")}
 
 
+class FalseState(SynapseError):
+    """A server has answered `send_join` with another state than the witnesses have signed."""
+
+    def __init__(self, liar: str):
+        super().__init__(502, f"{liar} has given a false state for the room", Codes.UNKNOWN)
+        self.liar = liar
+
+
 class Joins:
     def __init__(self, api, config: Config, metrics: Metrics, directory: Path):
         self._hs, self._in_thread = api._hs, api.defer_to_thread
@@ -41,6 +48,7 @@ class Joins:
 
     def install(self):
         joining = self._hs.get_federation_handler()
+        self._join, joining.do_invite_join = joining.do_invite_join, self.join
         self._make_event, joining._make_and_verify_event = (
             joining._make_and_verify_event,
             self.make_event,
@@ -54,6 +62,21 @@ class Joins:
         receiving._compute_event_context_with_maybe_missing_prevs = self.context_of
         self._client = self._hs.get_federation_client()
         self._client.send_join = self.send_join
+
+    async def join(self, target_hosts, room_id, joinee, content):
+        """After a false state, begins again without its sender.
+
+        The same join event would not do for the next server, which may lack the liar's parents.
+        """
+        hosts = list(target_hosts)
+        while True:
+            try:
+                return await self._join(hosts, room_id, joinee, content)
+            except FalseState as error:
+                others = [host for host in hosts if host != error.liar]
+                if not 0 < len(others) < len(hosts):
+                    raise
+                hosts = others
 
     async def make_event(self, target_hosts, room_id, user_id, membership, content, params=None):
         """Prefers a template that the witnesses can vouch for.
@@ -88,12 +111,8 @@ class Joins:
         return first
 
     async def send_join(self, destinations, pdu, room_version, partial_state=True):
-        """Makes a false state an invalid response, after which Synapse tries its next server."""
+        """Raises `FalseState` if the server that has taken the join answers with one."""
         client, proof = self._client, self._proven.pop(pdu.event_id, None)
-        if proof is None:
-            return await type(client).send_join(
-                client, destinations, pdu, room_version, partial_state
-            )
         # The state as the last server gave it, before Synapse dropped anything.
         given = []
 
@@ -102,18 +121,11 @@ class Joins:
             given[:] = response.state
             return response
 
-        def try_each(description, destinations, attempt, **named):
-            async def attempt_and_check(destination):
-                result = await attempt(destination)
-                await self._check_answer(given, result, proof)
-                return result
-
-            return client._try_destination_list(
-                description, destinations, attempt_and_check, **named
-            )
-
-        overlay = Overlay(client, _do_send_join=send_and_note, _try_destination_list=try_each)
-        return await type(client).send_join(overlay, destinations, pdu, room_version, partial_state)
+        overlay = Overlay(client, _do_send_join=send_and_note)
+        result = await type(client).send_join(overlay, destinations, pdu, room_version, partial_state)
+        if proof:
+            await self._check_answer(given, result, proof)
+        return result
 
     async def _check_answer(self, given: list, result, proof: Proof):
         if await self._in_thread(self._is_true_answer, given, result, proof):
@@ -128,7 +140,7 @@ class Joins:
         self._metrics.lies("send_join").inc()
         logger.error("%s has given a false state for %s", result.origin, result.event.room_id)
         if self._config.is_on:
-            raise InvalidResponseError("the state is not the one that the witnesses have signed")
+            raise FalseState(result.origin)
 
     def _is_true_answer(self, given: list, result, proof: Proof) -> bool:
         if not all(event.is_state() for event in given):

@@ -61,8 +61,14 @@ pub(super) fn run(bench: &Bench, report: &mut Report) -> Result<()> {
     let (mut refused, mut stock_accepted) = (Vec::new(), 0);
     scene.telling(&Lie::NoTopic, || {
         stock_accepted += stock.join("send_join", &[liar]).is_ok() as u64;
+        // A newcomer that joins through the home server must find that join there.
+        stock.has_true_state("send_join")?;
         refused.push(("send_join", strict.join("send_join", &[liar]).is_err()));
         ensure!(strict.join_and_check("send_join", &[liar, home])?, "no other server is tried");
+        // The liar's template may have parents that no other server can follow.
+        let state = scene.true_state(scene.room("send_join")?)?;
+        let last_taken = scene.liar.last_join().context("the liar has taken no join")?;
+        ensure!(!state.contains(&last_taken), "the next server is sent the liar's template");
         Ok(())
     })?;
     scene.telling(&without_ban("state_ids")?, || {

@@ -12,7 +12,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
 use roomstate_certificate::{Claim, JoinProof};
-use roomstate_event::{SigningKey, base64};
+use roomstate_event::{EventId, SigningKey, base64};
 use roomstate_federation::MatrixError;
 use serde_json::Value;
 
@@ -41,6 +41,7 @@ pub struct Liar {
 struct Script {
     lie: Mutex<Option<Lie>>,
     told: AtomicUsize,
+    last_join: Mutex<Option<EventId>>,
 }
 
 impl Liar {
@@ -62,6 +63,11 @@ impl Liar {
         self.script.told.store(0, Ordering::SeqCst);
     }
 
+    /// The ID of the last event that came by `send_join`.
+    pub fn last_join(&self) -> Option<String> {
+        self.script.last_join.lock().map(|id| id.to_string())
+    }
+
     /// Whether anybody has been told the present lie.
     pub fn has_lied(&self) -> bool {
         self.script.told.load(Ordering::SeqCst) > 0
@@ -81,6 +87,10 @@ async fn intercept(
             Lie::FalseProof => "/join_proof",
         })
     };
+    if let Some((_, ids)) = request.uri().path().split_once("/send_join/") {
+        let id = ids.split_once("/%24").and_then(|(_, hash)| format!("${hash}").parse().ok());
+        *script.last_join.lock() = id;
+    }
     let lie = script.lie.lock().clone().filter(applies);
     let honest = next.run(request).await;
     let Some(lie) = lie.filter(|_| honest.status().is_success()) else { return honest };
