@@ -31,7 +31,10 @@ them, or no contact and no witness has their parents, and only after 15 seconds.
 forget the join. That is less code, but a server with `auto_join` would stay out for good once a lost disk had taken the parents.
 
 **The limit still has an exception.** Without witnesses, each contact that offers a template on secret parents
-[costs one more event](two-join-events.md).
+[costs one more event](two-join-events.md). One seed in the next 10,080 reached three with no secret parents: two honest contacts lacked each other's
+parents, and the second event's welcome came after 0.9 s, when a third had been signed after 0.4 s. Now a third waits 15 s here too, unless the second
+was welcomed. The price is that two silent liars among the user's own contacts delay a join without witnesses by that long. One liar cannot, even with
+its referrals, because the user's contacts take turns.
 
 ## A member's `history` link
 
@@ -51,14 +54,16 @@ the key, which systemd's credentials do not allow. Putting that secret into back
 events in every room for good. The chain is public, so it now lies in the key's own file or beside it, and the secret falls back to the data folder.
 One case is left to the operator: a key in a read-only folder that was made without `--replacing`, with a backup from before it.
 
-## Two more that the simulation found
+## More that the simulation found
 
+- Three seeds in 10,080 were the checker's race: it asked its last question after the final exports, and a delayed request had brought one more event
+  in between. That question now comes before the last comparison, so such an event makes it export again.
 - A member answered a late retry with its event from the timeline, which has no signatures. It now signs that copy again.
 - "A newcomer has named heads that are resolved nowhere" was put down to step frames, and came back without them. In the trace that we read,
   the newcomer was a resident, and still held the head. It had pulled an unacknowledged event from a mirror that was then wiped, which is
   [the known gap in promise 7](../docs/promises.md#what-is-outside-them). The checker had never exported that room from newcomers. It now
   does, and checks the answer against those events. Heads that are on no disk at all still fail. Of the five earlier seeds, only 109732 had a
-  newcomer that was a resident by then.
+  newcomer that was a resident by then. So had all four such seeds in the next campaign.
 
 ## What trying each promise by hand found
 

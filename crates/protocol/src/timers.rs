@@ -223,8 +223,8 @@ timers! {
     /// A verified join that is stale is held back, while a fresher one is sought, until this long
     /// after the last join event was signed. When a long partition heals there is none at first.
     wait_for_fresher: Duration = millis(1800),
-    /// Two join events of an earlier request give way to a new one if they are turned down for so long.
-    earlier_joins_patience: Duration = secs(15),
+    /// Two join events that no resident has welcomed for this long give way to a third.
+    third_join_patience: Duration = secs(15),
     /// If too few witnesses have vouched by now, the whole history is checked instead.
     history_after: Duration = secs(15),
     /// The first history is checked alone for this long, and `history_per_event` for each event.

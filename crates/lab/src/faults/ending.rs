@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::clients::{Clients, Wanted, in_time};
 use super::record::{Call, Got, Holding, Micros};
+use super::rooms::TestRoom;
 use crate::api::room_path;
 use crate::testbed::blocking;
 
@@ -44,6 +45,12 @@ impl Ending<'_> {
         if extremities.is_ok() || is_last {
             let taken = self.take_holdings().await;
             extremities.clone().and(taken)?;
+        }
+        // A late request may bring another event at any time, so this is asked before the last look.
+        for (room, TestRoom { home, .. }) in self.clients.rooms.iter().enumerate() {
+            if let Some(home) = home.filter(|_| extremities.is_ok()) {
+                self.clients.ask(home, room, None, Wanted::History).await;
+            }
         }
         let is_steady = extremities? == self.agreement().await?;
         is_steady.then_some(time).ok_or("the forward extremities still move".into())

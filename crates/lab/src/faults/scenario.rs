@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use super::abuse::Abuse;
 use super::cast::{Cast, Servers};
 use super::check::{self, Findings, Oracle};
-use super::clients::{Clients, Wanted};
+use super::clients::Clients;
 use super::ending::Ending;
 use super::load::Load;
 use super::lone::Lone;
@@ -158,14 +158,14 @@ impl Run {
         let export_patience = self.abuse.profile.export_patience;
         let ending = Ending { clients: &self.clients, export_patience };
         let converged = ending.converge(deadline).await;
-        Self::last_questions(&self.clients).await;
+        Self::ask_about_losses(&self.clients).await;
         let all_is_in = all_is_in.ok_or_else(|| "some posts or joins never succeeded".to_owned());
         self.clients.record().converged = Some(converged.and_then(|time| all_is_in.map(|()| time)));
         Ok(())
     }
 
-    /// No server names damage that its disk never had, and the present has a certificate.
-    async fn last_questions(clients: &Clients) {
+    /// No server names damage that its disk never had.
+    async fn ask_about_losses(clients: &Clients) {
         for server in 0..clients.cast.honest() {
             let is_damage = |cause: &String| cause == "damaged" || cause == "commits_missing";
             let damage = clients.losses(server).await.into_iter().find(is_damage);
@@ -173,11 +173,6 @@ impl Run {
             if let Some(cause) = damage.filter(|_| !record.disk_lost(server, 0, Micros::MAX)) {
                 let what = format!("server {server} names a loss ({cause}), and has lost no disk");
                 record.breaches.push((Promise::NothingLost, what));
-            }
-        }
-        for (room, home) in clients.rooms.iter().map(|room| room.home).enumerate() {
-            if let Some(home) = home {
-                clients.ask(home, room, None, Wanted::History).await;
             }
         }
     }

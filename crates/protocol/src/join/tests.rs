@@ -372,8 +372,25 @@ fn a_contact_that_is_behind_gets_no_third_event() {
     // Without witnesses, nothing but time tells a contact that is behind from joins that are lost.
     let world = World { earlier_joins: vec![sign(NEW), sign(NEWER)], ..World::default() };
     let run = world.contact("c", behind).run();
-    assert!(Duration::from_millis(run.ms) >= Timers::DEFAULT.earlier_joins_patience);
+    assert!(Duration::from_millis(run.ms) >= Timers::DEFAULT.third_join_patience);
     assert_eq!(run.parent(), 60);
+}
+
+#[test]
+fn without_witnesses_neither_a_slow_contact_nor_a_liar_s_referrals_cost_a_third_event() {
+    let cut_off = |parent, round_trip_ms| offering(parent, AUTH, honest(round_trip_ms));
+    let mut silent = cut_off(50, 5);
+    silent.fails[1] = Some(Failure::TimedOut);
+    let world = World::default().contact("a", silent.clone()).contact("b", cut_off(51, 900));
+    let run = world.contact("c", cut_off(52, 950)).run();
+    assert_eq!((run.sender(), run.joins.len()), ("b", 2));
+
+    let residents = vec!["a1".into(), "a2".into()];
+    let referring = failing(Failure::Referred(Referral { residents }), honest(5));
+    let world =
+        World::default().server("a1", silent).server("a2", Script { lies: true, ..cut_off(51, 9) });
+    let run = world.contact("a", referring).contact("honest", honest(150)).run();
+    assert!(run.sender() == "honest" && run.joins.len() == 2 && run.ms < 3000, "{}", run.ms);
 }
 
 #[test]

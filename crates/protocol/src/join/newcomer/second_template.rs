@@ -104,7 +104,7 @@ impl Newcomer {
     fn has_an_event_to_spare(&self) -> bool {
         self.attempts.len() < MAX_JOIN_EVENTS
             || self.are_all_dead()
-                && self.clock.has_reached(self.began + self.config.timers.earlier_joins_patience)
+                && self.clock.has_reached(self.began + self.config.timers.third_join_patience)
     }
 
     /// Whether the joins are an earlier request's, and seem never to get into the room: every contact
@@ -252,28 +252,44 @@ impl Newcomer {
     }
 
     /// Without witnesses, nothing tells a good template from a bad one beforehand. A contact that
-    /// has turned down every join so far then gets one on its own template. Only contacts that lie,
-    /// or that are cut off from each other, can take the number of events beyond two.
+    /// has turned down every join so far then gets one on its own template.
+    ///
+    /// So several liars can take the number of events beyond two. Honest contacts that are slow or
+    /// cut off from each other should not, so a join that nobody has welcomed is long waited for.
     fn sign_for_a_contact_that_took_none(&mut self) -> bool {
         let (Some(first), Some(last)) = (self.attempts.first(), self.attempts.last()) else {
             return false;
         };
-        if last.proposer.is_none() && !self.has_an_event_to_spare() {
+        let timers = &self.config.timers;
+        let has_waited = |attempt: &Attempt, wait| self.clock.has_reached(attempt.began + wait);
+        let may_sign = match last.proposer {
+            Some(_) if self.attempts.len() >= MAX_JOIN_EVENTS => {
+                last.is_welcomed() || has_waited(last, timers.third_join_patience)
+            }
+            _ => self.has_an_event_to_spare(),
+        };
+        if !may_sign {
             return false;
         }
-        let timers = &self.config.timers;
         let is_awaited = self.attempts.iter().any(Attempt::is_awaited);
-        let took_none = |name: &&ServerName| {
+        let took_none = |name: &ServerName| {
             self.attempts
                 .iter()
-                .all(|it| it.is_turned_down_by(name) && it.proposer.as_ref() != Some(*name))
+                .all(|it| it.is_turned_down_by(name) && it.proposer.as_ref() != Some(name))
                 && self.is_history_overdue_for(name)
-                && self.clock.has_reached(last.began + timers.join_doubt)
-                && (!is_awaited || self.clock.has_reached(first.began + timers.template_patience))
+                && has_waited(last, timers.join_doubt)
+                && (!is_awaited || has_waited(first, timers.template_patience))
         };
-        let contacts =
-            self.untried_templates().filter(|(_, remote, _)| remote.contact_of.is_some());
-        let proposer = contacts.map(|(name, ..)| name).find(took_none).cloned();
+        // A liar may have named more of its own, so the contacts that the user has named take turns.
+        let has_had_a_turn = |remote: &Remote| {
+            let mut proposers = self.attempts.iter().filter_map(|it| it.proposer.as_ref());
+            proposers.any(|proposer| self.servers[proposer].contact_of == remote.contact_of)
+        };
+        let contacts = self
+            .untried_templates()
+            .filter(|(name, remote, _)| remote.contact_of.is_some() && took_none(name));
+        let proposer = contacts.min_by_key(|(_, remote, _)| has_had_a_turn(remote));
+        let proposer = proposer.map(|(name, ..)| name.clone());
         proposer.inspect(|proposer| self.sign_template_of(proposer)).is_some()
     }
 }
