@@ -4,6 +4,9 @@
 reasons, two checks had been loosened to pass, and a notary could lose its own rooms by changing its key. **The decisions** follow, one
 for each cause. Each has a scripted test, since a seed tells another story after any change.
 
+That campaign, at `5a423a3`, had 29 failing seeds in all: 19 plain, 7 with `--hostile` and 3 with `--members`. No state was wrong of 2,105,246,
+and no acknowledged event was lost of 2,457,718.
+
 ## A replica's 401s were its clock, and not the back-off
 
 We had read five of the ten traces, and blamed the pause between two fetches of a key. That was wrong. In seed 100949 at `5a423a3` a
@@ -58,6 +61,8 @@ One case is left to the operator: a key in a read-only folder that was made with
 
 - Three seeds in 10,080 were the checker's race: it asked its last question after the final exports, and a delayed request had brought one more event
   in between. That question now comes before the last comparison, so such an event makes it export again.
+- At `b04ab9f`, a server that refilled a lost disk could miss an event that its replica resolved between listing its log and listing its waiting
+  events, and then deny it for a moment. It now reads the log again. The test holds the second list back until the missing parent has come.
 - A member answered a late retry with its event from the timeline, which has no signatures. It now signs that copy again.
 - "A newcomer has named heads that are resolved nowhere" was put down to step frames, and came back without them. In the trace that we read,
   the newcomer was a resident, and still held the head. It had pulled an unacknowledged event from a mirror that was then wiped, which is
