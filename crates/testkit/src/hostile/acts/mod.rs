@@ -205,7 +205,7 @@ impl Scene<'_> {
                 continue;
             }
             let levels = match section {
-                Some(section) => &mut content[section],
+                Some(section) => section_of(&mut content, section),
                 None => &mut content,
             };
             levels[name] = json!(self.dice.pick(&LEVELS));
@@ -242,9 +242,13 @@ impl Scene<'_> {
             (MEMBER, _) => act.sender = self.dice.pick(&USERS),
             (JOIN_RULES, _) => act.content["join_rule"] = odd,
             (POWER_LEVELS, 2) => act.content[self.dice.pick(&NAMED_LEVELS)] = odd,
-            (POWER_LEVELS, 3) => act.content["users"][self.dice.pick(&USERS)] = odd,
-            (POWER_LEVELS, 4) => act.content["users"][self.dice.pick(&BAD_USER_IDS)] = json!(0),
-            (POWER_LEVELS, 5) => act.content["events"]["m.room.name"] = odd,
+            (POWER_LEVELS, 3) => {
+                section_of(&mut act.content, "users")[self.dice.pick(&USERS)] = odd
+            }
+            (POWER_LEVELS, 4) => {
+                section_of(&mut act.content, "users")[self.dice.pick(&BAD_USER_IDS)] = json!(0)
+            }
+            (POWER_LEVELS, 5) => section_of(&mut act.content, "events")["m.room.name"] = odd,
             (POWER_LEVELS, _) => {
                 act.content[self.dice.pick(&["users", "events", "notifications", "other"])] = odd;
             }
@@ -260,4 +264,12 @@ pub fn odd_value(dice: &mut Dice) -> Value {
     let values =
         json!([null, true, false, 0, 1, -7, "", "50", "private", [], ["join"], {}, {"a": 1}]);
     dice.pick(values.as_array().expect("written as an array"))
+}
+
+/// A section of power levels that can be written to. Old room versions accept one of any type.
+fn section_of<'a>(content: &'a mut Value, name: &str) -> &'a mut Value {
+    if !content[name].is_object() {
+        content[name] = json!({});
+    }
+    &mut content[name]
 }
