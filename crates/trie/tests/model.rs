@@ -49,8 +49,8 @@ impl Leaves for Valued<'_> {
     }
 }
 
-/// Like [`Valued`], in a trie that is folded at this depth.
-struct Folding<'a>(&'a Model, u32);
+/// Like [`Valued`], in a trie that may be folded.
+struct Folding<'a>(&'a Model);
 
 impl Leaves for Folding<'_> {
     type Contents = u32;
@@ -71,10 +71,6 @@ impl Leaves for Folding<'_> {
         let slots =
             self.0.keys().filter(|&&slot| Prefix::of(&path(slot), prefix.depth()) == prefix);
         slots.map(|&slot| u32::from(slot) << 8).collect()
-    }
-
-    fn fold_depth(&self) -> Option<u32> {
-        Some(self.1)
     }
 }
 
@@ -179,23 +175,30 @@ proptest! {
     fn folded_tries_and_their_tops_have_the_hashes_and_leaves_of_whole_ones(
         batches in batches(),
         picks in any::<[usize; 3]>(),
-        mut depths in [0..7u32, 0..7u32],
+        depth in 0..7u32,
     ) {
         let versions = versions(&mut Forest::default(), batches);
         let [first, second, wanted] = picks.map(|pick| &versions[pick % versions.len()].1);
-        depths.sort_unstable();
-        let ([top_depth, fold_depth], mut forest) = (depths, Forest::default());
-        let [start, donor] = [first, second].map(|model| {
-            forest.view(Folding(model, fold_depth)).update(Root::EMPTY, changes(&Model::new(), model))
+        let mut forest = Forest::default();
+        let hashes = |top: Vec<_>| {
+            let top = BTreeMap::from_iter(top).into_iter();
+            Vec::from_iter(top.filter_map(|(bits, hash): (_, Option<_>)| Some((bits, hash?))))
+        };
+        let [(start, mut top), (donor, _)] = [first, second].map(|model| {
+            let mut view = forest.view(Folding(model));
+            let whole = view.update(Root::EMPTY, changes(&Model::new(), model));
+            let top = view.top_changes([Root::EMPTY, whole], depth);
+            let folded = view.plant_top(&hashes(top.clone()), depth);
+            forest.release([whole]);
+            (folded, top)
         });
-        let first_top = forest.view(Folding(first, fold_depth)).top_changes([Root::EMPTY, start], top_depth);
 
-        let mut view = forest.view(Folding(wanted, fold_depth));
+        forest.view(Folding(first)).unfold_for(start, &changes(first, wanted));
+        let mut view = forest.view(Folding(wanted));
         let updated = view.update(start, changes(first, wanted));
-        let blended = view.blend([start, donor], [first, second].map(|model| changes(model, wanted)));
-        let top = first_top.into_iter().chain(view.top_changes([start, updated], top_depth));
-        let top = BTreeMap::from_iter(top).into_iter().filter_map(|(bits, hash)| Some((bits, hash?)));
-        let planted = view.plant_top(&Vec::from_iter(top), top_depth);
+        let blended = view.blend([start, donor], [first, second].map(|it| changes(it, wanted)));
+        top.extend(view.top_changes([start, updated], depth));
+        let planted = view.plant_top(&hashes(top), depth);
         for root in [updated, blended, planted] {
             prop_assert_eq!(view.hash(root), subtree_hash(&hashed(wanted.values().copied()), 0));
             let slots = wanted.keys().map(|&slot| u32::from(slot) << 8).collect();

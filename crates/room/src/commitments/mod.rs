@@ -28,7 +28,7 @@ const SAMPLE: usize = 32;
 #[derive(Debug, Default)]
 pub struct Commitments {
     forest: Forest,
-    /// By trie.
+    /// By trie. It is brought up to date only in a room that saves or reads tops.
     by_prefix: [ByPrefix; 2],
     committed: HashMap<StateId, Committed>,
     clock: u64,
@@ -133,6 +133,8 @@ impl Commitments {
         (old, state): (Tries, StateId),
         depths: [u32; 2],
     ) -> [Vec<TopEntry>; 2] {
+        // Kept up to date here, the index does not delay the first question about an old state.
+        self.index(history);
         Trie::BOTH.map(|trie| {
             let (mut view, new) = self.open(history, seals, state, trie);
             view.top_changes([old[trie as usize], new], depths[trie as usize])
@@ -184,7 +186,6 @@ impl Commitments {
             committed.last_used = self.clock;
             return *committed;
         }
-        self.index(history);
         let start = self.nearest(history, state);
         self.make_room(history, start);
         let (start, wanted) = (history.snapshot(start), history.snapshot(state));
@@ -195,6 +196,7 @@ impl Commitments {
             };
             let way_from = |from| (root(from), trie.changes(history, [from, wanted]));
             let ((root, changes), donor) = (way_from(start), donor.map(way_from));
+            self.view(history, seals, start, trie).unfold_for(root, &changes);
             let mut view = self.view(history, seals, wanted, trie);
             let root = match donor {
                 Some((donor, its_changes)) => view.blend([root, donor], [changes, its_changes]),
@@ -269,9 +271,9 @@ impl Commitments {
             self.release(|state, _| state != needed && !history.is_live(state));
             self.limit = self.committed.len() + BATCH;
         }
-        // The newest state has a branch for about every fourth key and event. States from far back
-        // or from another side of a partition share few of them.
-        let budget = (history.len() + history.names().len()) * 2 / 3 + 250_000;
+        // The newest state has up to 1.44 branches for each key and event. States from far back
+        // share few of them, so a handful of those can cost more than everything else.
+        let budget = 2 * (history.len() + history.names().len()) + 1_000_000;
         let newest = history.heads().next_back().map(|head| history.before(head));
         while self.forest.branches() > budget {
             let spare = |state| state != needed && Some(state) != newest;
@@ -355,10 +357,6 @@ impl<'a> Leaves for Meaning<'a> {
                 candidates.filter(|&event| count(event) > 0).collect()
             }
         }
-    }
-
-    fn fold_depth(&self) -> Option<u32> {
-        Some(self.by_prefix[self.trie as usize].fold_depth())
     }
 
     fn hash(&self, value: &Value) -> Hash {

@@ -1,14 +1,12 @@
-//! Tries of which only the upper levels are in memory.
-//!
-//! Four branches in five lie in the lowest few levels. Whoever can list the leaves with a given
-//! prefix needs none of those: a small subtree is *folded*, which leaves its hash and no more. A
-//! change hashes it again from its leaves, and a read unfolds it.
+//! Tries of which only the top is in memory.
 //!
 //! The *top* of a trie is the hash of each subtree at one depth. It is small enough to save often,
-//! and a trie can be made from it without reading a leaf, by leaving all those subtrees folded.
+//! and a trie can be made from it without reading a leaf. Each of its subtrees is then *folded*: a
+//! hash and no more. It is unfolded from [`Leaves::within`] when somebody first looks inside.
 
-use super::prefix::{FOLDED_LEAVES, Prefix};
-use crate::{Hash, Leaves, Root, View};
+use super::prefix::Prefix;
+use super::view::{Placed, split};
+use crate::{Change, Hash, Leaves, Root, View};
 
 /// One subtree of a top: the bits of its prefix, and its hash. It has none if it has so few leaves
 /// that they are simply read again.
@@ -44,25 +42,31 @@ impl<L: Leaves> View<'_, L> {
         root
     }
 
+    /// Unfolds the subtrees that these changes fall into. The view must be that of `root`, and this
+    /// must come before they are made.
+    pub fn unfold_for(&mut self, root: Root, changes: &[Change]) {
+        if self.forest.has_folded {
+            self.unfold_along(root, &self.place(changes), 0);
+        }
+    }
+
     /// # Panics
     /// If the leaves are not the ones that the hash covers. No answer may be built on those.
     pub(super) fn unfold(&mut self, node: Root) {
         let Some(prefix) = self.forest.folded(node) else { return };
-        let (planted, hash) = self.plant_within(prefix, prefix.depth() + 1);
+        let (planted, hash) = self.plant_within(prefix);
         assert_eq!(hash, *self.forest.kept_hash(node), "a folded subtree has other leaves");
         self.forest.unfold(node, planted);
     }
 
-    /// Whether a subtree has the right number of leaves to be folded.
-    pub(super) fn may_fold(&self, node: Root) -> bool {
-        let (mut pending, mut leaves) = (vec![node], 0);
-        while let Some(node) = pending.pop().filter(|_| leaves <= *FOLDED_LEAVES.end()) {
-            match node.keeps_hash() {
-                true => pending.extend(self.forest.children(node)),
-                false => leaves += node.few_leaves() as usize,
-            }
+    fn unfold_along(&mut self, node: Root, changes: &[Placed], depth: u32) {
+        if changes.is_empty() || !node.keeps_hash() || depth > Prefix::MAX_DEPTH {
+            return;
         }
-        FOLDED_LEAVES.contains(&leaves)
+        self.unfold(node);
+        let ([left, right], (lefts, rights)) = (self.forest.children(node), split(changes, depth));
+        self.unfold_along(left, lefts, depth + 1);
+        self.unfold_along(right, rights, depth + 1);
     }
 
     fn plant_top_within(
@@ -71,7 +75,7 @@ impl<L: Leaves> View<'_, L> {
         top: &[(u32, Hash)],
         depth: u32,
     ) -> (Root, Hash) {
-        let Some(&(_, hash)) = top.first() else { return self.plant_within(prefix, 0) };
+        let Some(&(_, hash)) = top.first() else { return self.plant_within(prefix) };
         let Some(shift) = depth.checked_sub(prefix.depth() + 1) else {
             return (self.forest.add_folded(prefix, hash), hash);
         };
@@ -81,9 +85,8 @@ impl<L: Leaves> View<'_, L> {
         self.join(children)
     }
 
-    /// Nothing above the depth `fold_from` is folded.
-    pub(super) fn plant_within(&mut self, prefix: Prefix, fold_from: u32) -> (Root, Hash) {
+    fn plant_within(&mut self, prefix: Prefix) -> (Root, Hash) {
         let leaves = self.leaves().within(prefix);
-        self.plant_unordered(leaves.into_iter(), prefix.depth(), fold_from)
+        self.plant_unordered(leaves.into_iter(), prefix.depth())
     }
 }

@@ -28,6 +28,8 @@ pub struct Forest {
     pools: [Pool; 2],
     /// By branch of the first pool. Walking and freeing never read these.
     hashes: Vec<Hash>,
+    /// Whether any subtree was ever folded.
+    has_folded: bool,
 }
 
 /// A subtree in a [`Forest`].
@@ -57,7 +59,7 @@ struct Branch {
 impl Default for Forest {
     fn default() -> Self {
         let pool = || Pool { branches: vec![Branch::default()], free: Vec::new() };
-        Self { pools: [pool(), pool()], hashes: vec![Hash::EMPTY] }
+        Self { pools: [pool(), pool()], hashes: vec![Hash::EMPTY], has_folded: false }
     }
 }
 
@@ -122,6 +124,7 @@ impl Forest {
     fn add_folded(&mut self, Prefix(prefix): Prefix, hash: Hash) -> Root {
         let branch = self.add_of_kind(Root(0), [Root::of_leaf(prefix); 2]);
         self.set_hash(branch, hash);
+        self.has_folded = true;
         branch
     }
 

@@ -1,28 +1,20 @@
 //! Where a subtree lies in its trie.
 
-use std::ops::RangeInclusive;
-
-use super::TWIG_LEAVES;
 use crate::Path;
-
-/// A subtree with more leaves stays unfolded, so that nobody can make each change to it costly by
-/// choosing paths that start alike.
-pub(super) const FOLDED_LEAVES: RangeInclusive<usize> = TWIG_LEAVES as usize + 1..=64;
 
 /// The paths that begin with the same few bits. As a number, it is those bits after a leading 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Prefix(pub(super) u32);
 
 impl Prefix {
+    /// No top lies deeper.
+    pub const MAX_DEPTH: u32 = 16;
+
     pub(super) const ALL: Self = Self(1);
 
-    /// The first `depth` bits of a path, which are at most 30.
-    pub fn of(&Path([a, b, c, d, ..]): &Path, depth: u32) -> Self {
-        Self::of_bits(u32::from_be_bytes([a, b, c, d]), depth)
-    }
-
-    pub(super) fn of_bits(first_bits: u32, depth: u32) -> Self {
-        Self(((1 << 32 | u64::from(first_bits)) >> (u32::BITS - depth)) as u32)
+    /// The first `depth` bits of a path.
+    pub fn of(Path([a, b, ..]): &Path, depth: u32) -> Self {
+        Self(u32::from_be_bytes([0, 1, *a, *b]) >> (Self::MAX_DEPTH - depth))
     }
 
     /// How many bits it has.

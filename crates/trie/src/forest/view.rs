@@ -6,8 +6,7 @@
 use std::convert::Infallible;
 use std::hint::black_box;
 
-use super::prefix::FOLDED_LEAVES;
-use crate::{Forest, Hash, Node, Nodes, Path, Prefix, Root, subtree_hash};
+use crate::{Forest, Hash, Node, Nodes, Path, Prefix, Root};
 
 /// How many changes are made together. All that they touch should fit in the cache.
 const BATCH: usize = 256;
@@ -23,15 +22,10 @@ pub trait Leaves {
     fn contents(&self, leaf: u32) -> Self::Contents;
     /// Its hash, from [`Hash::leaf`].
     fn hash(&self, contents: &Self::Contents) -> Hash;
-    /// All the trie's leaves whose paths have this prefix, in any order. Only a trie that has
-    /// a [fold depth](Self::fold_depth) is asked.
+    /// All the trie's leaves whose paths have this prefix, in any order. Only a trie that was
+    /// [planted from its top](View::plant_top) is asked.
     fn within(&self, _prefix: Prefix) -> Vec<u32> {
         Vec::new()
-    }
-    /// The depth at which subtrees are folded, if any are. It must never shrink, and no top may lie
-    /// deeper.
-    fn fold_depth(&self) -> Option<u32> {
-        None
     }
 }
 
@@ -48,10 +42,7 @@ pub struct View<'a, L> {
 pub type Change = (u32, bool);
 
 /// A change after the first bits of its path. Whole paths would take too much memory.
-type Placed = (u32, Change);
-
-/// A subtree, and the changes that turn it into the wanted one.
-type Start<'a> = (Root, &'a [Placed]);
+pub(super) type Placed = (u32, Change);
 
 impl Forest {
     /// The forest as [`Nodes`]. A root made through those must be [`kept`](Self::keep).
@@ -71,7 +62,7 @@ impl<L: Leaves> View<'_, L> {
         let mut changes = self.place(&unplaced);
         drop(unplaced);
         if root != Root::EMPTY {
-            return self.update_from((root, &changes), None);
+            return self.update_placed(root, &changes);
         }
         changes.retain(|&(_, (_, set))| set);
         let (root, _) = self.plant(&changes, 0);
@@ -82,17 +73,13 @@ impl<L: Leaves> View<'_, L> {
     /// The same, given two tries and the changes that turn each into the wanted one. Wherever
     /// either needs no change, its subtree is shared. After a merge, that is nearly everywhere.
     pub fn blend(&mut self, roots: [Root; 2], changes: [Vec<Change>; 2]) -> Root {
-        let changes = changes.map(|changes| self.place(&changes));
-        self.update_from((roots[0], &changes[0]), Some((roots[1], &changes[1])))
-    }
-
-    fn update_from(&mut self, start: Start, donor: Option<Start>) -> Root {
-        let mut left_over = Vec::new();
-        let grafted = self.build(|view| view.graft(start, donor, 0, &mut left_over));
+        let (changes, mut left_over) = (changes.map(|changes| self.place(&changes)), Vec::new());
+        let grafted =
+            self.build(|view| view.graft(roots, [&changes[0], &changes[1]], 0, &mut left_over));
         self.update_placed(grafted, &left_over)
     }
 
-    fn place(&self, changes: &[Change]) -> Vec<Placed> {
+    pub(super) fn place(&self, changes: &[Change]) -> Vec<Placed> {
         let prefix = |Path([a, b, c, d, ..])| u32::from_be_bytes([a, b, c, d]);
         let placed = |&change: &Change| (prefix(self.leaves.path(change.0)), change);
         let mut changes: Vec<_> = changes.iter().map(placed).collect();
@@ -126,15 +113,13 @@ impl<L: Leaves> View<'_, L> {
             let children = halves.map(|half| self.plant(half, depth + 1));
             return self.join(children);
         }
-        self.plant_unordered(leaves.iter().map(|&(_, (leaf, _))| leaf), depth, 0)
+        self.plant_unordered(leaves.iter().map(|&(_, (leaf, _))| leaf), depth)
     }
 
-    /// Nothing above the depth `fold_from` is folded.
     pub(super) fn plant_unordered(
         &mut self,
         leaves: impl Iterator<Item = u32> + Clone,
         depth: u32,
-        fold_from: u32,
     ) -> (Root, Hash) {
         let contents: Vec<_> = leaves.clone().map(|leaf| self.leaves.contents(leaf)).collect();
         let paths: Vec<_> = leaves.clone().map(|leaf| self.leaves.path(leaf)).collect();
@@ -142,28 +127,16 @@ impl<L: Leaves> View<'_, L> {
             leaves.zip(&contents).map(|(leaf, it)| (Root::of_leaf(leaf), self.leaves.hash(it)));
         let mut hashed: Vec<_> = paths.into_iter().zip(hashed).collect();
         hashed.sort_unstable_by_key(|(path, _)| *path);
-        let fold_depth = self.leaves.fold_depth().filter(|&it| it >= fold_from);
-        self.plant_hashed(&hashed, depth as usize, fold_depth)
+        self.plant_hashed(&hashed, depth as usize)
     }
 
-    fn plant_hashed(
-        &mut self,
-        leaves: &[(Path, (Root, Hash))],
-        depth: usize,
-        fold_depth: Option<u32>,
-    ) -> (Root, Hash) {
+    fn plant_hashed(&mut self, leaves: &[(Path, (Root, Hash))], depth: usize) -> (Root, Hash) {
         if leaves.len() < 2 || depth == Path::BITS {
             return leaves.last().map_or((Root::EMPTY, Hash::EMPTY), |(_, leaf)| *leaf);
         }
-        if Some(depth as u32) == fold_depth && FOLDED_LEAVES.contains(&leaves.len()) {
-            let hashes = Vec::from_iter(leaves.iter().map(|&(path, (_, hash))| (path, hash)));
-            let (prefix, hash) =
-                (Prefix::of(&leaves[0].0, depth as u32), subtree_hash(&hashes, depth));
-            return (self.forest.add_folded(prefix, hash), hash);
-        }
         let lefts = leaves.partition_point(|(path, _)| path.side(depth) == 0);
         let halves: [_; 2] = leaves.split_at(lefts).into();
-        let children = halves.map(|half| self.plant_hashed(half, depth + 1, fold_depth));
+        let children = halves.map(|half| self.plant_hashed(half, depth + 1));
         self.join(children)
     }
 
@@ -175,43 +148,33 @@ impl<L: Leaves> View<'_, L> {
         (branch, hash)
     }
 
-    /// A subtree with the donor's parts wherever only those need no change, and with its folded
-    /// parts planted anew. The changes that are still to be made go to `left_over`.
+    /// The first subtree, with the second's parts wherever only those need no change. The first's
+    /// changes that are still to be made go to `left_over`.
     fn graft(
         &mut self,
-        (root, changes): Start,
-        donor: Option<Start>,
+        roots: [Root; 2],
+        changes: [&[Placed]; 2],
         depth: u32,
         left_over: &mut Vec<Placed>,
     ) -> Root {
-        let Some(&(path, _)) = changes.first() else { return root };
-        let (donor, fold_depth) = (donor.filter(|it| it.0.is_branch()), self.leaves.fold_depth());
-        if let Some((donor, [])) = donor {
-            return donor;
+        if changes[0].is_empty()
+            || roots.iter().any(|root| !root.is_branch())
+            || !changes[1].is_empty() && self.forest.folded(roots[1]).is_some()
+            || depth == u32::BITS
+        {
+            left_over.extend(changes[0]);
+            return roots[0];
         }
-        if self.forest.folded(root).is_some() || Some(depth) == fold_depth && self.may_fold(root) {
-            return self.plant_within(Prefix::of_bits(path, depth), depth).0;
+        if changes[1].is_empty() {
+            return roots[1];
         }
-        let donor = donor.filter(|it| self.forest.folded(it.0).is_none());
-        let may_hide_folded = root.keeps_hash() && Some(depth) < fold_depth;
-        if !(may_hide_folded || root.is_branch() && donor.is_some()) || depth == u32::BITS {
-            left_over.extend(changes);
-            return root;
-        }
-        let halves = |(root, changes)| -> [Start; 2] {
-            let ([left, right], (lefts, rights)) =
-                (self.forest.children(root), split(changes, depth));
-            self.forest.fetch([left, right].into_iter());
-            [(left, lefts), (right, rights)]
-        };
-        let (own, donor) = (halves((root, changes)), donor.map(halves));
-        let children = [0, 1]
-            .map(|side| self.graft(own[side], donor.map(|it| it[side]), depth + 1, left_over));
-        match children {
-            _ if children == own.map(|(child, _)| child) => root,
-            [only, Root::EMPTY] | [Root::EMPTY, only] if !only.is_branch() => only,
-            _ => self.make(Node::Branch(children)),
-        }
+        let [own, other] = changes.map(|changes| split(changes, depth));
+        let children = roots.map(|root| self.forest.children(root));
+        self.forest.fetch(children.into_iter().flatten());
+        let left = self.graft(children.map(|pair| pair[0]), [own.0, other.0], depth + 1, left_over);
+        let right =
+            self.graft(children.map(|pair| pair[1]), [own.1, other.1], depth + 1, left_over);
+        self.make(Node::Branch([left, right]))
     }
 
     /// Lets `make_branches` work, and only then hashes what it made.
@@ -288,7 +251,7 @@ impl<L: Leaves> View<'_, L> {
 }
 
 /// The changes that go left at `depth`, and those that go right.
-fn split(changes: &[Placed], depth: u32) -> (&[Placed], &[Placed]) {
+pub(super) fn split(changes: &[Placed], depth: u32) -> (&[Placed], &[Placed]) {
     changes.split_at(changes.partition_point(|(prefix, _)| prefix << depth >> 31 == 0))
 }
 
