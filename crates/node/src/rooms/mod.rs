@@ -5,7 +5,6 @@
 //! are some. An idle room costs no thread, and a busy one holds up nobody else.
 
 mod allowance;
-mod checking;
 mod commits;
 mod context;
 mod freshness;
@@ -21,6 +20,7 @@ mod resuming;
 mod scrubbing;
 mod slots;
 mod standing;
+mod warming;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,7 +32,6 @@ use roomstate_room::{Answer, MemoryLog, Room};
 use tokio::sync::mpsc;
 
 pub(crate) use self::allowance::{Allowance, Entitlement};
-pub use self::checking::keep_checking_log;
 pub use self::commits::{Commit, Commits};
 pub use self::context::Context;
 pub(crate) use self::freshness::{freshness_of, has_lost_its_place};
@@ -49,6 +48,7 @@ pub(crate) use self::redactions::{creators, reach_under};
 pub use self::resuming::keep_resuming;
 pub use self::scrubbing::keep_scrubbing;
 pub use self::standing::{Standing, Summary};
+pub use self::warming::keep_warming_up;
 use crate::JobError;
 
 /// The rooms that a server holds. Cheap to clone.

@@ -65,8 +65,8 @@ pub struct Summary {
     pub ancient_round: Option<u64>,
     /// Whether its files may still hold remains of content that a redaction has erased.
     pub needs_scrub: bool,
-    /// Whether part of its log has yet to be checked for damage since it was loaded.
-    pub has_unchecked_records: bool,
+    /// Whether work is left from its last load: unfolding its tries, or checking its log for damage.
+    pub is_warming_up: bool,
 }
 
 impl Summary {

@@ -163,7 +163,7 @@ impl<L: Log> Room<L> {
         }
         self.recall_states_after(&edges.prev);
         let event = self.dag.history.add(pdu, edges)?;
-        let (roots, dag) = (self.roots(self.dag.history.before(event)), &mut self.dag);
+        let (roots, dag) = (self.roots_before_new(event), &mut self.dag);
         dag.ancient.largest = dag.ancient.largest.max(roots.entries);
         let link = dag.record(event, roots).link();
         let entry = Entry { link, roots, edges: edges.clone(), saved: dag.history.saved(event) };

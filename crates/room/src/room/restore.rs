@@ -33,6 +33,7 @@ impl<L: Log> Room<L> {
         }
         let mut room = Self { log, dag, buffer: Vec::new() };
         room.dag.history.finish_restoring();
+        room.dag.checkpoints.note_restored(room.dag.history.len());
         for place in waiting {
             let pdu = room.read_waiting(place)?;
             if room.position(&pdu.id()).is_some() {

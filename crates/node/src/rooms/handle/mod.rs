@@ -95,7 +95,7 @@ impl RoomHandle {
             merges_adopted: 0,
             ancient_round: None,
             needs_scrub: false,
-            has_unchecked_records: false,
+            is_warming_up: false,
         };
         let summary = watch::Sender::new(summary);
         Self(Arc::new(Shared {

@@ -185,7 +185,7 @@ impl LiveRoom {
             merges_adopted: self.door.merges_adopted,
             ancient_round: self.present.ancient_round(),
             needs_scrub: self.room.log().needs_scrub(),
-            has_unchecked_records: self.room.log().has_unchecked_records(),
+            is_warming_up: self.is_folded() || self.room.log().has_unchecked_records(),
         }
     }
 

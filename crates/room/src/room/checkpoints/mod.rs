@@ -20,9 +20,9 @@ use std::ops::RangeInclusive;
 use roomstate_certificate::At;
 use roomstate_event::codec::{DecodeError, Write};
 use roomstate_resolve::{Event, History, Roots, StateId};
-use roomstate_trie::{Hash, Root, TopEntry};
+use roomstate_trie::{Hash, Path, Root, TopEntry, leaves, subtree};
 
-use crate::commitments::{Top, Tries, top_depth};
+use crate::commitments::{Top, Trie, Tries, top_depth};
 use crate::{Log, Room, RoomError, entry};
 
 /// Every so many events a state is saved: an eighth of the room, within these bounds.
@@ -35,6 +35,12 @@ const MOST_CHANGES: usize = 2048;
 const TOPS_CONSIDERED: usize = 4;
 /// Making tries from their tops costs about as much as changing this many entries.
 const COST_OF_TOPS: usize = 128;
+/// A new event's state is far from the present if they differ in an entry for every so many events.
+const EVENTS_FOR_EACH_FAR_CHANGE: usize = 32;
+/// After a restart, the present tries are unfolded in parts: the subtrees at this depth.
+const PART_DEPTH: usize = 10;
+/// In a smaller room, all of that work is too little to matter.
+const EVENTS_WORTH_UNFOLDING: usize = 20_000;
 /// A chain ends once its changes take this many times the bytes of its first top.
 const CHAIN_GROWTH: usize = 2;
 /// A chain ends once this many tops in a row have passed it by.
@@ -51,6 +57,7 @@ pub(crate) struct Checkpoints {
     /// One for each branch of the room that has grown lately.
     chains: Vec<Chain>,
     tops_since_new_chain: usize,
+    folded_parts: u16,
 }
 
 /// A whole top, and the changes that have followed it.
@@ -66,6 +73,11 @@ struct Chain {
 }
 
 impl Checkpoints {
+    /// Notes that the room has been restored with so many events.
+    pub fn note_restored(&mut self, events: usize) {
+        self.folded_parts = u16::from(events >= EVENTS_WORTH_UNFOLDING) << PART_DEPTH;
+    }
+
     /// Notes a saved state or a top that is in the log.
     pub fn note(&mut self, kind: u8, event: Event, place: u64) {
         if kind == entry::TOP { &mut self.tops } else { &mut self.states }.push((event, place));
@@ -83,6 +95,47 @@ impl<L: Log> Room<L> {
     pub(crate) fn roots(&mut self, state: StateId) -> Roots {
         self.recall_tries(state);
         self.dag.commitments.roots(&mut self.dag.history, &self.dag.seals, state)
+    }
+
+    /// The commitment to the state before the event that was just added.
+    ///
+    /// More events may build on this one, as in the backlog of a partition. So its tries are made
+    /// from those of the present, which are unfolded, unless the two are very far apart.
+    pub(super) fn roots_before_new(&mut self, event: Event) -> Roots {
+        let history = &self.dag.history;
+        let (before, far) = (history.before(event), history.len() / EVENTS_FOR_EACH_FAR_CHANGE);
+        // The event's own state may be a new merge, for which there can be no checkpoint.
+        let near = history.prev_of(event).iter().max().map_or(before, |&it| history.before(it));
+        if self.dag.commitments.is_empty() || self.lacks_tries_of_old(near) {
+            self.recall(near);
+            if !self.dag.commitments.has_within(&mut self.dag.history, near, far) {
+                self.roots(near);
+            }
+        }
+        self.dag.commitments.roots(&mut self.dag.history, &self.dag.seals, before)
+    }
+
+    /// Whether the room has been restored, and the tries of its present state are still folded.
+    /// Each change to a folded subtree first has to hash all its leaves.
+    pub fn is_folded(&self) -> bool {
+        self.dag.checkpoints.folded_parts > 0
+    }
+
+    /// Unfolds a little of those tries. It changes no answer.
+    pub fn unfold_some(&mut self) {
+        let Some(part) = self.dag.checkpoints.folded_parts.checked_sub(1) else { return };
+        self.dag.checkpoints.folded_parts = part;
+        let Some(newest) = self.dag.history.heads().next_back() else { return };
+        let (state, mut path) = (self.dag.history.before(newest), Path::default());
+        path.0[..2].copy_from_slice(&(part << (16 - PART_DEPTH)).to_be_bytes());
+        self.dag.history.tidy();
+        self.recall_tries(state);
+        for trie in Trie::BOTH {
+            let dag = &mut self.dag;
+            let (mut view, root) = dag.commitments.open(&mut dag.history, &dag.seals, state, trie);
+            let Ok((node, proof)) = subtree(&mut view, root, &path, PART_DEPTH);
+            let Ok(_) = leaves(&mut view, node, proof.0.len(), usize::MAX);
+        }
     }
 
     /// Whether the state at `at` is so old that getting ready to prove it takes some milliseconds.
