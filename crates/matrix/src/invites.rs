@@ -2,7 +2,6 @@
 //! since it may know nothing else of the room.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -33,8 +32,6 @@ const MAX_INVITES: usize = 4096;
 /// Past this, a server's invites are refused.
 const MAX_FROM_ONE_SERVER: usize = 256;
 const MAX_PREVIEW_BYTES: usize = 8 << 10;
-/// The pauses before each try at telling a server that an invite no longer stands.
-const WITHDRAWAL_PAUSES_S: [u64; 4] = [0, 2, 10, 60];
 
 /// An invite of one of this server's users that has not been answered.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -286,8 +283,8 @@ pub(super) fn is_removal(event: &Pdu) -> bool {
 /// Sends a kick or a ban to its user's server, which need not be in the room.
 pub(super) async fn tell_of_removal(matrix: Matrix, event: Pdu) {
     let Some(name) = event.state_key().and_then(server_of) else { return };
-    for pause in WITHDRAWAL_PAUSES_S {
-        tokio::time::sleep(Duration::from_secs(pause)).await;
+    for pause in Timers::DEFAULT.removal_notice {
+        tokio::time::sleep(pause).await;
         if send_transaction(&matrix, name, vec![raw(&event)]).await.is_ok() {
             return;
         }

@@ -4,13 +4,12 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use roomstate_event::{EventId, RoomId, ServerName, base64, server_of};
 use roomstate_federation::ClientError;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle};
-use roomstate_protocol::Timers;
+use roomstate_protocol::{Backoff, Timers};
 use roomstate_room::Position;
 use ruma::api::federation::transactions::send_transaction_message::v1 as send;
 use serde::Deserialize;
@@ -26,10 +25,6 @@ use super::{raw, wire};
 
 /// Positions that one job looks through. Only the events that are due are read.
 const MAX_SCANNED: usize = 4096;
-/// Each pause is a quarter longer, and so about a quarter of the time that the follower has been
-/// away.
-const FIRST_PAUSE: Duration = Duration::from_millis(500);
-const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
 /// The tasks that send, one for each room and follower.
 #[derive(Default)]
@@ -135,15 +130,16 @@ impl Sender {
         if greeting {
             let _ = send_transaction(&self.matrix, &self.name, Vec::new()).await;
         }
-        let (mut summary, mut pause, mut progress) =
-            (self.room.watch(), FIRST_PAUSE, TransactionOutcome::None);
+        let (mut summary, mut progress) = (self.room.watch(), TransactionOutcome::None);
+        let pauses = &Timers::DEFAULT.outbox_retry;
+        let mut backoff = Backoff::gentle(pauses);
         loop {
             summary.mark_unchanged();
             self.bell.mark_unchanged();
             let (matrix, name) = (self.matrix.clone(), self.name.clone());
             let look = move |room: &mut LiveRoom| next(&matrix, room, &name, progress);
             let Ok(next) = self.room.run(Priority::Live, look).await else {
-                sleep(FIRST_PAUSE).await;
+                sleep(*pauses.start()).await;
                 continue;
             };
             progress = TransactionOutcome::None;
@@ -155,11 +151,14 @@ impl Sender {
                     drop(timeout(Timers::DEFAULT.outbox_idle, self.bell.changed()).await)
                 }
                 Next::Send(pdus, up_to) => match self.send(pdus, up_to).await {
-                    Some(made) => (progress, pause) = (made, FIRST_PAUSE),
+                    Some(made) => {
+                        progress = made;
+                        backoff.reset();
+                    }
                     None => {
+                        let pause = backoff.fail(&mut rand::rng());
                         let woken = self.line.heard_from.notified();
-                        let _ = tokio::join!(timeout(pause, woken), sleep(FIRST_PAUSE));
-                        pause = pause.mul_f64(1.25).min(LONGEST_PAUSE);
+                        let _ = tokio::join!(timeout(pause, woken), sleep(*pauses.start()));
                     }
                 },
             }

@@ -3,11 +3,11 @@
 use std::fs;
 use std::io::{ErrorKind, Write};
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 use roomstate_event::{ServerName, SigningKey};
+use roomstate_protocol::Timers;
 use roomstate_store::{Cause, Folder, Losses, private_file, remove_if_there, sync_folder_of};
 
 use crate::Records;
@@ -106,7 +106,7 @@ impl PublicHalf {
 /// Whether the key in this file was made within the last day.
 pub(crate) fn is_new(path: &Path) -> bool {
     let age = fs::metadata(path).and_then(|file| file.modified()).map(|at| at.elapsed());
-    age.is_ok_and(|age| age.unwrap_or_default() < Duration::from_secs(24 * 3600))
+    age.is_ok_and(|age| age.unwrap_or_default() < Timers::DEFAULT.new_own_key)
 }
 
 /// Letters and digits that nobody has used before.

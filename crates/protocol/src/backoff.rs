@@ -9,21 +9,28 @@ use rand::Rng;
 #[derive(Clone, Debug)]
 pub struct Backoff {
     pauses: RangeInclusive<Duration>,
+    growth: f64,
     failures: u32,
 }
 
 impl Backoff {
     /// A back-off whose first pause is the start of `pauses`, and whose longest is the end.
     pub fn new(pauses: &RangeInclusive<Duration>) -> Self {
-        Self { pauses: pauses.clone(), failures: 0 }
+        Self { pauses: pauses.clone(), growth: 2.0, failures: 0 }
+    }
+
+    /// Like [`new`](Self::new), but each pause is only a quarter longer than the last, and so about
+    /// a quarter of the time for which the failures have lasted.
+    pub fn gentle(pauses: &RangeInclusive<Duration>) -> Self {
+        Self { growth: 1.25, ..Self::new(pauses) }
     }
 
     /// Counts a failure, and returns the pause before the next try. The pause is shortened by up
     /// to a quarter at random, so that servers which failed together do not all return together.
     pub fn fail(&mut self, random: &mut impl Rng) -> Duration {
-        let doubled = self.pauses.start().saturating_mul(2u32.saturating_pow(self.failures));
+        let grown = self.pauses.start().mul_f64(self.growth.powf(self.failures.into()).min(1e6));
         self.failures = self.failures.saturating_add(1);
-        doubled.min(*self.pauses.end()).mul_f64(random.random_range(0.75..=1.0))
+        grown.min(*self.pauses.end()).mul_f64(random.random_range(0.75..=1.0))
     }
 
     /// Counts a success, after which the next pause is the shortest again.

@@ -27,6 +27,8 @@ timers! {
     retry: RangeInclusive<Duration> = millis(250)..=secs(30),
 
     // Keys.
+    /// Our own signing key counts as new for this long after its file was made.
+    new_own_key: Duration = secs(24 * 3600),
     /// A server that does not give its own key document within this time counts as out of reach.
     key_fetch: Duration = secs(5),
     /// A server is not asked for its keys again before these pauses. The longest is short, because
@@ -280,6 +282,8 @@ timers! {
     note_gathering: Duration = secs(60),
 
     // Witnessing.
+    /// A witness that gets a few dozen questions within this time is a popular one, in a storm.
+    witness_demand: Duration = secs(120),
     /// A witness rounds the times that it signs down to this, so that one signature serves all the
     /// newcomers that ask about the same parents together.
     freshness_step: Duration = millis(100),
@@ -374,6 +378,11 @@ timers! {
     scrub_delay: Duration = secs(1),
 
     // Servers that speak only Matrix.
+    /// A transaction that has failed is sent again after these pauses, which grow gently.
+    outbox_retry: RangeInclusive<Duration> = millis(500)..=secs(600),
+    /// A kick or a ban is offered to its user's server after these pauses, since that server is
+    /// not in the room and nothing else will tell it.
+    removal_notice: [Duration; 4] = [secs(0), secs(2), secs(10), secs(60)],
     /// A server that takes longer for a page of history is passed over for the next.
     matrix_page: Duration = secs(20),
     /// A whole state can be hundreds of megabytes, which Synapse builds before it answers.

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::{self, BoxFuture, Shared};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::connection::{Connection, Connector, Endpoint};
 use super::discovery::{discover, first_to_answer};
@@ -166,13 +166,18 @@ impl Slot {
 }
 
 async fn close_idle(pool: Weak<Pool>) {
+    let mut idle_at = Instant::now() + IDLE_TIMEOUT;
     loop {
-        sleep(IDLE_TIMEOUT / 4).await;
+        sleep_until(idle_at).await;
         let Some(pool) = pool.upgrade() else { return };
         let mut slots = pool.slots.lock();
-        while slots.peek_lru().is_some_and(|(_, slot)| slot.lock().used_at.elapsed() > IDLE_TIMEOUT)
+        while slots
+            .peek_lru()
+            .is_some_and(|(_, slot)| slot.lock().used_at.elapsed() >= IDLE_TIMEOUT)
         {
             slots.pop_lru();
         }
+        let oldest = slots.peek_lru().map_or_else(Instant::now, |(_, slot)| slot.lock().used_at);
+        idle_at = oldest + IDLE_TIMEOUT;
     }
 }

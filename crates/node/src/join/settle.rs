@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::join_all;
 use roomstate_event::{Pdu, ServerName};
+use roomstate_protocol::join::residency::{Acquaintances, Grounds, LARGE_STATE};
 use roomstate_protocol::{Backoff, Timers};
 use tokio::time::{sleep, timeout};
 
@@ -16,9 +17,6 @@ use super::{Join, Parts, VerifiedJoin, Withdrawal, client};
 use crate::directory::Directory;
 use crate::sync::{RoomSync, Syncing};
 use crate::{Intake, JobError, LiveRoom, Priority, Replicas, RoomHandle, Source, Standing};
-
-/// The history behind a state of this many entries takes seconds at least.
-pub(super) const LARGE_STATE: u64 = 20_000;
 
 /// The parts of the server that hold a room with its history.
 pub struct Residency {
@@ -65,21 +63,15 @@ async fn add_contacts(
 ) -> Result<Vec<ServerName>, JobError> {
     let contacts = join.saved().map(|saved| saved.contacts).unwrap_or_default();
     let holders = holders_of(&join.holders, verified.join.id());
-    let is_witness = |name: &str| {
-        parts.policy.iter().flat_map(|it| it.witnesses()).any(|witness| witness == name)
-    };
-    let (sender, mut silent) = (&*verified.sender, Vec::new());
-    for name in [&verified.sender].into_iter().chain(&verified.residents) {
-        if parts.disputes.convictions().names(name) {
-            continue;
-        } else if *name == *sender || is_witness(name) {
-            sync.add_contact(name, None).await?;
-        } else if !contacts.contains(name) {
-            sync.add_contact(name, Some(sender)).await?;
-        } else if holders.contains(name) {
-            sync.add_contact(name, None).await?;
-        } else {
-            silent.push(name.clone());
+    let (sender, witnesses) = (&verified.sender, parts.policy.as_ref().map(|it| it.witnesses()));
+    let met = Acquaintances { sender, witnesses, contacts: &contacts, holders: &holders };
+    let mut silent = Vec::new();
+    for name in [sender].into_iter().chain(&verified.residents) {
+        match met.grounds(name) {
+            _ if parts.disputes.convictions().names(name) => {}
+            Grounds::Own => sync.add_contact(name, None).await?,
+            Grounds::Referred => sync.add_contact(name, Some(sender)).await?,
+            Grounds::NoneYet => silent.push(name.clone()),
         }
     }
     Ok(silent)

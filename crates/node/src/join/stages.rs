@@ -5,7 +5,8 @@ use std::sync::Arc;
 use axum::http::StatusCode;
 use futures::future::BoxFuture;
 use roomstate_event::{RoomId, ServerName};
-use roomstate_federation::MatrixError;
+use roomstate_federation::{MatrixError, now};
+use roomstate_protocol::join::residency::{HeadStart, Residence};
 use roomstate_protocol::join::{Failure, NotJoined, Refusal};
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_store::remove_if_there;
@@ -84,7 +85,7 @@ impl Begun {
     async fn stage_1(&self, joins: &Joins, plain: &dyn PlainJoins) -> Result<Saved, JobError> {
         let Self { join, user, request, earlier } = self;
         let parts = &joins.parts;
-        let contacts = Vec::from_iter(request.via.iter().map(|name| name.as_str().into()));
+        let contacts = request.via.clone();
         let subject = (&join.room_id, user.as_str());
         let beginning;
         let mut saved = match newcomer::run(parts, subject, contacts, join.holders.clone()).await? {
@@ -125,9 +126,9 @@ impl Begun {
         let holders = holders_of(&self.join.holders, saved.status.event_id);
         let named =
             joins.rooms.context().settings.witnesses.servers.iter().chain(&self.request.via);
-        saved.residents.extend(named.map(|name| ServerName::from(name.as_str())));
+        saved.residents.extend(named.cloned());
         saved.residents.extend(holders.iter().cloned());
-        saved.contacts = self.request.via.iter().map(|name| name.as_str().into()).collect();
+        saved.contacts = self.request.via.clone();
         let mut seen = std::collections::BTreeSet::from([ServerName::from(joins.name())]);
         saved.residents.reverse();
         saved.residents.retain(|name| seen.insert(name.clone()));
@@ -147,13 +148,10 @@ impl Begun {
 
 /// How far a join goes, given its user's wish.
 pub(super) fn last_stage(status: &JoinStatus, wish: Option<Stage>) -> Stage {
-    match wish {
-        // A member goes on from seals, and only witnesses give those.
-        _ if status.witnesses.is_empty() => Stage::Resident,
-        Some(stage) => stage,
-        // A small room needs residents, and its history costs little.
-        None if status.entries < settle::LARGE_STATE => Stage::Resident,
-        None => Stage::Verified,
+    match Residence::of(!status.witnesses.is_empty(), status.entries) {
+        Residence::Required => Stage::Resident,
+        Residence::ByDefault => wish.unwrap_or(Stage::Resident),
+        Residence::OnRequest => wish.unwrap_or(Stage::Verified),
     }
 }
 
@@ -244,8 +242,7 @@ async fn stages_2_and_3(
         std::future::pending().await
     };
     let stage_3 = async {
-        let _ = timeout(Timers::DEFAULT.whole_state_head_start, until_stage_2_ends_or_stalls(join))
-            .await;
+        give_stage_2_its_head_start(join).await;
         join.until(|saved| saved.until >= Stage::Resident).await;
         settle::run(&joins.residency, &joins.parts, join, verified).await
     };
@@ -263,14 +260,14 @@ async fn stages_2_and_3(
     Ok(())
 }
 
-/// Only liars have the chunks of a false state. If stage 3 waited for all of stage 2, they could
-/// keep it from ever showing them up.
-async fn until_stage_2_ends_or_stalls(join: &Join) {
-    while let Some(status) = join.status().filter(|status| status.stage < Stage::WholeState) {
-        let has_moved = |Saved { status: now, .. }: &Saved| {
-            now.entries_fetched > status.entries_fetched || now.stage > status.stage
+async fn give_stage_2_its_head_start(join: &Join) {
+    let mut head_start = HeadStart::new(now().time, &Timers::DEFAULT);
+    while let Some(old) = join.status().filter(|status| status.stage < Stage::WholeState) {
+        head_start.note_entries(now().time, old.entries_fetched);
+        let has_moved = |Saved { status, .. }: &Saved| {
+            status.entries_fetched > old.entries_fetched || status.stage > old.stage
         };
-        if timeout(Timers::DEFAULT.whole_state_stall, join.until(has_moved)).await.is_err() {
+        if timeout(head_start.ends_at().since(now().time), join.until(has_moved)).await.is_err() {
             return;
         }
     }

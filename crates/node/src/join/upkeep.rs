@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 
 use roomstate_certificate::Conviction;
 use roomstate_event::{Pdu, ServerName};
+use roomstate_protocol::Timers;
 use roomstate_protocol::join::Failure;
-use roomstate_protocol::{Backoff, Timers};
+use roomstate_protocol::join::spreading::{HOLDERS_WANTED, Spreading};
 use tokio::time::sleep;
 
 use super::newcomer::holders_of;
@@ -16,43 +17,31 @@ use crate::rooms::membership_of;
 use crate::witness::Convictions;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
-/// A join is safe from one resident's lost disk or ill will once this many have it.
-const HOLDERS_WANTED: usize = 2;
-/// How many residents are offered the join in one round.
-const OFFERS_IN_A_ROUND: usize = 3;
-
 /// Offers the join to other residents until a second one has it, or this server is one itself.
 pub(super) async fn spread(parts: &Parts, join: &Join, verified: &VerifiedJoin) {
-    let mut pauses = Backoff::new(&Timers::DEFAULT.join_spreading);
-    let (mut turns, mut refusals) = (verified.residents.iter().rev().cycle(), BTreeMap::new());
+    let mut spreading = Spreading::new(&verified.residents, &Timers::DEFAULT);
+    let mut refusals = BTreeMap::new();
+    let is_convicted = |name: &ServerName| parts.disputes.convictions().names(name);
     let is_needed = |status: JoinStatus| {
         status.held_by.len() < HOLDERS_WANTED
             && status.stage < Stage::Resident
             && status.error.is_none()
     };
     while join.status().is_some_and(is_needed) {
-        let pause = pauses.fail(&mut rand::rng());
+        let pause = spreading.begin_round(&mut rand::rng());
         sleep(pause).await;
         let mut holders = holders_of(&join.holders, verified.join.id());
         holders.extend(join.status().into_iter().flat_map(|it| it.held_by));
-        let mut offers = 0;
-        for resident in turns.by_ref().take(verified.residents.len()) {
-            if holders.len() >= HOLDERS_WANTED || offers == OFFERS_IN_A_ROUND {
-                break;
-            }
-            if holders.contains(resident) || parts.disputes.convictions().names(resident) {
-                continue;
-            }
-            offers += 1;
-            match client::send_join(&parts.client, resident, &verified.join).await {
-                Ok(_) => drop(holders.insert(resident.clone())),
+        while let Some(resident) = spreading.next_offer(&holders, is_convicted) {
+            match client::send_join(&parts.client, &resident, &verified.join).await {
+                Ok(_) => drop(holders.insert(resident)),
                 Err(Failure::Refused(refusal)) if refusal.status == 403 => {
-                    refusals.insert(resident, format!("{resident}: {refusal}"));
+                    refusals.insert(resident.clone(), format!("{resident}: {refusal}"));
                 }
                 Err(failure) => tracing::debug!(%resident, %failure, "the join is not taken"),
             }
         }
-        refusals.retain(|resident, _| !holders.contains(*resident));
+        refusals.retain(|resident, _| !holders.contains(resident));
         let held_by = Vec::from_iter(holders.iter().cloned());
         report(join, held_by, refusals.values().cloned().collect()).await;
     }

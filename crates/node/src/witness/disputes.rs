@@ -7,21 +7,22 @@ use axum::extract::{FromRef, Path, State};
 use axum::routing::post;
 use roomstate_certificate::steps::{MAX_BYTES, room_of_fraud};
 use roomstate_certificate::{At, Hash, Signed, Testimony, check_fraud};
-use roomstate_event::{EventId, Keys, RoomId};
+use roomstate_event::{EventId, Keys, RoomId, ServerName};
 use roomstate_federation::{
-    self as federation, Client, ClientError, Keyring, Lane, MatrixError, escape,
+    self as federation, Client, ClientError, Keyring, Lane, MatrixError, escape, now,
 };
 use roomstate_protocol::Timers;
-use roomstate_protocol::witness::{accusations, read_testimonies, write_testimonies};
+use roomstate_protocol::witness::{
+    Declined, DisputeBudget, accusations, read_testimonies, write_testimonies,
+};
 use roomstate_room::{Dispute, Move};
-use tokio::sync::{Mutex, Semaphore};
-use tokio::time::{Instant, timeout};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
 
 use super::{Convictions, Witness};
 use crate::rooms::Rooms;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
-const MAX_AT_ONCE: usize = 4;
 const LOCKS: usize = 32;
 
 /// Disputes other servers' statements, and has residents dispute them. Clones share everything.
@@ -31,13 +32,13 @@ pub struct Disputes {
     keyring: Keyring,
     rooms: Rooms,
     witness: Witness,
-    places: Arc<Semaphore>,
+    budget: Arc<parking_lot::Mutex<DisputeBudget>>,
     /// Held while a server is disputed with, by the hash of its name.
-    locks: Arc<[Mutex<LastSilent>; LOCKS]>,
+    locks: Arc<[Mutex<()>; LOCKS]>,
 }
 
-/// The last server under a lock that did not answer in a dispute, and when that was.
-type LastSilent = Option<(String, Instant)>;
+/// Counts a dispute as under way until this is dropped.
+struct UnderWay<'a>(&'a Disputes);
 
 /// Why a dispute has given no fraud proof.
 #[derive(Debug, thiserror::Error)]
@@ -53,9 +54,8 @@ enum NoProof {
 impl Disputes {
     /// Disputes about `rooms`, in which `witness` signs for this server.
     pub fn new(client: Client, rooms: Rooms, witness: Witness) -> Self {
-        let (keyring, places) =
-            (rooms.context().keys.keyring().clone(), Arc::new(Semaphore::new(MAX_AT_ONCE)));
-        Self { client, keyring, rooms, witness, places, locks: Arc::default() }
+        let keyring = rooms.context().keys.keyring().clone();
+        Self { client, keyring, rooms, witness, budget: Arc::default(), locks: Arc::default() }
     }
 
     /// The endpoints by which other servers dispute with this one.
@@ -109,25 +109,21 @@ impl Disputes {
 
     /// The fraud proof that comes of disputing a statement.
     async fn dispute(&self, room: &RoomHandle, signed: Signed) -> Result<Vec<u8>, NoProof> {
-        let accused = signed.signature.server.clone();
+        let accused = ServerName::from(&signed.signature.server);
         // Many newcomers meet the same liar at once, and one proof serves them all.
         let lock = usize::from(Hash::of(&[accused.as_bytes()]).0[0]) % LOCKS;
-        let mut silent = timeout(Timers::DEFAULT.dispute_turn, self.locks[lock].lock()).await;
+        let _turn = timeout(Timers::DEFAULT.dispute_turn, self.locks[lock].lock()).await;
         if let Some(proof) = self.convictions().proof_against(&accused).await? {
             return Ok(proof);
         }
-        let last_silent = silent.as_deref().ok().and_then(Option::as_ref);
-        let rest = Timers::DEFAULT.rest_after_silence;
-        if last_silent.is_some_and(|(name, at)| *name == accused && at.elapsed() < rest) {
-            return Err(NoProof::Silence);
-        }
-        let place = self.places.try_acquire();
-        let _place = place.map_err(|_| JobError::overloaded("too many disputes are under way"))?;
+        self.budget.lock().begin(now().time, &accused).map_err(|declined| match declined {
+            Declined::Silent => NoProof::Silence,
+            Declined::Busy => JobError::overloaded("too many disputes are under way").into(),
+        })?;
+        let _under_way = UnderWay(self);
         let outcome = self.take_rounds(room, signed).await;
-        if let (Err(NoProof::Silence), Ok(silent)) = (&outcome, silent.as_deref_mut())
-            && room.summary().is_large()
-        {
-            *silent = Some((accused.clone(), Instant::now()));
+        if matches!(outcome, Err(NoProof::Silence)) && room.summary().is_large() {
+            self.budget.lock().note_silence(now().time, accused.clone(), &Timers::DEFAULT);
         }
         Ok(self.convict(&accused, outcome?).await?)
     }
@@ -201,6 +197,12 @@ impl Disputes {
     fn room(&self, room_id: &RoomId) -> Result<RoomHandle, JobError> {
         let room = self.rooms.get(room_id);
         room.ok_or_else(|| JobError::not_found("this server does not hold that room"))
+    }
+}
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        self.0.budget.lock().end();
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use roomstate_certificate::{At, Freshness, MAX_SEALS, SealsSignature, Signed, Statement};
@@ -25,8 +24,8 @@ const MAX_WAITING_QUESTIONS: usize = 2048;
 const ANCIENT_EVENTS: usize = 200_000;
 /// Of how many of the newest events a witness counts those that the asked events lack.
 const BEHIND_WINDOW: usize = 1024;
-/// A witness that has had this many questions in this time is a popular one, in a storm.
-const DEMAND: (usize, Duration) = (48, Duration::from_secs(120));
+/// A witness that has had this many questions within `Timers::witness_demand` is a popular one.
+const DEMAND: usize = 48;
 /// Heads that differ in up to about 8,000 entries are resolved for any feed.
 const SMALL_MERGE: Budget = Budget::of_steps(512);
 const SIGNATURES_KEPT: usize = 16;
@@ -83,7 +82,11 @@ impl Witness {
 
     /// Whether many newcomers rely on this server, so that it had better keep its core for them.
     pub fn is_in_demand(&self) -> bool {
-        self.0.asked.lock().get(DEMAND.0 - 1).is_some_and(|at| at.elapsed() < DEMAND.1)
+        self.0
+            .asked
+            .lock()
+            .get(DEMAND - 1)
+            .is_some_and(|at| at.elapsed() < Timers::DEFAULT.witness_demand)
     }
 
     /// The reply to another server's question.
@@ -108,7 +111,7 @@ impl Witness {
         if behind < BEHIND_WINDOW && room.summary().is_large() {
             let mut asked = self.0.asked.lock();
             asked.push_front(Instant::now());
-            asked.truncate(DEMAND.0);
+            asked.truncate(DEMAND);
         }
         Ok(WitnessReply {
             unmerged: self.sign_seals(room, unmerged.unwrap_or_default()).await?.map(Box::new),

@@ -6,7 +6,8 @@
 //! resolve to. So a contact that lies, stalls or is dead costs nothing.
 //!
 //! [`Newcomer`] makes those decisions. Its driver carries the messages, and checks signatures and
-//! certificates when it is asked to.
+//! certificates when it is asked to. [`spreading`], [`whole_state`] and [`residency`] decide what
+//! follows.
 
 mod attempt;
 mod failure;
@@ -16,11 +17,14 @@ mod newcomer;
 mod outcome;
 mod quorum;
 mod request;
+pub mod residency;
 mod room_name;
+pub mod spreading;
 mod template;
 #[cfg(test)]
 mod tests;
 mod welcome;
+pub mod whole_state;
 
 use std::collections::BTreeSet;
 use std::fmt;

@@ -1,12 +1,14 @@
 //! Witnessing: what a witness is asked, the times that it signs, and how those times are read.
 
 mod disagreement;
+mod disputes;
 mod feed_merges;
 mod freshness;
 mod recent_parents;
 mod wire;
 
 pub use self::disagreement::accusations;
+pub use self::disputes::{Declined, DisputeBudget};
 pub use self::feed_merges::FeedMerges;
 pub use self::freshness::{Age, Clocks};
 pub use self::recent_parents::{Dag, RecentParents, present};
