@@ -7,9 +7,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use roomstate_event::{EventId, Pdu, RoomVersion, Template};
-use roomstate_rules::{
-    AuthEvent, AuthFields, Key, Names, Rule, check, check_auth_events, sender_power,
-};
+use roomstate_rules::{Patterns, AuthEvent, AuthFields, Key, Names, Rule, check, check_auth_events, sender_power};
 
 const CASES: [&str; 5] = [
     include_str!("cases/create.txt"),
@@ -187,6 +185,21 @@ fn an_invite_s_keys_are_counted_and_its_signer_is_remembered() {
     let line =
         format!(r#"@a:x third_party_invite u {{{one},"public_keys":[{{{one}}},{{{other}}}]}}"#);
     assert_eq!(room.auth_fields(&room.event(&line)).invite_keys_offered(), 2);
+}
+
+#[test]
+fn auth_fields_come_back_from_their_packed_form() {
+    for (version, lines) in CASES.iter().flat_map(|file| rooms(file)) {
+        let (mut room, mut patterns, mut packed) = (Room::new(version), Patterns::default(), Vec::new());
+        for line in lines.iter().filter(|line| !line.contains(" => ")) {
+            let auth_fields = room.auth_fields(&room.event(line));
+            packed.push((format!("{auth_fields:?}"), patterns.pack(auth_fields)));
+            room.send(line).unwrap();
+        }
+        for (expected, packed) in packed {
+            assert_eq!(format!("{:?}", patterns.unpack(packed)), expected);
+        }
+    }
 }
 
 /// Each room of a file, once for each of its versions, with the abbreviations spelled out.

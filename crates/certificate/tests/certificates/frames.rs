@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use roomstate_certificate::frame::{self, Age, Context, Frame};
-use roomstate_certificate::{At, Invalid, Link};
+use roomstate_certificate::frame::{self, Age, Context, Frame, SealedEvent};
+use roomstate_certificate::{At, Invalid, Link, RoomRef};
 use roomstate_event::{EventId, RoomVersion, Template};
 use serde_json::json;
 
@@ -130,6 +130,58 @@ fn a_new_message_must_pass_the_current_power_levels_and_an_old_one_need_not() {
     let late = message_of_bob(&mut script, join, "late");
     assert_eq!(shown(&mut script, &[silence, late], silence, Age::New), [].into());
     assert_eq!(shown(&mut script, &[silence, late], silence, Age::Old), [late].into());
+}
+
+#[test]
+fn a_late_message_is_hidden_by_power_levels_that_it_does_not_cite_and_by_a_leave() {
+    for version in [RoomVersion::V11, RoomVersion::V12] {
+        for is_leave in [true, false] {
+            let mut script = Script::new(version);
+            let join = script.join(BOB);
+            let users = if version.privileged_creators() { json!({}) } else { json!({ALICE: 100}) };
+            let change = script.add(match is_leave {
+                true => script.state(BOB, MEMBER, BOB, json!({"membership": "leave"})),
+                false => script.state(ALICE, POWER_LEVELS, "", json!({"events_default": 50, "users": users})),
+            });
+            let late = message_of_bob(&mut script, join, "late");
+            assert_eq!(shown(&mut script, &[change, late], change, Age::New), [].into());
+            assert_eq!(shown(&mut script, &[late], join, Age::New), [late].into());
+        }
+    }
+}
+
+#[test]
+fn an_old_message_of_a_user_who_is_banned_now_is_hidden() {
+    let mut script = Script::new(RoomVersion::V11);
+    let join = script.join(BOB);
+    let ban = script.add(script.state(ALICE, MEMBER, BOB, json!({"membership": "ban"})));
+    let late = message_of_bob(&mut script, join, "late");
+    assert_eq!(shown(&mut script, &[ban, late], ban, Age::Old), [].into());
+}
+
+#[test]
+fn events_come_once_and_after_their_parents() {
+    let mut script = Script::new(RoomVersion::V11);
+    let join = script.join(BOB);
+    let first = message_of_bob(&mut script, join, "first");
+    let heads = [first, message_of_bob(&mut script, first, "second")];
+    for (order, is_right) in [([0, 1], true), ([1, 0], false), ([1, 1], false)] {
+        let room = &mut script.fixture.room;
+        // A room takes the newest event first.
+        let events = order.iter().rev().map(|&at| room.event(&heads[at]).unwrap().unwrap()).collect();
+        let bytes = room.pack_frame(&heads, events, Age::Old).unwrap();
+        assert_eq!(verify(&mut script.fixture, &bytes, &heads, Age::Old).is_ok(), is_right, "{order:?}");
+    }
+}
+
+#[test]
+fn a_sealed_event_is_read_back_as_it_was_stored() {
+    let mut script = Script::new(RoomVersion::V12);
+    let (held, heads) = (script.head, [script.join(BOB)]);
+    let bytes = pack(&mut script.fixture, &heads, &[held], Age::New);
+    let event = verify(&mut script.fixture, &bytes, &heads, Age::New).unwrap().events.remove(0);
+    let read = SealedEvent::from_bytes(&event.to_bytes(), &RoomRef::of(&script.fixture.pdus[0])).unwrap();
+    assert_eq!((read.pdu.id(), read.record, read.is_shown), (heads[0], event.record, true));
 }
 
 #[test]

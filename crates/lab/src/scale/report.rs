@@ -19,6 +19,8 @@ const HEAL_TARGET_MS: u64 = 30_000;
 const MAX_LARGE_MERGES: u64 = 35;
 /// Of the joins, this percentage may be on parents that are too new for a witness.
 const MAX_TOO_NEW_PERCENT: usize = 4;
+/// The same for the joins just after the heal. In a long storm those are too few to show in the whole.
+const MAX_TOO_NEW_PERCENT_AFTER_HEAL: usize = 8;
 /// An event that is older than this when the run ends must have reached every resident.
 const SPREADING_MS: i64 = 10_000;
 
@@ -134,9 +136,11 @@ impl Report {
     /// The limits that the run has broken.
     pub fn failures(&self) -> Vec<&'static str> {
         let max_too_new = self.join_ms.0.len() * MAX_TOO_NEW_PERCENT / 100;
-        let checks = [
+        let max_after_heal = self.join_ms_after_heal.0.len() * MAX_TOO_NEW_PERCENT_AFTER_HEAL / 100;
+let checks = [
             (self.too_new_joins <= max_too_new, "witnesses lack the parents of too many joins"),
-            (self.join_ms.at(100) < u64::MAX, "a join has failed"),
+            (self.too_new_after_heal <= max_after_heal, "witnesses lack the parents of too many joins after the heal"),
+(self.join_ms.at(100) < u64::MAX, "a join has failed"),
             (self.join_ms.at(99) <= JOIN_TARGET_MS, "joins are slow"),
             (self.join_ms_after_heal.at(99) <= JOIN_TARGET_MS, "joins after the heal are slow"),
             (self.large_resolutions.at(100) <= MAX_LARGE_MERGES, "there are too many large merges"),

@@ -195,3 +195,64 @@ fn auth_fields(event: &Pdu) -> (RoomVersion, &str, Vec<EventId>) {
     auth_events.sort_unstable();
     (event.version(), event.content(), auth_events)
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::join::tests::id;
+
+    const USER: &str = "@ada:newcomer";
+
+    /// What a newcomer makes of an honest template in which one field has been replaced.
+    fn with(field: &str, value: Value) -> Result<JoinTemplate, Failure> {
+        let mut event = json!({
+            "room_id": "!room:a", "sender": USER, "state_key": USER, "type": "m.room.member",
+            "content": {"membership": "join"}, "prev_events": [id(1)], "auth_events": [id(2)], "depth": 1,
+        });
+        event[field] = value;
+        let response = json!({"room_version": "11", "event": event});
+        let response: TemplateResponse = serde_json::from_value(response).unwrap();
+        let content = Map::from_iter([("membership".into(), "join".into())]);
+        response.template_for("contact", ("!room:a", USER), content)
+    }
+
+    #[test]
+    fn a_contact_cannot_have_anything_signed_but_the_join_that_was_asked_for() {
+        assert!(with("depth", json!(7)).is_ok());
+        for (field, value) in [
+            ("room_id", json!("!other:a")),
+            ("sender", json!("@admin:newcomer")),
+            ("state_key", json!("@victim:b")),
+            ("type", json!("m.room.power_levels")),
+            ("content", json!({"membership": "ban"})),
+            ("prev_events", json!([])),
+        ] {
+            assert!(with(field, value).is_err(), "{field}");
+        }
+    }
+
+    #[test]
+    fn a_contact_can_name_only_its_own_user_as_the_authoriser() {
+        let named = |user| with("content", json!({"membership": "join", AUTHORISER: user})).unwrap();
+        assert!(named("@mod:contact").has_authoriser());
+        assert!(!named("@mod:elsewhere").has_authoriser());
+    }
+
+    #[test]
+    fn templates_are_told_apart_by_their_parents_and_their_auth_events() {
+        let [honest, moved, other_auth] = [("depth", json!(7)), ("prev_events", json!([id(3)])), ("auth_events", json!([id(3)]))].map(|(field, value)| with(field, value).unwrap());
+        let join = honest.sign(1, &SigningKey::from_seed("newcomer", "1", [1; 32])).unwrap();
+        assert_eq!([&honest, &moved, &other_auth].map(|it| it.is_place_of(&join)), [true, false, false]);
+        assert_eq!([&moved, &other_auth].map(|it| it.has_auth_of(&honest)), [true, false]);
+    }
+
+    #[test]
+    fn a_query_survives_the_wire() {
+        let query = TemplateQuery { witnesses: vec!["a".into(), "b".into()], threshold: 2, wants_signed: true };
+        let pairs = Vec::from_iter(query.to_pairs().into_iter().map(|(name, it)| (name.into(), it)));
+        let read = TemplateQuery::from_pairs(&pairs);
+        assert_eq!((read.witnesses, read.threshold, read.wants_signed), (query.witnesses, 2, true));
+    }
+}

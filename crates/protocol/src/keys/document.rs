@@ -195,3 +195,40 @@ impl KeyDocument {
         })))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key(server: &str, id: &str) -> SigningKey {
+        SigningKey::from_seed(server, id, [id.as_bytes()[0]; 32])
+    }
+
+    fn document(valid_until_ms: i64) -> KeyDocument {
+        let old = key("a", "old");
+        let retired = RetiredKey { id: old.key_id().into(), key: old.verifying_key(), expired_ms: 1 };
+        KeyDocument::publishing(&key("a", "new"), &[retired], valid_until_ms).unwrap()
+    }
+
+    #[test]
+    fn only_a_key_that_is_in_use_and_has_not_expired_signs_requests() {
+        let (document, new) = (document(1000), key("a", "new").verifying_key());
+        assert_eq!(document.request_key("ed25519:new", 999), Some(new));
+        assert_eq!(document.request_key("ed25519:new", 1000), None);
+        assert_eq!(document.request_key("ed25519:new", 1001), None);
+        assert!(document.key("ed25519:old").is_some_and(|it| it.retired));
+        assert_eq!(document.request_key("ed25519:old", 0), None);
+    }
+
+    #[test]
+    fn neither_a_retired_key_nor_a_notary_makes_a_document_self_signed() {
+        assert!(document(1000).is_self_signed());
+        let mut unsigned: Value = serde_json::from_str(document(1000).json()).unwrap();
+        unsigned["signatures"] = json!({});
+        for signer in [key("a", "old"), key("notary", "new")] {
+            let signed = KeyDocument::from_value(unsigned.clone()).unwrap().countersigned(&signer).unwrap();
+            assert_eq!(signed.signature_ids(signer.server()), [signer.key_id()]);
+            assert!(!signed.is_self_signed());
+        }
+    }
+}

@@ -3,6 +3,7 @@
 //! A failure names its seed. `ROOMSTATE_SOAK=100` tries a hundred times as many rooms.
 
 mod arrival;
+mod commitments;
 mod vectors;
 
 use clap::ValueEnum;

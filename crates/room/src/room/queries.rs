@@ -187,11 +187,6 @@ impl<L: Log> Room<L> {
         self.dag.seals[position.index()]
     }
 
-    /// Whether the event at a position has a state key.
-    pub fn is_state_at(&self, position: Position) -> bool {
-        self.dag.history.key_at(position.event()).is_some()
-    }
-
     /// The type and state key of the event at a position, if it is a state event.
     pub fn key_at(&self, position: Position) -> Option<(&str, &str)> {
         let history = &self.dag.history;
