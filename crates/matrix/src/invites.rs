@@ -321,8 +321,7 @@ impl Memberships for Matrix {
         draft: Draft,
         refused: JobError,
     ) -> Result<Draft, JobError> {
-        Ok(roomstate_node::rooms::restricted::authorise(&self.rooms, room, draft, refused.into())
-            .await?)
+        roomstate_node::rooms::restricted::authorise(&self.rooms, room, draft, refused).await
     }
 
     async fn settle_invites(&self, room: &RoomHandle, event: &Pdu) -> Result<(), JobError> {

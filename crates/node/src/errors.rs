@@ -4,12 +4,17 @@ use std::fmt::Display;
 use std::io;
 use std::time::Duration;
 
-use roomstate_event::EventError;
+use axum::http::StatusCode;
+use roomstate_event::{EventError, EventId};
 use roomstate_federation::{ClientError, MatrixError};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Refusal;
 use roomstate_room::RoomError;
 
+/// The field that marks a refusal by a server which is catching up, and may lack the asker's join.
+pub(crate) const UNDECIDED: &str = "undecided";
+/// The field of a refusal that names the events up to which a removed server may still read.
+pub(crate) const UP_TO: &str = "up_to";
 const RETRY_AFTER: Duration = Timers::DEFAULT.retry_hint;
 
 /// Why a job on a room failed, or was never run. A handler turns it into a response with `?`.
@@ -32,6 +37,23 @@ pub enum JobError {
     /// The rules of admission keep an event out. It becomes a 403, or a 503 if that may change.
     #[error(transparent)]
     Refused(#[from] Refusal),
+    /// The room cannot tell yet whether the asking server is in it. It becomes a 503 that says so.
+    #[error("this server is catching up with the room")]
+    Undecided,
+    /// The asking server has lost its place in the room. It becomes its `refusal`, with `up_to`.
+    #[error("{refusal}")]
+    Removed {
+        /// What any other stranger would be told.
+        refusal: Box<JobError>,
+        /// The events that it may still read, with their ancestors.
+        up_to: Vec<EventId>,
+    },
+    /// A restricted join needs an authoriser, and we have none. Another resident may.
+    #[error("no user of this server may invite")]
+    NoAuthoriser,
+    /// A restricted join rests on rooms that we are not in. Another resident may be.
+    #[error("this server is not in the rooms that allow a join")]
+    UnknownAllowedRooms,
     /// There is no such room or event. It becomes a 404.
     #[error("{0}")]
     NotFound(String),
@@ -97,10 +119,13 @@ impl JobError {
     pub fn retry_after(&self) -> Option<Duration> {
         match self {
             Self::Overloaded { retry_after, .. } => Some(*retry_after),
-            Self::Unavailable(_) | Self::Storage(_) => Some(RETRY_AFTER),
+            Self::Unavailable(_) | Self::Storage(_) | Self::Undecided => Some(RETRY_AFTER),
+            Self::Removed { refusal, .. } => refusal.retry_after(),
             Self::Refused(refusal) => refusal.is_temporary().then_some(RETRY_AFTER),
             Self::Response(response) => response.retry_after(),
-            Self::NotFound(_)
+            Self::NoAuthoriser
+            | Self::UnknownAllowedRooms
+            | Self::NotFound(_)
             | Self::Forbidden(_)
             | Self::Malformed(_)
             | Self::Invalid(_)
@@ -116,6 +141,16 @@ impl From<JobError> for MatrixError {
             JobError::Unavailable(reason) | JobError::Storage(reason) => unavailable(reason),
             JobError::Refused(refusal) if refusal.is_temporary() => unavailable(refusal),
             JobError::Refused(refusal) => Self::forbidden(refusal),
+            JobError::Undecided => unavailable(error).with(UNDECIDED, true),
+            JobError::Removed { refusal, up_to } => {
+                Self::from(*refusal).with(UP_TO, serde_json::json!(up_to))
+            }
+            JobError::NoAuthoriser => {
+                Self::new(StatusCode::BAD_REQUEST, "M_UNABLE_TO_GRANT_JOIN", error)
+            }
+            JobError::UnknownAllowedRooms => {
+                Self::new(StatusCode::BAD_REQUEST, "M_UNABLE_TO_AUTHORISE_JOIN", error)
+            }
             JobError::NotFound(reason) => Self::not_found(reason),
             JobError::Forbidden(reason) => Self::forbidden(reason),
             JobError::Malformed(reason) => Self::bad_json(reason),

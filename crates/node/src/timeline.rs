@@ -10,7 +10,6 @@ use std::str::FromStr;
 use roomstate_certificate::frame::{Age, SealedEvent};
 use roomstate_certificate::{Hash, Link};
 use roomstate_event::{EventId, base64};
-use roomstate_federation::MatrixError;
 use roomstate_protocol::sync::wire;
 use roomstate_room::Position;
 
@@ -56,7 +55,7 @@ pub enum Timeline {
 
 impl Timeline {
     /// Up to `limit` events after a token, oldest first. Without a token, the newest.
-    pub async fn forward(&self, from: Option<Token>, limit: usize) -> Result<Batch, MatrixError> {
+    pub async fn forward(&self, from: Option<Token>, limit: usize) -> Result<Batch, JobError> {
         match (self, from) {
             (_, Some(Token::Below(_))) => Err(wrong_direction()),
             (Self::Member(member), from) => {
@@ -83,7 +82,7 @@ impl Timeline {
     }
 
     /// Up to `limit` events before a token, newest first. Without a token, from the present.
-    pub async fn backward(&self, from: Option<Token>, limit: usize) -> Result<Batch, MatrixError> {
+    pub async fn backward(&self, from: Option<Token>, limit: usize) -> Result<Batch, JobError> {
         let from = match from {
             Some(Token::Below(links)) => Some(links),
             Some(_) => return Err(wrong_direction()),
@@ -224,8 +223,8 @@ fn judge(
     Ok(events)
 }
 
-fn wrong_direction() -> MatrixError {
-    MatrixError::invalid_param("`timeline` and `messages` each take only their own tokens")
+fn wrong_direction() -> JobError {
+    JobError::invalid("`timeline` and `messages` each take only their own tokens")
 }
 
 impl fmt::Display for Token {

@@ -7,7 +7,9 @@
 use std::collections::{BTreeSet, HashMap};
 
 use roomstate_event::{EventId, Pdu, RoomVersion, Template};
-use roomstate_rules::{Patterns, AuthEvent, AuthFields, Key, Names, Rule, check, check_auth_events, sender_power};
+use roomstate_rules::{
+    AuthEvent, AuthFields, Key, Names, Patterns, Rule, check, check_auth_events, sender_power,
+};
 
 const CASES: [&str; 5] = [
     include_str!("cases/create.txt"),
@@ -190,7 +192,8 @@ fn an_invite_s_keys_are_counted_and_its_signer_is_remembered() {
 #[test]
 fn auth_fields_come_back_from_their_packed_form() {
     for (version, lines) in CASES.iter().flat_map(|file| rooms(file)) {
-        let (mut room, mut patterns, mut packed) = (Room::new(version), Patterns::default(), Vec::new());
+        let (mut room, mut patterns, mut packed) =
+            (Room::new(version), Patterns::default(), Vec::new());
         for line in lines.iter().filter(|line| !line.contains(" => ")) {
             let auth_fields = room.auth_fields(&room.event(line));
             packed.push((format!("{auth_fields:?}"), patterns.pack(auth_fields)));

@@ -141,7 +141,12 @@ fn a_late_message_is_hidden_by_power_levels_that_it_does_not_cite_and_by_a_leave
             let users = if version.privileged_creators() { json!({}) } else { json!({ALICE: 100}) };
             let change = script.add(match is_leave {
                 true => script.state(BOB, MEMBER, BOB, json!({"membership": "leave"})),
-                false => script.state(ALICE, POWER_LEVELS, "", json!({"events_default": 50, "users": users})),
+                false => script.state(
+                    ALICE,
+                    POWER_LEVELS,
+                    "",
+                    json!({"events_default": 50, "users": users}),
+                ),
             });
             let late = message_of_bob(&mut script, join, "late");
             assert_eq!(shown(&mut script, &[change, late], change, Age::New), [].into());
@@ -168,9 +173,14 @@ fn events_come_once_and_after_their_parents() {
     for (order, is_right) in [([0, 1], true), ([1, 0], false), ([1, 1], false)] {
         let room = &mut script.fixture.room;
         // A room takes the newest event first.
-        let events = order.iter().rev().map(|&at| room.event(&heads[at]).unwrap().unwrap()).collect();
+        let events =
+            order.iter().rev().map(|&at| room.event(&heads[at]).unwrap().unwrap()).collect();
         let bytes = room.pack_frame(&heads, events, Age::Old).unwrap();
-        assert_eq!(verify(&mut script.fixture, &bytes, &heads, Age::Old).is_ok(), is_right, "{order:?}");
+        assert_eq!(
+            verify(&mut script.fixture, &bytes, &heads, Age::Old).is_ok(),
+            is_right,
+            "{order:?}"
+        );
     }
 }
 
@@ -180,7 +190,8 @@ fn a_sealed_event_is_read_back_as_it_was_stored() {
     let (held, heads) = (script.head, [script.join(BOB)]);
     let bytes = pack(&mut script.fixture, &heads, &[held], Age::New);
     let event = verify(&mut script.fixture, &bytes, &heads, Age::New).unwrap().events.remove(0);
-    let read = SealedEvent::from_bytes(&event.to_bytes(), &RoomRef::of(&script.fixture.pdus[0])).unwrap();
+    let read =
+        SealedEvent::from_bytes(&event.to_bytes(), &RoomRef::of(&script.fixture.pdus[0])).unwrap();
     assert_eq!((read.pdu.id(), read.record, read.is_shown), (heads[0], event.record, true));
 }
 

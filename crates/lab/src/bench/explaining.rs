@@ -10,12 +10,13 @@ use anyhow::{Context, Result, ensure};
 use roomstate_event::{EventId, Pdu};
 use roomstate_explain::Explanation;
 use roomstate_node::sync::room_path;
+use roomstate_sandbox::loopback::agent;
 use roomstate_testkit::generate::Partition;
 use serde_json::{Value, json};
 
 use super::harbor::Harbor;
 use super::report::{Report, Target, quantile};
-use super::server::{Server, agent};
+use super::server::Server;
 use crate::tamper::miscompute;
 
 /// How many events one of the servers lacks at first.
@@ -54,7 +55,7 @@ pub fn run(harbor: &Harbor, report: &mut Report) -> Result<()> {
     let found = diff("diff: one lacks the newest events", &honest, &behind, report)?;
     report.check("they are counted", found["sides"][1]["lacks"]["events"] == last.len());
     let lines: String = last.iter().map(|event| event.to_json() + "\n").collect();
-    agent()
+    agent(None)
         .post(format!("{}/_roomstate/v1/import", behind.url))
         .send(lines)?
         .body_mut()

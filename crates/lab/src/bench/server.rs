@@ -7,6 +7,7 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use roomstate_event::Keys;
+use roomstate_sandbox::loopback::agent;
 use tempfile::TempDir;
 
 use crate::loopback::Process;
@@ -147,12 +148,7 @@ fn allowed_cores() -> Vec<usize> {
 
 /// The answer at an address of a local API.
 pub fn get(url: &str) -> Result<String> {
-    let mut response = agent().get(url).call()?;
+    let mut response = agent(None).get(url).call()?;
     ensure!(response.status().is_success(), "{url}: {}", response.status());
     Ok(response.body_mut().with_config().read_to_string()?)
-}
-
-/// A client for the local API.
-pub fn agent() -> ureq::Agent {
-    ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().new_agent()
 }

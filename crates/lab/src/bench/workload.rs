@@ -1,6 +1,7 @@
 //! Many rooms of uneven size, and clients that send their events to a local API.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -8,12 +9,13 @@ use anyhow::{Result, bail};
 use roomstate_event::{Keys, RoomVersion};
 use roomstate_federation::escape;
 use roomstate_room::Room;
+use roomstate_sandbox::loopback::agent;
 use roomstate_store::FileLog;
 use roomstate_testkit::generate::{Recipe, Shape, generate};
 use serde_json::Value;
 
 use super::rooms::{begin, fill};
-use super::server::{agent, get};
+use super::server::get;
 
 /// Refused clients come back much sooner than they are told to, as the worst ones do.
 const IMPATIENCE: Duration = Duration::from_millis(200);
@@ -82,7 +84,7 @@ impl Workload {
         let requests: Vec<_> = self.events.chunks(batch).map(request).collect();
         let (next, refusals) = (AtomicUsize::new(0), AtomicUsize::new(0));
         let client = || {
-            let (agent, mut times) = (agent(), Vec::new());
+            let (agent, mut times) = (agent(None), Vec::new());
             while let Some((url, body)) = requests.get(next.fetch_add(1, Relaxed)) {
                 let start = Instant::now();
                 while !save(&agent, url, body)? {

@@ -137,10 +137,13 @@ impl Report {
     pub fn failures(&self) -> Vec<&'static str> {
         let max_too_new = self.join_ms.0.len() * MAX_TOO_NEW_PERCENT / 100;
         let max_after_heal = self.join_ms_after_heal.0.len() * MAX_TOO_NEW_PERCENT_AFTER_HEAL / 100;
-let checks = [
+        let checks = [
             (self.too_new_joins <= max_too_new, "witnesses lack the parents of too many joins"),
-            (self.too_new_after_heal <= max_after_heal, "witnesses lack the parents of too many joins after the heal"),
-(self.join_ms.at(100) < u64::MAX, "a join has failed"),
+            (
+                self.too_new_after_heal <= max_after_heal,
+                "witnesses lack the parents of too many joins after the heal",
+            ),
+            (self.join_ms.at(100) < u64::MAX, "a join has failed"),
             (self.join_ms.at(99) <= JOIN_TARGET_MS, "joins are slow"),
             (self.join_ms_after_heal.at(99) <= JOIN_TARGET_MS, "joins after the heal are slow"),
             (self.large_resolutions.at(100) <= MAX_LARGE_MERGES, "there are too many large merges"),

@@ -42,7 +42,6 @@ pub(crate) use self::live::door::{is_in_room, join_contacts};
 pub use self::membership::{membership_in, membership_of};
 pub use self::preload::preload;
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
-pub(crate) use self::present::{UNDECIDED, UP_TO};
 pub use self::queue::Priority;
 pub(crate) use self::redactions::{creators, reach_under};
 pub use self::resuming::keep_resuming;

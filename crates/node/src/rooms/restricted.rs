@@ -3,9 +3,7 @@
 //! The rules check only that the authoriser may invite, and that its server has signed. That the
 //! user is in such a room, only we check, so our signature is the whole gate.
 
-use axum::http::StatusCode;
 use roomstate_event::{Pdu, SigningKey, json, server_of};
-use roomstate_federation::MatrixError;
 use roomstate_protocol::join::AUTHORISER;
 use roomstate_room::{Position, Power};
 use serde_json::{Map, Value};
@@ -21,12 +19,12 @@ pub async fn authorise(
     rooms: &Rooms,
     room: &RoomHandle,
     join: Draft,
-    refused: MatrixError,
-) -> Result<Draft, MatrixError> {
+    refused: JobError,
+) -> Result<Draft, JobError> {
     let mut content: Map<_, _> = serde_json::from_str(&join.content).unwrap_or_default();
     let is_join =
         join.event_type == "m.room.member" && content.get("membership") == Some(&"join".into());
-    if !is_join || refused.status != StatusCode::FORBIDDEN {
+    if !is_join || !refused.is_forbidden() {
         return Err(refused);
     }
     check_conditions(rooms, room, &join.sender, refused.clone()).await?;
@@ -34,7 +32,7 @@ pub async fn authorise(
         let parents = room.present().parents()?;
         let present = room.state_after(&parents)?;
         if membership_in(room, present, &join.sender)?.as_deref() == Some("ban") {
-            return Err(refused.into());
+            return Err(refused);
         }
         for user in likely_authorisers(room)? {
             content.insert(AUTHORISER.into(), user.into());
@@ -44,9 +42,9 @@ pub async fn authorise(
                 return Ok(vouched);
             }
         }
-        Err(unable("M_UNABLE_TO_GRANT_JOIN", "no user of this server may invite").into())
+        Err(JobError::NoAuthoriser)
     };
-    Ok(room.run(Priority::Join, choose).await?)
+    room.run(Priority::Join, choose).await
 }
 
 /// Signs another server's join that names one of our users as its authoriser, if we can vouch
@@ -55,17 +53,17 @@ pub async fn countersign(
     (rooms, key): (&Rooms, &SigningKey),
     room: &RoomHandle,
     join: Pdu,
-) -> Result<Pdu, MatrixError> {
+) -> Result<Pdu, JobError> {
     // Signing an event in the name of one of our own users would forge it.
     if join.origin() == key.server() || !join.required_signers().any(|it| it == key.server()) {
         return Ok(join);
     }
     // Parsing it as others will catches an event that the signature makes too large.
     let signed = join.sign(key).to_json();
-    let signed = Pdu::parse(signed.as_bytes(), join.version()).map_err(MatrixError::bad_json)?;
+    let signed = Pdu::parse(signed.as_bytes(), join.version()).map_err(JobError::malformed)?;
     // Only the user's own server may learn which rooms the user is in.
     room.keys().verify_seeking(&signed, None).await?;
-    let refused = MatrixError::forbidden("joins of this room need no authoriser");
+    let refused = JobError::forbidden("joins of this room need no authoriser");
     check_conditions(rooms, room, join.sender(), refused).await.map(|()| signed)
 }
 
@@ -73,8 +71,8 @@ async fn check_conditions(
     rooms: &Rooms,
     room: &RoomHandle,
     user: &str,
-    if_unrestricted: MatrixError,
-) -> Result<(), MatrixError> {
+    if_unrestricted: JobError,
+) -> Result<(), JobError> {
     let named = room.run(Priority::Join, allowed_rooms).await?.ok_or(if_unrestricted)?;
     let mut checked = 0;
     for other in named.iter().filter_map(|room_id| rooms.get(&room_id.into())).take(MAX_TRIED) {
@@ -93,17 +91,9 @@ async fn check_conditions(
         }
     }
     Err(match checked == named.len() {
-        true => MatrixError::forbidden("the user is in none of the rooms that allow a join"),
-        false => unable(
-            "M_UNABLE_TO_AUTHORISE_JOIN",
-            "this server is not in the rooms that allow a join",
-        ),
+        true => JobError::forbidden("the user is in none of the rooms that allow a join"),
+        false => JobError::UnknownAllowedRooms,
     })
-}
-
-/// An error after which the joining server tries another resident.
-fn unable(errcode: &'static str, message: &str) -> MatrixError {
-    MatrixError::new(StatusCode::BAD_REQUEST, errcode, message)
 }
 
 /// The rooms whose members may join, if this room is restricted.

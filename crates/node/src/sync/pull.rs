@@ -105,7 +105,7 @@ async fn after_refusal(
         ClientError::Refused(error) if error.status == 404 => Outcome::Absent,
         ClientError::Refused(error) if error.status == 403 => {
             // The refusal is not believed. If we have been removed, the event will show it.
-            if error.has(crate::rooms::UP_TO)
+            if error.has(crate::errors::UP_TO)
                 && let Ok(theirs) = remote.heads_as_removed().await
             {
                 let outcome = Driver::new(remote, sync, request, theirs).run().await;
@@ -117,7 +117,7 @@ async fn after_refusal(
             let _ = offer::offer_join(remote).await;
             Outcome::Refused
         }
-        ClientError::Refused(error) if error.has(crate::rooms::UNDECIDED) => Outcome::Undecided,
+        ClientError::Refused(error) if error.has(crate::errors::UNDECIDED) => Outcome::Undecided,
         error => {
             tracing::debug!(remote = remote.name, %error, "cannot compare forward extremities");
             Outcome::Unreachable

@@ -235,23 +235,34 @@ mod tests {
 
     #[test]
     fn a_contact_can_name_only_its_own_user_as_the_authoriser() {
-        let named = |user| with("content", json!({"membership": "join", AUTHORISER: user})).unwrap();
+        let named =
+            |user| with("content", json!({"membership": "join", AUTHORISER: user})).unwrap();
         assert!(named("@mod:contact").has_authoriser());
         assert!(!named("@mod:elsewhere").has_authoriser());
     }
 
     #[test]
     fn templates_are_told_apart_by_their_parents_and_their_auth_events() {
-        let [honest, moved, other_auth] = [("depth", json!(7)), ("prev_events", json!([id(3)])), ("auth_events", json!([id(3)]))].map(|(field, value)| with(field, value).unwrap());
+        let [honest, moved, other_auth] =
+            [("depth", json!(7)), ("prev_events", json!([id(3)])), ("auth_events", json!([id(3)]))]
+                .map(|(field, value)| with(field, value).unwrap());
         let join = honest.sign(1, &SigningKey::from_seed("newcomer", "1", [1; 32])).unwrap();
-        assert_eq!([&honest, &moved, &other_auth].map(|it| it.is_place_of(&join)), [true, false, false]);
+        assert_eq!(
+            [&honest, &moved, &other_auth].map(|it| it.is_place_of(&join)),
+            [true, false, false]
+        );
         assert_eq!([&moved, &other_auth].map(|it| it.has_auth_of(&honest)), [true, false]);
     }
 
     #[test]
     fn a_query_survives_the_wire() {
-        let query = TemplateQuery { witnesses: vec!["a".into(), "b".into()], threshold: 2, wants_signed: true };
-        let pairs = Vec::from_iter(query.to_pairs().into_iter().map(|(name, it)| (name.into(), it)));
+        let query = TemplateQuery {
+            witnesses: vec!["a".into(), "b".into()],
+            threshold: 2,
+            wants_signed: true,
+        };
+        let pairs =
+            Vec::from_iter(query.to_pairs().into_iter().map(|(name, it)| (name.into(), it)));
         let read = TemplateQuery::from_pairs(&pairs);
         assert_eq!((read.witnesses, read.threshold, read.wants_signed), (query.witnesses, 2, true));
     }

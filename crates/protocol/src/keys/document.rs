@@ -206,7 +206,8 @@ mod tests {
 
     fn document(valid_until_ms: i64) -> KeyDocument {
         let old = key("a", "old");
-        let retired = RetiredKey { id: old.key_id().into(), key: old.verifying_key(), expired_ms: 1 };
+        let retired =
+            RetiredKey { id: old.key_id().into(), key: old.verifying_key(), expired_ms: 1 };
         KeyDocument::publishing(&key("a", "new"), &[retired], valid_until_ms).unwrap()
     }
 
@@ -226,7 +227,8 @@ mod tests {
         let mut unsigned: Value = serde_json::from_str(document(1000).json()).unwrap();
         unsigned["signatures"] = json!({});
         for signer in [key("a", "old"), key("notary", "new")] {
-            let signed = KeyDocument::from_value(unsigned.clone()).unwrap().countersigned(&signer).unwrap();
+            let signed =
+                KeyDocument::from_value(unsigned.clone()).unwrap().countersigned(&signer).unwrap();
             assert_eq!(signed.signature_ids(signer.server()), [signer.key_id()]);
             assert!(!signed.is_self_signed());
         }

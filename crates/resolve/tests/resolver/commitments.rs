@@ -3,7 +3,9 @@
 //! A prover and a verifier share these functions, so they would agree on any mistake in them.
 
 use roomstate_event::EventId;
-use roomstate_resolve::{ClosureLeaf, Link, RULE_SET, Record, Roots, closure_path, state_leaf, state_path};
+use roomstate_resolve::{
+    ClosureLeaf, Link, RULE_SET, Record, Roots, closure_path, state_leaf, state_path,
+};
 use roomstate_rules::Key;
 use roomstate_trie::{Hash, Path};
 

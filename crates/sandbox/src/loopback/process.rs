@@ -139,8 +139,7 @@ pub(super) fn call_expecting(
     token: Option<&str>,
     body: &str,
 ) -> Result<String> {
-    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
-    let agent = config.timeout_global(Some(patience)).build().new_agent();
+    let agent = agent(Some(patience));
     let mut request = ureq::http::Request::builder().method(method).uri(url);
     if let Some(token) = token {
         request = request.header("Authorization", format!("Bearer {token}"));
@@ -149,6 +148,12 @@ pub(super) fn call_expecting(
     let text = response.body_mut().with_config().read_to_string()?;
     ensure!(response.status() == status, "{method} {url}: {} {text}", response.status());
     Ok(text)
+}
+
+/// The blocking HTTP client, for which no status is an error. It keeps its connections.
+pub fn agent(patience: Option<Duration>) -> ureq::Agent {
+    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+    config.timeout_global(patience).build().new_agent()
 }
 
 /// Tries until it works, and otherwise gives the last error.

@@ -8,13 +8,14 @@ use parking_lot::Mutex;
 use rand::Rng;
 use roomstate_event::{Keys, Pdu, SigningKey};
 use roomstate_room::{Log, Room};
+use roomstate_sandbox::loopback::agent;
 use roomstate_store::FileLog;
 use serde_json::{Value, json};
 
 use crate::api::room_path;
 use crate::bench::harbor::Harbor;
 use crate::bench::rooms::fill;
-use crate::bench::server::{Server, agent};
+use crate::bench::server::Server;
 use crate::loopback::{Fate, Network, copy_folder, eventually, free_port};
 
 /// The servers. The residents hold the room as one side of its partition has it.
@@ -137,7 +138,7 @@ impl Scene {
 
 /// A request to a local API, which must succeed.
 pub fn post(server: &Server, path: &str, body: &str) -> Result<()> {
-    let mut response = agent().post(format!("{}{path}", server.url)).send(body)?;
+    let mut response = agent(None).post(format!("{}{path}", server.url)).send(body)?;
     let text = response.body_mut().with_config().read_to_string()?;
     ensure!(response.status().is_success(), "{path}: {text}");
     Ok(())

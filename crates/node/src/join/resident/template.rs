@@ -50,8 +50,7 @@ pub async fn offer_template(
     let ((template, statements), events) = match room.run_as(sender, Priority::Join, make).await {
         Ok(made) => made,
         Err(refused) => {
-            let draft =
-                restricted::authorise(rooms, room, Change::Join.draft(user), refused.into());
+            let draft = restricted::authorise(rooms, room, Change::Join.draft(user), refused);
             let (draft, origin) = (draft.await?, origin.clone());
             let make = move |room: &mut LiveRoom| {
                 room.present().check_acl(&origin)?;

@@ -6,18 +6,13 @@
 use std::collections::HashSet;
 
 use roomstate_event::{EventId, Pdu, ServerName, json, server_of};
-use roomstate_federation::MatrixError;
 use roomstate_protocol::parents::{Effect, Position};
 use roomstate_room::{Room, SERVER_ACL, StateId};
 use roomstate_store::Database;
 
-use super::{Present, View, acl, catching_up, held};
+use super::{Present, View, acl, held};
 use crate::JobError;
 
-/// The field that marks a refusal by a server which is catching up, and may lack the asker's join.
-pub(crate) const UNDECIDED: &str = "undecided";
-/// The field of a refusal that names the events up to which a removed server may still read.
-pub(crate) const UP_TO: &str = "up_to";
 const MEMBER: &str = "m.room.member";
 const VISIBILITY: &str = "m.room.history_visibility";
 /// How many unmerged invites and joins one event may rest on.
@@ -151,9 +146,9 @@ impl Present<'_> {
     pub fn admit(&mut self, server: &str) -> Result<(), JobError> {
         match self.access(server)? {
             Access::Whole => Ok(()),
-            Access::UpTo(tips) => Err(MatrixError::from(self.refusal(server))
-                .with(UP_TO, serde_json::json!(tips))
-                .into()),
+            Access::UpTo(tips) => {
+                Err(JobError::Removed { refusal: self.refusal(server).into(), up_to: tips })
+            }
             Access::None => Err(self.refusal(server)),
         }
     }
@@ -216,7 +211,7 @@ impl Present<'_> {
             Err(refusal) => refusal,
             Ok(()) if self.is_caught_up => JobError::forbidden("your server is not in this room"),
             // Its join may be among the events that we still lack.
-            Ok(()) => MatrixError::from(catching_up()).with(UNDECIDED, true).into(),
+            Ok(()) => JobError::Undecided,
         }
     }
 

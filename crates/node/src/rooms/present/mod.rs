@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use roomstate_event::{EventId, Pdu, ServerName};
-use roomstate_federation::{MatrixError, now};
+use roomstate_federation::now;
 pub use roomstate_protocol::parents::Joiner;
 use roomstate_protocol::parents::{Ancestors, Parents, Position};
 use roomstate_protocol::{Random, Time, Timers};
@@ -24,7 +24,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::access::Access;
-pub(crate) use self::access::{UNDECIDED, UP_TO};
 pub use self::draft::Draft;
 use self::graph::{LastReplay, RoomGraph};
 pub use self::losses::{StateReset, UndoneEntry};
@@ -339,5 +338,5 @@ fn write(
 
 /// An event that a resolved event or a state refers to, and that the room must therefore hold.
 pub(super) fn held(room: &mut Room<Database>, id: &EventId) -> Result<Pdu, JobError> {
-    Ok(room.event(id)?.ok_or_else(|| MatrixError::internal(format!("{id} is not held")))?)
+    room.event(id)?.ok_or_else(|| JobError::internal(format!("{id} is not held")))
 }
