@@ -56,7 +56,10 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [admission.md](admission.md): one door into a room, dropping rejected events without splitting it, and a budget that is one number.
 - [fuzzing.md](fuzzing.md): thirteen targets for what a server reads, and what they do not cover.
 - [inspector.md](inspector.md): browsing two million events without holding up a join; backups, new keys and upgrades.
+- [inspector-for-admins.md](inspector-for-admins.md): folding a partition onto one screen, the same page without a server, and the verifier in WebAssembly.
 - [assumed.md](assumed.md): answers over a gap, kept apart from the real ones, and the one place where they leaked.
+- [real-rooms.md](real-rooms.md): one way in for dumps and Synapse's database, and thousands of gaps at the cost of a whole room.
+- [audit.md](audit.md): finding every reset and every wrong stored state without listing a state, and a test that waits for nothing but rows.
 - [race.md](race.md): timing joins against Synapse fairly, and why the resident's processor time misses its target.
 - [storm.md](storm.md): the join storm as an instrument, and why its figures can be trusted.
 - [storm-with-members.md](storm-with-members.md): checking every delivery, and what a paused witness and a slow disk did to the tail.

@@ -3,11 +3,11 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { writeFileSync } from "node:fs";
+import { existsSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { delimiter, join } from "node:path";
 import { after, before, test } from "node:test";
-import { PROGRAMS, Stage, eventually, freeAddress, launchBrowser, openPage, screenshot } from "./stage.js";
+import { PROGRAMS, Stage, VERIFIER, eventually, freeAddress, launchBrowser, openPage, screenshot } from "./stage.js";
 
 const MARKUP = `<img src=x onerror=alert(1)><script>alert(2)</script>"'><svg onload=alert(3)>`;
 
@@ -22,7 +22,15 @@ before(async () => {
   ];
   writeFileSync(keysFile, JSON.stringify({ ...rooms[0].keys, ...rooms[1].keys }));
   const names = [await freeAddress(), await freeAddress()];
-  server = await stage.start(names[0], "--keys", keysFile, "--peer", names[1]);
+  server = await stage.start(
+    names[0],
+    "--keys",
+    keysFile,
+    "--peer",
+    names[1],
+    "--set",
+    `inspector_verifier=${VERIFIER}`,
+  );
   peer = await stage.start(names[1], "--keys", keysFile, "--peer", names[0]);
   [harbor, tangle] = [await hold(server, rooms[0].events), await hold(server, rooms[1].events)];
   await eventually(async () => (await tangle.ask("peers"))[0]?.agreement === "agrees");
@@ -105,6 +113,14 @@ test("a rejected event shows its rule, and Back returns", () =>
     { colorScheme: "dark" },
   ));
 
+test("a server lists the state resets of a room", () =>
+  visit(server.page({ room: tangle.room }), async (page) => {
+    const { resets } = await tangle.ask("resets");
+    await page.getByRole("button", { name: "State resets" }).click();
+    await page.getByText(resets[0].why).first().waitFor();
+    assert.equal(await page.locator(".reset").count(), resets.length);
+  }));
+
 test("a merge shows who won each entry, why the others lost, and a state reset", async () => {
   const answers = [];
   for (const at of tangle.ids) answers.push(await tangle.ask(`explain?at=${at}`));
@@ -161,6 +177,38 @@ test("the certificate's commands work when they are pasted into a shell", () =>
     assert.match(shell(`${keys} && ${inline}`), /verified on the `checkpoint` basis/);
     assert.match(shell(history), /verified on the `history` basis/);
   }));
+
+const noVerifier = !existsSync(VERIFIER) && "run crates/wasm/build first";
+test(
+  "the page verifies certificates, and refuses a false hash, a changed byte and wrong keys",
+  { skip: noVerifier },
+  () =>
+    visit(server.page({ room: harbor.room, tab: "certificate" }), async (page) => {
+      const check = async (label, outcome) => {
+        await page.getByRole("button", { name: label }).click();
+        await page.locator(".outcome").getByText(outcome).waitFor();
+      };
+      await check("Check the step", "Verified on the checkpoint basis");
+      await check("Check the whole history", "Verified on the history basis");
+      await screenshot(page, "verified");
+      await page
+        .locator("input[type=file]")
+        .setInputFiles({ name: "keys.json", mimeType: "", buffer: Buffer.from("{}") });
+      await check("Check the whole history", "Refused");
+
+      const flipped = (text) => {
+        const bytes = Buffer.from(text, "base64");
+        bytes[bytes.length - 40] ^= 1;
+        return bytes.toString("base64");
+      };
+      for (const lie of [() => ({ state_hash: "0".repeat(64) }), (it) => ({ certificate: flipped(it.certificate) })]) {
+        const answer = await harbor.ask(`state/${await chosen(page)}`);
+        await page.route("**/state/*", (route) => route.fulfill({ json: { ...answer, ...lie(answer) } }));
+        await page.reload();
+        await check("Check the step", "Refused");
+      }
+    }),
+);
 
 function shell(line) {
   const env = { ...process.env, no_proxy: "*", PATH: PROGRAMS + delimiter + process.env.PATH };

@@ -6,12 +6,14 @@ import { existsSync, mkdirSync, mkdtempSync, readFileSync, rmSync } from "node:f
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
+import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
 const here = (path) => fileURLToPath(new URL(path, import.meta.url));
 export const PROGRAMS = process.env.ROOMSTATE_PROGRAMS ?? here("../../target/debug");
+export const VERIFIER = here("../../target/verifier.wasm");
 /** Only so that a broken page fails its test and does not hang it. */
 const PATIENCE_MS = 90_000;
 
@@ -78,6 +80,16 @@ export class Stage {
     );
     await eventually(() => fetch(`${server.address}/health`).catch(() => false));
     return server;
+  }
+
+  /** Runs `roomstate inspect`, which prints its address once it listens. */
+  async inspect(...source) {
+    const child = spawn(join(PROGRAMS, "roomstate"), ["inspect", ...source], { stdio: ["ignore", "pipe", "inherit"] });
+    this.#children.push(child);
+    for await (const line of createInterface({ input: child.stdout })) {
+      return Object.assign(new Server("", new URL(line).origin), { printed: line });
+    }
+    throw new Error("`roomstate inspect` has ended");
   }
 
   async clear() {

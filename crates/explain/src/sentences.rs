@@ -43,13 +43,13 @@ pub(crate) fn why_undone(room: &mut impl RoomView, undone: Undone) -> Result<Str
         }
         Cause::OwnBranch(Some(cause), rule) => format!(
             "because state resolution checked it against {}, from another moment of its own \
-             branch, and then {}",
+             branch, where {}",
             describe(room, cause)?,
             rule.reason()
         ),
         Cause::OwnBranch(None, rule) => format!(
-            "because state resolution checked it against another moment of its own branch, and \
-             then {}",
+            "because state resolution checked it against another moment of its own branch, \
+             where {}",
             rule.reason()
         ),
         Cause::Order => "although it broke no rule, because state resolution replayed an older \
@@ -73,13 +73,14 @@ impl Change {
     fn noun(&self) -> String {
         let (sender, state_key) = (self.event.sender(), self.event.state_key());
         let summary = || summarise(&self.event, self.replaced.as_ref());
+        let quoted = |field| text(&self.event, field).map_or("nothing".into(), |_| summary());
         let what = match (self.event.event_type(), self.membership_words()) {
             (_, Some((noun, _))) if state_key == Some(sender) => noun.into(),
             (_, Some((noun, _))) => format!("{noun} of {}", state_key.unwrap_or_default()),
             (POWER_LEVELS, _) => format!("change of the power levels ({})", summary()),
             ("m.room.join_rules", _) => format!("change of the join rule to {}", summary()),
-            ("m.room.topic", _) => format!("change of the topic to {}", summary()),
-            ("m.room.name", _) => format!("change of the name to {}", summary()),
+            ("m.room.topic", _) => format!("change of the topic to {}", quoted("topic")),
+            ("m.room.name", _) => format!("change of the name to {}", quoted("name")),
             (event_type, _) => match state_key {
                 Some("") | None => format!("{event_type} event"),
                 Some(state_key) => format!("{event_type} event for {state_key}"),

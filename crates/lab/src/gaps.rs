@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Result, anyhow};
-use roomstate_event::{EventId, Keys, Pdu, RoomVersion};
+use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey};
 use roomstate_resolve::{Change, Event, History, StateId, World};
 use roomstate_testkit::generate::{Recipe, Shape, generate, parse_scale};
 use rusqlite::{Connection, params};
@@ -79,7 +79,11 @@ struct GroupWriter<'a> {
 pub fn run(args: Args) -> Result<ExitCode> {
     fs::create_dir_all(&args.out)?;
     let room = |number| {
-        let recipe = Recipe::new(Shape::Harbor, RoomVersion::V12, args.scale, args.seed + number);
+        let mut recipe =
+            Recipe::new(Shape::Harbor, RoomVersion::V12, args.scale, args.seed + number);
+        // Two seeds may give the same create event, and so the same room ID.
+        let key = SigningKey::from_seed(&format!("notary{number}.example"), "ed25519:a", [1; 32]);
+        recipe.notaries.insert(key.server(), key.key_id(), key.verifying_key());
         let generated = generate(&recipe)?;
         anyhow::Ok((RoomWithGaps::new(generated.events, args.gaps)?, generated.servers.keys()))
     };

@@ -30,6 +30,8 @@ pub struct Settings {
     pub api_listen: SocketAddr,
     /// The bearer token of the local API. Required unless it listens on loopback.
     pub api_token: Option<String>,
+    /// The verifier as a WebAssembly module, with which the inspector checks certificates itself.
+    pub inspector_verifier: Option<PathBuf>,
     /// The folder for everything that is stored.
     pub data: PathBuf,
     /// The signing key's file, by default in `data`. It is made if it is not there.
@@ -292,6 +294,7 @@ impl Default for Settings {
             listen: ([0, 0, 0, 0], 8448).into(),
             api_listen: ([127, 0, 0, 1], 8008).into(),
             api_token: None,
+            inspector_verifier: None,
             data: "data".into(),
             signing_key: None,
             keys: None,

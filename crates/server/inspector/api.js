@@ -12,19 +12,23 @@ export function hasToken() {
   return sessionStorage.getItem(TOKEN) !== null;
 }
 
-/** The answer's text. An error has the `status`, and the `body` in Matrix's shape. */
-export async function getText(path, parameters, signal) {
+/** The response at an address. An error has the `status`, and the `body` in Matrix's shape. */
+export async function request(address, signal) {
   const headers = hasToken() ? { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {};
-  const ask = () => fetch(`_roomstate/v1/${path}?${query(parameters)}`, { headers, signal });
+  const ask = () => fetch(address, { headers, signal });
   let response = await ask();
   for (let retries = 0; response.status === 429 && retries < MOST_RETRIES; retries++) {
     await new Promise((resume) => setTimeout(resume, 1000 * response.headers.get("retry-after")));
     response = await ask();
   }
-  if (response.ok) return response.text();
+  if (response.ok) return response;
   const body = await response.json().catch(() => ({}));
   const message = body.error ?? `the server answers ${response.status}`;
   throw Object.assign(new Error(message), { status: response.status, body });
+}
+
+export async function getText(path, parameters, signal) {
+  return (await request(`_roomstate/v1/${path}?${query(parameters)}`, signal)).text();
 }
 
 export async function get(path, parameters, signal) {

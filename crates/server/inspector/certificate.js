@@ -2,6 +2,7 @@
 
 import { getText, hasToken, inRoom } from "./api.js";
 import { badge, button, facts, h, load, notice } from "./dom.js";
+import { checkHere } from "./verifier.js";
 import { count, eventLinks } from "./words.js";
 
 const BASES = new Map([
@@ -28,14 +29,14 @@ const FAR_BACK = 2000;
 
 export async function certificate({ room, event, resolved, signal }) {
   const back = resolved - event.position;
-  if (resolved < LARGE_ROOM || back < FAR_BACK) return describe(room, event, signal);
+  if (resolved < LARGE_ROOM || back < FAR_BACK) return describe(room, event, resolved, signal);
   const warning = `This event is ${count(back)} events back. Proving it can take the room a second or two, and joins wait meanwhile.`;
-  const prove = () => load(place, (signal) => describe(room, event, signal));
+  const prove = () => load(place, (signal) => describe(room, event, resolved, signal));
   const place = h("div", notice("wait", warning), button("Make the certificate", prove, { class: "primary" }));
   return place;
 }
 
-async function describe(room, event, signal) {
+async function describe(room, event, resolved, signal) {
   const text = await getText(inRoom(room, "state", event.event_id), {}, signal);
   const answer = JSON.parse(text);
   const basis = BASES.get(answer.basis);
@@ -54,8 +55,12 @@ async function describe(room, event, signal) {
       ["Starts from", answer.checkpoint && eventLinks(room, Object.keys(answer.checkpoint.seals))],
       ["Size", basis && `${count(atob(answer.certificate).length)} bytes`],
     ),
+    await checkHere(room, answer, resolved),
     h("h3", "Check it yourself"),
-    h("p", "This page checks nothing: it comes from the same server as the answer."),
+    h(
+      "p",
+      "This page comes from the same server as the answer. Against a server that lies, only your own program helps.",
+    ),
     basis && [
       button("Save answer.json", () => save("answer.json", text), { class: "primary" }),
       h("pre", `${verify("answer.json")} ${basis.flag}`),

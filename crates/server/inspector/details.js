@@ -2,16 +2,24 @@
 
 import { get, inRoom, link } from "./api.js";
 import { certificate } from "./certificate.js";
-import { facts, fill, h, load, notice } from "./dom.js";
+import { badge, facts, fill, h, load, notice } from "./dom.js";
 import { explanation } from "./explanation.js";
+import { drawAuthChain } from "./graph.js";
 import { state } from "./state.js";
 import { count, deed, eventLinks, name, statusBadge, time } from "./words.js";
 
 const TABS = new Map([
   ["explanation", { label: "Explanation", make: explanation }],
   ["state", { label: "State", make: state }],
+  ["auth", { label: "Auth chain", make: authChain }],
   ["certificate", { label: "Certificate", make: certificate }],
   ["event", { label: "Event", make: source }],
+]);
+
+const FOOTINGS = new Map([
+  ["after_gap", "Assumed. A gap lies right before this event, so the state there is another server's word."],
+  ["assumed", "Assumed. This rests on the state after an earlier gap, or on a redacted copy."],
+  ["outlier", "This event has no state: its past is missing. It was checked against its auth events alone."],
 ]);
 
 export class Details {
@@ -19,24 +27,30 @@ export class Details {
   #body = h("div.body");
   element = h("section.card.details", { "aria-label": "The chosen event" }, this.#head, this.#body);
 
-  constructor(room) {
+  constructor(room, isOffline) {
     this.room = room;
+    // Nothing that is read from a file or a database is proven.
+    this.tabs = new Map([...TABS].filter(([tab]) => !isOffline || tab !== "certificate"));
   }
 
   /** `event` is one of the graph's, and `resolved` the number of the room's events. */
   show(event, place, resolved) {
     const { room } = this;
-    const chosen = TABS.has(place.tab) ? place.tab : "explanation";
+    const chosen = this.tabs.has(place.tab) ? place.tab : "explanation";
     const tab = ([tab, { label }]) =>
       h("a", { href: link({ room, at: event.event_id, tab }), "aria-current": tab === chosen }, label);
     fill(
       this.#head,
-      h("h2", statusBadge(event.status), h("span.deed", deed(event))),
+      h("h2", statusBadge(event.status), event.footing && badge("wait", "assumed"), h("span.deed", deed(event))),
       h("p.muted", h("span.id", event.event_id), ` · ${time(event.origin_server_ts)}`),
-      h("nav.tabs", [...TABS].map(tab)),
+      h("nav.tabs", [...this.tabs].map(tab)),
     );
     const make = event.position == null && chosen !== "event" ? unresolved : TABS.get(chosen).make;
-    load(this.#body, (signal) => make({ ...place, room, event, resolved, signal }));
+    const footing = ["explanation", "state"].includes(chosen) && FOOTINGS.get(event.footing);
+    load(this.#body, async (signal) => [
+      footing && notice("wait", footing, event.reason && event.footing === "outlier" && h("p", event.reason)),
+      !(footing && event.footing === "outlier") && (await make({ ...place, room, event, resolved, signal })),
+    ]);
   }
 }
 
@@ -63,6 +77,13 @@ async function unresolved({ room, event, signal }) {
       ["Missing keys", list(answer.missing_keys?.map((key) => name(key.join(" "))))],
     ),
   ];
+}
+
+async function authChain({ room, event, signal }) {
+  const { events } = await get(inRoom(room, "graph"), { at: event.event_id, auth_chain: true }, signal);
+  const words =
+    "The events that authorise this one, and those that authorise them. An edge that others imply is not drawn.";
+  return [h("p.muted", words), drawAuthChain(room, events)];
 }
 
 async function source({ room, event, signal }) {

@@ -33,7 +33,7 @@ function tell(room, at, answer) {
   if (failure) return [notice("bad", h("b", `Rejected by rule ${failure.rule}: `), failure.reason), verdict, merge];
   return merge
     ? [merge, verdict]
-    : [verdict, h("p.muted", "It merges no differing states, so there was nothing to resolve.")];
+    : [verdict, !answer.after_gap && h("p.muted", "It merges no differing states, so there was nothing to resolve.")];
 }
 
 const keyName = ({ type, state_key: key }) => [name(shortType(type)), !!key && [" ", name(key)]];
@@ -137,7 +137,11 @@ class Teller {
         winner == null && badge("plain", "no winner"),
       ),
       rollback &&
-        notice(isReset ? "bad" : "wait", rollback.why, rollback.by && h("div", "That is ", this.event(rollback.by))),
+        notice(
+          isReset ? "bad" : "wait",
+          rollback.why,
+          rollback.by && h("div", "The cause is ", this.event(rollback.by)),
+        ),
       candidates.map(candidate),
       more > 0 && h("p.muted", `And ${count(more)} more.`),
     );

@@ -12,11 +12,13 @@ const [main, banner] = [document.querySelector("main"), document.querySelector("
 // There is none until the server has let us in.
 let view;
 let next;
+// Under `roomstate inspect` there is no server, and nothing ever changes.
+let isOffline = false;
 
 function route() {
   const place = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
   if (!view || view.room !== place.room) {
-    view = place.room === undefined ? new Overview() : new RoomView(place.room);
+    view = place.room === undefined ? new Overview() : new RoomView(place.room, isOffline);
     fill(main, view.element);
     refresh();
   }
@@ -33,6 +35,7 @@ async function refresh() {
     showServer(status);
     if (!view) return route();
     view.onStatus(status);
+    if (isOffline) return;
   } catch (error) {
     if (view !== asking) return;
     if (error.status === 401) return askForToken();
@@ -43,9 +46,11 @@ async function refresh() {
   next = setTimeout(() => requestAnimationFrame(refresh), POLL_MS);
 }
 
-function showServer({ name: server, ready, version, key_id: key }) {
+function showServer({ name: server, ready, version, key_id: key, offline }) {
+  isOffline = offline === true;
   document.title = `${server} · roomstate`;
   const readiness = ready ? badge("good", "ready") : badge("wait", "loading, or catching up");
+  if (isOffline) return fill(banner, name(server), badge("plain", "read-only"), h("span.muted", version));
   fill(banner, name(server), readiness, h("span.muted", `${version} · ${key}`));
 }
 

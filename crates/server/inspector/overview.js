@@ -7,6 +7,7 @@ import { count, eventLinks, name, plural, shorten } from "./words.js";
 // Each comparison makes every peer sign something, so only the first rooms get one unasked.
 const COMPARED_ROOMS = 5;
 const COMPARE_EVERY_MS = 15_000;
+const MOST_ROOMS = 200;
 const STAGES = [
   ["verified", "verified"],
   ["whole_state", "whole state"],
@@ -30,6 +31,7 @@ export class Overview {
   show() {}
 
   onStatus(status) {
+    if (status.offline) return fill(this.element, storedRooms(status.rooms));
     const comparisons = status.rooms.slice(0, COMPARED_ROOMS).map((room) => this.#compare(room.room_id));
     // Drawing the same again would only take away a selection.
     const [before, now] = [this.#shown, (this.#shown = JSON.stringify(status))];
@@ -86,7 +88,29 @@ export async function agreement(room, signal) {
   });
 }
 
-const roomLink = (room) => h("a", { href: link({ room }) }, name(room));
+/** Anybody can give a room any name, so its ID is shown too. */
+const roomLink = (room, title) => [
+  h("a", { href: link({ room }) }, name(title ?? room)),
+  title != null && h("div.id.muted", name(room)),
+];
+
+/** The rooms of a file or a database, which can be many. */
+function storedRooms(rooms) {
+  const list = h("div");
+  const show = (text) => {
+    const found = rooms.filter((it) => `${it.name ?? ""} ${it.room_id}`.toLowerCase().includes(text.toLowerCase()));
+    const row = (it) => [roomLink(it.room_id, it.name), name(it.room_version), count(it.events)];
+    fill(
+      list,
+      table(["Room", "Version", "#Events"], found.slice(0, MOST_ROOMS).map(row)),
+      found.length > MOST_ROOMS && h("p.muted", `And ${plural(found.length - MOST_ROOMS, "smaller room")}.`),
+    );
+  };
+  const oninput = ({ target }) => show(target.value.trim());
+  const search = h("input", { type: "search", placeholder: "Name or ID", "aria-label": "Search the rooms", oninput });
+  show("");
+  return h("section.card", h("h2", plural(rooms.length, "room")), h("div.search", search), list);
+}
 
 function roomRow({ room_id: room, standing, resolved, waiting, detail }) {
   const heads = detail && [
@@ -99,7 +123,7 @@ function roomRow({ room_id: room, standing, resolved, waiting, detail }) {
     detail?.assumptions > 0 && badge("wait", plural(detail.assumptions, "assumption")),
   ];
   const lacks = detail?.missing_keys.map((key) => h("div.muted", "lacks the key ", name(key.join(" "))));
-  return [[roomLink(room), lacks], badges, count(resolved), count(waiting), heads];
+  return [[roomLink(room, detail?.name), lacks], badges, count(resolved), count(waiting), heads];
 }
 
 function joinRow({ room_id: room, status }) {

@@ -2,9 +2,10 @@
 
 import { get, inRoom, link } from "./api.js";
 import { Details } from "./details.js";
-import { button, fill, h, load } from "./dom.js";
+import { badge, button, fill, h, load } from "./dom.js";
 import { choose, drawGraph, legend } from "./graph.js";
 import { agreement } from "./overview.js";
+import { resets } from "./resets.js";
 import { count, name, plural } from "./words.js";
 
 const LANDMARKS = [
@@ -17,7 +18,12 @@ export class RoomView {
   #graph = { events: [] };
   #place = {};
   #canvas = h("div.canvas");
+  #heading = h("h1");
   #totals = h("span.muted");
+  #labels = h("span.peers");
+  #gaps = h("span", { hidden: "" }, this.#stepper(["gap", "gap"]));
+  #folding = h("input", { type: "checkbox", checked: "", onchange: () => this.#go({ at: this.#place.at }) });
+  #resets = h("div.canvas.resets", { hidden: "" });
   #message = h("span.message", { role: "status" });
   #slider = h("input", {
     type: "range",
@@ -27,15 +33,15 @@ export class RoomView {
   });
   #waiting = button("waiting", () => this.#go({ seek: "waiting" }), { hidden: "" });
 
-  constructor(room) {
+  constructor(room, isOffline) {
     this.room = room;
-    this.details = new Details(room);
-    const peers = h("span.peers");
-    const compare = () => load(peers, async (signal) => [await agreement(room, signal), button("ask again", compare)]);
-    const title = h("div.title", h("h1", name(room)), this.#totals, peers);
-    const dag = h("section.card.dag", { "aria-label": "Events" }, this.#canvas, legend());
+    this.details = new Details(room, isOffline);
+    const compare = () =>
+      load(this.#labels, async (signal) => [await agreement(room, signal), button("ask again", compare)]);
+    const title = h("div.title", fill(this.#heading, name(room)), this.#totals, this.#labels);
+    const dag = h("section.card.dag", { "aria-label": "Events" }, this.#panes(), this.#canvas, this.#resets, legend());
     this.element = h("div.room", title, this.#toolbar(), dag, this.details.element);
-    compare();
+    if (!isOffline) compare();
   }
 
   /** Shows the place that the address names. The DAG stays still if the event is in it. */
@@ -51,39 +57,69 @@ export class RoomView {
   onStatus(status) {
     const room = status.rooms.find((it) => it.room_id === this.room);
     if (!room) return;
-    const parked = status.parked.find((it) => it.room_id === this.room)?.events ?? 0;
+    const title = room.name ?? room.detail?.name;
+    if (title != null) fill(this.#heading, name(title), " ", h("span.id.muted", name(this.room)));
+    const parked = status.parked?.find((it) => it.room_id === this.room)?.events ?? room.left_out ?? 0;
     const leftOut = room.waiting + parked;
     fill(
       this.#totals,
       `version ${room.room_version} · ${plural(room.resolved, "event")}`,
       room.detail && ` · ${plural(room.detail.head_count, "head")}`,
+      room.gaps > 0 && ` · ${plural(room.gaps, "gap")}`,
       leftOut > 0 && ` · incomplete: ${plural(leftOut, "event")} not yet resolvable`,
     );
     fill(this.#waiting, `${count(room.waiting)} waiting`).hidden = room.waiting === 0;
+    this.#gaps.hidden = !(room.gaps > 0);
+    if (!status.offline) return;
+    fill(
+      this.#labels,
+      room.assumed && badge("wait", "states after gaps are assumed"),
+      !room.verified && badge("wait", "signatures not all checked"),
+    );
+  }
+
+  /** The switch between the DAG and the list of resets, which is made when it is first wanted. */
+  #panes() {
+    const open = (wanted) => {
+      for (const [pane, tab] of tabs) [pane.hidden, tab.ariaCurrent] = [pane !== wanted, String(pane === wanted)];
+      if (wanted === this.#resets && !wanted.querySelector(".resets-list"))
+        load(wanted, (signal) => resets(this.room, signal));
+    };
+    const tab = (pane, label) => [pane, button(label, () => open(pane), { "aria-current": String(!pane.hidden) })];
+    const tabs = new Map([tab(this.#canvas, "Events"), tab(this.#resets, "State resets")]);
+    return h("div.panes", [...tabs.values()], h("label", this.#folding, "fold straight runs"));
+  }
+
+  #stepper([kind, label]) {
+    const seek = (newer) => () => this.#go({ at: this.#place.at, seek: kind, newer });
+    return h(
+      "span.stepper",
+      button("‹", seek(false), { title: `Older ${label}` }),
+      h("span", label),
+      button("›", seek(true), { title: `Newer ${label}` }),
+    );
   }
 
   #toolbar() {
-    const seek = (kind, newer) => () => this.#go({ at: this.#place.at, seek: kind, newer });
-    const stepper = ([kind, label]) =>
-      h(
-        "span.stepper",
-        button("‹", seek(kind, false), { title: `Older ${label}` }),
-        h("span", label),
-        button("›", seek(kind, true), { title: `Newer ${label}` }),
-      );
     const onkeydown = ({ key, target }) => key === "Enter" && this.#go({ at: target.value.trim() });
-    const byId = h("input", { type: "search", placeholder: "$event ID", "aria-label": "Go to an event ID", onkeydown });
+    const byId = h("input", {
+      type: "search",
+      placeholder: "$event ID, or its start",
+      "aria-label": "Go to an event ID",
+      onkeydown,
+    });
     const [first, newest] = [button("first", () => this.#go({ position: 0 })), button("newest", () => this.#go({}))];
-    return h("div.toolbar", first, this.#slider, newest, LANDMARKS.map(stepper), this.#waiting, byId, this.#message);
+    const steppers = [LANDMARKS.map((it) => this.#stepper(it)), this.#gaps];
+    return h("div.toolbar", first, this.#slider, newest, steppers, this.#waiting, byId, this.#message);
   }
 
   /** Draws the DAG around the event that `focus` leads to, and chooses that. */
   #go(focus, { replace } = {}) {
     return load(this.#message, async (signal) => {
-      this.#graph = await get(inRoom(this.room, "graph"), focus, signal);
+      this.#graph = await get(inRoom(this.room, "graph"), { ...focus, fold: this.#folding.checked }, signal);
       const { at, events, resolved } = this.#graph;
-      const graph = drawGraph(this.room, events);
-      const rows = graph.querySelectorAll("a.row");
+      const graph = drawGraph(this.room, events, this.#graph.folds);
+      const rows = graph.querySelectorAll("a.row:not(.fold)");
       const recentre = (label, row) => button(label, () => this.#go({ at: row.dataset.id }), { class: "more" });
       fill(this.#canvas, recentre("↑ newer", rows[0]), graph, recentre("↓ older", rows[rows.length - 1]));
       this.#slider.max = resolved - 1;

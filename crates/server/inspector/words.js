@@ -49,24 +49,24 @@ export function gist({ content }) {
   return shorten(TELLING_FIELDS.map((field) => content?.[field]).find((it) => typeof it === "string") ?? "", 120);
 }
 
-/** Who does what. */
+/** Who does what. Where space is short, the names give way and the verb stays. */
 export function deed(event) {
   const isContradicted = event.key_contradicted || event.unsigned?.["org.roomstate.key_contradicted"];
-  return isContradicted ? [h("b", "Perhaps forged by a notary: "), plainDeed(event)] : plainDeed(event);
-}
-
-function plainDeed(event) {
   const { sender, type, state_key: key } = event;
   const verbs = type === "m.room.member" && key != null && MEMBERSHIPS.get(event.content?.membership);
-  if (verbs) {
-    return [name(sender), " ", h("b", verbs[key === sender ? 0 : 1]), key !== sender && [" ", name(key)]];
-  }
-  const what = [key == null ? "sends " : "sets ", h("bdi", shorten(shortType(type), 60))];
+  const [verb, ...rest] = verbs
+    ? [verbs[key === sender ? 0 : 1], key !== sender && name(key)]
+    : [
+        [key == null ? "sends " : "sets ", h("bdi", shorten(shortType(type), 60))],
+        !!key && [name(key), " "],
+        !!gist(event) && h("q", h("bdi", gist(event))),
+      ];
   return [
-    name(sender),
+    isContradicted && h("b.verb", "Perhaps forged by a notary: "),
+    h("span.who", name(sender)),
     " ",
-    h("b", what),
-    !!key && [" ", name(key)],
-    !!gist(event) && [" ", h("q", h("bdi", gist(event)))],
+    h("b.verb", verb),
+    " ",
+    h("span.rest", rest),
   ];
 }

@@ -158,7 +158,10 @@ impl Report {
                 RollbackKind::Overruled => style("overruled").yellow(),
             };
             write!(f, "  {label}\n  {}", Printable(&rollback.why))?;
-            rollback.by.iter().try_for_each(|id| write!(f, "\n  That is {}", self.named(id)))?;
+            rollback
+                .by
+                .iter()
+                .try_for_each(|id| write!(f, "\n  The cause is {}", self.named(id)))?;
         }
         if contest.more_candidates > 0 {
             write!(f, "\n  ({} not shown)", Count(contest.more_candidates, "earlier candidate"))?;

@@ -3,8 +3,9 @@
 //! A busy room has a whole one for every hundred changes, which makes this its largest table by
 //! far. So whole states are read a few at a time, and kept as their differences.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
+use hashbrown::HashMap;
 use roomstate_room::reconstruction::{EntryNumber, Group, StateGroups};
 
 use super::connection::Connection;

@@ -2,9 +2,10 @@
 //!
 //! A room can have a stored state at every event, so each is kept as its difference from another.
 
+use std::hash::BuildHasher;
+
 use hashbrown::{HashMap, HashSet};
 use roomstate_event::EventId;
-use smallvec::SmallVec;
 
 /// Somebody else's word about a room. It is believed where the events alone give no answer.
 #[derive(Debug, Default)]
@@ -55,7 +56,8 @@ pub struct StoredEntry {
 #[derive(Debug)]
 pub struct StateGroups {
     entries: Vec<StoredEntry>,
-    numbers: HashMap<EventId, SmallVec<[EntryNumber; 1]>>,
+    /// By event and the hash of its key, since comparing the key itself would miss the cache twice more.
+    numbers: HashMap<(EventId, u64), EntryNumber>,
     rows: Vec<Row>,
     /// Each entry that a group adds to its base (`true`) or removes from it.
     changes: Vec<(EntryNumber, bool)>,
@@ -97,14 +99,11 @@ impl Default for StateGroups {
 impl StateGroups {
     /// Numbers an entry. The same entry always gets the same number.
     pub fn number(&mut self, event_id: EventId, key: Option<(&str, &str)>) -> EntryNumber {
-        let known = self.numbers.entry(event_id).or_default();
-        let is_it = |number: &EntryNumber| self.entries[number.0 as usize].key() == key;
-        known.iter().copied().find(is_it).unwrap_or_else(|| {
-            let number = EntryNumber(self.entries.len() as u32);
+        let key_hash = self.numbers.hasher().hash_one(key);
+        *self.numbers.entry((event_id, key_hash)).or_insert_with(|| {
             let key = key.map(|(event_type, state_key)| (event_type.into(), state_key.into()));
             self.entries.push(StoredEntry { event_id, key });
-            known.push(number);
-            number
+            EntryNumber(self.entries.len() as u32 - 1)
         })
     }
 

@@ -66,6 +66,8 @@ pub(super) struct Graph {
     at: EventId,
     /// How many events the room has resolved.
     resolved: usize,
+    /// How many more it holds that wait for an ancestor. Its newest resolved event may then be old.
+    waiting: usize,
     /// The resolved events, ancestors first, and then some that wait.
     events: Vec<Node>,
     /// The runs of events that are left out.
@@ -259,7 +261,13 @@ impl Focus {
                 }
             };
             let events = spots.iter().map(|spot| Node::of(spot, room, keys.as_ref())).collect();
-            Ok(Graph { at, resolved: room.events().len(), events, folds })
+            Ok(Graph {
+                at,
+                resolved: room.events().len(),
+                waiting: room.unjudged().count(),
+                events,
+                folds,
+            })
         });
         describe.await
     }

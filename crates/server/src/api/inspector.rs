@@ -1,8 +1,16 @@
 //! The inspector's files, which are built into the binary. They are in `inspector/`, beside `src/`.
 
+use std::sync::Arc;
+
 use axum::Router;
+use axum::extract::State;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::IntoResponse;
 use axum::routing::get;
+use roomstate_federation::MatrixError;
+use roomstate_node::errors;
+
+use crate::Server;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
@@ -26,8 +34,10 @@ const FILES: &[(&str, &str, &str)] = &[
     file!("lanes.js", SCRIPT),
     file!("main.js", SCRIPT),
     file!("overview.js", SCRIPT),
+    file!("resets.js", SCRIPT),
     file!("room.js", SCRIPT),
     file!("state.js", SCRIPT),
+    file!("verifier.js", SCRIPT),
     file!("words.js", SCRIPT),
 ];
 
@@ -35,6 +45,18 @@ pub(super) fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
     FILES.iter().fold(Router::new(), |routes, &(path, kind, text)| {
         routes.route(path, get(([(CONTENT_TYPE, kind), (CACHE_CONTROL, "no-cache")], text)))
     })
+}
+
+/// The verifier as a WebAssembly module. The ordinary build cannot make it, so the operator names a file.
+pub(super) async fn verifier(
+    State(server): State<Arc<Server>>,
+) -> Result<impl IntoResponse, MatrixError> {
+    let file = server.settings().inspector_verifier.clone();
+    let file = file.ok_or_else(|| MatrixError::not_found("`inspector_verifier` is not set"))?;
+    let module = errors::blocking(move || Ok(std::fs::read(file))).await?;
+    let unreadable =
+        |error| MatrixError::not_found(format!("cannot read `inspector_verifier`: {error}"));
+    Ok(([(CONTENT_TYPE, "application/wasm")], module.map_err(unreadable)?))
 }
 
 /// Whether the path is one of these files, which are the same on every server.

@@ -120,6 +120,7 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
     guarded
         .route("/openapi.json", get(async move || Json(description)))
+        .route("/inspector/verifier.wasm", get(inspector::verifier))
         .merge(inspector::routes())
         .layer(middleware::from_fn_with_state(
             server.settings().api_token.as_deref().map(Arc::from),

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use modules::Modules;
 
 /// A crate may depend only on those before it.
-const ORDER: &str = "event trie rules resolve hosted certificate room explain protocol testkit \
+const ORDER: &str = "event trie rules resolve hosted certificate wasm room explain protocol testkit \
                      store offline federation node matrix api server sandbox cli lab";
 
 /// What a crate must not know, although it comes earlier.
@@ -27,7 +27,7 @@ const KEPT_APART: &[(&str, &str)] = &[
 ];
 
 /// These have no I/O, no clock and no global randomness.
-const PURE: &str = "event trie rules resolve hosted certificate room explain protocol";
+const PURE: &str = "event trie rules resolve hosted certificate wasm room explain protocol";
 
 /// The libraries that the pure crates may use. None of them needs a socket, a file or a runtime.
 const PURE_LIBRARIES: &str = "base64 curve25519-dalek ed25519-dalek foldhash hashbrown itoa rand \

@@ -1,0 +1,53 @@
+// A room's state resets, and what would put each right: `GET …/resets`.
+
+import { get, inRoom, link } from "./api.js";
+import { badge, h, notice } from "./dom.js";
+import { count, eventLink, name, plural, shortType, shorten, time } from "./words.js";
+
+const KINDS = new Map([
+  ["reset", ["bad", "reset"]],
+  ["overruled", ["wait", "overruled"]],
+  ["gap", ["bad", "lost in a gap"]],
+]);
+
+export async function resets(room, signal) {
+  const { resets, total } = await get(inRoom(room, "resets"), {}, signal);
+  const shown = resets.length < total ? `. These are the newest ${count(resets.length)}` : ", the newest first";
+  return h(
+    "div.resets-list",
+    total === 0
+      ? notice("good", "No entry of this room's state has gone backwards.")
+      : h("p.muted", `${plural(total, "entry has", "entries have")} gone backwards${shown}.`),
+    resets.map((reset) => describe(room, reset)),
+  );
+}
+
+function describe(room, reset) {
+  const { at, type, state_key: key, lost, because_of: cause, repairs } = reset;
+  const when = at
+    ? h("a", { href: link({ room, at, tab: "explanation", type, key }) }, time(reset.origin_server_ts))
+    : "in the current state";
+  const repair = (it) =>
+    h(
+      "li",
+      it.sender ? name(it.sender) : "Somebody who first regains the power",
+      " sends ",
+      name(shortType(it.type)),
+      !!it.state_key && [" for ", name(it.state_key)],
+      " with ",
+      h("bdi.id", shorten(JSON.stringify(it.content), 300)),
+    );
+  return h(
+    "article.reset",
+    h(
+      "div.peers",
+      badge(...KINDS.get(reset.kind)),
+      reset.in_effect ? badge("bad", "still in effect") : badge("plain", "changed since"),
+      reset.assumed && badge("wait", "assumed"),
+      when,
+    ),
+    h("p", h("bdi", reset.why)),
+    h("p.muted", "Undone: ", eventLink(room, lost), cause && [" Cause: ", eventLink(room, cause)]),
+    repairs.length > 0 && [h("p", "To put it back:"), h("ol", repairs.map(repair))],
+  );
+}
