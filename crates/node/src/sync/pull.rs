@@ -306,7 +306,10 @@ impl<'a> Driver<'a> {
         };
         let mut chunks =
             stream::iter(lists.into_iter().take_while(is_in_turn)).map(spawn).buffered(in_flight);
-        let (mut inserted, mut result, mut by_id) = (0, Fetched::All, MAX_ANCESTORS_BY_ID);
+        // What is missing now is most likely on its way in the transfer from another server.
+        let is_overtaken = !self.pull.has_transfer() && self.sync.is_transferring();
+        let mut by_id = if is_overtaken { 0 } else { MAX_ANCESTORS_BY_ID };
+        let (mut inserted, mut result) = (0, Fetched::All);
         while let Some(Ok(chunk)) = chunks.next().await {
             let (new, fetched) = self.insert(chunk?, &mut by_id).await?;
             (inserted, chunks_left) = (inserted + new, chunks_left - 1);
@@ -314,7 +317,7 @@ impl<'a> Driver<'a> {
                 return Ok(Answer::Fetched { inserted, result: fetched });
             }
             result = fetched;
-            if new > 0 && !self.keeps_transfer(new) {
+            if new > 0 && !self.keeps_transfer(0) {
                 break;
             }
         }
@@ -342,8 +345,8 @@ impl<'a> Driver<'a> {
         let mut result = Fetched::All;
         while !intake.events.is_empty() {
             let priority = priority(intake.events.len());
+            let before = intake.inserted;
             let absent;
-
             let job = move |room: &mut LiveRoom| {
                 if is_backlog {
                     room.present().note_backlog(true);
@@ -352,6 +355,10 @@ impl<'a> Driver<'a> {
                 intake.insert_for(room, slice).map(|absent| (intake, absent))
             };
             (intake, absent) = room.run(priority, job).await?;
+            // The lease must not run out because our own room is slow.
+            if intake.inserted > before {
+                self.keeps_transfer(intake.inserted - before);
+            }
             match (absent, by_id.checked_sub(1)) {
                 (None, _) => {}
                 (Some(id), Some(left)) => {
