@@ -1,7 +1,8 @@
 //! The bounded queue in front of a room.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::IpAddr;
+use std::time::Duration;
 
 use roomstate_event::ServerName;
 use roomstate_protocol::Time;
@@ -12,6 +13,10 @@ use roomstate_protocol::budget::Budget;
 const TURNS_BETWEEN_OLDEST: u64 = 16;
 /// One remote server or address may fill this fraction of the queue.
 const SHARE_DIVISOR: usize = 4;
+
+/// A high join rate is this many of their jobs within this time. A join has two, so that is 320
+/// joins a second.
+const HIGH_JOIN_RATE: (usize, Duration) = (64, Duration::from_millis(100));
 
 /// What kind of work a job is. Each kind has its own bound in a room's queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,6 +46,8 @@ pub(super) struct Queue<T> {
     /// By turn, and then by number. A turn may have become later since it was worked out.
     lanes: [BTreeMap<(Time, u64), (Ticket, T)>; 3],
     weights: HashMap<(Priority, Holder), usize>,
+    /// When the last few jobs of joins arrived, the newest first.
+    join_arrivals: VecDeque<Time>,
     pushed: u64,
     popped: u64,
 }
@@ -56,7 +63,15 @@ enum Holder {
 
 impl<T> Queue<T> {
     pub fn new() -> Self {
-        Self { lanes: Default::default(), weights: HashMap::new(), pushed: 0, popped: 0 }
+        let (lanes, weights, join_arrivals) = Default::default();
+        Self { lanes, weights, join_arrivals, pushed: 0, popped: 0 }
+    }
+
+    /// Whether nothing waits, but joins come so fast that some soon will.
+    pub fn awaits_many_joins(&self, now: Time) -> bool {
+        let (jobs, within) = HIGH_JOIN_RATE;
+        self.lanes.iter().all(BTreeMap::is_empty)
+            && self.join_arrivals.get(jobs - 1).is_some_and(|&at| now.since(at) < within)
     }
 
     /// Whether another job of this sender should be refused. Remote servers cannot fill the queue
@@ -73,6 +88,10 @@ impl<T> Queue<T> {
     pub fn push(&mut self, ticket: Ticket, job: T) {
         for holder in holders(&ticket) {
             *self.weights.entry((ticket.priority, holder)).or_default() += ticket.weight;
+        }
+        if ticket.priority == Priority::Join {
+            self.join_arrivals.truncate(HIGH_JOIN_RATE.0 - 1);
+            self.join_arrivals.push_front(ticket.arrived);
         }
         let lane = (ticket.priority as usize).saturating_sub(1);
         self.lanes[lane].insert((ticket.arrived, self.pushed), (ticket, job));
@@ -143,6 +162,22 @@ mod tests {
 
     fn ticket(priority: Priority, sender: Option<&str>) -> Ticket {
         Ticket { priority, weight: 1, sender: sender.map(Sender::from), arrived: Time::ZERO }
+    }
+
+    #[test]
+    fn only_a_high_rate_of_joins_is_worth_waiting_for() {
+        let ((jobs, within), mut queue) = (HIGH_JOIN_RATE, Queue::new());
+        for (priority, count, awaits) in [
+            (Priority::Live, jobs, false),
+            (Priority::Join, jobs - 1, false),
+            (Priority::Join, 1, true),
+        ] {
+            (0..count).for_each(|_| queue.push(ticket(priority, None), ()));
+            assert!(!queue.awaits_many_joins(Time::ZERO));
+            while queue.pop(&budget()).is_some() {}
+            assert_eq!(queue.awaits_many_joins(Time::ZERO), awaits);
+        }
+        assert!(!queue.awaits_many_joins(Time::ZERO + within));
     }
 
     #[test]

@@ -100,6 +100,11 @@ impl Commitments {
         self.committed.contains_key(&state)
     }
 
+    #[cfg(test)]
+    pub fn branches(&self) -> usize {
+        self.forest.branches()
+    }
+
     /// Whether no state's are.
     pub fn is_empty(&self) -> bool {
         self.committed.is_empty()
@@ -422,9 +427,9 @@ mod tests {
         // This state is new, and the backlog has pushed its ancestors' tries out.
         let parents = [siblings[0].id(), siblings[1].id()];
         let state = room.state_after(&parents).unwrap();
-        let before = room.dag.commitments.forest.branches();
+        let before = room.dag.commitments.branches();
         room.state_hash(state);
-        let added = room.dag.commitments.forest.branches() - before;
+        let added = room.dag.commitments.branches() - before;
         assert!(added < 1000, "{added} branches for a difference of 20 entries");
     }
 }

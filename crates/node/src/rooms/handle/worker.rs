@@ -18,6 +18,8 @@ const GROUPING: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::
 /// Within those bounds, that is this many times as long as a commit takes. The worker of a busy
 /// room would otherwise spend most of its time waiting for the disk.
 const COMMIT_TIMES_FOR_A_GROUP: u32 = 4;
+/// How long the worker rests when it has run out of jobs at a high join rate.
+const GATHERING: Duration = Duration::from_millis(4);
 /// A job that keeps joins waiting for this long is worth a line in the log.
 const SLOW: Duration = Duration::from_millis(100);
 /// How long the worker of a large room waits for another job. The allocator keeps what a large
@@ -38,6 +40,7 @@ pub(super) fn work(shared: &Shared) {
 fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
     let mut slot = shared.room.lock();
     while shared.pace() == pace {
+        let_joins_gather(shared);
         let Some(first) = next_or_retire(shared) else { return ControlFlow::Break(()) };
         if shared.context.stop.failure().is_some() || shared.is_removed.load(Ordering::Acquire) {
             continue;
@@ -56,6 +59,14 @@ fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
         }
     }
     ControlFlow::Continue(())
+}
+
+/// Waking for each job, and two fsyncs for each join, take much of a core that has none to spare.
+fn let_joins_gather(shared: &Shared) {
+    let is_worth_it = shared.inbox.lock().queue.awaits_many_joins(now().time);
+    if is_worth_it && !crate::blocking::threads_are_simulated() {
+        std::thread::sleep(GATHERING);
+    }
 }
 
 fn next_or_retire(shared: &Shared) -> Option<Job> {

@@ -7,18 +7,19 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use roomstate_certificate::steps::Anchor;
 use roomstate_certificate::{At, Kind};
-use roomstate_event::{EventId, Keys, Pdu, RoomVersion};
+use roomstate_event::{EventId, Keys, Pdu, RoomVersion, Template};
 use roomstate_testkit::generate::{Recipe, Shape, generate};
 use roomstate_testkit::{hostile, partition};
 
 use super::*;
 use crate::{MemoryLog, Visit};
 
-/// Counts the records of resolved events that are read.
+/// Counts the resolved events that are scanned, and the tops that are read.
 #[derive(Clone, Default)]
 struct TestLog<const IS_SCRATCH: bool> {
     log: MemoryLog,
     events_read: usize,
+    tops_read: usize,
 }
 
 impl<const IS_SCRATCH: bool> Log for TestLog<IS_SCRATCH> {
@@ -29,7 +30,9 @@ impl<const IS_SCRATCH: bool> Log for TestLog<IS_SCRATCH> {
     }
 
     fn read(&mut self, at: u64, record: &mut Vec<u8>) -> io::Result<()> {
-        self.log.read(at, record)
+        self.log.read(at, record)?;
+        self.tops_read += usize::from(record[0] == entry::TOP);
+        Ok(())
     }
 
     fn replace(&mut self, at: u64, record: &[u8]) -> io::Result<()> {
@@ -134,6 +137,50 @@ fn a_restart_reads_few_events_and_no_state_needs_its_whole_tries() {
         let expected = plain.state_before(&event.id()).unwrap();
         assert_eq!(room.roots(state), plain.roots(expected));
     }
+}
+
+#[test]
+fn a_new_event_starts_from_the_present_tries_unless_its_parents_are_far_from_them() {
+    let events = harbor();
+    let room: Saving = room_of(&events);
+    let message = |parents: &[&Pdu]| {
+        let template = Template {
+            room_id: events[0].room_id().to_string(),
+            sender: events[0].sender().into(),
+            event_type: "m.room.message".into(),
+            content: "{}".into(),
+            prev_events: parents.iter().map(|it| it.id()).collect(),
+            ..Template::default()
+        };
+        template.build(RoomVersion::V12).unwrap()
+    };
+    let recent = events.len() - COST_OF_TOPS - 10;
+    for (first, is_far) in [(recent, false), (events.len() / 2, true), (events.len() / 8, true)] {
+        for parents in [vec![&events[first]], Vec::from_iter(&events[first - 10..=first])] {
+            let mut room = restarted(&room);
+            room.state_hash(room.state_before(&events[events.len() - 1].id()).unwrap());
+            room.log.tops_read = 0;
+            room.insert(&message(&parents)).unwrap();
+            assert_eq!(room.log.tops_read > 0, is_far, "{} parents at {first}", parents.len());
+        }
+    }
+}
+
+#[test]
+fn unfolding_reaches_all_of_the_present_tries() {
+    let events = harbor();
+    let mut room = restarted(&room_of(&events));
+    room.dag.checkpoints.note_restored(EVENTS_WORTH_UNFOLDING);
+    while room.is_folded() {
+        room.unfold_some();
+    }
+    let (branches, dag) = (room.dag.commitments.branches(), &mut room.dag);
+    let state = dag.history.before(dag.history.heads().next_back().unwrap());
+    for trie in Trie::BOTH {
+        let (mut view, root) = dag.commitments.open(&mut dag.history, &dag.seals, state, trie);
+        let Ok(_) = leaves(&mut view, root, 0, usize::MAX);
+    }
+    assert_eq!(dag.commitments.branches(), branches);
 }
 
 #[test]
