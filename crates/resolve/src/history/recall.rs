@@ -92,9 +92,14 @@ impl History {
         self.remember_afresh(Snapshot { id, entries, counts, len })
     }
 
+    /// Lets go of all but a few of the old states that are ready to read.
+    pub fn forget_old_states(&mut self) {
+        self.states.forget_old(&self.pinned_states());
+    }
+
     /// For a state that may share little with any other. Other old states make way for it.
     pub(super) fn remember_afresh(&mut self, snapshot: Snapshot) -> Snapshot {
-        self.states.forget_old(&self.pinned_states());
+        self.forget_old_states();
         self.states.remember(snapshot);
         snapshot
     }

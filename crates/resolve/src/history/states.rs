@@ -7,8 +7,8 @@ use super::column::Column;
 use crate::Event;
 
 /// A state is old once this many others have been made since.
-const OLD_AFTER: usize = 1 << 16;
-/// How many old states stay ready to read when another is made from scratch.
+const OLD_AFTER: usize = 4096;
+/// How many old states stay ready to read when another is recalled.
 const OLD_STATES: usize = 4;
 
 /// A state of one [`History`](super::History). It stays valid for as long as that does.

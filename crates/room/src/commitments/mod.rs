@@ -155,7 +155,8 @@ impl Commitments {
         tops: &[Top; 2],
     ) {
         self.index(history);
-        self.release(|other, _| other == state || !history.is_live(other));
+        self.release_old(history);
+        self.release(|other, _| other == state);
         let snapshot = history.snapshot(state);
         let planted = Trie::BOTH.map(|trie| {
             let Top { depth, hashes } = &tops[trie as usize];
@@ -169,6 +170,12 @@ impl Commitments {
         } else {
             self.forest.release(tries);
         }
+    }
+
+    /// Lets go of all but a few old states. Each has megabytes of tops and arrays of its own.
+    pub fn release_old(&mut self, history: &mut History) {
+        history.forget_old_states();
+        self.release(|state, _| !history.is_live(state));
     }
 
     fn index(&mut self, history: &History) {

@@ -151,6 +151,7 @@ impl<L: Log> Room<L> {
         if !self.dag.history.is_live(state) {
             if !self.recall(state) {
                 self.dag.history.snapshot(state);
+                self.dag.commitments.release_old(&mut self.dag.history);
             }
             return false;
         }
