@@ -19,7 +19,7 @@ const PROMISE: Duration = Duration::from_secs(30);
 
 /// Checks that no resident lets a banned player read on or join, and that all build on the ban.
 #[track_caller]
-fn assert_holds(scene: &Scene, banned: &Player, ban: EventId) {
+pub fn assert_holds(scene: &Scene, banned: &Player, ban: EventId) {
     scene.converge();
     let residents = 0..scene.residents.len();
     for resident in residents.clone() {

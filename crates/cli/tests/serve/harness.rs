@@ -122,6 +122,12 @@ impl Node {
         );
     }
 
+    /// The processor time that the server has used, in the kernel's ticks.
+    pub fn processor_time(&self) -> u64 {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.child.as_ref().unwrap().id()));
+        stat.unwrap().split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
+    }
+
     pub fn exit_status(&mut self) -> ExitStatus {
         eventually(|| self.child.as_mut().unwrap().try_wait().unwrap().is_some());
         self.child.take().unwrap().wait().unwrap()

@@ -4,6 +4,8 @@
 mod abusing;
 mod admitting;
 mod assuming;
+mod attacker;
+mod attacks;
 mod authoring;
 mod banning;
 mod browsing;

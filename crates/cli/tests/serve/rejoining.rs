@@ -356,9 +356,13 @@ fn a_fraud_proof_about_an_invented_room_is_not_kept() {
             }
         });
     }
-    let node = cast.newcomer(&[&witnesses[0].name, &witnesses[1].name], 2);
+    let mut node = cast.newcomer(&[&witnesses[0].name, &witnesses[1].name], 2);
     cast.ask_to_join(&node, &[&liar.name], "verified");
-    let kept = || node.get(&format!("/_roomstate/v1/fraud/{}", liar.name));
-    eventually(|| kept().status == 200);
-    assert!(unused.lock().is_none() && kept().bytes != proof);
+    for _ in 0..2 {
+        let kept = || node.get(&format!("/_roomstate/v1/fraud/{}", liar.name));
+        eventually(|| kept().status == 200);
+        assert!(unused.lock().is_none() && kept().bytes != proof);
+        node.kill();
+        node.start();
+    }
 }

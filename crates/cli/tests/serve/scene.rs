@@ -131,6 +131,11 @@ impl Scene {
         room_path(&self.room_id, rest)
     }
 
+    /// The same as another server writes it.
+    pub fn remote_path(&self, rest: &str) -> String {
+        room_path(&escape(&self.room_id).to_string(), rest)
+    }
+
     /// What the status says of the room.
     pub fn detail(&self, resident: usize) -> Value {
         self.residents[resident].get("/_roomstate/v1/status").json["rooms"][0]["detail"].take()
@@ -152,7 +157,7 @@ impl Scene {
 
     /// Hands a resident the new events of a sketch, as its operator could.
     pub fn deliver(&self, resident: usize, sketch: &mut Sketch) {
-        import(&self.residents[resident], &std::mem::take(&mut sketch.unsent));
+        import(&self.residents[resident], &sketch.take_unsent());
     }
 
     /// Waits until these residents report the same forward extremities and the same state.
@@ -203,6 +208,11 @@ impl Scene {
 }
 
 impl Sketch {
+    /// The events that have been written since the last call.
+    pub fn take_unsent(&mut self) -> Vec<Pdu> {
+        std::mem::take(&mut self.unsent)
+    }
+
     /// The only forward extremity.
     pub fn head(&self) -> EventId {
         let [head] = self.room.heads()[..] else { panic!("the room has forked") };

@@ -45,7 +45,7 @@ fn messages_of(node: &Node, room_id: &str) -> impl Fn(&str, &[EventId], usize) -
 }
 
 /// A server that claims a long log, lists whatever part is asked for, and never delivers an event.
-fn boaster() -> Stranger {
+pub fn boaster() -> Stranger {
     let invented = || EventId::from_bytes(rand::random());
     let heads = async move || {
         Json(

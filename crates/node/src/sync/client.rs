@@ -68,9 +68,12 @@ impl Remote<'_> {
     pub async fn page(
         &self,
         set: &str,
+        length: usize,
         after: Option<EventId>,
     ) -> Result<(Vec<EventId>, Option<EventId>), ClientError> {
-        let ids = self.ids(self.path(set) + &query("after", after), MAX_LISTED_IDS).await?;
+        let mut path = self.path(&format!("{set}?length={length}"));
+        path.extend(after.map(|id| format!("&after={}", escape(&id.to_string()))));
+        let ids = self.ids(path, MAX_LISTED_IDS).await?;
         let next = ids
             .iter()
             .max()

@@ -1,5 +1,7 @@
 //! A room's log as other servers see it.
 
+use std::collections::BTreeSet;
+
 use roomstate_event::{EventId, ServerName};
 use roomstate_protocol::sync::Withheld;
 use roomstate_protocol::sync::wire::{self, Tally};
@@ -70,6 +72,20 @@ impl<'a> Reader<'a> {
 
     pub fn forward_extremities(&self) -> Vec<EventId> {
         self.removed_by.clone().unwrap_or_else(|| self.room.heads())
+    }
+
+    /// The forward extremities of when the log had this length, and perhaps some of their ancestors.
+    /// A reader can catch up with those, however fast the room grows meanwhile.
+    pub fn forward_extremities_at(&self, length: usize) -> Vec<EventId> {
+        let (room, then) = (&*self.room, Position::new(length.min(self.room.len())));
+        let mut heads = self.forward_extremities();
+        if self.removed_by.is_none() && room.len() - then.index() <= wire::MAX_LISTED_IDS {
+            heads.retain(|id| room.position(id) < Some(then));
+            let cited = then.until(room.end()).flat_map(|event| room.prev_events_at(event));
+            let cited = cited.filter(|it| *it < then && room.verdict_at(*it).is_ok());
+            heads.extend(BTreeSet::from_iter(cited).into_iter().map(|it| room.id_at(it)));
+        }
+        heads
     }
 
     pub fn tally(&mut self) -> Tally {

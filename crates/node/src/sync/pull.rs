@@ -252,7 +252,7 @@ impl<'a> Driver<'a> {
         let mut after = None;
         for _ in 0..if lists_all && lacking.is_empty() { MAX_PAGES } else { 0 } {
             let page;
-            (page, after) = self.leader.page("extremities", after).await?;
+            (page, after) = self.leader.page("extremities", self.theirs.log.length, after).await?;
             lacking = self.lacking(page).await?;
             if after.is_none() || !lacking.is_empty() {
                 break;
@@ -393,7 +393,7 @@ impl<'a> Driver<'a> {
             (theirs != 0 && room.run(Priority::Live, differs).await?, None);
         while has_more {
             let mut ids;
-            (ids, after) = self.leader.page("waiting", after).await?;
+            (ids, after) = self.leader.page("waiting", self.theirs.log.length, after).await?;
             has_more = after.is_some();
             let keep_unknown = move |room: &mut LiveRoom| {
                 ids.retain(|id| room.position(id).is_none() && !room.is_waiting(id));

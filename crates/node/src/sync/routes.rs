@@ -154,15 +154,19 @@ async fn serve_heads(
 #[derive(Deserialize)]
 struct PageQuery {
     after: Option<EventId>,
+    /// For forward extremities: the length of the log that the asker was told.
+    length: Option<usize>,
 }
 
 async fn serve_extremities(
     State(syncing): State<Syncing>,
     Path(room_id): Path<RoomId>,
-    Query(PageQuery { after }): Query<PageQuery>,
+    Query(PageQuery { after, length }): Query<PageQuery>,
     request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
-    let list = move |reader: Reader| Ok(wire::page_after(reader.forward_extremities(), after));
+    let length = length.unwrap_or(usize::MAX);
+    let list =
+        move |reader: Reader| Ok(wire::page_after(reader.forward_extremities_at(length), after));
     Ok(pack_ids(
         read(&syncing.held(&room_id, &request.origin)?, &request, Priority::Live, list).await?,
     ))
@@ -171,7 +175,7 @@ async fn serve_extremities(
 async fn serve_waiting(
     State(syncing): State<Syncing>,
     Path(room_id): Path<RoomId>,
-    Query(PageQuery { after }): Query<PageQuery>,
+    Query(PageQuery { after, .. }): Query<PageQuery>,
     request: Signed,
 ) -> Result<Vec<u8>, MatrixError> {
     let list = move |reader: Reader| {

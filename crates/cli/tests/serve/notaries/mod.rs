@@ -7,7 +7,7 @@ use std::fs;
 use std::process::Command;
 
 use roomstate_event::{Keys, Pdu, RoomVersion, SigningKey, Template};
-use roomstate_federation::{KeyDocument, escape};
+use roomstate_federation::{KeyDocument, RetiredKey, escape};
 use serde_json::json;
 
 use self::cast::*;
@@ -17,6 +17,24 @@ use crate::replicating::restart;
 
 fn nodes(count: usize) -> Vec<Node> {
     start((0..count).map(|_| Node::new()))
+}
+
+/// A server whose key document is as large as a document may be.
+pub fn with_many_long_key_ids() -> Scripted {
+    let server = Scripted::new();
+    let key = server.key(1).verifying_key();
+    let retired = |count: usize| {
+        let old = |number| RetiredKey { id: format!("ed25519:{number:0200}"), key, expired_ms: 1 };
+        KeyDocument::publishing(
+            &server.key(0),
+            &Vec::from_iter((0..count).map(old)),
+            i64::MAX >> 12,
+        )
+    };
+    // Half of the most that fits leaves room for the notary's signature.
+    let most = (0..12).rev().map(|bits| 1 << bits).find(|count| retired(2 * count).is_some());
+    server.script.lock().unwrap().shown.insert(EVERYBODY.into(), retired(most.unwrap()).unwrap());
+    server
 }
 
 #[test]
@@ -53,8 +71,17 @@ fn a_server_that_shows_each_resident_another_key_and_vanishes_splits_nothing() {
 
 #[test]
 fn joins_under_different_keys_on_both_sides_of_a_partition_reach_everybody() {
-    let own_notaries = nodes(2);
-    let sides = [0, 0, 1, 1].map(|side| Node::new().with("--notary", &own_notaries[side].name));
+    joins_on_both_sides_of_a_partition(nodes(2));
+}
+
+#[test]
+fn joins_on_both_sides_reach_everybody_with_no_notary_in_anybody_s_settings() {
+    joins_on_both_sides_of_a_partition(Vec::new());
+}
+
+fn joins_on_both_sides_of_a_partition(own_notaries: Vec<Node>) {
+    let name = |node: Node, notary: &Node| node.with("--notary", &notary.name);
+    let sides = [0, 0, 1, 1].map(|side| own_notaries.get(side).into_iter().fold(Node::new(), name));
     let mut nodes = start(sides);
     let room_id = room_of(&nodes, Some(&[&nodes[0].name, &nodes[2].name]));
     let (attacker, mut joins) = (Scripted::new(), Vec::new());
@@ -244,6 +271,9 @@ fn a_matrix_server_builds_on_a_key_that_only_it_saw(has_notaries: bool, is_dispu
     assert_eq!(key_status(&nodes[1], &room_id)["wanted"], json!([]));
     if has_notaries {
         assert_lasts(&mut nodes, &room_id, &events);
+    } else {
+        nodes.iter_mut().for_each(restart);
+        assert_agree(&nodes, &room_id, &events);
     }
 }
 

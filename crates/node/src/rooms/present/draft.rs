@@ -1,11 +1,12 @@
 //! New events: from what their author chooses to an unsigned PDU.
 
-use roomstate_event::{EventId, Pdu, Template, server_of};
+use roomstate_event::{EventId, MAX_PREV_EVENTS, Pdu, Template, server_of};
 use roomstate_federation::{now, now_ms};
-use roomstate_room::StateId;
+use roomstate_room::{Position, StateId};
 
 use super::{Joiner, Present, held};
 use crate::JobError;
+use crate::rooms::membership_of;
 
 const MAX_DEPTH: u64 = (1 << 53) - 1;
 
@@ -29,10 +30,50 @@ impl Present<'_> {
         let is_ours = server_of(&draft.sender) == Some(&self.context.settings.name);
         let lacks_something =
             self.has_deferred() || parents.len() > self.memory.parents.chosen().len();
-        match self.draft_on(parents, draft.clone()) {
-            Err(JobError::Forbidden(_)) if is_ours && lacks_something => self.draft_on_merge(draft),
-            outcome => outcome,
+        let mut outcome = self.draft_on(parents.clone(), draft.clone());
+        if matches!(outcome, Err(JobError::Forbidden(_))) && is_ours && lacks_something {
+            outcome = self.draft_on_merge(draft.clone());
         }
+        if matches!(outcome, Err(JobError::Forbidden(_)))
+            && let Some(entry) = self.unmerged_entry(&draft.sender)?
+        {
+            return self.draft_on_entry(parents, entry, draft);
+        }
+        outcome
+    }
+
+    /// The user's last invite or join, if a flood or a fork has kept it out of the chosen parents.
+    fn unmerged_entry(&mut self, user: &str) -> Result<Option<EventId>, JobError> {
+        let (view, room) = self.view()?;
+        let is_theirs = |&event: &Position| {
+            room.key_at(event) == Some(("m.room.member", user)) && room.verdict_at(event).is_ok()
+        };
+        let last = view.merged.others(room.end()).rev().find(is_theirs);
+        let last = last.map(|event| room.event_at(event)).transpose()?;
+        let lets_in =
+            |event: &Pdu| matches!(membership_of(event).as_deref(), Some("invite" | "join"));
+        Ok(last.filter(lets_in).map(|event| event.id()))
+    }
+
+    /// The event on the usual parents and its sender's `entry`. If the slots are full, that takes the
+    /// place of a parent that is neither chosen nor a restriction.
+    fn draft_on_entry(
+        &mut self,
+        mut parents: Vec<EventId>,
+        entry: EventId,
+        draft: Draft,
+    ) -> Result<Pdu, JobError> {
+        let (chosen, restrictions) = (self.parents()?, self.restrictions()?);
+        parents.retain(|id| *id != entry);
+        parents.sort_by_key(|id| (!chosen.contains(id), !restrictions.contains(id)));
+        parents.truncate(MAX_PREV_EVENTS - 1);
+        parents.push(entry);
+        if self.room.is_costly(&parents)? {
+            return Err(JobError::unavailable(
+                "that user's membership is on a branch that is not merged yet",
+            ));
+        }
+        self.draft_on(parents, draft)
     }
 
     /// Like [`draft`](Self::draft), on these parents. The event must be allowed there, and now.

@@ -1,0 +1,254 @@
+//! Hostile events, which a second server of the attacker's delivers by every path. That server is in
+//! the room, and has done nothing wrong itself.
+
+use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template, base64};
+use serde_json::json;
+
+use crate::abusing::{export, send};
+use crate::admitting::{assert_unknown, holds};
+use crate::attacker::Attacker;
+use crate::banning::assert_holds;
+use crate::harness::Node;
+use crate::scene::{MEMBER, Player, Scene};
+
+/// So many small events fit in one gossip message.
+const EVENTS_PER_MESSAGE: usize = 300;
+
+#[derive(Clone, Copy, Debug)]
+enum Path {
+    Send,
+    Copies,
+    Gossip,
+    Backfill,
+    Pull,
+    SendJoin,
+}
+
+const PATHS: [Path; 6] =
+    [Path::Send, Path::Copies, Path::Gossip, Path::Backfill, Path::Pull, Path::SendJoin];
+
+struct Courier {
+    attacker: Attacker,
+    join: Pdu,
+}
+
+impl Courier {
+    fn of(scene: &Scene) -> Self {
+        let attacker = Attacker::new(&scene.room_id);
+        let join = attacker.join(&scene.residents[0]);
+        scene.converge();
+        Self { attacker, join }
+    }
+
+    /// Hands over the events. Where the path allows, a valid message of its own goes last and shows
+    /// that they have been looked at. That message cites the last of them if it `builds_on` them.
+    fn deliver(&self, node: &Node, path: Path, events: &[Pdu], builds_on: bool) {
+        let Self { attacker, join } = self;
+        let with_marker = |events: &[Pdu]| {
+            let parent = events.last().filter(|_| builds_on).unwrap_or(join).id();
+            let mut parents = vec![join.id(), parent];
+            parents.dedup();
+            [events, &[attacker.message(&parents, join, 0)]].concat()
+        };
+        let all = with_marker(events);
+        let marker = &all[all.len() - 1];
+        match path {
+            Path::Send => attacker.send_all(node, &all),
+            Path::Copies => all.chunks(100).for_each(|events| attacker.copy(node, events)),
+            Path::Gossip => {
+                let parts = events.chunks(EVENTS_PER_MESSAGE);
+                parts.for_each(|part| attacker.gossip(node, &with_marker(part)));
+            }
+            Path::Pull => attacker.be_pulled_from(node, &all),
+            Path::Backfill => {
+                attacker.answer_backfill(node, &attacker.message(&[marker.id()], join, 0), &all);
+            }
+            Path::SendJoin => {
+                let on_them = attacker.sign(Template {
+                    event_type: MEMBER.into(),
+                    state_key: Some(attacker.user()),
+                    content: json!({"membership": "join"}).to_string(),
+                    ..attacker.draft(&[marker.id()], join.auth_events(), 0)
+                });
+                attacker.offer_ancestors(&all);
+                for event in events.iter().take(3).chain([&on_them]) {
+                    let _ = attacker.server.send_join(node, event, true);
+                }
+            }
+        }
+    }
+
+    /// Makes new events for each path, and gives them to the residents in turn. Returns all of them.
+    fn deliver_by_every_path(
+        &self,
+        scene: &Scene,
+        builds_on: bool,
+        mut make: impl FnMut(&Node) -> Vec<Pdu>,
+    ) -> Vec<Pdu> {
+        let deliver = |(path, node): (Path, &Node)| {
+            let events = make(node);
+            self.deliver(node, path, &events, builds_on);
+            events
+        };
+        PATHS.into_iter().zip(scene.residents.iter().cycle()).flat_map(deliver).collect()
+    }
+}
+
+/// Three residents, a courier, and a member that has been banned since this join.
+fn with_a_banned_member() -> (Scene, Courier, Attacker, Pdu, EventId) {
+    let scene = Scene::new(3);
+    let (courier, banned) = (Courier::of(&scene), Attacker::new(&scene.room_id));
+    let join = banned.join(&scene.residents[0]);
+    let ban = scene.set_membership(0, &banned.user(), "ban");
+    scene.converge();
+    (scene, courier, banned, join, ban)
+}
+
+fn as_player(attacker: Attacker) -> Player {
+    Player { user: attacker.user(), server: attacker.server }
+}
+
+#[test]
+fn joins_under_keys_that_nobody_else_can_get_split_nothing() {
+    let mut scene = Scene::new(3);
+    let (courier, passer_by) = (Courier::of(&scene), Attacker::new(&scene.room_id));
+    let joins = courier.deliver_by_every_path(&scene, false, |node| {
+        let mut join =
+            serde_json::from_str::<serde_json::Value>(&passer_by.make_join(node).to_json());
+        let join = join.as_mut().unwrap().as_object_mut().unwrap();
+        join.retain(|field, _| field != "hashes" && field != "signatures");
+        let join = Pdu::from_unhashed_json(json!(join).to_string().as_bytes(), RoomVersion::V12);
+        // Its ID is that of the key which this server publishes.
+        vec![join.unwrap().sign(&SigningKey::from_seed(
+            &passer_by.server.name,
+            "a",
+            rand::random(),
+        ))]
+    });
+    drop(passer_by);
+    scene.assert_survives(|scene| {
+        assert!(scene.residents.iter().all(|node| joins.iter().all(|join| !holds(node, join))));
+    });
+}
+
+/// Large power levels, merges of old events, and events under a key that is never published.
+#[test]
+fn a_stranger_s_rejected_events_are_kept_by_nobody_and_stop_nothing() {
+    let mut scene = Scene::new(3);
+    let (courier, stranger) = (Courier::of(&scene), Attacker::new(&scene.room_id));
+    let junk = courier.deliver_by_every_path(&scene, false, |node| stranger.junk(node));
+    drop(stranger);
+    scene.assert_survives(|scene| scene.residents.iter().for_each(|it| assert_unknown(it, &junk)));
+}
+
+#[test]
+fn rejected_events_that_a_member_builds_on_reach_everybody_and_stop_nothing() {
+    let mut scene = Scene::new(3);
+    let (courier, stranger) = (Courier::of(&scene), Attacker::new(&scene.room_id));
+    let junk = courier.deliver_by_every_path(&scene, true, |node| stranger.junk(node).split_off(2));
+    drop(stranger);
+    scene.assert_survives(|scene| {
+        for event in &junk {
+            let holders = scene.residents.iter().filter(|node| holds(node, event)).count();
+            assert!([0, scene.residents.len()].contains(&holders), "{holders} hold {}", event.id());
+        }
+        assert!(holds(&scene.residents[0], &junk[0]));
+    });
+}
+
+#[test]
+fn backdated_forks_do_not_undo_a_ban() {
+    let (mut scene, courier, banned, join, ban) = with_a_banned_member();
+    let forks = courier.deliver_by_every_path(&scene, true, |_| {
+        let next = |last: &Pdu| Some(banned.message(&[last.id()], &join, 0));
+        std::iter::successors(Some(join.clone()), next).skip(1).take(1100).collect()
+    });
+    assert!(holds(&scene.residents[0], &forks[1099]));
+    let banned = as_player(banned);
+    scene.assert_survives(|scene| assert_holds(scene, &banned, ban));
+}
+
+#[test]
+fn siblings_from_before_a_ban_do_not_crowd_it_out() {
+    let (mut scene, courier, banned, join, ban) = with_a_banned_member();
+    let siblings = courier.deliver_by_every_path(&scene, true, |_| {
+        Vec::from_iter((0..100).map(|_| banned.message(&[join.id()], &join, 0)))
+    });
+    assert!(holds(&scene.residents[0], &siblings[0]));
+    let banned = as_player(banned);
+    scene.assert_survives(|scene| assert_holds(scene, &banned, ban));
+}
+
+#[test]
+fn the_current_state_outlasts_16400_soft_failed_siblings() {
+    let (mut scene, courier, banned, join, ban) = with_a_banned_member();
+    let siblings = Vec::from_iter((0..16_400).map(|_| banned.message(&[join.id()], &join, 0)));
+    courier.deliver(&scene.residents[0], Path::Pull, &siblings, false);
+    let banned = as_player(banned);
+    scene.assert_survives(|scene| assert_holds(scene, &banned, ban));
+}
+
+#[test]
+fn junk_under_thousands_of_unknown_keys_keeps_no_newcomer_out() {
+    let mut scene = Scene::new(3);
+    let (courier, stranger) = (Courier::of(&scene), Attacker::new(&scene.room_id));
+    // The name of this origin sorts before every newcomer's.
+    let junk = |count: usize| {
+        let sign = |_| {
+            let key =
+                SigningKey::from_seed("127.0.0.1:1", &rand::random::<u32>().to_string(), [1; 32]);
+            let draft = stranger.draft(&[courier.join.id()], &[], 0);
+            let draft = Template { sender: "@a:127.0.0.1:1".into(), ..draft };
+            draft.build(RoomVersion::V12).unwrap().sign(&key)
+        };
+        Vec::from_iter((0..count).map(sign))
+    };
+    junk(5000).chunks(100).for_each(|events| stranger.copy(&scene.residents[0], events));
+    courier.deliver_by_every_path(&scene, false, |_| junk(200));
+    scene.assert_survives(|_| ());
+}
+
+/// Checking each invite again under each key of the new offer took a hundred times as long as
+/// taking the invites in. Both times are this machine's, so its speed does not matter.
+#[test]
+#[cfg(target_os = "linux")]
+fn third_party_invites_under_a_reissued_token_make_no_costly_merge() {
+    let mut scene = Scene::new(3);
+    let (courier, member) = (Courier::of(&scene), scene.add_player());
+    let identity_server = |number: usize| {
+        SigningKey::from_seed(
+            "id.example",
+            "0",
+            std::array::from_fn(|at| (number >> (at % 2 * 8)) as u8),
+        )
+    };
+    let offer = |numbers: std::ops::Range<usize>| {
+        let key =
+            |number| json!({"public_key": identity_server(number).verifying_key().to_string()});
+        json!({"public_keys": Vec::from_iter(numbers.map(key))})
+    };
+    let (mut sketch, token) = (scene.sketch(0), ("m.room.third_party_invite", Some("token")));
+    let (key, fork) =
+        (identity_server(0), sketch.write(&member, &sketch.room.heads(), token, offer(0..1)));
+    let last_invite = (0..1000).fold(fork, |last, number| {
+        let user = format!("@{number}:far.invalid");
+        let mut signed = json!({"mxid": user, "token": "token"});
+        let signature = base64::encode(key.sign(signed.to_string().as_bytes()));
+        signed["signatures"] = json!({"id.example": {key.key_id(): signature}});
+        let content = json!({"membership": "invite", "third_party_invite": {"signed": signed}});
+        sketch.write(&member, &[last], (MEMBER, Some(&user)), content)
+    });
+    let node = &scene.residents[0];
+    let idle = node.processor_time();
+    courier.deliver(node, Path::Send, &sketch.take_unsent(), true);
+    scene.converge();
+    let with_invites = node.processor_time();
+
+    let reissue = sketch.write(&member, &[fork], token, offer(1..1051));
+    sketch.write(&member, &[last_invite, reissue], ("m.room.message", None), json!({}));
+    send(&courier.attacker.server, node, &sketch.take_unsent()).unwrap();
+    scene.converge();
+    assert!(node.processor_time() - with_invites < 10 * (with_invites - idle));
+    assert!(export(node, &scene.room_id).len() > 1002);
+    scene.assert_survives(|_| ());
+}
