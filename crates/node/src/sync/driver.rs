@@ -62,9 +62,15 @@ impl Driver {
     }
 
     async fn recall_residents(&self) {
-        let list = |room: &mut LiveRoom| Ok(Vec::from_iter(join_contacts(room).cloned()));
+        let list = |room: &mut LiveRoom| {
+            let recall = |(name, is_chosen): (&ServerName, bool)| match is_chosen {
+                true => Input::Chosen(name.clone()),
+                false => Input::Introduced(name.clone()),
+            };
+            Ok(Vec::from_iter(join_contacts(room).map(recall)))
+        };
         let stored = self.sync.room.run_admitted(Priority::Live, 1, list).await;
-        stored.into_iter().flatten().for_each(|name| self.sync.tell(Input::Introduced(name)));
+        stored.into_iter().flatten().for_each(|input| self.sync.tell(input));
     }
 
     /// Starts over when the room has a new reason to catch up, since earlier syncs then say nothing.

@@ -62,6 +62,9 @@ impl RoomSync {
         name: &ServerName,
         referrer: Option<&str>,
     ) -> Result<(), JobError> {
+        if referrer.is_none() {
+            self.tell(Input::Chosen(name.clone()));
+        }
         let (contact, referrer) = (name.into(), referrer.map(Into::into));
         let add = move |room: &mut LiveRoom| Ok(add_join_contact(room, contact, referrer)?);
         self.room.run_admitted(Priority::Live, 1, add).await?;

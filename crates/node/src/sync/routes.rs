@@ -61,10 +61,10 @@ impl Syncing {
         })
     }
 
-    fn admit_to_history(&self, name: &ServerName) -> Result<(), JobError> {
+    fn admit_to_history(&self, request: &Signed) -> Result<(), JobError> {
         let is_in_demand = self.host().is_witness_in_demand();
-        if self.context().settings.is_replica(name)
-            || self.readers.lock().admit(now(), name, is_in_demand, &TIMERS)
+        if self.context().settings.is_replica(&request.origin)
+            || self.readers.lock().admit(now(), &request.sender(), is_in_demand, &TIMERS)
         {
             return Ok(());
         }
@@ -209,7 +209,7 @@ async fn serve_log(
     };
     if priority == Priority::Bulk {
         read(&room, &request, Priority::Live, |_| Ok(())).await?;
-        syncing.admit_to_history(&request.origin)?;
+        syncing.admit_to_history(&request)?;
     }
     let list = move |mut reader: Reader| {
         let positions = (from..to.min(reader.tally().length))
@@ -239,7 +239,7 @@ async fn serve_packed(
     let places = match priority {
         Priority::Backlog => Some(&syncing.backlogs),
         Priority::Bulk => {
-            syncing.admit_to_history(&request.origin).map(|()| Some(&syncing.uploads))?
+            syncing.admit_to_history(&request).map(|()| Some(&syncing.uploads))?
         }
         _ => None,
     };

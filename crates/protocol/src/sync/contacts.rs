@@ -32,6 +32,9 @@ pub struct Contacts(pub(super) BTreeMap<ServerName, Contact>);
 
 pub(super) struct Contact {
     pub is_replica: bool,
+    /// Our operator has chosen it. It is never replaced, so no number of hostile names can make up
+    /// all of our contacts.
+    pub is_chosen: bool,
     /// We know it only from the room's state, which does not say whether it is a resident.
     pub is_guess: bool,
     pub cursor: Option<Cursor>,
@@ -119,7 +122,7 @@ impl Contacts {
     }
 
     fn least_useful(&self, random: &mut Random) -> Option<ServerName> {
-        let is_idle = |it: &Contact| !it.is_replica && !it.is_partner() && !it.is_syncing;
+        let is_idle = |it: &Contact| !it.is_replica && !it.is_chosen && !it.is_partner() && !it.is_syncing;
         let lost = Vec::from_iter(self.named(|it| is_idle(it) && it.lost_at.is_some()));
         if lost.len() > MAX_LOST {
             return lost.into_iter().min_by_key(|name| self.0[name].lost_at);
@@ -190,6 +193,7 @@ impl Contact {
     fn new(timers: &Timers) -> Self {
         Self {
             is_replica: false,
+            is_chosen: false,
             is_guess: false,
             cursor: None,
             outcome: None,

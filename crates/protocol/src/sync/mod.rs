@@ -32,6 +32,8 @@ use crate::readiness::{Need, Outcome};
 pub enum Input {
     /// Somebody has named a server that may hold the room.
     Introduced(ServerName),
+    /// Our operator has chosen this server, as a witness or as the contact of a join.
+    Chosen(ServerName),
     /// A server that holds the room has shown itself alive.
     HeardFrom {
         /// The server.

@@ -3,9 +3,12 @@
 //! Every newcomer knows the popular servers. Turning most of them away sends them to the idle ones.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
 use roomstate_event::ServerName;
 
+use crate::admission::Sender;
+use crate::budget::NAMES_PER_ADDRESS;
 use crate::{Now, Time, Timers};
 
 const MAX_READERS: usize = 8;
@@ -23,14 +26,17 @@ struct Asker {
     /// When it got its place, or was first turned away.
     since: Time,
     asked_at: Time,
+    address: Option<IpAddr>,
 }
 
 impl Readers {
     /// Whether a server has a place, or gets one. A witness that `is_in_demand` has only one.
-    pub fn admit(&mut self, now: Now, name: &str, is_in_demand: bool, timers: &Timers) -> bool {
+    /// Names are free, so one address gets only a few.
+    pub fn admit(&mut self, now: Now, reader: &Sender, is_in_demand: bool, timers: &Timers) -> bool {
+        let (name, address) = (reader.name.as_str(), reader.address);
         let (most, new) = (
             if is_in_demand { 1 } else { MAX_READERS },
-            Asker { since: now.time, asked_at: now.time },
+            Asker { since: now.time, asked_at: now.time, address },
         );
         while self.places.len() > most {
             remove_least(&mut self.places, |it| it.since);
@@ -40,7 +46,10 @@ impl Readers {
             return true;
         }
         self.places.retain(|_, place| now.since(place.asked_at) < timers.reader_silence);
-        if self.places.len() == most {
+        let neighbours = self.places.values().filter(|it| address.is_some() && it.address == address);
+        if neighbours.count() >= NAMES_PER_ADDRESS as usize {
+            return false;
+        } else if self.places.len() == most {
             let waiter = self.waiting.entry(name.into()).or_insert(new);
             waiter.asked_at = now.time;
             if now.since(waiter.since) < timers.reader_wait {
@@ -70,7 +79,7 @@ mod tests {
 
     fn admit(readers: &mut Readers, name: impl ToString, is_in_demand: bool, second: u64) -> bool {
         let now = Now::default() + Duration::from_secs(second);
-        readers.admit(now, &name.to_string(), is_in_demand, &Timers::DEFAULT)
+        readers.admit(now, &name.to_string().into(), is_in_demand, &Timers::DEFAULT)
     }
 
     #[test]
@@ -81,6 +90,17 @@ mod tests {
         assert!((1..MAX_READERS).all(|reader| admit(readers, reader, false, 5)));
         assert!(admit(readers, "late", false, 10));
         assert!(!admit(readers, 0, false, 10));
+    }
+
+    #[test]
+    fn many_names_at_one_address_leave_places_for_others() {
+        let readers = &mut Readers::default();
+        let is_let_in = |name: &usize| {
+            let reader = Sender { name: name.to_string().into(), address: Some([10, 0, 0, 1].into()) };
+            readers.admit(Now::default(), &reader, false, &Timers::DEFAULT)
+        };
+        assert_eq!((0..1000).filter(is_let_in).count(), 2);
+        assert!(admit(readers, "other", false, 0));
     }
 
     #[test]

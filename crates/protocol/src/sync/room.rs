@@ -24,6 +24,9 @@ const EXPLORING_ROUNDS: u32 = 3;
 /// One round in so many tries a contact that was lost, and one tries a server from the room's
 /// state.
 const SEARCHING_ROUNDS: u32 = 4;
+/// Among many contacts, one round in so many asks one that our operator has chosen. All the others
+/// may be hostile. Those that are chosen are popular, so it must not be often.
+const CHOSEN_ROUNDS: u32 = 16;
 /// The number of contacts that share the fetching with a pull's leader.
 const HELPERS: usize = 3;
 
@@ -83,6 +86,7 @@ impl RoomSync {
             matches!(input, Input::Synced(_) | Input::JoinedServers { .. } | Input::Timeout);
         match input {
             Input::Introduced(name) => drop(self.add(&name)),
+            Input::Chosen(name) => self.add(&name).into_iter().for_each(|it| it.is_chosen = true),
             Input::HeardFrom { name, has_news } => {
                 self.add(&name);
                 let contact = self.contacts.0.get_mut(&name);
@@ -225,7 +229,8 @@ impl RoomSync {
     fn pass_lease_on(&mut self) {
         let contacts = &mut self.contacts.0;
         self.transfers.retain(|name| contacts.contains_key(name));
-        for name in self.transfers.pass_on(self.now, &self.timers, |name| contacts[name].is_replica)
+        let trust = |name: &ServerName| (contacts[name].is_replica, contacts[name].is_chosen);
+        for name in self.transfers.pass_on(self.now, &self.timers, trust)
         {
             contacts.entry(name).and_modify(|it| it.is_urgent = true);
         }
@@ -296,6 +301,10 @@ impl RoomSync {
         }
         let replica = self.any_due(|it| it.is_replica && !it.is_sharing());
         self.start_sync(replica);
+        if self.contacts.0.len() >= MAX_CONTACTS && self.random.random_ratio(1, CHOSEN_ROUNDS) {
+            let chosen = self.any_due(|it| it.is_chosen);
+            self.start_sync(chosen);
+        }
         if partners.is_empty() || self.random.random_ratio(1, SEARCHING_ROUNDS) {
             self.search();
         }
@@ -338,7 +347,7 @@ impl RoomSync {
             || self.transfers.holder() == Some(name)
             || match self.is_in_background {
                 true => busy < BACKGROUND_SYNCS_AT_ONCE && !self.transfers.is_delivering(),
-                false => busy < SYNCS_AT_ONCE,
+                false => busy < SYNCS_AT_ONCE || contact.is_chosen,
             }
     }
 

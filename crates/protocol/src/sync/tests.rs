@@ -88,6 +88,22 @@ fn a_room_whose_other_servers_have_vanished_stops_consulting_them() {
 }
 
 #[test]
+fn no_number_of_hostile_members_cuts_a_room_off_from_the_contact_of_its_join() {
+    for hostile in [Some(RESIDENT), None] {
+        let mut bench = Bench::new(&[], &[], None);
+        let answer = |name: &str| if name == "honest" { Some(RESIDENT) } else { hostile };
+        bench.tell(Input::Chosen("honest".into()));
+        for number in 0..3000 {
+            bench.tell(Input::HeardFrom { name: format!("hostile{number}").into(), has_news: true });
+            bench.run(u64::from(number % 10 == 0), answer);
+        }
+        bench.asked.clear();
+        bench.run(120, answer);
+        assert!(bench.asked.contains(&"honest".into()));
+    }
+}
+
+#[test]
 fn servers_that_stall_do_not_keep_a_room_from_its_replicas() {
     let mut bench = Bench::new(&["replica"], &[], None);
     for number in 0..1000 {

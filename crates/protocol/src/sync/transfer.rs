@@ -82,11 +82,12 @@ impl Transfers {
 
     /// Gives a free lease to the next server, and returns all that were waiting. The others are
     /// to be compared with again, since the last transfer may have brought all that they had.
-    pub fn pass_on(
+    /// Among those that have had no turn, a higher `trust` goes first.
+    pub fn pass_on<Trust: Ord>(
         &mut self,
         now: Now,
         timers: &Timers,
-        is_replica: impl Fn(&ServerName) -> bool,
+        trust: impl Fn(&ServerName) -> Trust,
     ) -> Vec<ServerName> {
         self.last_turns.retain(|_, turn| now.since(turn.ended) < timers.transfer_memory);
         let waiting = std::mem::take(&mut self.waiting);
@@ -94,7 +95,7 @@ impl Transfers {
         let fastest =
             waiting.keys().filter(|name| speed(*name).is_some()).max_by_key(|name| speed(*name));
         let untried = waiting.iter().filter(|(name, _)| speed(*name).is_none());
-        let untried = untried.min_by_key(|(name, since)| (Reverse(is_replica(name)), **since));
+        let untried = untried.min_by_key(|(name, since)| (Reverse(trust(name)), **since));
         let untried = untried.map(|(name, _)| name);
         let is_trial = !self.was_trial || fastest.is_none_or(|name| speed(name) == Some(0));
         let next = if is_trial { untried.or(fastest) } else { fastest }.cloned();

@@ -39,9 +39,9 @@ impl Roles {
     }
 }
 
-/// The residents that our join has named.
-pub(crate) fn join_contacts(room: &LiveRoom) -> impl Iterator<Item = &ServerName> {
-    room.door.roles.join_contacts.keys()
+/// The residents that our join has named, and whether our operator has chosen each.
+pub(crate) fn join_contacts(room: &LiveRoom) -> impl Iterator<Item = (&ServerName, bool)> {
+    room.door.roles.join_contacts.iter().map(|(name, referrer)| (name, referrer.is_none()))
 }
 
 /// Lets a resident bring the room's history, and later events too if it has no user in the room.
