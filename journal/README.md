@@ -76,6 +76,8 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [sealed-and-step-frames.md](sealed-and-step-frames.md): what steps without witnesses cost a member, why they were removed, and three bugs that measuring found.
 - [unmerged-events.md](unmerged-events.md): why timelines lost and delayed the messages of a burst, and seals that cost a witness no merge.
 - [members-beside-synapse.md](members-beside-synapse.md): passing Synapse's requests on with its own signature, and invites that hold up no other event.
+- [asking-strangers.md](asking-strangers.md): why a room asks only servers that it knows to belong, and the other failures that 20,000 hostile seeds found.
+- [charging-every-request.md](charging-every-request.md): a budget that no handler can forget, and why a greedy address is paused and not refused.
 - [members-under-attack.md](members-under-attack.md): why only witnesses can refuse a member's event, and the work that strangers got for free.
 - [ruma-on-the-wire.md](ruma-on-the-wire.md): ruma's types for Matrix's requests and responses, and the three places where they do not fit.
 - [two-join-events.md](two-join-events.md): a second template that is known to work, the times that witnesses sign, and a slower join at the heal.

@@ -22,4 +22,12 @@ by mixing old heads with new events, and that empty or repeated lists would pani
 The price of the first fix is that a refused event holds up a member's later ones while too few witnesses answer. The price of the third
 is that a member misses the redactions of a moderator who has left during the same gap. Judging a gap's page as a new frame would close the
 whole class, but would hide all that anybody said before leaving. That was not built.
+**A banned feeder, a second time.** Any server that sent heartbeats counted as the feeder, and got the member's messages. Now it must have proven
+fresh heads. That is not enough in a quiet room, where the ban is itself the fresh head, and its target may read it. A member cannot look up whether a
+*server* is in the room, since the state is keyed by user. Distrusting each server that has had a user banned would, in time, distrust every large one.
+So after such an event the member's next event goes to the witnesses alone, and a feed that brings it back has shown that it may read the room.
+
+Believing an empty page only from a witness was considered and not built. A new member gets an empty page whenever a frame cites an event from before
+its join, so that would send much of a storm's paging to the most popular witnesses.
+
 [SECURITY.md](../SECURITY.md#what-it-can-do-to-a-member) lists what is still open. Those points come from reading the code.

@@ -238,9 +238,7 @@ async fn serve_packed(
     }
     let places = match priority {
         Priority::Backlog => Some(&syncing.backlogs),
-        Priority::Bulk => {
-            syncing.admit_to_history(&request).map(|()| Some(&syncing.uploads))?
-        }
+        Priority::Bulk => syncing.admit_to_history(&request).map(|()| Some(&syncing.uploads))?,
         _ => None,
     };
     let place = places.map(|places| places.try_acquire()).transpose();

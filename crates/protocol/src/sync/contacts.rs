@@ -122,7 +122,8 @@ impl Contacts {
     }
 
     fn least_useful(&self, random: &mut Random) -> Option<ServerName> {
-        let is_idle = |it: &Contact| !it.is_replica && !it.is_chosen && !it.is_partner() && !it.is_syncing;
+        let is_idle =
+            |it: &Contact| !it.is_replica && !it.is_chosen && !it.is_partner() && !it.is_syncing;
         let lost = Vec::from_iter(self.named(|it| is_idle(it) && it.lost_at.is_some()));
         if lost.len() > MAX_LOST {
             return lost.into_iter().min_by_key(|name| self.0[name].lost_at);

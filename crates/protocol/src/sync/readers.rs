@@ -32,7 +32,13 @@ struct Asker {
 impl Readers {
     /// Whether a server has a place, or gets one. A witness that `is_in_demand` has only one.
     /// Names are free, so one address gets only a few.
-    pub fn admit(&mut self, now: Now, reader: &Sender, is_in_demand: bool, timers: &Timers) -> bool {
+    pub fn admit(
+        &mut self,
+        now: Now,
+        reader: &Sender,
+        is_in_demand: bool,
+        timers: &Timers,
+    ) -> bool {
         let (name, address) = (reader.name.as_str(), reader.address);
         let (most, new) = (
             if is_in_demand { 1 } else { MAX_READERS },
@@ -46,7 +52,8 @@ impl Readers {
             return true;
         }
         self.places.retain(|_, place| now.since(place.asked_at) < timers.reader_silence);
-        let neighbours = self.places.values().filter(|it| address.is_some() && it.address == address);
+        let neighbours =
+            self.places.values().filter(|it| address.is_some() && it.address == address);
         if neighbours.count() >= NAMES_PER_ADDRESS as usize {
             return false;
         } else if self.places.len() == most {
@@ -96,7 +103,8 @@ mod tests {
     fn many_names_at_one_address_leave_places_for_others() {
         let readers = &mut Readers::default();
         let is_let_in = |name: &usize| {
-            let reader = Sender { name: name.to_string().into(), address: Some([10, 0, 0, 1].into()) };
+            let reader =
+                Sender { name: name.to_string().into(), address: Some([10, 0, 0, 1].into()) };
             readers.admit(Now::default(), &reader, false, &Timers::DEFAULT)
         };
         assert_eq!((0..1000).filter(is_let_in).count(), 2);

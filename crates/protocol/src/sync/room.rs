@@ -230,8 +230,7 @@ impl RoomSync {
         let contacts = &mut self.contacts.0;
         self.transfers.retain(|name| contacts.contains_key(name));
         let trust = |name: &ServerName| (contacts[name].is_replica, contacts[name].is_chosen);
-        for name in self.transfers.pass_on(self.now, &self.timers, trust)
-        {
+        for name in self.transfers.pass_on(self.now, &self.timers, trust) {
             contacts.entry(name).and_modify(|it| it.is_urgent = true);
         }
     }

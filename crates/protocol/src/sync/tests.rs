@@ -94,7 +94,8 @@ fn no_number_of_hostile_members_cuts_a_room_off_from_the_contact_of_its_join() {
         let answer = |name: &str| if name == "honest" { Some(RESIDENT) } else { hostile };
         bench.tell(Input::Chosen("honest".into()));
         for number in 0..3000 {
-            bench.tell(Input::HeardFrom { name: format!("hostile{number}").into(), has_news: true });
+            bench
+                .tell(Input::HeardFrom { name: format!("hostile{number}").into(), has_news: true });
             bench.run(u64::from(number % 10 == 0), answer);
         }
         bench.asked.clear();

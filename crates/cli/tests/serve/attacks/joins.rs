@@ -110,7 +110,7 @@ fn an_invite_or_a_join_that_a_flood_keeps_unmerged_still_counts() {
 fn members_with_many_long_key_ids_do_not_stop_a_join_on_history() {
     let mut scene = Scene::new(3);
     for _ in 0..5 {
-        let member = crate::notaries::with_many_long_key_ids();
+        let member = crate::notaries::with_a_document_of(16_000);
         member.join(&scene.residents[0], &scene.room_id, "bo", [0, 0]);
     }
     scene.assert_survives(|scene| {

@@ -7,7 +7,7 @@ use std::fs;
 use std::process::Command;
 
 use roomstate_event::{Keys, Pdu, RoomVersion, SigningKey, Template};
-use roomstate_federation::{KeyDocument, RetiredKey, escape};
+use roomstate_federation::{KeyDocument, RetiredKey, escape, now_ms};
 use serde_json::json;
 
 use self::cast::*;
@@ -19,21 +19,21 @@ fn nodes(count: usize) -> Vec<Node> {
     start((0..count).map(|_| Node::new()))
 }
 
-/// A server whose key document is as large as a document may be.
-pub fn with_many_long_key_ids() -> Scripted {
+/// A server whose key document has so many long key IDs that it has this size.
+pub fn with_a_document_of(bytes: usize) -> Scripted {
     let server = Scripted::new();
-    let key = server.key(1).verifying_key();
-    let retired = |count: usize| {
-        let old = |number| RetiredKey { id: format!("ed25519:{number:0200}"), key, expired_ms: 1 };
-        KeyDocument::publishing(
-            &server.key(0),
-            &Vec::from_iter((0..count).map(old)),
-            i64::MAX >> 12,
-        )
+    let with_ids = |last_id_bytes: usize| {
+        let lengths = std::iter::repeat_n(200, bytes / 300 - 2).chain([last_id_bytes]);
+        let retire = |(number, length)| RetiredKey {
+            id: format!("ed25519:{number:0length$}"),
+            key: server.key(1).verifying_key(),
+            expired_ms: 1,
+        };
+        let retired = Vec::from_iter(lengths.enumerate().map(retire));
+        KeyDocument::publishing(&server.key(0), &retired, now_ms() + 86_400_000).unwrap()
     };
-    // Half of the most that fits leaves room for the notary's signature.
-    let most = (0..12).rev().map(|bits| 1 << bits).find(|count| retired(2 * count).is_some());
-    server.script.lock().unwrap().shown.insert(EVERYBODY.into(), retired(most.unwrap()).unwrap());
+    let document = with_ids(100 + bytes - with_ids(100).json().len());
+    server.script.lock().unwrap().shown.insert(EVERYBODY.into(), document);
     server
 }
 
