@@ -88,7 +88,8 @@ impl Budget {
         let share =
             Cost { time: cost.time / RELAY_DIVISOR, bytes: cost.bytes / RELAY_DIVISOR as usize };
         self.charge(now, sender, share);
-        if matches!(source, Source::Gossiped(_)) {
+        // The origin has been refused nothing, so its debt would have no bound.
+        if matches!(source, Source::Gossiped(_)) && self.wait(now, &origin.into()).is_none() {
             self.charge(now, &origin.into(), cost);
         }
     }
@@ -158,7 +159,8 @@ mod tests {
             }
             now = now + Duration::from_secs(1);
         }
-        assert!(budget.wait(now, &"hostile".into()).is_some());
+        let debt = budget.turn(now, &"hostile".into()).since(now);
+        assert!(debt >= BURST && debt < 2 * BURST, "{debt:?}");
         assert_eq!(budget.wait(now, &"honest".into()), None);
     }
 

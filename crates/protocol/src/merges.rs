@@ -44,6 +44,8 @@ pub struct Request {
     pub need: Need,
     /// The server that signed the event, or asked the question.
     pub origin: Sender,
+    /// The server that delivered the event, if that is another one which has a budget.
+    pub relay: Option<Sender>,
     /// The events to merge.
     pub parents: Vec<EventId>,
 }
@@ -143,7 +145,7 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     fn request(lane: Lane, need: Need, origin: &str) -> Request {
-        Request { lane, need, origin: origin.into(), parents: Vec::new() }
+        Request { lane, need, origin: origin.into(), relay: None, parents: Vec::new() }
     }
 
     #[test]

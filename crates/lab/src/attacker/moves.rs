@@ -247,6 +247,7 @@ impl Channel<'_> {
         };
         let courier = other.unwrap_or(self.identity);
         let path = match pick(&style.paths, random) {
+            _ if is_shut_out && random.random() => Path::Send,
             Path::Gossip if !courier.can_gossip => Path::Pull,
             path => path,
         };
@@ -261,6 +262,11 @@ impl Channel<'_> {
         let victims = attacker.target.victims.iter().filter(|it| to_all || *it == self.victim);
         for victim in victims {
             Channel { attacker, identity: courier, victim }.deliver(&events, path, random).await;
+        }
+        // A name that was shut out looks whether that has changed.
+        if is_shut_out {
+            self.pull().await;
+            self.join(party, Path::SendJoin).await;
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use rand::seq::IteratorRandom;
+use roomstate_event::ServerName;
 use roomstate_federation::{HostPort, now, sleep_until};
 use roomstate_protocol::readiness::Need;
 use roomstate_protocol::sync::{Action, Input, Report};

@@ -20,7 +20,7 @@ use super::room::RoomSync;
 use super::sources::{Chunk, Sources};
 use super::{Syncing, TIMERS, log, offer};
 use crate::keys::Verified;
-use crate::rooms::{add_join_contact, is_in_room, role_as_source};
+use crate::rooms::{add_join_contact, is_in_room, role_as_source, take_over_debts};
 use crate::{Delivery, JobError, LiveRoom, Priority, Source};
 use roomstate_protocol::admission::Role;
 
@@ -242,8 +242,9 @@ impl<'a> Driver<'a> {
 
     async fn compare(&self, lists_all: bool) -> Result<Answer, StepError> {
         let heads = self.theirs.heads.clone();
-        let theirs = self.theirs.log;
+        let (theirs, leader) = (self.theirs.log, self.leader.name.into());
         let compare = move |room: &mut LiveRoom| {
+            take_over_debts(room, &leader, &heads)?;
             // Postponed events are not in our log yet, so its digest says nothing of what we lack.
             let is_comparable = room.postponed().is_empty() || room.require_caught_up().is_err();
             Ok((keep_lacking(room, heads), if is_comparable { log::tally(room) } else { theirs }))
@@ -262,7 +263,12 @@ impl<'a> Driver<'a> {
     }
 
     async fn lacking(&self, ids: Vec<EventId>) -> Result<Vec<EventId>, JobError> {
-        self.sync.room.run(priority(ids.len()), move |room| Ok(keep_lacking(room, ids))).await
+        let (priority, leader) = (priority(ids.len()), self.leader.name.into());
+        let filter = move |room: &mut LiveRoom| {
+            take_over_debts(room, &leader, &ids)?;
+            Ok(keep_lacking(room, ids))
+        };
+        self.sync.room.run(priority, filter).await
     }
 
     async fn request_transfer(&self) -> Result<Answer, JobError> {

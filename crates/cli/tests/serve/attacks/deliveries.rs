@@ -8,7 +8,7 @@ use crate::abusing::{export, send};
 use crate::admitting::{assert_unknown, holds};
 use crate::attacker::Attacker;
 use crate::banning::assert_holds;
-use crate::harness::Node;
+use crate::harness::{Node, eventually};
 use crate::scene::{MEMBER, Player, Scene};
 
 /// So many small events fit in one gossip message.
@@ -251,4 +251,30 @@ fn third_party_invites_under_a_reissued_token_make_no_costly_merge() {
     assert!(node.processor_time() - with_invites < 10 * (with_invites - idle));
     assert!(export(node, &scene.room_id).len() > 1002);
     scene.assert_survives(|_| ());
+}
+
+#[test]
+fn a_deliverer_s_debt_holds_up_nothing_that_an_honest_server_has_built_on() {
+    let mut scene = Scene::new(3);
+    let (debtor, courier) = (Courier::of(&scene), Courier::of(&scene));
+    let (debtor, debtor_s_join, node) = (&debtor.attacker, &debtor.join, &mut scene.residents[1]);
+    // At this rate, two large events make a long debt.
+    node.arguments.extend(["--set".into(), "limits.sender_kib_per_s=1".into()]);
+    scene.restart_all();
+    let [honest, victim, _] = &scene.residents[..] else { panic!() };
+    let trigger = courier.attacker.message(&[courier.join.id()], &courier.join, 0);
+    // This one is rejected, so that no gossip brings it a second time.
+    let stuck = debtor.sign(debtor.draft(&[trigger.id()], &[debtor_s_join.id(), trigger.id()], 0));
+    let citing = debtor.message(&[stuck.id()], debtor_s_join, 0);
+    send(&debtor.server, victim, &[stuck.clone(), citing.clone()]).unwrap();
+    let large = debtor.message(&[EventId::from_bytes([7; 32])], debtor_s_join, 64_000);
+    let nearly_all = debtor.message(&[EventId::from_bytes([8; 32])], debtor_s_join, 55_000);
+    send(&debtor.server, victim, &[nearly_all, large]).unwrap();
+
+    courier.deliver(honest, Path::Send, &[trigger, stuck, citing], true);
+    let built = scene.say(0);
+    eventually(|| victim.get(&scene.path(&format!("state/{built}"))).status == 200);
+    // The debt of two minutes is not paid off yet.
+    let late = debtor.message(&[debtor_s_join.id()], debtor_s_join, 0);
+    assert!(send(&debtor.server, victim, &[late]).is_err());
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use roomstate_event::{EventId, RoomId};
 use roomstate_federation::now;
-use roomstate_protocol::admission::Sender;
+use roomstate_protocol::admission::{Sender, Source};
 use roomstate_protocol::budget::Cost;
 use roomstate_protocol::merges::{Lane, Need, Request};
 use roomstate_room::Detached;
@@ -24,7 +24,8 @@ impl LiveRoom {
         if !is_needed(self, parents)? {
             return Ok(());
         }
-        let retry_after = ask(self, parents, asker, Need::Question)?.max(TIMERS.large_merge);
+        let retry_after =
+            ask(self, parents, (asker, None), Need::Question)?.max(TIMERS.large_merge);
         Err(JobError::Overloaded { reason: "large merges take turns".into(), retry_after })
     }
 }
@@ -38,14 +39,17 @@ pub(super) fn is_needed(room: &mut LiveRoom, parents: &[EventId]) -> Result<bool
 pub(super) fn ask(
     room: &mut LiveRoom,
     parents: &[EventId],
-    origin: Sender,
+    (origin, relay): (Sender, Option<Sender>),
     need: Need,
 ) -> Result<Duration, JobError> {
     let lane = if room.is_costly(parents)? { Lane::Ancient } else { Lane::Ordinary };
-    if let Some(wait) = room.context.budget.lock().wait(now().time, &origin) {
+    // An event's deliverer has passed its budget already. Its origin's must not count, or that could
+    // run up a debt here and so stop all that others have built on the event.
+    let wait = room.context.budget.lock().wait(now().time, &origin);
+    if let Some(wait) = wait.filter(|_| need == Need::Question) {
         return Ok(wait);
     }
-    let request = Request { lane, need, origin, parents: parents.to_vec() };
+    let request = Request { lane, need, origin, relay, parents: parents.to_vec() };
     let wait = room.door.lanes.ask(now().time, request);
     if room.door.lanes.has_next() {
         room.door.wake_at(Some(now().time));
@@ -90,7 +94,16 @@ impl Begun {
         move |room: &mut LiveRoom| {
             room.require_incarnation(incarnation)?;
             room.door.lanes.end(now().time, &request, took, &TIMERS);
-            room.context.charge(&request.origin, Cost { time: took, bytes: 0 });
+            let cost = Cost { time: took, bytes: 0 };
+            match request.relay {
+                Some(relay) => room.context.budget.lock().charge_event(
+                    now().time,
+                    &Source::Gossiped(relay),
+                    &request.origin.name,
+                    cost,
+                ),
+                None => room.context.charge(&request.origin, cost),
+            }
             room.door.turns.retain(|_, turn| *turn != Turn::AfterMerge);
             room.door.wake_at(Some(now().time));
             room.door.merges_adopted += 1;

@@ -41,14 +41,24 @@ pub(super) struct Entry {
     pub is_acknowledged: bool,
     /// The event of a server outside the room is dropped if it turns out to be rejected.
     pub must_be_accepted: bool,
+    /// A server that has resolved the event, and pays for its time in the sender's place.
+    #[serde(skip)]
+    pub sponsor: Option<Sender>,
+}
+
+impl Entry {
+    /// Whose budget the event waits for.
+    pub fn payer(&self) -> &Sender {
+        self.sponsor.as_ref().unwrap_or(&self.sender)
+    }
 }
 
 pub(super) struct Ledger {
     context: Arc<Context>,
     /// Each entry, with the time at which it expires unless it is acknowledged.
     entries: BTreeMap<EventId, (Entry, Time)>,
-    /// The membership events of strangers among the entries, by their senders.
-    memberships: BTreeSet<(ServerName, EventId)>,
+    /// The entries that must be accepted, by their senders.
+    from_outsiders: BTreeSet<(ServerName, EventId)>,
 }
 
 impl Ledger {
@@ -57,7 +67,8 @@ impl Ledger {
         room.log_mut().each(TABLE, |id, json| {
             stored.extend(id.try_into().ok().zip(serde_json::from_slice::<Entry>(json).ok()));
         })?;
-        let mut ledger = Self { context, entries: BTreeMap::new(), memberships: BTreeSet::new() };
+        let mut ledger =
+            Self { context, entries: BTreeMap::new(), from_outsiders: BTreeSet::new() };
         for (id, entry) in stored.into_iter().map(|(id, it)| (EventId::from_bytes(id), it)) {
             if room.is_waiting(&id) {
                 ledger.context.allowance.charge(
@@ -72,14 +83,19 @@ impl Ledger {
         Ok(ledger)
     }
 
-    /// Whether a stranger's own join or invite waits for its ancestors.
-    pub fn has_membership_from(&self, server: &ServerName) -> bool {
+    /// The waiting events that a server has left as an outsider, such as its own join.
+    pub fn left_by_outsider(&self, server: &str) -> impl Iterator<Item = EventId> {
         let first = (ServerName::from(server), EventId::from_bytes([0; 32]));
-        self.memberships.range(first..).next().is_some_and(|(name, _)| *name == *server)
+        let entries = self.from_outsiders.range(first..);
+        entries.take_while(move |(name, _)| *name == *server).map(|(_, id)| *id)
     }
 
     pub fn get(&self, id: &EventId) -> Option<&Entry> {
         self.entries.get(id).map(|(entry, _)| entry)
+    }
+
+    pub fn set_payer(&mut self, id: &EventId, payer: Sender) {
+        self.entries.entry(*id).and_modify(|(entry, _)| entry.sponsor = Some(payer));
     }
 
     /// The time at which the next entry expires.
@@ -113,7 +129,7 @@ impl Ledger {
     pub fn remove(&mut self, room: &mut Room<Database>, id: &EventId) -> io::Result<()> {
         let Some((entry, _)) = self.entries.remove(id) else { return Ok(()) };
         self.context.allowance.refund(&entry.sender.name, entry.bytes);
-        self.memberships.remove(&(entry.sender.name, *id));
+        self.from_outsiders.remove(&(entry.sender.name, *id));
         room.postpone_woken(!self.entries.is_empty());
         room.log_mut().delete(TABLE, id.as_bytes())
     }
@@ -127,8 +143,8 @@ impl Ledger {
     /// Returns when the entry expires, unless it is acknowledged.
     fn remember(&mut self, id: EventId, entry: Entry) -> Time {
         let expiry = now().time + TIMERS.unacknowledged_waiting;
-        if entry.must_be_accepted && !entry.is_acknowledged {
-            self.memberships.insert((entry.sender.name.clone(), id));
+        if entry.must_be_accepted {
+            self.from_outsiders.insert((entry.sender.name.clone(), id));
         }
         self.entries.insert(id, (entry, expiry));
         expiry

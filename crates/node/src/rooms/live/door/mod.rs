@@ -32,8 +32,8 @@ pub(crate) use self::beside::Begun;
 use self::dropped::Dropped;
 pub use self::ledger::Gaps;
 use self::ledger::{Entry, Ledger};
-pub(crate) use self::postponed::resume_all;
 use self::postponed::resume_new;
+pub(crate) use self::postponed::{resume_all, take_over_debts};
 use self::roles::Roles;
 pub use self::roles::{add_join_contact, role_as_source};
 pub(crate) use self::roles::{is_in_room, join_contacts};
@@ -310,7 +310,8 @@ impl Delivery {
                 let bytes = if room.is_waiting(&id) { 0 } else { event.to_json().len() };
                 let is_acknowledged = self.kind == Kind::Parked
                     || admission::acknowledges_waiting(&self.source, role);
-                let entry = Entry { sender, bytes, is_acknowledged, must_be_accepted };
+                let entry =
+                    Entry { sender, bytes, is_acknowledged, must_be_accepted, sponsor: None };
                 let inserted = self.enter_metered(room, role, event, entry)?;
                 self.bytes_stored += bytes;
                 inserted

@@ -4,6 +4,7 @@
 //! judged and charged one by one when they wake, just as if they had been delivered then, and those
 //! that do not fit into the job or the budget are left to a task of the room's own.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use roomstate_event::{EventId, Pdu};
@@ -38,6 +39,35 @@ pub(super) fn resume_new(
     resume(room, began, if is_operator { Occasion::Operator } else { Occasion::Delivery })
 }
 
+/// Says that a server has `resolved` these events. If they wait here for an ancestor whose deliverer
+/// is out of budget, that server pays for it instead. Otherwise an attacker could leave an event here,
+/// run up a debt, and hold up all that an honest server has built on it.
+pub(crate) fn take_over_debts(
+    room: &mut LiveRoom,
+    server: &Sender,
+    resolved: &[EventId],
+) -> Result<(), JobError> {
+    let context = room.context.clone();
+    let is_in_debt = |payer: &Sender| context.budget.lock().wait(now().time, payer).is_some();
+    let is_stuck = |room: &LiveRoom, id: &EventId| {
+        room.door.ledger.get(id).is_some_and(|it| is_in_debt(it.payer()))
+    };
+    if !room.postponed().iter().any(|id| is_stuck(room, id)) || is_in_debt(server) {
+        return Ok(());
+    }
+    let (mut unvisited, mut visited) = (resolved.to_vec(), HashSet::new());
+    while let Some(id) = unvisited.pop() {
+        if room.is_held_up(&id) && visited.insert(id) {
+            unvisited.extend(super::cited(&room.held(&id)?));
+            if is_stuck(room, &id) {
+                room.door.ledger.set_payer(&id, server.clone());
+                room.door.look_again_at([&id].into_iter());
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Gives every postponed event that is due its turn. Returns the merges that have begun.
 pub(crate) fn resume_all(room: &mut LiveRoom) -> Result<Vec<Begun>, JobError> {
     let LiveRoom { door, room: inner, .. } = room;
@@ -58,7 +88,7 @@ fn resume(room: &mut LiveRoom, began: Time, occasion: Occasion) -> Result<(), Jo
             _ if now().since(began) >= TIMERS.delivery_slice => Some(Turn::after(Duration::ZERO)),
             (_, Some(entry)) => {
                 let (looked_at, turn) = (now().time, resume_charged(room, &id, &entry, occasion)?);
-                room.context.charge(&entry.sender, Cost { time: now().since(looked_at), bytes: 0 });
+                room.context.charge(entry.payer(), Cost { time: now().since(looked_at), bytes: 0 });
                 turn
             }
         };
@@ -92,7 +122,7 @@ fn resume_charged(
     entry: &Entry,
     occasion: Occasion,
 ) -> Result<Option<Turn>, JobError> {
-    if let Some(wait) = room.context.budget.lock().wait(now().time, &entry.sender) {
+    if let Some(wait) = room.context.budget.lock().wait(now().time, entry.payer()) {
         return Ok(Some(Turn::after(wait)));
     }
     let (event, is_cited) = (room.held(id)?, room.is_awaited(id));
@@ -103,7 +133,7 @@ fn resume_charged(
     let is_invalid = is_from_stranger
         || !is_cited && matches!(room.check_against_auth_events(&event), Some(Err(_)));
     if !is_invalid && beside::is_needed(room, event.prev_events())? {
-        return ask_for_merge(room, &event, Some(&entry.sender)).map(Some);
+        return ask_for_merge(room, &event, Some(entry.payer())).map(Some);
     }
     let is_costly = !is_invalid && room.is_costly(event.prev_events())?;
     let rest = ancient_rest(room, &event, is_costly);
@@ -123,7 +153,7 @@ fn resume_charged(
     Ok(None)
 }
 
-/// The event's origin pays for the merge, and so does its address if it is the `deliverer` too.
+/// The event's origin pays for the merge. A `deliverer` that only relays it pays a relay's share.
 fn ask_for_merge(
     room: &mut LiveRoom,
     event: &Pdu,
@@ -135,7 +165,8 @@ fn ask_for_merge(
         Some(_) => Need::Event,
     };
     let origin = deliverer.filter(|it| it.name == *event.origin()).cloned();
-    let wait =
-        beside::ask(room, event.prev_events(), origin.unwrap_or(event.origin().into()), need)?;
+    let relay = deliverer.filter(|_| origin.is_none()).cloned();
+    let payers = (origin.unwrap_or(event.origin().into()), relay);
+    let wait = beside::ask(room, event.prev_events(), payers, need)?;
     Ok(if wait.is_zero() { Turn::AfterMerge } else { Turn::after(wait) })
 }

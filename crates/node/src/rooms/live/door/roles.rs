@@ -6,7 +6,7 @@ use std::io;
 use roomstate_event::ServerName;
 use roomstate_federation::now;
 use roomstate_protocol::Time;
-use roomstate_protocol::admission::Role;
+use roomstate_protocol::admission::{OwnMembership, Role};
 use roomstate_room::Room;
 use roomstate_store::Database;
 
@@ -17,6 +17,8 @@ use crate::{JobError, LiveRoom, Standing};
 const CONTACTS_TABLE: &str = "residents";
 /// Past this many join contacts, no more referrals are kept.
 const MAX_CONTACTS: usize = 64;
+/// How many of a stranger's waiting events are tried as its way into the room.
+const MAX_ENTRIES_TRIED: usize = 8;
 
 /// What a room remembers in order to tell the roles of remote servers.
 pub(super) struct Roles {
@@ -106,13 +108,24 @@ pub(super) fn role_by_state(room: &mut LiveRoom, server: &ServerName) -> Result<
         Role::InRoom
     } else if room.standing() == Standing::Joining || room.gaps.clone().are_assumed(room)? {
         Role::Undecided
-    } else if room.door.ledger.has_membership_from(server)
-        || has_taken_our_waiting_join(room, server)
-    {
+    } else if has_waiting_entry(room, server)? || has_taken_our_waiting_join(room, server) {
         Role::Entering
     } else {
         Role::Stranger
     })
+}
+
+/// Whether a stranger's own join or invite waits for its ancestors, and would still pass.
+fn has_waiting_entry(room: &mut LiveRoom, server: &str) -> Result<bool, JobError> {
+    for id in Vec::from_iter(room.door.ledger.left_by_outsider(server).take(MAX_ENTRIES_TRIED)) {
+        let (event, mut present) = (room.held(&id)?, room.present());
+        if OwnMembership::of(&event, server).is_some()
+            && is_allowed(present.check_acl(server).and_then(|()| present.check(&event)))?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// When our user comes back to a room, our view of it is old, and may show our contact as gone.
