@@ -89,6 +89,28 @@ fn merges_with_ancient_parents_take_turns_and_get_the_right_answer() {
     send(&eve.stranger, &node, std::slice::from_ref(&merge)).unwrap();
     eventually(|| node.state_at(&merge).json["status"] == "accepted");
     assert_eq!(add_member(&node, 31).prev_events(), [head]);
+    node.kill();
+    node.start();
+    node.wait_until_ready();
+    assert!(!add_member(&node, 32).prev_events().contains(&merge.id()));
+}
+
+/// An origin's merges otherwise rest a second each at least, which would outlast the test.
+#[test]
+fn every_postponed_parent_of_an_event_gets_its_turn_without_a_rest() {
+    let node = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let (room_id, eve, _) = room_with_an_ancient_member(&node);
+    let newest = export(&node, &room_id).split_off(900);
+    let merges = Vec::from_iter(newest.iter().map(|it| eve.message(vec![it.id(), eve.join.id()])));
+    merges.chunks(50).for_each(|part| drop(send(&eve.stranger, &node, part).unwrap()));
+    let mut last = None;
+    for part in merges.chunks(19) {
+        let event = eve.message(part.iter().map(Pdu::id).chain(last).collect());
+        send(&eve.stranger, &node, std::slice::from_ref(&event)).unwrap();
+        last = Some(event.id());
+    }
+    let path = room_path(&room_id, &format!("state/{}", last.unwrap()));
+    eventually(|| node.get(&path).status == 200);
 }
 
 /// A room in which a thousand users have joined since the member did, and its newest event.
@@ -101,6 +123,25 @@ fn room_with_an_ancient_member(node: &Node) -> (String, Member, EventId) {
     }
     let head = export(node, &room_id).pop().unwrap().id();
     (room_id, eve, head)
+}
+
+/// Each decoy rests its origin for a second, and they came first.
+#[test]
+fn decoys_on_an_ancient_parent_do_not_hold_up_an_event_that_another_waits_for() {
+    let mut node = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let (room_id, eve, head) = room_with_an_ancient_member(&node);
+    // The ancient states are then no longer in memory.
+    node.kill();
+    node.start();
+    node.wait_until_ready();
+    let ancient = export(&node, &room_id).split_off(10);
+    let decoys = Vec::from_iter(ancient[..500].iter().map(|it| eve.message(vec![it.id()])));
+    decoys.chunks(50).for_each(|part| drop(send(&eve.stranger, &node, part).unwrap()));
+    let wanted = eve.message(vec![ancient[500].id()]);
+    let merge = eve.message(vec![wanted.id(), head]);
+    let child = eve.message(vec![merge.id()]);
+    send(&eve.stranger, &node, &[wanted, merge, child.clone()]).unwrap();
+    eventually(|| node.state_at(&child).status == 200);
 }
 
 /// Otherwise one resident's turn for the merge would force it on all others at once.

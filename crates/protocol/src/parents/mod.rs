@@ -403,6 +403,11 @@ impl Parents {
         }
     }
 
+    /// The merges that are [held back](Self::hold_back), which must be so after a restart too.
+    pub fn held_back(&self) -> Vec<Position> {
+        self.deferred.because(Reason::Costly).collect()
+    }
+
     /// Says that another server's large merge has arrived, and is not resolved yet. It most likely
     /// takes in the far branches, so ours can wait.
     pub fn expect_merge(&mut self, now: Time) {

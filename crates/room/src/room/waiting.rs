@@ -28,6 +28,8 @@ pub struct Waiting {
     absent: BTreeSet<u32>,
     /// The events that are postponed, and those that wait for one of these.
     held_up: HashSet<EventId>,
+    /// Those of them that have got their first waiter since the owner last asked.
+    newly_awaited: Vec<EventId>,
     /// By place in the log, the missing ancestors that have been worked out since the last change.
     named: HashMap<u64, Arc<[EventId]>>,
 }
@@ -67,6 +69,7 @@ impl Waiting {
         let next = std::mem::replace(&mut self.slots[awaited as usize].first_waiter, waiter);
         self.slots[waiter as usize].next_waiter = next;
         self.set_held_up(waiter, self.is_held_up(&missing));
+        self.newly_awaited.extend((next == END && self.is_held_up(&missing)).then_some(missing));
     }
 
     /// Notes that an event waits for nothing but its turn.
@@ -199,6 +202,12 @@ impl<L: Log> Room<L> {
     /// Whether a waiting event waits for this one. Each waits for one ancestor at a time.
     pub fn is_awaited(&self, id: &EventId) -> bool {
         self.dag.waiting.is_awaited(id)
+    }
+
+    /// The events that only wait for a turn, and that have become [awaited](Self::is_awaited) since the
+    /// last call. That happens also when a waiting event moves on to its next parent.
+    pub fn take_newly_awaited(&mut self) -> Vec<EventId> {
+        std::mem::take(&mut self.dag.waiting.newly_awaited)
     }
 
     /// Forgets a waiting event, unless another waits for it. Returns whether it did.

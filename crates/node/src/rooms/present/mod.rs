@@ -34,6 +34,7 @@ const TIMERS: &Timers = &Timers::DEFAULT;
 /// The table for the chosen parents and the last state resets.
 const TABLE: &str = "present";
 const PARENTS_KEY: &str = "parents";
+const HELD_BACK_KEY: &str = "held back";
 
 /// A room as it stands now. [`LiveRoom::present`](super::LiveRoom::present) gives it.
 pub struct Present<'a> {
@@ -83,12 +84,15 @@ impl PresentMemory {
     /// Goes on from the parents that the room has stored. Parents that cannot be read count as
     /// none: the database reports its own failures.
     pub(super) fn load(room: &mut Room<Database>, own_name: &ServerName) -> Self {
-        let stored: Vec<EventId> = read(room, TABLE, PARENTS_KEY).unwrap_or_default();
-        let stored = stored.iter().filter_map(|id| room.position(id)).collect();
+        let [stored, held_back] = [PARENTS_KEY, HELD_BACK_KEY].map(|key| {
+            let ids: Vec<EventId> = read(room, TABLE, key).unwrap_or_default();
+            Vec::from_iter(ids.iter().filter_map(|id| room.position(id)))
+        });
         let (now, mut last_replay) = (now().time, LastReplay::default());
         let mut graph = RoomGraph { room, last_replay: &mut last_replay };
         let random = Random::from_rng(&mut rand::rng());
-        let parents = Parents::new(now, &graph, stored, own_name, TIMERS, random);
+        let mut parents = Parents::new(now, &graph, stored, own_name, TIMERS, random);
+        held_back.into_iter().for_each(|merge| parents.hold_back(now, merge));
         let view = (!parents.chosen().is_empty()).then(|| View::of(now, &parents, &mut graph).ok());
         Self {
             parents,
@@ -193,6 +197,7 @@ impl Present<'_> {
             self.room.position(&merge.id()).filter(|_| merge.prev_events().len() > 1)
         {
             self.memory.parents.hold_back(now().time, event);
+            self.memory.stored = None;
         }
     }
 
@@ -248,6 +253,8 @@ impl Present<'_> {
 
     fn store_parents(&mut self) -> Result<(), JobError> {
         self.memory.stored = Some((now().time, self.room.end()));
+        let held_back = self.ids(&self.memory.parents.held_back());
+        write(self.room, TABLE, HELD_BACK_KEY, &held_back)?;
         let parents = self.ids(self.memory.parents.chosen());
         write(self.room, TABLE, PARENTS_KEY, &parents)
     }

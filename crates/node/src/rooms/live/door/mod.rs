@@ -322,10 +322,6 @@ impl Delivery {
             }
             _ => resolve_now(room, event)?,
         };
-        // The event may have given one that is postponed a better claim to a turn.
-        if inserted == Inserted::Waiting && room.is_held_up(&id) {
-            room.door.look_again_at(cited(event));
-        }
         event.keep_keys();
         if self.kind == Kind::InOrder && room.position(&id).is_none() {
             self.dropped.note_waiting(id);
@@ -391,8 +387,9 @@ fn needs_merge_beside(room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError
 
 /// How long an event on one ancient parent has to wait. A merge has had its turn beside the room.
 fn ancient_rest(room: &LiveRoom, event: &Pdu, is_costly: bool) -> Duration {
+    let need = if room.is_awaited(&event.id()) { Need::AwaitedEvent } else { Need::Event };
     match is_costly && !(room.is_merge(event.prev_events()) && room.require_caught_up().is_ok()) {
-        true => room.door.lanes.rest(now().time, Lane::Ancient, Need::Event, event.origin()),
+        true => room.door.lanes.rest(now().time, Lane::Ancient, need, event.origin()),
         false => Duration::ZERO,
     }
 }

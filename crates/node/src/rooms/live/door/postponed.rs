@@ -101,6 +101,9 @@ fn resume(room: &mut LiveRoom, began: Time, occasion: Occasion) -> Result<(), Jo
             room.context.metrics.postponed_events.inc_by((occasion != Occasion::OwnJob).into());
         }
     }
+    // An event that another waits for has a better claim to a turn.
+    let awaited = room.room.take_newly_awaited();
+    room.door.look_again_at(awaited.iter());
     Ok(())
 }
 
