@@ -34,6 +34,8 @@ pub struct Scene {
 /// A server that has joined, and follows the feeder.
 pub struct Member {
     pub server: Server,
+    /// What it had been sent when its first message was acknowledged, with TLS and HTTP.
+    pub first_bytes: u64,
     name: String,
 }
 
@@ -80,7 +82,7 @@ impl Scene {
         Ok((scene, oracle))
     }
 
-    /// Starts an empty server that names both witnesses, and has it join.
+    /// Starts an empty server that names both witnesses, and has its user join and speak.
     pub fn member(&self, core: usize, random: &mut impl Rng) -> Result<Member> {
         let (key, [feeder, first, second]) = (new_key(random)?, &self.resident_keys);
         let witnesses = format!("witnesses.servers={},{}", first.server(), second.server());
@@ -89,7 +91,10 @@ impl Scene {
         let user = format!("@new:{}", key.server());
         let join = json!({"user": user, "via": [feeder.server()], "until": "verified"});
         post(&server, &room_path(&self.room_id, "join"), &join.to_string())?;
-        let member = Member { server, name: key.server().into() };
+        let message = json!({"sender": user, "type": "m.room.message", "content": {"body": "hello"}});
+        post(&server, &room_path(&self.room_id, "send"), &message.to_string())?;
+        let first_bytes = self.network.traffic(key.server()).received_bytes;
+        let member = Member { server, first_bytes, name: key.server().into() };
         eventually("the member follows the feeder", || {
             let status = &self.get(&member.server, "timeline?limit=1")?["member"];
             ensure!(status["feeder"] == feeder.server() && status["stale"] == false, "{status}");
