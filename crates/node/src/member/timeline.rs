@@ -11,7 +11,7 @@ use roomstate_store::Database;
 use super::ending::{Ending, Handover};
 use super::entries::{Entry, entry_at, entry_of, position_of, store};
 use super::extent::{Cursor, Extent, LARGEST_GAP};
-use super::progress::{ANCHORS, POSITIONS, TIMELINE, ids_of};
+use super::progress::{ANCHORS, POSITIONS, Progress, TIMELINE, ids_of};
 use super::{Inner, Member, MemberError, View, redactions};
 use crate::keys::Verified;
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source};
@@ -195,12 +195,7 @@ pub(super) fn append(
     cited.retain(|link| !ids.contains(&link.id));
     view.confirm(member, database, |id| ids.contains(id) || cited.iter().any(|it| it.id == *id))?;
 
-    let own_name = member.services.client.signing_key().server();
-    for event in &new {
-        view.progress.discretion.note(event, own_name, &member.contacts.lock().residents);
-    }
-    let extent = &mut view.progress.timeline;
-    let anchor = (extent.next + new.len() as u64).saturating_sub(1);
+    let anchor = (view.progress.timeline.next + new.len() as u64).saturating_sub(1);
     if let Some(certificate) = certificate.filter(|_| !new.is_empty()) {
         database.put(ANCHORS, &member.tables.key(anchor.to_be_bytes()), certificate)?;
     }
@@ -208,7 +203,7 @@ pub(super) fn append(
         store(member, database, position, &Entry { anchor, is_unmerged: false, ..entry })?;
     }
     let entry = |event| Entry { event, anchor, is_redacted: false, is_unmerged: false };
-    push(member, database, extent, new.into_iter().map(entry))?;
+    push(member, database, view, new.into_iter().map(entry))?;
     unknown_among(member, database, cited)
 }
 
@@ -216,25 +211,28 @@ pub(super) fn append(
 pub(super) fn append_unmerged(
     member: &Inner,
     database: &mut Database,
-    extent: &mut Extent,
+    view: &mut View,
     events: Vec<SealedEvent>,
 ) -> io::Result<()> {
-    let (anchor, mut new) = (extent.next, Vec::new());
+    let (anchor, mut new) = (view.progress.timeline.next, Vec::new());
     for event in events {
         if position_of(member, database, &event.pdu.id())?.is_none() {
             new.push(Entry { event, anchor, is_redacted: false, is_unmerged: true });
         }
     }
-    push(member, database, extent, new)
+    push(member, database, view, new)
 }
 
 fn push(
     member: &Inner,
     database: &mut Database,
-    extent: &mut Extent,
+    view: &mut View,
     entries: impl IntoIterator<Item = Entry>,
 ) -> io::Result<()> {
+    let own_name = member.services.client.signing_key().server();
+    let Progress { timeline: extent, discretion, .. } = &mut view.progress;
     for mut entry in entries {
+        discretion.note(&entry.event, own_name, &member.contacts.lock().residents);
         if entry.event.is_shown {
             redactions::obey(member, database, &entry.event.pdu, extent.next)?;
         }

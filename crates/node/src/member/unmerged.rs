@@ -43,7 +43,7 @@ impl Member {
             if view.progress.at() != at || view.progress.ending.is_some() {
                 return Ok(());
             }
-            timeline::append_unmerged(member, database, &mut view.progress.timeline, frame.events)
+            timeline::append_unmerged(member, database, view, frame.events)
         };
         Ok(self.write(append).await.map(|()| took)?)
     }
