@@ -70,6 +70,27 @@ stays if it fits, which is exact for clocks that agree, and otherwise it assumes
 
 A third seed did not converge because the outbox gave up one event for each back-off, which had grown to a minute. The newest event now stands for all.
 
+## What a heal costs a member
+
+A full heal takes a member 0.90 s of processor time, and the target is 0.5 s. `perf` during the heal of `bench members --scale 0.3` shows no hot spot. Of 1,072
+samples, 21% are in the kernel, 15% in SQLite, 19% in allocating, copying and comparing, 6% in SHA-256, 4% in TLS and HTTP, and the rest in decoding and judging frames.
+
+Storing looked like the part that could go, so we timed it alone: 27,900 rows of 520 bytes in 31 commits, three runs each on a busy machine.
+
+| How the timeline is stored | Processor time |
+|---|---|
+| As it is: a row and an index row for each event, and two look-ups for redactions | 0.33 to 0.36 s |
+| Without reading a new row before writing it | 0.30 to 0.34 s |
+| … and without the look-ups for redactions | 0.26 to 0.27 s |
+| … and with 8 bytes of the ID in the index, which an attacker could make collide | 0.18 to 0.23 s |
+| Twelve events a row, and no index at all | 0.07 s |
+
+Even the last would leave about 0.6 s, and a member needs its index to find gaps and the targets of redactions. So none of these was kept. What would meet the
+target is not to fetch the far side until a client scrolls back, but then a bot would miss its messages.
+
+A member's process had 63 MiB in the storm, and we first took that for a miss of its 32 MiB. An empty server has 37 MiB, of which 31 are pages of the
+program. The storm now reports memory without those too, as the benchmark always did.
+
 ## Wrong guesses
 
 - We expected `GET …/state` on a member that is not stale always to have the basis `witnesses`. Under load a step frame often arrived

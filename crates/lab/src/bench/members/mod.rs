@@ -81,7 +81,8 @@ pub fn run(harbor: &Harbor, seed: u64, settings: &[String], report: &mut Report)
             .try_for_each(|it| post(it, "/_roomstate/v1/events", &join.to_json()))?;
     }
     let (measured, watched) = (scene.member(3, &mut random)?, scene.member(4, &mut random)?);
-    let (name, most) = ("downloaded until the first message is acknowledged", Target::AtMost(256.0));
+    let (name, most) =
+        ("downloaded until the first message is acknowledged", Target::AtMost(256.0));
     report.aim(name, measured.first_bytes as f64 / 1024.0, "KiB", most);
     let mut bench = Bench { scene, traffic, measured, watched, sent: Vec::new(), report };
     let servers = harbor.manifest.servers();

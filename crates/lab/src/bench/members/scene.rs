@@ -91,7 +91,8 @@ impl Scene {
         let user = format!("@new:{}", key.server());
         let join = json!({"user": user, "via": [feeder.server()], "until": "verified"});
         post(&server, &room_path(&self.room_id, "join"), &join.to_string())?;
-        let message = json!({"sender": user, "type": "m.room.message", "content": {"body": "hello"}});
+        let message =
+            json!({"sender": user, "type": "m.room.message", "content": {"body": "hello"}});
         post(&server, &room_path(&self.room_id, "send"), &message.to_string())?;
         let first_bytes = self.network.traffic(key.server()).received_bytes;
         let member = Member { server, first_bytes, name: key.server().into() };
