@@ -95,6 +95,7 @@ timers! {
     longest_deferral: Duration = secs(15),
     /// Lagging branches that one merge has no slots for wait another quiet period, unless they hold a
     /// restriction. That goes on for this long at most, unless the oldest of them is merged.
+    /// With zero they do not wait at all.
     longest_merge_series: Duration = secs(120),
     /// A merge that is due is left for this long to events whose state no witness has to sign.
     merge_overdue: Duration = secs(3),

@@ -175,7 +175,9 @@ impl Deferred {
         let mut deadline = waiting_since + self.timers.longest_deferral;
         // A burst of joins leaves more lagging branches than one event can cite. If the rest were
         // due at once, every server would merge the same ones before it saw anybody else's merge.
-        if let Some(since) = self.lagging_since.filter(|_| !has_restriction && !has_other_side) {
+        let may_pause =
+            !has_restriction && !has_other_side && !self.timers.longest_merge_series.is_zero();
+        if let Some(since) = self.lagging_since.filter(|_| may_pause) {
             let busy_until = self.merged_at.max(self.foreign_merge_until).max(self.backlog_until);
             deadline = deadline.max(busy_until.min(since + self.timers.longest_merge_series));
         }
