@@ -165,6 +165,25 @@ fn an_old_message_of_a_user_who_is_banned_now_is_hidden() {
 }
 
 #[test]
+fn an_unmerged_message_may_rest_on_an_unmerged_join_only_if_both_would_pass_now() {
+    for (event_type, content, is_shown) in [
+        ("m.room.topic", json!({"topic": "all is well"}), true),
+        ("m.room.join_rules", json!({"join_rule": "invite"}), false),
+        (POWER_LEVELS, json!({"events_default": 50}), false),
+    ] {
+        let mut script = Script::new(RoomVersion::V12);
+        let change = script.state(ALICE, event_type, "", content);
+        let (change, join) = (script.finish(change), script.join(BOB));
+        let message = message_of_bob(&mut script, join, "hello");
+        let heads = [script.insert(change)];
+        let room = &mut script.fixture.room;
+        let events = [room.event(&message).unwrap().unwrap()];
+        let mut shows = |age| room.judge_frame(&heads, &events, age).unwrap()[0].is_shown;
+        assert_eq!([shows(Age::Unmerged), shows(Age::New)], [is_shown, false], "{event_type}");
+    }
+}
+
+#[test]
 fn events_come_once_and_after_their_parents() {
     let mut script = Script::new(RoomVersion::V11);
     let join = script.join(BOB);
