@@ -169,6 +169,37 @@ fn a_server_whose_join_we_never_saw_gets_in_with_that_join_s_ancestors() {
 }
 
 #[test]
+fn a_far_side_s_survivor_gets_in_although_another_has_left_its_invite_or_join_waiting() {
+    for left in [1, 2] {
+        let (node, room_id) = node_with_room("public");
+        let (vanished, survivor) = (Attacker::new(&room_id), Attacker::new(&room_id));
+        let first_join = vanished.join(&node);
+        let rule = json!({"sender": node.user("ada"), "type": "m.room.join_rules", "state_key": "", "content": {"join_rule": "invite"}});
+        let rule = node.in_room(&room_id, "send", rule).json["event_id"].take();
+        let rule: EventId = serde_json::from_value(rule).unwrap();
+        let message = vanished.message(&[rule], &first_join, 0);
+        let member = |by: &Attacker, membership: &str, parent: &Pdu, auth: &Pdu| {
+            by.sign(Template {
+                event_type: "m.room.member".into(),
+                state_key: Some(survivor.user()),
+                content: json!({"membership": membership}).to_string(),
+                ..by.draft(&[parent.id()], &[rule, auth.id()], 0)
+            })
+        };
+        let invite = member(&vanished, "invite", &message, &first_join);
+        let way_in = [invite.clone(), member(&survivor, "join", &invite, &invite)];
+        send(&vanished.server, &node, &way_in[..left]).unwrap();
+        drop(vanished);
+
+        survivor.offer_ancestors(&[&[message], &way_in[..]].concat());
+        eventually(|| {
+            survivor.offer(&node, &way_in);
+            node.state_at(&way_in[1]).json["status"] == "accepted"
+        });
+    }
+}
+
+#[test]
 fn a_stranger_relays_nothing_although_a_member_or_a_newcomer_s_user_has_named_it() {
     let (first, room_id) = node_with_room("public");
     let (member, stranger) = (Attacker::new(&room_id), Attacker::new(&room_id));

@@ -175,6 +175,11 @@ impl Attacker {
         events.chunks(50).for_each(|part| eventually(|| send(&self.server, node, part).is_ok()));
     }
 
+    pub fn offer(&self, node: &Node, events: &[Pdu]) {
+        let request = self.server.client.post(&node.name, self.path("offer"));
+        self.server.is_answered(request.bytes(pack(events.iter())));
+    }
+
     pub fn copy(&self, node: &Node, events: &[Pdu]) {
         let copies = self.server.client.post(&node.name, "/_roomstate/v1/copies");
         self.server.is_answered(copies.bytes(lines(events).trim_end().to_owned()));

@@ -47,7 +47,7 @@ impl Present<'_> {
     }
 
     /// Like [`check`](Self::check). An event may rest on invites and joins that are not merged, if
-    /// those pass too. They are sought in the room and in `supplied`, whose signatures the caller
+    /// those pass too. They are sought in the room, where they may still be waiting, and in `supplied`, whose signatures the caller
     /// has checked.
     pub fn check_given(&mut self, event: &Pdu, supplied: &[Pdu]) -> Result<(), JobError> {
         let (view, room) = self.view()?;
@@ -259,6 +259,7 @@ impl Behind<'_> {
         let event = match self.room.position(id) {
             Some(at) if self.view.merged.contains(at) || self.room.verdict_at(at).is_err() => None,
             Some(at) => Some(self.room.event_at(at)?),
+            None if self.room.is_waiting(id) => self.room.event(id)?,
             None => self.supplied.iter().find(|event| event.id() == *id).cloned(),
         };
         Ok(event.filter(|event| {

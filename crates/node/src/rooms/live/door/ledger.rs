@@ -10,7 +10,7 @@ use std::sync::Arc;
 use roomstate_event::{EventId, Pdu, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::Time;
-use roomstate_protocol::admission::Sender;
+use roomstate_protocol::admission::{OwnMembership, Sender};
 use roomstate_room::{Inserted, Room};
 use roomstate_store::Database;
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,9 @@ pub(super) struct Entry {
     /// A server that has resolved the event, and pays for its time in the sender's place.
     #[serde(skip)]
     pub sponsor: Option<Sender>,
+    /// The stranger whose own join or invite this is, if it has offered the event after the sender did.
+    #[serde(skip)]
+    pub entrant: Option<ServerName>,
 }
 
 impl Entry {
@@ -94,6 +97,13 @@ impl Ledger {
         self.entries.get(id).map(|(entry, _)| entry)
     }
 
+    fn set_entrant(&mut self, id: EventId, entrant: ServerName) {
+        if let Some((entry, _)) = self.entries.get_mut(&id) {
+            self.from_outsiders.insert((entrant.clone(), id));
+            entry.entrant = Some(entrant);
+        }
+    }
+
     pub fn set_payer(&mut self, id: &EventId, payer: Sender) {
         self.entries.entry(*id).and_modify(|(entry, _)| entry.sponsor = Some(payer));
     }
@@ -129,7 +139,9 @@ impl Ledger {
     pub fn remove(&mut self, room: &mut Room<Database>, id: &EventId) -> io::Result<()> {
         let Some((entry, _)) = self.entries.remove(id) else { return Ok(()) };
         self.context.allowance.refund(&entry.sender.name, entry.bytes);
-        self.from_outsiders.remove(&(entry.sender.name, *id));
+        for name in entry.entrant.into_iter().chain([entry.sender.name]) {
+            self.from_outsiders.remove(&(name, *id));
+        }
         room.postpone_woken(!self.entries.is_empty());
         room.log_mut().delete(TABLE, id.as_bytes())
     }
@@ -174,6 +186,9 @@ pub(super) fn insert_waiting(
 ) -> Result<Inserted, JobError> {
     let (id, context) = (event.id(), room.context.clone());
     if room.is_waiting(&id) {
+        if entry.must_be_accepted && OwnMembership::of(event, &entry.sender.name).is_some() {
+            room.door.ledger.set_entrant(id, entry.sender.name.clone());
+        }
         let unacknowledged =
             room.door.ledger.get(&id).filter(|held| !held.is_acknowledged).cloned();
         if let Some(held) = unacknowledged.filter(|_| entry.is_acknowledged) {

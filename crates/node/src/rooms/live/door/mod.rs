@@ -310,8 +310,14 @@ impl Delivery {
                 let bytes = if room.is_waiting(&id) { 0 } else { event.to_json().len() };
                 let is_acknowledged = self.kind == Kind::Parked
                     || admission::acknowledges_waiting(&self.source, role);
-                let entry =
-                    Entry { sender, bytes, is_acknowledged, must_be_accepted, sponsor: None };
+                let entry = Entry {
+                    sender,
+                    bytes,
+                    is_acknowledged,
+                    must_be_accepted,
+                    sponsor: None,
+                    entrant: None,
+                };
                 let inserted = self.enter_metered(room, role, event, entry)?;
                 self.bytes_stored += bytes;
                 inserted
