@@ -48,6 +48,10 @@ trace: a seed tells its story only at one commit, so the cure could not be tried
 **A server's last heads were not those of all events** (100872). The scenario was wrong. It asked one more question after taking the exports, and an old batch
 of the attacker's was pulled in the 40 ms between. It now takes the exports again afterwards.
 
+**A test that failed one time in three.** The far side's survivor did not get in when a vanished member had already left its invite waiting, by gossip. The waiting event
+was that member's, so the survivor was not seen to be entering, and its join was refused because the check looked for the invite everywhere but among the waiting
+events. The first guess was that the invite had been parked for a key. That was a real hole too, but not this one, which the stuck server's status showed at once.
+
 ## Found by reading
 
 A room keeps 64 contacts, and a new one replaced a random one. One address can have a thousand names that are all in a public room, and so make up the whole list of

@@ -19,6 +19,22 @@ A minute's worth of the first is 12 s, and proving the history of the largest ro
 or kept that server's live events out afterwards. Not charging transfers, as before, left a member one core for ever. The second budget has the same rate, and a
 quarter of an hour's worth at once. That figure is a judgement.
 
+## A budget must not be a way to stop others
+
+An independent attacker turned the budgets against honest servers, four times. Each time the attacker left an event where it had to wait for a turn, had another honest
+server build on it, and made that turn never come. All of that server's later events, its bans included, then waited too.
+
+| The event waited for | The cure |
+|---|---|
+| its origin's budget, which gossip ran up without any bound | Only a deliverer's budget counts. Gossip charges an origin only until it is refused |
+| its deliverer's budget | A server whose forward extremities descend from the event pays in its place |
+| a rest behind 1,000 decoys of the same origin | An event that another waits for takes no rest. If the decoys get children too, they use up their deliverer's budget, and the row above applies |
+| a rest, because its child waited for another parent first | The door is told whenever a postponed event gets its first waiter |
+
+Handing the debt over whenever a child arrives was considered first. The attacker chooses the order of arrival, so it is done at each comparison with another server.
+Handing over all that waits for the stuck event would have been cheaper than walking down from that server's extremities, but would let the attacker hang its own costly
+events there at an honest server's expense.
+
 ## Why an address is paused, and not refused
 
 A 429 before the body is read makes HTTP/1.1 close the connection, and the next request then costs a handshake, which is more than it saved. No refusal is free.

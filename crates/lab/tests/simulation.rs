@@ -28,8 +28,8 @@ fn every_promise_is_kept_under_every_kind_of_fault() {
 #[test]
 fn a_hostile_server_cannot_split_stop_or_read_a_room() {
     let summary = simulate(1, 48, &["--hostile"]);
-    // Seven kinds of move, and every path of delivery but gossip.
-    assert_eq!(summary["faults"].as_object().unwrap().len(), 13, "{summary}");
+    // Eight kinds of move, and every path of delivery but gossip.
+    assert_eq!(summary["faults"].as_object().unwrap().len(), 16, "{summary}");
     assert!(summary["joins"].as_u64().unwrap() >= 4 * 48, "{summary}");
 }
 

@@ -100,12 +100,13 @@ fn merges_with_ancient_parents_take_turns_and_get_the_right_answer() {
 fn every_postponed_parent_of_an_event_gets_its_turn_without_a_rest() {
     let node = Node::new().with("--set", "limits.ancient_entries=20").started();
     let (room_id, eve, _) = room_with_an_ancient_member(&node);
-    let newest = export(&node, &room_id).split_off(900);
+    let newest = export(&node, &room_id).split_off(600);
     let merges = Vec::from_iter(newest.iter().map(|it| eve.message(vec![it.id(), eve.join.id()])));
     merges.chunks(50).for_each(|part| drop(send(&eve.stranger, &node, part).unwrap()));
     let mut last = None;
-    for part in merges.chunks(19) {
-        let event = eve.message(part.iter().map(Pdu::id).chain(last).collect());
+    // Each event moves on to a parent that was postponed earlier.
+    for part in merges.rchunks(19) {
+        let event = eve.message(part.iter().rev().map(Pdu::id).chain(last).collect());
         send(&eve.stranger, &node, std::slice::from_ref(&event)).unwrap();
         last = Some(event.id());
     }

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use axum::Router;
-use roomstate_event::{EventId, Pdu, Template};
+use roomstate_event::{EventId, Pdu, SigningKey, Template};
 use serde_json::json;
 
 use crate::abusing::{export, send};
@@ -236,6 +236,24 @@ fn a_stranger_does_not_fill_the_gap_behind_a_member_s_event() {
         assert!(export(&node, &room_id).iter().all(|event| event.id() != junk[0].id()));
         restart(&mut node);
     }
+}
+
+#[test]
+fn a_member_pays_for_the_bad_signatures_that_it_has_us_pull() {
+    let node = Node::new().with("--set", "limits.sender_cpu_percent=1").started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let member = Attacker::new(&room_id);
+    let join = member.join(&node);
+    // The ID of this key is that of the member's own. The door never sees these events.
+    let false_key = SigningKey::from_seed(&member.server.name, "a", [1; 32]);
+    let forge = |_| {
+        let draft = member.draft(&[join.id()], &[join.id()], 60_000);
+        draft.build(join.version()).unwrap().sign(&false_key)
+    };
+    member.offer_ancestors(&Vec::from_iter((0..600).map(forge)));
+    let path = member.path(&format!("heads?newest={}", EventId::from_bytes([7; 32])));
+    assert!(member.server.is_answered(member.server.client.get(&node.name, path)));
+    eventually(|| metric(&node, "over_budget_total") > 0);
 }
 
 #[test]

@@ -56,7 +56,13 @@ fn serve_stock(stock: &Stock, hearsay: Arc<Mutex<Hearsay>>) -> Router<Keyring> {
     let packed = async move |request: Signed| {
         let asked = HashSet::<&[u8; 32]>::from_iter(request.body.as_chunks().0);
         let is_asked = |event: &&Pdu| asked.contains(event.id().as_bytes());
-        pack(for_packed.lock().iter().filter(is_asked))
+        // A real server ends a chunk early too, once it is large.
+        let mut bytes = 0;
+        let fits = |event: &&Pdu| {
+            bytes += event.content().len();
+            bytes < 2 << 20
+        };
+        pack(for_packed.lock().iter().filter(is_asked).take_while(fits))
     };
     let backfill = async move |Query(query): Query<Vec<(String, String)>>| {
         let stock = for_backfill.lock();

@@ -8,9 +8,10 @@ use axum::response::IntoResponse;
 use axum::routing::post;
 use roomstate_certificate::frame;
 use roomstate_certificate::steps::Draft;
-use roomstate_event::EventId;
+use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, Request, escape};
 use roomstate_protocol::feed::wire::{Message, Messages, Update};
+use roomstate_protocol::sync::wire::pack_ids;
 use roomstate_room::Position;
 use serde_json::{Value, json};
 
@@ -235,18 +236,20 @@ fn a_member_pays_for_the_questions_to_its_witnesses() {
 fn every_endpoint_that_makes_a_room_work_is_charged_to_its_caller() {
     let mut scene = Scene::new(1);
     let (player, last) = (scene.add_player(), scene.say(0));
-    let (room, mut sketch) = (escape(&scene.room_id).to_string(), scene.sketch(0));
-    sketch.siblings(&player, last, 2000);
-    scene.deliver(0, &mut sketch);
-    let last = scene.say(0);
+    let mut sketch = scene.sketch(0);
+    sketch.messages(&player, last, 1024);
+    let events = sketch.take_unsent();
+    scene.residents[0].save(&events);
     restart_with(&mut scene.residents[0], "limits.sender_cpu_percent=1");
     let (server, node) = (&player.server, &scene.residents[0]);
-    // This one is a large transfer, which had only a limit on how many go on at once.
-    let log = format!("/_roomstate/v1/rooms/{room}/log?from=0&to=32768&step=1");
-    eventually(|| !server.is_answered(server.client.get(&node.name, &log)));
+    // This is a large transfer, and most of its time is the room's. So on any machine it takes more
+    // than a hundredth of the time.
+    let ids = pack_ids(events.iter().map(Pdu::id));
+    let packed = || server.client.post(&node.name, scene.remote_path("packed")).bytes(ids.clone());
+    assert!(server.is_answered(packed()));
     // This one's handler does not mention a budget.
     let place = || server.ask(request(&scene, server, "place", &json!({"join": last})));
-    eventually(|| place().is_err_and(|error| error.starts_with("429")));
+    eventually(|| !server.is_answered(packed()) && place().is_err_and(|it| it.starts_with("429")));
     scene.say(0);
 }
 

@@ -78,7 +78,7 @@ impl Style {
                 random,
             ),
             flood: pick(&[1, 4, 4, 30, 30, 200, 1200, LARGEST_FLOOD], random),
-            retaliates: random.random(),
+            retaliates: random.random_bool(0.9),
         }
     }
 
@@ -86,7 +86,7 @@ impl Style {
     fn retaliation(&self, random: &mut Random) -> Recipe {
         Recipe {
             parents: Parents::OwnJoin,
-            shape: if random.random() { Shape::Chain } else { pick(&self.shapes, random) },
+            shape: if random.random_bool(0.8) { Shape::Chain } else { pick(&self.shapes, random) },
             size: LARGEST_FLOOD,
             content: Content::Message,
             clock: pick(&self.clocks, random),

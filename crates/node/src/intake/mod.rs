@@ -33,7 +33,7 @@ use crate::rooms::{Entitlement, Rooms};
 use crate::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Settings, Source, errors};
 
 /// About what it takes to parse a small event and check its signature, good or bad.
-const SCREENING_TIME: Duration = Duration::from_micros(80);
+pub(crate) const SCREENING_TIME: Duration = Duration::from_micros(80);
 const BULK_BATCHES_AT_ONCE: usize = 2;
 
 /// An event on its way in. Its signatures have yet to be checked.
@@ -259,7 +259,7 @@ impl Intake {
 }
 
 /// A large event counts as several, so that a limit on events is one on memory too.
-fn weight_of(bytes: usize) -> usize {
+pub(crate) fn weight_of(bytes: usize) -> usize {
     1 + bytes / 4096
 }
 

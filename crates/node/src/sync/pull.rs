@@ -19,10 +19,12 @@ use super::client::{Remote, priority};
 use super::room::RoomSync;
 use super::sources::{Chunk, Sources};
 use super::{Syncing, TIMERS, log, offer};
+use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
 use crate::rooms::{add_join_contact, is_in_room, role_as_source, take_over_debts};
 use crate::{Delivery, JobError, LiveRoom, Priority, Source};
-use roomstate_protocol::admission::Role;
+use roomstate_protocol::admission::{Role, Sender};
+use roomstate_protocol::budget::Cost;
 
 /// Enough to keep the line full at a round trip of 230 ms.
 const CHUNKS_IN_FLIGHT: usize = 8;
@@ -35,6 +37,8 @@ const BACKGROUND_GROUPS_IN_FLIGHT: usize = 3;
 const MAX_ANCESTORS_BY_ID: usize = 8;
 /// The most pages of forward extremities that one comparison reads.
 const MAX_PAGES: usize = 32;
+/// Receiving and looking up so many IDs takes about as long as checking one signature.
+const IDS_PER_CHECK: usize = 1024;
 
 /// Compares with a server, and pulls what it has and we lack.
 pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Request) -> Report {
@@ -46,10 +50,10 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     let prepare = move |room: &mut LiveRoom| {
         Ok((role_as_source(room, &name)?, log::newest(room, is_replica)))
     };
-    let newest = match room.run_admitted(Priority::Live, 1, prepare).await {
+    let (newest, is_metered) = match room.run_admitted(Priority::Live, 1, prepare).await {
         // A stranger is told nothing, and is never recommended. If it has a join, it will offer that.
         Ok((Role::Stranger, _)) => return Report::new(request, Outcome::Absent),
-        Ok((_, newest)) => newest.filter(|_| !room.is_in_background()),
+        Ok((role, newest)) => (newest.filter(|_| !room.is_in_background()), role.is_metered()),
         Err(_) => return Report::new(request, Outcome::Undecided),
     };
     let began = now();
@@ -63,6 +67,7 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     take_referrals(sync, &request.name, &theirs).await;
 
     let mut driver = Driver::new(leader, sync, request, theirs);
+    driver.payer = is_metered.then(|| leader.name.into());
     let outcome = driver.run().await;
     let (cursor, events) = (driver.pull.cursor(), driver.pull.inserted());
     if events > NEARBY {
@@ -142,6 +147,8 @@ struct Driver<'a> {
     request: &'a Request,
     sources: Arc<Sources>,
     theirs: Heads,
+    /// The leader, if it has a budget.
+    payer: Option<Sender>,
     /// It is away while a job uses it, and lost if that job fails.
     intake: Option<Intake>,
 }
@@ -155,7 +162,7 @@ impl<'a> Driver<'a> {
         let pull = Pull::new(now(), request, &theirs, turn);
         let helpers = sync.machine.lock().helpers(&request.name);
         let sources = Sources::new(leader.syncing, &sync.room, &request.name, helpers);
-        Self { pull, leader, sync, request, sources, theirs, intake: None }
+        Self { pull, leader, sync, request, sources, theirs, payer: None, intake: None }
     }
 
     async fn run(&mut self) -> Outcome {
@@ -229,15 +236,35 @@ impl<'a> Driver<'a> {
                 }
                 Step::List(part) => {
                     let listed = self.leader.log(part, 1).await?;
+                    self.charge(listed.len() / IDS_PER_CHECK)?;
                     let (first, lacking) = (listed.first().copied(), self.lacking(listed).await?);
                     Answer::Listed { knows_first: lacking.first() != first.as_ref(), lacking }
                 }
-                Step::Fetch(ids) => self.fetch(&ids).await?,
+                Step::Fetch(ids) => {
+                    self.charge(0)?;
+                    let answer = self.fetch(&ids).await;
+                    // The door has charged for the events that it took.
+                    let taken = match &answer {
+                        Ok(Answer::Fetched { inserted, .. }) => *inserted,
+                        _ => 0,
+                    };
+                    let _ = self.charge(self.sources.take_checks().saturating_sub(taken));
+                    answer?
+                }
                 Step::End(ending) => return Ok(ending),
             };
             self.pull.handle(now(), answer);
         }
         Ok(Ending::Later)
+    }
+
+    /// Charges the leader for the work of so many signature checks, and refuses if it is out of budget.
+    fn charge(&self, checks: usize) -> Result<(), JobError> {
+        let (Some(payer), context) = (&self.payer, self.leader.syncing.context()) else {
+            return Ok(());
+        };
+        context.charge(payer, Cost { time: SCREENING_TIME * checks as u32, bytes: 0 });
+        context.check_budget(payer)
     }
 
     async fn compare(&self, lists_all: bool) -> Result<Answer, StepError> {
@@ -254,6 +281,7 @@ impl<'a> Driver<'a> {
         for _ in 0..if lists_all && lacking.is_empty() { MAX_PAGES } else { 0 } {
             let page;
             (page, after) = self.leader.page("extremities", self.theirs.log.length, after).await?;
+            self.charge(page.len() / IDS_PER_CHECK)?;
             lacking = self.lacking(page).await?;
             if after.is_none() || !lacking.is_empty() {
                 break;

@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -13,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::chunk::MAX_EVENTS;
 use super::client::Remote;
 use super::{Syncing, TIMERS};
+use crate::intake::weight_of;
 use crate::keys::{RoomKeys, Verified};
 use crate::pace::Pace;
 use crate::rooms::role_as_source;
@@ -25,6 +27,8 @@ pub(super) struct Sources {
     leader: ServerName,
     /// Each is used until it first falls short.
     helpers: Mutex<Vec<ServerName>>,
+    /// The weight of the events that have come, and are not yet accounted for.
+    checks: AtomicUsize,
 }
 
 /// The outcome for a list of IDs.
@@ -43,7 +47,18 @@ impl Sources {
         helpers: Vec<ServerName>,
     ) -> Arc<Self> {
         let (leader, helpers) = (leader.clone(), Mutex::new(helpers));
-        Arc::new(Self { syncing: syncing.clone(), room: room.clone(), leader, helpers })
+        Arc::new(Self {
+            syncing: syncing.clone(),
+            room: room.clone(),
+            leader,
+            helpers,
+            checks: 0.into(),
+        })
+    }
+
+    /// How many signature checks the work since the last call is worth.
+    pub fn take_checks(&self) -> usize {
+        self.checks.swap(0, Ordering::Relaxed)
     }
 
     /// Stops using the helpers that may not deliver to the room. Some are known only by hearsay.
@@ -102,7 +117,7 @@ impl Sources {
         let wanted = ids.iter().filter(|id| !copies.get(id).is_some_and(|it| it.is_whole()));
         let (wanted, deadline) = (Vec::from_iter(wanted.copied()), Instant::now() + patience);
         let parts = wanted.chunks(MAX_EVENTS).map(|part| self.receive(name, deadline, part));
-        let received = try_join_all(parts).await?.into_iter().flatten().collect();
+        let received = Vec::from_iter(try_join_all(parts).await?.into_iter().flatten());
         let checked =
             self.syncing.keep_verified(self.room.keys(), received, name, self.room.pace()).await;
         copies.extend(checked.into_iter().map(|event| (event.id(), event)));
@@ -133,6 +148,8 @@ impl Sources {
             // A chunk that got too large ends early, and the rest takes another request.
             let last = events.last().and_then(|last| wanted.iter().position(|id| *id == last.id()));
             wanted = last.map_or(&[], |last| &wanted[last + 1..]);
+            let weight = events.iter().map(|event| weight_of(event.content().len())).sum();
+            self.checks.fetch_add(weight, Ordering::Relaxed);
             received.extend(events);
         }
         Ok(received)
