@@ -99,6 +99,8 @@ timers! {
     longest_merge_series: Duration = secs(120),
     /// A merge that is due is left for this long to events whose state no witness has to sign.
     merge_overdue: Duration = secs(3),
+    /// Templates must descend from a ban within 30 seconds, even if no dummy event has merged it.
+    longest_unmerged_restriction: Duration = secs(29),
     /// Feeds leave lagging branches to events for this long. A feed's merge is no event, so no other
     /// feeder would see it and stand back, and members get those branches' events anyway.
     feed_merge_overdue: Duration = secs(30),
@@ -107,7 +109,7 @@ timers! {
     /// New events keep off a remote server's costly merge for this long.
     costly_deferral: Duration = secs(600),
     /// A backlog of which nothing has come for this long has stalled, and is not waited for.
-    backlog_silence: Duration = secs(3),
+    backlog_silence: Duration = secs(6),
     /// Other residents may still be fetching their backlog for this long after we have ours.
     others_backlog: Duration = secs(6),
     /// Templates stay on the pre-heal parents for this long at most, and not twice in twice this.

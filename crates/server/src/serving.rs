@@ -134,6 +134,8 @@ fn start_tasks(server: &Arc<Server>) {
     server.rooms.for_each_room(roomstate_node::rooms::keep_resuming);
     let author = server.author().clone();
     server.rooms.for_each_room(move |room| author.clone().keep_merging_ancient_branches(room));
+    let author = server.author().clone();
+    server.rooms.for_each_room(move |room| author.clone().keep_merging_far_branches(room));
     server.rooms.for_each_room(roomstate_node::rooms::keep_warming_up);
     server.sync.start(SyncHost(Arc::downgrade(server)));
     server.replicas().start(SyncHost(Arc::downgrade(server)));

@@ -1,7 +1,7 @@
 //! Events and rooms that this server makes for its own users.
 
-mod ancient;
 mod create;
+mod dummy;
 pub(crate) mod retries;
 
 use std::sync::Arc;

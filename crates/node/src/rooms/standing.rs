@@ -63,6 +63,8 @@ pub struct Summary {
     pub merges_adopted: u64,
     /// While it has ancient branches to merge, a number that changes with each costly merge.
     pub ancient_round: Option<u64>,
+    /// Whether a feed or a template has left a merge to a dummy event.
+    pub wants_dummy_event: bool,
     /// Whether its files may still hold remains of content that a redaction has erased.
     pub needs_scrub: bool,
     /// Whether work is left from its last load: unfolding its tries, or checking its log for damage.

@@ -61,6 +61,8 @@ pub struct Parents {
     /// Whether an event or a template has had to merge part of the present backlog.
     has_merged_amid_backlog: bool,
     held_back: u64,
+    has_dummy_events: bool,
+    wants_dummy_event: bool,
     arrivals: Arrivals,
     deferred: Deferred,
     templates: Templates,
@@ -109,6 +111,8 @@ impl Parents {
             last_own: room.forward_extremities().into_iter().rfind(is_own),
             has_merged_amid_backlog: false,
             held_back: 0,
+            has_dummy_events: false,
+            wants_dummy_event: false,
             arrivals: Arrivals::new(now, room.end()),
             deferred: Deferred::new(timers, random),
             templates: Templates::default(),
@@ -361,6 +365,27 @@ impl Parents {
         self.extend(now, room, MAX_PREV_EVENTS, true)
     }
 
+    /// Says whether this server sends a dummy event when one is [wanted](Self::wants_dummy_event).
+    ///
+    /// A feed's heads and a template are no events, so nobody moves on from their merges. Each would
+    /// be a new large merge for us and for every witness, second after second. With dummy events
+    /// they make none, and the server merges once.
+    pub fn use_dummy_events(&mut self, has_dummy_events: bool) {
+        self.has_dummy_events = has_dummy_events;
+    }
+
+    /// Whether a feed or a template has found a merge overdue, and has left it to a dummy event.
+    pub fn wants_dummy_event(&self) -> bool {
+        self.wants_dummy_event
+    }
+
+    /// The `prev_events` for that event, if its merge is still due.
+    pub fn for_dummy_event(&mut self, now: Time, room: &mut impl Graph) -> Option<Vec<Position>> {
+        self.choose(now, room);
+        self.wants_dummy_event = false;
+        self.is_merge_due(now, room, Duration::ZERO).then(|| self.for_merge(now, room))
+    }
+
     /// The `prev_events` for a dummy event that merges ancient branches.
     pub fn for_ancient_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.choose(now, room);
@@ -382,7 +407,18 @@ impl Parents {
         let is_urgent = self.deferred.has_other_side() || !self.restrictions(room).is_empty();
         let overdue =
             if is_urgent { self.timers.merge_overdue } else { self.timers.feed_merge_overdue };
-        let merges = self.is_merge_due(now, room, overdue);
+        let merges = match self.has_dummy_events {
+            true => {
+                let overdue = if self.is_amid_backlog(now) {
+                    self.timers.feed_merge_overdue
+                } else {
+                    overdue
+                };
+                self.wants_dummy_event |= self.is_merge_due(now, room, overdue);
+                false
+            }
+            false => self.is_merge_due(now, room, overdue),
+        };
         self.extend(now, room, MAX_PREV_EVENTS - 1, merges)
     }
 

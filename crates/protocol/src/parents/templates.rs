@@ -96,17 +96,34 @@ impl Parents {
             if is_wide
                 && !self.has_high_join_rate(now.time)
                 && let Some(parents) = self.propagated(now, room)
-                && !self.is_merge_due(now.time, room, self.timers.merge_overdue)
+                && !self.must_merge(now.time, room, joiner, self.timers.merge_overdue)
             {
                 return parents;
             }
         }
         self.choose_shared(now.time, room);
-        if self.is_merge_due(now.time, room, Duration::ZERO) {
+        if self.must_merge(now.time, room, joiner, Duration::ZERO) {
             return self.for_merge(now.time, room);
         }
         let shared = self.extend(now.time, room, MAX_PREV_EVENTS, false);
         self.deal_out(now.time, room, &shared).unwrap_or(shared)
+    }
+
+    /// Whether a template has to merge the far branches, which it does once that is `overdue`. Where
+    /// a dummy event can, it does so only for a restriction that cannot wait for that.
+    fn must_merge(
+        &mut self,
+        now: Time,
+        room: &mut impl Graph,
+        joiner: Joiner,
+        overdue: Duration,
+    ) -> bool {
+        if !self.has_dummy_events || joiner == Joiner::Trusting {
+            return self.is_merge_due(now, room, overdue);
+        }
+        self.wants_dummy_event |= self.is_merge_due(now, room, self.timers.merge_overdue);
+        let oldest = self.restrictions(room).into_iter().map(|it| self.arrivals.of(it)).min();
+        oldest.is_some_and(|arrived| now.since(arrived) >= self.timers.longest_unmerged_restriction)
     }
 
     /// Says that a remote server's join has just been let in here.

@@ -328,6 +328,25 @@ fn no_user_s_event_merges_an_ancient_branch_unless_a_restriction_is_on_it() {
 }
 
 #[test]
+fn with_dummy_events_a_template_merges_only_a_ban_that_none_has_merged_in_time() {
+    let mut server = Server::new(1);
+    server.parents.use_dummy_events(true);
+    let main = server.room.chain(&[99], 5000);
+    let ban = server.push(&[5], HONEST, Effect::Restricts);
+    let for_feed = |it: &mut Server| it.parents.for_feed(it.now.time, &mut it.room);
+    assert_eq!((for_feed(&mut server), server.parents.wants_dummy_event()), (vec![main], false));
+
+    server.wait(*TIMERS.merge_quiet_period.end() + TIMERS.merge_overdue);
+    assert_eq!([for_feed(&mut server), server.for_template(WIDE)], [[main]; 2]);
+    assert!(server.parents.wants_dummy_event());
+    let dummy = server.parents.for_dummy_event(server.now.time, &mut server.room);
+    assert_eq!((dummy, server.parents.wants_dummy_event()), (Some(vec![main, ban]), false));
+
+    server.wait(PROMISE - *TIMERS.merge_quiet_period.end() - TIMERS.merge_overdue);
+    assert_eq!(server.for_template(WIDE), [main, ban]);
+}
+
+#[test]
 fn a_merge_that_is_held_back_does_not_hide_its_recent_parents() {
     let mut server = Server::new(1);
     let recent = server.room.chain(&[TIP], 1);

@@ -94,6 +94,7 @@ impl RoomHandle {
             postponed: 0,
             merges_adopted: 0,
             ancient_round: None,
+            wants_dummy_event: false,
             needs_scrub: false,
             is_warming_up: false,
         };

@@ -49,6 +49,7 @@ pub struct Present<'a> {
 pub(super) struct PresentMemory {
     parents: Parents,
     last_replay: LastReplay,
+    lacks_dummy_sender: bool,
     view: Option<View>,
     /// When the parents were last stored, and how many events the room had then.
     stored: Option<(Time, Position)>,
@@ -77,6 +78,10 @@ struct View {
 }
 
 impl PresentMemory {
+    pub(super) fn wants_dummy_event(&self) -> bool {
+        self.parents.wants_dummy_event()
+    }
+
     pub(super) fn ancient_round(&self) -> Option<u64> {
         self.parents.ancient_round()
     }
@@ -98,6 +103,7 @@ impl PresentMemory {
             parents,
             last_replay,
             view: view.flatten(),
+            lacks_dummy_sender: false,
             stored: None,
             revisions: 0,
             secrecy: access::VisibilityHistory::default(),
@@ -141,6 +147,18 @@ impl Present<'_> {
     /// The `prev_events` for a new event of one of our users.
     pub fn parents_for_event(&mut self) -> Result<Vec<EventId>, JobError> {
         self.derive(|parents, graph| parents.for_event(now().time, graph))
+    }
+
+    /// The `prev_events` for a dummy event that feeds or templates want, if it is still needed.
+    pub fn parents_for_dummy_event(&mut self) -> Result<Option<Vec<EventId>>, JobError> {
+        let parents =
+            self.derive(|it, graph| it.for_dummy_event(now().time, graph).unwrap_or_default())?;
+        Ok((!parents.is_empty()).then_some(parents))
+    }
+
+    /// Says whether one of our users can send dummy events. If not, feeds and templates merge.
+    pub fn note_dummy_sender(&mut self, has_sender: bool) {
+        self.memory.lacks_dummy_sender = !has_sender;
     }
 
     /// The `prev_events` for a dummy event that merges ancient branches.
@@ -267,6 +285,9 @@ impl Present<'_> {
         if !self.is_caught_up {
             return Err(catching_up());
         }
+        // In a smaller room no merge is large enough to be worth an event.
+        let is_large = self.room.len() as u64 > self.context.settings.limits.ancient_entries;
+        self.memory.parents.use_dummy_events(is_large && !self.memory.lacks_dummy_sender);
         let (parents, mut graph) = self.parts();
         let derived = derive(parents, &mut graph);
         Ok(self.ids(&derived))

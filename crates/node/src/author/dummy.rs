@@ -1,12 +1,13 @@
-//! Merging ancient branches, with an event that nobody waits for.
+//! Dummy events, which merge far branches where no user's event does.
 //!
-//! Such a merge costs every server about as much as the whole room, so no user's event makes one.
-//! But the current state is just as costly until somebody has. One resident therefore sends a dummy
-//! event, as Synapse does when a room has too many forward extremities.
+//! Synapse sends them too, when a room has too many forward extremities. Here they serve twice.
+//! Merging an ancient branch costs every server about as much as the whole room, so no user's event
+//! does that. And in a large room, feeds and templates leave all far branches to events.
 
 use std::time::Duration;
 
 use roomstate_event::{EventId, Pdu};
+use roomstate_protocol::Timers;
 use roomstate_protocol::merges::ancient_merge_delay;
 use tokio::time::{sleep, timeout};
 
@@ -18,6 +19,31 @@ const DUMMY_EVENT: &str = "org.matrix.dummy_event";
 const SENDERS_TRIED: usize = 8;
 
 impl Author {
+    /// Sends a dummy event whenever feeds or templates want one. After a failure they merge for
+    /// themselves for a while.
+    pub async fn keep_merging_far_branches(self, room: RoomHandle) {
+        let mut summary = room.watch();
+        while summary.wait_for(|it| it.wants_dummy_event).await.is_ok() {
+            let Err(error) = self.merge_far_branches(&room).await else { continue };
+            tracing::info!(room = %room.room_id(), %error, "cannot merge far branches");
+            note_sender(&room, false).await;
+            sleep(*Timers::DEFAULT.retry.end()).await;
+            note_sender(&room, true).await;
+        }
+    }
+
+    async fn merge_far_branches(&self, room: &RoomHandle) -> Result<(), JobError> {
+        room.keys().certify_own_key().await.map_err(uncertified)?;
+        let key = self.key.clone();
+        let merge = move |room: &mut LiveRoom| {
+            let Some(parents) = room.present().parents_for_dummy_event()? else { return Ok(()) };
+            let senders = senders(room)?;
+            let unsigned = draft_dummy(room, senders, parents)?;
+            sign_and_admit(room, unsigned, &key).map(drop)
+        };
+        room.run_admitted(Priority::Live, 1, merge).await
+    }
+
     /// Merges a room's ancient branches after a random delay. It begins again whenever a costly
     /// merge resolves, since that may be another resident's.
     pub async fn keep_merging_ancient_branches(self, room: RoomHandle) {
@@ -61,6 +87,14 @@ impl Author {
         }
         Ok(())
     }
+}
+
+async fn note_sender(room: &RoomHandle, has_sender: bool) {
+    let note = move |room: &mut LiveRoom| {
+        room.present().note_dummy_sender(has_sender);
+        Ok(())
+    };
+    let _ = room.run_admitted(Priority::Live, 1, note).await;
 }
 
 fn senders(room: &mut LiveRoom) -> Result<Vec<String>, JobError> {
