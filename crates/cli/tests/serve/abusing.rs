@@ -9,6 +9,7 @@ use tokio::runtime::Runtime;
 
 use crate::federating::metric;
 use crate::harness::{Node, eventually, room_path};
+use crate::replicating::say;
 use crate::rogue::{Cast, room_of};
 use crate::strangers::Stranger;
 
@@ -165,6 +166,26 @@ fn an_ancient_merge_that_a_replica_passes_on_is_held_back_there_too() {
     assert_eq!(second.in_room(&room_id, "membership", request).status, 200);
     assert_eq!(export(second, &room_id).pop().unwrap().prev_events(), [head]);
     second.assert_resolves(&export(second, &room_id));
+}
+
+#[test]
+fn in_a_large_room_a_dummy_event_merges_a_far_branch_and_no_template_does() {
+    let node = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let eve = Member::of(&node, &room_id);
+    (0..1100).for_each(|_| assert_eq!(say(&node, &room_id).status, 200));
+    let last = || export(&node, &room_id).pop().unwrap();
+    let (head, lagging) = (last().id(), eve.message(vec![eve.join.id()]));
+    send(&eve.stranger, &node, std::slice::from_ref(&lagging)).unwrap();
+
+    let user = format!("@new:{}", eve.stranger.name);
+    eventually(|| {
+        let template = eve.stranger.make_join(&node, &room_id, &user).unwrap();
+        assert!(!template.prev_events().contains(&lagging.id()));
+        template.prev_events() != [head]
+    });
+    assert_eq!(last().event_type(), "org.matrix.dummy_event");
+    assert_eq!(last().prev_events(), [head, lagging.id()]);
 }
 
 #[test]
