@@ -331,8 +331,8 @@ fn no_user_s_event_merges_an_ancient_branch_unless_a_restriction_is_on_it() {
 fn with_dummy_events_a_template_merges_only_a_ban_that_none_has_merged_in_time() {
     let mut server = Server::new(1);
     server.parents.use_dummy_events(true);
-    let main = server.room.chain(&[99], 5000);
-    let ban = server.push(&[5], HONEST, Effect::Restricts);
+    let main = server.room.chain(&[TIP], 5000);
+    let ban = server.push(&[Position::new(5)], HONEST, Effect::Restricts);
     let for_feed = |it: &mut Server| it.parents.for_feed(it.now.time, &mut it.room);
     assert_eq!((for_feed(&mut server), server.parents.wants_dummy_event()), (vec![main], false));
 

@@ -8,6 +8,28 @@ use super::{Findings, Oracle, seconds};
 use crate::faults::promise::Promise;
 use crate::faults::record::{Asked, Call, Got, Micros, Place, Proof, Record};
 
+/// An event that only a newcomer has in the end is lost, if a resident has answered for it or it is
+/// a verified join. This must run before the oracle takes in the newcomers' events.
+pub fn residents_keep_what_they_answered(
+    record: &Record,
+    calls: &[&Call],
+    oracle: &mut Oracle,
+    findings: &mut Findings,
+) {
+    for (call, state) in calls.iter().filter_map(|call| Some((call, call.state()?))) {
+        let is_bound = call.asked == Asked::Join
+            || call.server < record.residents
+                && !record.disk_lost(call.server, call.time.start, Micros::MAX);
+        if is_bound && oracle.right(&state.at).is_none() {
+            findings.blame(
+                Promise::NothingLost,
+                call,
+                format!("no resident has {:?} now", state.at),
+            );
+        }
+    }
+}
+
 /// Every state is the offline one, and every certificate holds. So no state changes, either.
 pub fn are_right(record: &Record, calls: &[&Call], oracle: &mut Oracle, findings: &mut Findings) {
     for (call, state) in calls.iter().filter_map(|call| Some((call, call.state()?))) {

@@ -56,10 +56,11 @@ pub fn check_answers(record: &Record, oracles: &mut [Oracle]) -> Findings {
         let calls: Vec<&Call> = record.calls.iter().filter(|call| call.room == room).collect();
         answers::are_no_guesses(&calls, oracle, &mut findings);
         answers::hide_no_gap(record, &calls, oracle, &mut findings);
-        memory::nothing_is_forgotten(record, &calls, oracle, &mut findings);
         memory::catches_up_first(record, &calls, oracle, &mut findings);
         memory::ends_whole(record, room, &calls, oracle, &mut findings);
+        answers::residents_keep_what_they_answered(record, &calls, oracle, &mut findings);
         oracle.take_in_the_rest();
+        memory::nothing_is_forgotten(record, &calls, oracle, &mut findings);
         answers::are_right(record, &calls, oracle, &mut findings);
         answers::withdrawals_have_a_cause(record, &calls, oracle, &mut findings);
     }
