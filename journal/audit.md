@@ -39,7 +39,7 @@ Right after a gap the stored state is the input, so damage there cannot be told 
 
 That is an SQLite file of 6.3 GB, with 364 rooms, about 2 million events and 21 million rows of state. It is generated, with the tables and the habits that we saw in a real Synapse.
 One run, with every signature checked and at a load average near 100 on 32 cores, took **149 s**, 190 processor seconds and 97 MiB. It found 216 resets, and no wrong state or verdict.
-No database of that size on PostgreSQL was measured.
+A dump of one room with 2.2 million events and 2,123 gaps took 174 s and 1.4 GiB, with `--unverified`. No database of that size on PostgreSQL was measured.
 
 ## The test
 
@@ -49,4 +49,18 @@ withholds the rest. It sends nothing by itself. Each step waits for a row in Syn
 
 Our first story did not reset as planned. Alice banned Bob, unbanned him and was demoted, and we expected the ban back. But the ban is in the conflict too, and was refused along with the unban. Carol now bans him.
 
-It passes in room versions 6 to 12, on PostgreSQL and on SQLite.
+Synapse also scrolls back, which gives an outlier a state, and in room version 12 it makes a faster join. Neither may cause a finding.
+LOOPS
+
+## Hostile rooms in a real Synapse
+
+One scripted room says little about false alarms. So we once fed 20 hostile rooms, of 1,570 events, to a real Synapse in four of the ways that `tools/synapse/feeds.py` has, and audited its databases.
+
+| Fed | Resets | Wrong states | Wrong verdicts | |
+|---|---|---|---|---|
+| `live` | 98 | 0 | 0 | |
+| `purged` | 97 | 5 | 0 | After a purge the feed answers `/state_ids` carelessly on purpose, so some are expected. We did not trace each |
+| `censored` | 98 | 1 | 1 | **False alarms.** Synapse had rejected some power levels and then pruned them, and the redacted copy passes. Such a copy is now left out |
+| `gaps` | | | | **The audit failed**, on a room with more than 20 forward extremities |
+
+The last was an old bug of `explain`. Beyond 20 parents the resolver compares each with the next, and the copy that is made for a trace could compare them only with the first.

@@ -153,7 +153,7 @@ test("a database lists its rooms, and a state after a gap is shown and labelled"
   visit(database.printed, async (page) => {
     await page.getByText("2 rooms").waitFor();
     await screenshot(page, "inspect-rooms");
-    await page.locator("td a").first().click();
+    await page.locator("td a", { hasText: "Open Harbor" }).first().click();
     await page.getByText("states after gaps are assumed").waitFor();
     await settled(page);
     await page.getByTitle("Older gap").click();

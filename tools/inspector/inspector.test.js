@@ -247,6 +247,9 @@ test("the overview follows a join through its stages, and compares peers", async
     assert.equal(await page.getByText("✓ resident").count(), 0);
     await reach("resident");
     await page.getByText("✓ resident").waitFor();
+    const names = harbor.events.map((it) => JSON.parse(it)).filter((it) => it.type === "m.room.name");
+    const link = page.locator("section", { hasText: "Standing" }).locator("td a").first();
+    await eventually(async () => names.map((it) => it.content.name).includes(await link.textContent()));
     await page.getByText("in agreement").waitFor();
     await screenshot(page, "overview");
   });

@@ -6,8 +6,9 @@ use std::process::{Command, ExitCode, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use roomstate_event::RoomId;
+use roomstate_explain::room_name;
 use roomstate_federation::{Limits, Listener, escape};
-use roomstate_offline::{Input, RoomListing};
+use roomstate_offline::{Input, InputError, RoomListing};
 use roomstate_room::RoomView;
 use roomstate_server::{Archive, termination};
 
@@ -80,12 +81,13 @@ fn open(source: &[String], mut reading: Reading) -> Result<(Archive, Option<Room
         };
         return Ok((Archive::new(label(source), rooms, Box::new(open)), None));
     }
-    let opened = reading.open_in(&mut input, reading.choice.room.as_deref(), &options)?;
-    let room = opened.room.as_ref().context("the room's create event is missing")?;
+    let mut opened = reading.open_in(&mut input, reading.choice.room.as_deref(), &options)?;
+    let room = opened.room.as_mut().ok_or(InputError::NoCreate)?;
+    let present = room.present()?.state;
     let listing = RoomListing {
         room_id: room.room().room_id().into(),
         room_version: room.room().version().to_string(),
-        name: None,
+        name: room_name(room, present)?,
         events: (room.events().len() + room.unjudged().count()) as u64,
     };
     let (room_id, mut opened) = (listing.room_id.clone(), Some(opened));

@@ -3,6 +3,8 @@
 //! That is where the parents differ, the auth chains of the events there, and the entries that the
 //! rules may look up for any of those. None of it changes as the room grows.
 
+use std::collections::BTreeMap;
+
 use roomstate_event::{EventId, RoomVersion};
 use roomstate_resolve::{Change, Event, Events, Facts, History, SETTINGS, StateId, World};
 use roomstate_rules::{AuthFields, Key};
@@ -174,11 +176,22 @@ impl Excerpt {
         }
     }
 
-    fn against_first(&self, states: [usize; 2]) -> Result<&Differences, NotCopied> {
-        match states {
-            [0, other] if other > 0 => Ok(&self.differences[other - 1]),
-            _ => Err(NotCopied),
+    /// Where two parents differ, from where each differs from the first. Of very many parents, the
+    /// resolver compares each with the next.
+    fn between<K: Copy + Ord, V: Copy + Eq>(
+        &self,
+        parents: [usize; 2],
+        list: impl Fn(&Differences) -> &[(K, [V; 2])],
+    ) -> Vec<(K, [V; 2])> {
+        let mut pairs = BTreeMap::new();
+        for (side, parent) in parents.into_iter().enumerate() {
+            let from_first =
+                parent.checked_sub(1).map_or(&[][..], |it| list(&self.differences[it]));
+            for &(at, [first, own]) in from_first {
+                pairs.entry(at).or_insert([first; 2])[side] = own;
+            }
         }
+        pairs.into_iter().filter(|(_, [a, b])| a != b).collect()
     }
 }
 
@@ -241,14 +254,14 @@ impl World for Excerpt {
     }
 
     fn differing_entries(&mut self, states: [usize; 2]) -> Result<Vec<(Key, Change)>, NotCopied> {
-        Ok(self.against_first(states)?.entries.clone())
+        Ok(self.between(states, |it| &it.entries))
     }
 
     fn differing_counts(
         &mut self,
         states: [usize; 2],
     ) -> Result<Vec<(Event, [u32; 2])>, NotCopied> {
-        Ok(self.against_first(states)?.counts.clone())
+        Ok(self.between(states, |it| &it.counts))
     }
 
     fn derive(

@@ -66,7 +66,7 @@ pub enum ResetKind {
     Gap,
 }
 
-/// A sweep over a room's events, ancestors first. See [`resets`] for the order of calls.
+/// A sweep over a room's events, ancestors first. See [`resets()`] for the order of calls.
 pub struct ResetSearch {
     present: StateId,
     /// The number of the next event.

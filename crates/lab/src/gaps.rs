@@ -10,11 +10,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Result, anyhow};
-use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey};
+use roomstate_event::{EventId, Keys, Pdu, RoomVersion, SigningKey, json};
 use roomstate_resolve::{Change, Event, History, StateId, World};
 use roomstate_testkit::generate::{Recipe, Shape, generate, parse_scale};
 use rusqlite::{Connection, params};
-use serde_json::json;
 
 /// Synapse stores a whole state again after this many differences.
 const MOST_DELTAS: u32 = 100;
@@ -145,9 +144,9 @@ impl RoomWithGaps {
                     Vec::from_iter(changes.iter().filter_map(|it| Some(history.id(it[side]?))))
                 });
                 let line = match base.map(|base| history.id(base)) {
-                    None => json!({"event_id": pdu.id(), "state": add}),
+                    None => serde_json::json!({"event_id": pdu.id(), "state": add}),
                     Some(base) => {
-                        json!({"event_id": pdu.id(), "base": base, "add": add, "remove": remove})
+                        serde_json::json!({"event_id": pdu.id(), "base": base, "add": add, "remove": remove})
                     }
                 };
                 writeln!(assumptions, "{line}")?;
@@ -177,6 +176,10 @@ impl RoomWithGaps {
             )?;
         }
         let Ok(current) = history.state_after(&heads);
+        let name = history.names().find("m.room.name", "").and_then(|it| history.get(current, it));
+        let name =
+            name.and_then(|it| json::string(json::get(self.events[it.index()].content(), "name")?));
+        insert(database, "room_stats_state", params![room_id, name.as_deref(), None::<&str>])?;
         for (key, event) in history.entries(current) {
             let ((kind, key), id) = (history.names().name(key), history.id(event).to_string());
             insert(database, "current_state_events", params![id, room_id, kind, key])?;
@@ -195,7 +198,7 @@ impl GroupWriter<'_> {
         insert(self.database, "events", params![None::<i64>, pdu.depth() as i64, id, room_id])?;
         let mut json = pdu.to_json();
         if let Some(replaced) = history.replaced_by(event) {
-            let unsigned = json!({"replaces_state": history.id(replaced)});
+            let unsigned = serde_json::json!({"replaces_state": history.id(replaced)});
             json.insert_str(1, &format!(r#""unsigned":{unsigned},"#));
         }
         insert(self.database, "event_json", params![id, json])?;

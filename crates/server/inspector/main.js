@@ -40,6 +40,7 @@ async function refresh() {
     if (view !== asking) return;
     if (error.status === 401) return askForToken();
     fill(banner, badge("bad", error.status ? error.message : "the server is out of reach"));
+    if (isOffline) return;
   }
   clearTimeout(next);
   // A tab that is hidden gets no frames, and so asks nothing.

@@ -167,6 +167,11 @@ fn a_database_s_redacted_power_levels_are_assumed_and_a_forged_event_is_not() {
     assert_eq!(found["assumptions"], json!([{"kind": "copy", "event_id": story.power.id()}]));
     assert_eq!(found["state_hash"], real.answer(story.merge.id())["state_hash"]);
 
+    // Had Synapse rejected the whole event, its redacted copy might pass all the same.
+    change(&desk, &format!("INSERT INTO rejections VALUES ('{}')", story.power.id()));
+    assert_eq!(findings(&desk, "wrong_verdict"), [] as [Value; 0]);
+    change(&desk, &format!("DELETE FROM rejections WHERE event_id = '{}'", story.power.id()));
+
     replace(&story.rejoin.sign(&roomstate_event::SigningKey::from_seed("b.example", "1", [0; 32])));
     let run = desk.run("resolve db --all --json");
     assert_eq!(run.answer(story.rejoin.id())["status"], "not_yet_resolvable");

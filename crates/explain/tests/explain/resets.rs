@@ -228,3 +228,20 @@ fn a_reset_says_who_lost_what_and_its_repairs_pass_the_rules() {
     }
     assert!(!all_resets(&mut script.fixture.room)[0].in_effect);
 }
+
+#[test]
+fn a_merge_of_more_heads_than_an_event_may_cite_is_explained_and_audited() {
+    let mut script = room(RoomVersion::V12);
+    let fork = script.head;
+    for number in 0..25 {
+        script.head = fork;
+        script.join(&format!("@u{number}:a.test"));
+    }
+    script.head = fork;
+    set(&mut script, ALICE, JOIN_RULES, "", json!({"join_rule": "invite"}));
+    let room = &mut script.fixture.room;
+    let question = Question { at: At::heads(room.heads()), key: None, limit: 10 };
+    assert_eq!(explain(room, question).unwrap().merge.unwrap().refused, 25);
+    let lost = all_resets(room);
+    assert!(lost.len() == 25 && lost.iter().all(|it| it.at.is_none() && it.in_effect));
+}

@@ -36,6 +36,8 @@ pub struct Story {
     key: SigningKey,
     /// The answer to `get_missing_events`.
     offered: Vec<EventId>,
+    /// The answer to `backfill`.
+    pub scrollback: Vec<EventId>,
 }
 
 impl Remote {
@@ -106,7 +108,7 @@ impl Story {
         };
         let create = create.build(version)?.sign(&key);
         let (head, room) = (create.id(), Room::create(create, MemoryLog::default())?);
-        let mut story = Self { room, head, key, offered: Vec::new() };
+        let mut story = Self { room, head, key, offered: Vec::new(), scrollback: Vec::new() };
         story.set_membership(creator, creator, "join")?;
         Ok(story)
     }
@@ -194,10 +196,10 @@ impl Story {
                 let join: Value = serde_json::from_str(&join.to_json())?;
                 json!({"room_version": self.room.version(), "event": join})
             }
-            ["federation", "v2", "send_join", ..] => {
-                let join = self.add(Pdu::parse(body, self.room.version())?)?;
-                let [state, auth_chain] = self.state_and_chain(join)?;
-                json!({"origin": self.name(), "state": self.json(&state)?, "auth_chain": self.json(&auth_chain)?})
+            ["federation", "v2", "send_join", ..] => self.take_join(body)?,
+            ["federation", _, "backfill", _] => {
+                let pdus = self.json(&self.scrollback.clone())?;
+                json!({"origin": self.name(), "origin_server_ts": now_ms(), "pdus": pdus})
             }
             ["federation", _, "get_missing_events", _] => {
                 json!({"events": self.json(&self.offered.clone())?})
@@ -215,6 +217,18 @@ impl Story {
             }
             _ => bail!("this server does not answer {uri}"),
         })
+    }
+
+    /// In room version 12 it leaves the other members out, so that Synapse makes a faster join.
+    fn take_join(&mut self, join: &[u8]) -> Result<Value> {
+        let join = self.add(Pdu::parse(join, self.room.version())?)?;
+        let [state, auth_chain] = self.state_and_chain(join)?;
+        let (mut state, is_faster) = (self.json(&state)?, self.room.version() == RoomVersion::V12);
+        state.retain(|event| !is_faster || event["type"] != "m.room.member");
+        Ok(json!({
+            "origin": self.name(), "state": state, "auth_chain": self.json(&auth_chain)?,
+            "members_omitted": is_faster, "servers_in_room": [self.name()],
+        }))
     }
 
     fn state_and_chain(&mut self, before: EventId) -> Result<[Vec<EventId>; 2]> {

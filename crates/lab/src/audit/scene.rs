@@ -70,7 +70,8 @@ impl<'a> Scene<'a> {
         self.corrupt(old_topic).context("the corrupted state group")
     }
 
-    /// Returns Carol's ban of Bob, which Synapse learns of only as a part of the state.
+    /// Sam joins, and scrolls back as far as Carol's ban of Bob, which this returns. Synapse has
+    /// that ban as an outlier at first, and then gives it a state.
     fn join_late(&self) -> Result<EventId> {
         let mut story = self.remote.story();
         set_level(&mut story, 50)?;
@@ -82,10 +83,24 @@ impl<'a> Scene<'a> {
         }
         story.set("carol", TOPIC, json!({"topic": "First"}))?;
         let ban = story.set_membership("carol", "bob", "ban")?;
-        story.say("alice")?;
+        let last = story.say("alice")?;
+        story.scrollback = vec![last, ban];
         let path = format!("/join/{}?via={}", escape(&self.room_id), story.name());
         drop(story);
         self.sam.call("POST", &path, Some(&json!({})))?;
+        let partial =
+            format!("SELECT room_id FROM partial_state_rooms WHERE room_id = '{}'", self.room_id);
+        eventually("Synapse has the whole state", || {
+            self.database.rows(&partial)?.is_empty().then_some(()).context("it has a part")
+        })?;
+        eventually("Synapse has fetched the scrollback", || {
+            self.sam.call(
+                "GET",
+                &format!("/rooms/{}/messages?dir=b", escape(&self.room_id)),
+                None,
+            )?;
+            self.is_stored(ban).and(self.is_stored(last))
+        })?;
         self.deliver(|story| story.say("alice"))?;
         Ok(ban)
     }
@@ -170,8 +185,9 @@ impl<'a> Scene<'a> {
             )?;
             assumed += 1;
         }
-        // The join, a message, two after each gap, the rejected event, and four of the reset.
-        ensure!(assumed == 11, "{assumed} answers are assumed: {answers:#?}");
+        // Two of the scrollback, the join, a message, two after each gap, the rejected event, and
+        // four of the reset.
+        ensure!(assumed == 13, "{assumed} answers are assumed: {answers:#?}");
         Ok(())
     }
 
@@ -180,19 +196,7 @@ impl<'a> Scene<'a> {
         let is_verified = |audit: Output| audit.lines.iter().all(|line| line["verified"] != false);
         ensure!(!is_verified(self.audit(&[])?), "Sam's events pass for verified without a key");
         let file = self.synapse.folder.join("keys.json").display().to_string();
-        let mut fetch = Command::new(self.program);
-        fetch.args([
-            "keys",
-            "fetch",
-            self.source,
-            "--trial",
-            "--notary",
-            self.synapse.name(),
-            "--out",
-            &file,
-        ]);
-        let fetched = fetch.output()?;
-        ensure!(fetched.status.success(), "{}", String::from_utf8_lossy(&fetched.stderr));
+        self.fetch_keys(self.source, &file)?;
         ensure!(is_verified(self.audit(&["--keys", &file])?), "the fetched keys do not suffice");
 
         // An export of the same events has no keys at all.
@@ -200,12 +204,19 @@ impl<'a> Scene<'a> {
         let query = format!("SELECT json FROM event_json WHERE room_id = '{}'", self.room_id);
         std::fs::write(&export, self.database.rows(&query)?.join("\n"))?;
         std::fs::remove_file(&file)?;
-        let mut fetch = Command::new(self.program);
-        fetch.args(["keys", "fetch", "--trial", "--notary", self.synapse.name(), "--out", &file]);
-        let fetched = fetch.arg(export).output()?;
-        let told = String::from_utf8_lossy(&fetched.stderr);
-        ensure!(fetched.status.success() && told.contains("has 2 of the 2 keys"), "{told}");
+        let told = self.fetch_keys(&export.display().to_string(), &file)?;
+        ensure!(told.contains("has 2 of the 2 keys"), "{told}");
         Ok(())
+    }
+
+    /// Returns what the command has said.
+    fn fetch_keys(&self, source: &str, out: &str) -> Result<String> {
+        let fetch =
+            ["keys", "fetch", source, "--trial", "--notary", self.synapse.name(), "--out", out];
+        let fetched = Command::new(self.program).args(fetch).output()?;
+        let told = String::from_utf8(fetched.stderr)?;
+        ensure!(fetched.status.success(), "{told}");
+        Ok(told)
     }
 
     fn repair(&self, repair: &Value) -> Result<()> {
@@ -258,12 +269,14 @@ impl<'a> Scene<'a> {
         self.wait_for(id).map(|()| id)
     }
 
-    /// Synapse stores an event, its state and the room's current state in one transaction.
     fn wait_for(&self, id: EventId) -> Result<()> {
+        eventually("Synapse has stored an event", || self.is_stored(id))
+    }
+
+    /// Synapse stores an event, its state and the room's current state in one transaction.
+    fn is_stored(&self, id: EventId) -> Result<()> {
         let query = format!("SELECT event_id FROM event_to_state_groups WHERE event_id = '{id}'");
-        eventually(&format!("Synapse has stored {id}"), || {
-            self.database.rows(&query)?.pop().map(drop).context("it has not")
-        })
+        self.database.rows(&query)?.pop().map(drop).with_context(|| format!("{id} has no state"))
     }
 
     fn bob_s_membership(&self) -> Result<String> {

@@ -138,9 +138,8 @@ impl<L: Log> Builder<'_, L> {
     }
 
     fn add(&mut self, pdu: &Pdu, auth: Events, past: Past) -> Result<Event, RoomError> {
-        let rejected = self.room.stored.rejected.as_ref();
-        let was_accepted = rejected.is_some_and(|rejected| !rejected.contains(&pdu.id()));
-        let is_vouched_for = was_accepted && self.room.copies.contains_key(&pdu.id());
+        let has_verdicts = self.room.stored.rejected.is_some();
+        let is_vouched_for = has_verdicts && self.room.copies.contains_key(&pdu.id());
         let add = if is_vouched_for { Fork::add_accepted } else { Fork::add };
         Ok(add(self.fork(), pdu, auth, past)?)
     }

@@ -77,7 +77,9 @@ impl<L: Log> Reconstruction<L> {
         stored: Stored,
         copies: impl IntoIterator<Item = Pdu>,
     ) -> Result<Self, RoomError> {
-        let copies = copies.into_iter().filter(|copy| !room.has(&copy.id()));
+        // What made a homeserver reject an event may be just what redaction has stripped.
+        let was_rejected = |id| stored.rejected.as_ref().is_some_and(|it| it.contains(&id));
+        let copies = copies.into_iter().filter(|it| !room.has(&it.id()) && !was_rejected(it.id()));
         let mut this = Self {
             copies: copies.map(|copy| (copy.id(), copy)).collect(),
             room,

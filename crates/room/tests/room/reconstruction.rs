@@ -103,3 +103,32 @@ fn exactly_the_events_with_a_corrupted_stored_state_are_found() {
         assert_eq!(BTreeSet::from_iter(found), victims, "seed {seed}");
     }
 }
+
+#[test]
+fn random_stored_states_give_answers_that_do_not_depend_on_the_order_of_the_events() {
+    for seed in 0..100 {
+        let (events, random) = (hostile::room_of(seed).pdus, &mut ChaCha8Rng::seed_from_u64(seed));
+        // Any event may be missing, and a state may name messages, rivals and its own descendants.
+        let mut kept = events.clone();
+        kept.retain(|_| random.random_bool(0.95));
+        let any_events =
+            |_| Vec::from_iter(events.iter().filter(|_| random.random_bool(0.3)).map(Pdu::id));
+        let states = Vec::from_iter(events.iter().map(any_events));
+        let answers = |kept: &[Pdu]| {
+            let mut stored = Stored::default();
+            for (event, state) in events.iter().zip(&states) {
+                let entries = state.iter().map(|&id| stored.groups.number(id, None)).collect();
+                let kind = if seed % 4 == 0 { StoredState::Before } else { StoredState::After };
+                stored.states.insert(event.id(), kind(stored.groups.add_list(entries)));
+            }
+            let mut room = Reconstruction::new(room_of(&events[0], kept), stored, []).unwrap();
+            room.hash_all();
+            room.discrepancies().unwrap();
+            let answers = Vec::from_iter(events.iter().map(|it| room.answer(&it.id(), true)));
+            (answers, room.current(true).unwrap())
+        };
+        let in_order = answers(&kept);
+        kept.shuffle(random);
+        assert_eq!(in_order, answers(&kept), "seed {seed}");
+    }
+}

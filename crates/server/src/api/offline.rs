@@ -38,7 +38,7 @@ pub struct Archive {
     label: String,
     rooms: Vec<RoomListing>,
     /// How to read a room, and those that were read last, the latest first.
-    shelf: Mutex<(OpenRoom, VecDeque<Reader>)>,
+    loader: Mutex<(OpenRoom, VecDeque<Reader>)>,
 }
 
 /// One room that has been read.
@@ -66,7 +66,7 @@ type Reply<T> = Result<Json<T>, MatrixError>;
 impl Archive {
     /// `label` names the source. A room is read when it is first asked for.
     pub fn new(label: String, rooms: Vec<RoomListing>, open: OpenRoom) -> Self {
-        Self { label, rooms, shelf: Mutex::new((open, VecDeque::new())) }
+        Self { label, rooms, loader: Mutex::new((open, VecDeque::new())) }
     }
 
     /// The inspector, guarded as a server's local API is.
@@ -91,7 +91,7 @@ impl Archive {
             return Err(MatrixError::not_found("the source does not hold that room"));
         }
         blocking(move || {
-            let (open, kept) = &mut *self.shelf.lock();
+            let (open, kept) = &mut *self.loader.lock();
             let place = kept.iter().position(|it| it.summary["room_id"] == *room_id);
             let reader = match place.and_then(|place| kept.remove(place)) {
                 Some(reader) => reader,
