@@ -50,7 +50,7 @@ withholds the rest. It sends nothing by itself. Each step waits for a row in Syn
 Our first story did not reset as planned. Alice banned Bob, unbanned him and was demoted, and we expected the ban back. But the ban is in the conflict too, and was refused along with the unban. Carol now bans him.
 
 Synapse also scrolls back, which gives an outlier a state, and in room version 12 it makes a faster join. Neither may cause a finding.
-LOOPS
+It passed ten runs of ten, two at a time at a load average near 100. Before those two steps were added, it had passed ten others, and once in each of the room versions 6 to 12.
 
 ## Hostile rooms in a real Synapse
 

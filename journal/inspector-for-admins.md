@@ -20,6 +20,9 @@ An auth chain with all its edges is a thicket, since every event cites the creat
 The first test at a phone's width passed, on a room with two lanes. A screenshot of a generated room showed that its lanes take 200 pixels, more than half of a phone. They now get 15% of the window,
 and the test has such a room. "That is …" after the new sentence seemed to mean the winner, and now reads "The cause is".
 
+A real answer to `/state` opened on a single row with no way on, and no state: its events are all outliers, and no edge connects them. Every gap was such a dead end.
+The search now leaps to the next events in the room's order when the edges run out.
+
 ## The verifier in the page
 
 The installed Rust had no WebAssembly target. Debian's `rustc-web`, with `rust-web-src` and `-Zbuild-std`, builds the verifier unchanged: 1.5 MB, in 2 minutes 26 seconds of processor time. It exports two functions

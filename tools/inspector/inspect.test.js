@@ -165,6 +165,19 @@ test("a database lists its rooms, and a state after a gap is shown and labelled"
     await screenshot(page, "inspect-gap");
   }));
 
+test("an answer to /state opens on its events, which no edge connects, and its state can be read", async () => {
+  const { events } = stage.generate("whole", "--scale", "0.0001");
+  const pdus = events.map((it) => JSON.parse(it)).filter((it) => it.state_key !== undefined);
+  const state = new Map(pdus.map((it) => [`${it.type} ${it.state_key}`, it]));
+  writeFileSync(join(stage.folder, "state.json"), JSON.stringify({ pdus: [...state.values()], auth_chain: pdus }));
+  await visit((await stage.inspect(join(stage.folder, "state.json"))).printed + "&tab=state", async (page) => {
+    await page.getByText("The room's current state").waitFor();
+    await settled(page);
+    assert.equal(await page.locator(".results tbody tr").count(), 50);
+    assert.equal(await page.locator(".dag a.row:not(.fold)").count(), 50);
+  });
+});
+
 test("another site cannot read the rooms, and a token is needed if one is set", async () => {
   const ask = (server, headers) => fetch(`${server.address}/_roomstate/v1/status`, { headers });
   assert.equal((await ask(database, { origin: "http://elsewhere.example" })).status, 403);

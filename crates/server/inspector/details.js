@@ -49,7 +49,8 @@ export class Details {
     const footing = ["explanation", "state"].includes(chosen) && FOOTINGS.get(event.footing);
     load(this.#body, async (signal) => [
       footing && notice("wait", footing, event.reason && event.footing === "outlier" && h("p", event.reason)),
-      !(footing && event.footing === "outlier") && (await make({ ...place, room, event, resolved, signal })),
+      !(chosen === "explanation" && event.footing === "outlier") &&
+        (await make({ ...place, room, event, resolved, signal })),
     ]);
   }
 }

@@ -20,8 +20,9 @@ const FILTERS = [
 const terms = { text: "", only: "" };
 
 export async function state({ room, event, signal }) {
-  const at = event.event_id;
-  const answer = await get(inRoom(room, "state", at), { inline: false }, signal);
+  // An outlier has no state. In a dump of one state, all events are outliers.
+  const at = event.footing === "outlier" ? null : event.event_id;
+  const answer = at && (await get(inRoom(room, "state", at), { inline: false }, signal));
   const results = h("div.results");
   const search = (skip) =>
     load(results, async (signal) => {
@@ -47,7 +48,12 @@ export async function state({ room, event, signal }) {
   const only = h("select", { "aria-label": "Which entries", oninput }, options);
   search(0);
   return [
-    facts(["State hash", h("span.id", answer.state_hash)], ["Entries", `${count(answer.entries)}, before this event`]),
+    !answer
+      ? h("h3", "The room's current state")
+      : facts(
+          ["State hash", h("span.id", answer.state_hash)],
+          ["Entries", `${count(answer.entries)}, before this event`],
+        ),
     h("div.search", text, only),
     results,
   ];
@@ -60,7 +66,7 @@ function page(room, at, { entries, next }, skip, search) {
     name(entry.state_key),
     name(gist(entry)),
     eventLink(room, entry.event_id),
-    whyLink(room, at, entry),
+    at && whyLink(room, at, entry),
   ];
   const turn = (label, to) => button(label, () => search(to), { disabled: to == null || to < 0 });
   const range = h("span.muted", `${count(skip + 1)} to ${count(skip + entries.length)}, the latest changes first`);

@@ -63,7 +63,7 @@ pub struct Refusal {
 /// `M_NOT_FOUND`, and these fields beside `errcode`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Referral {
-    /// Residents of the room. The first [`MAX_REFERRALS`] take the member's place as contacts.
+    /// Residents of the room. The first `MAX_REFERRALS` take the member's place as contacts.
     pub residents: Vec<ServerName>,
 }
 

@@ -155,6 +155,15 @@ impl Vicinity {
         }
     }
 
+    /// Where no edge leads any further, as at a gap, goes on with the next events in the room's order.
+    fn leap(&mut self, end: usize) {
+        let older = self.shown.first().and_then(|first| first.index().checked_sub(1));
+        let newer = self.shown.last().map(|last| last.index() + 1).filter(|&next| next < end);
+        for next in older.into_iter().chain(newer) {
+            self.show(Event::from_index(next), UNFOLDED_RADIUS);
+        }
+    }
+
     /// An event's parents or children. Of very many, more than can be shown.
     fn neighbours(&self, room: &impl RoomView, event: Event, direction: Direction) -> Vec<Event> {
         let mut neighbours: Vec<_> = match direction {
@@ -254,6 +263,9 @@ impl Scan for Vicinity {
             && let Some((event, distance)) = self.pending.pop_front()
         {
             walked += self.expand(room, event, distance);
+            if self.pending.is_empty() {
+                self.leap(room.events().len());
+            }
         }
         self.pending.is_empty() && end == room.events().len()
     }

@@ -57,7 +57,8 @@ struct OneRoom {
 
 #[derive(Deserialize)]
 struct Before {
-    at: String,
+    /// Without it, a search is of the current state.
+    at: Option<String>,
 }
 
 type Shared = State<Arc<Archive>>;
@@ -169,8 +170,13 @@ async fn search(
     Query(place): Query<Before>,
     Query(terms): Query<browse::SearchQuery>,
 ) -> Reply<browse::Matches> {
-    let (reader, at) = (archive.reader(room_id).await?, parse_event_id(&place.at)?);
-    let state = reader.run(move |room| Ok(room.events().before(room.with_state(&at)?))).await?;
+    let reader = archive.reader(room_id).await?;
+    let at = place.at.as_deref().map(parse_event_id).transpose()?;
+    let state = reader.run(move |room| match at {
+        Some(at) => Ok(room.state_at(&At::Event(at))?),
+        None => Ok(room.present()?.state),
+    });
+    let state = state.await?;
     terms.search(&reader, state).await.map(Json)
 }
 
@@ -180,7 +186,7 @@ async fn explanation(
     Query(place): Query<Before>,
     Query(focus): Query<explain::Focus>,
 ) -> Reply<Explanation> {
-    let at = At::Event(parse_event_id(&place.at)?);
+    let at = At::Event(parse_event_id(&place.at.unwrap_or_default())?);
     focus.explain(&archive.reader(room_id).await?, at, None).await.map(Json)
 }
 
