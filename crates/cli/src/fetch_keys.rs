@@ -120,8 +120,10 @@ async fn ask(client: &Client, notary: &str, wanted: &Wanted, keys: &mut Keys) ->
     for (number, batch) in (0..).zip(queries.chunks(SERVERS_PER_QUERY)) {
         reporter.advance(number * SERVERS_PER_QUERY as u64);
         let batch = BTreeMap::from_iter(batch.iter().map(|(server, key_ids)| (*server, key_ids)));
+        // A roomstate notary also signs the keys that its operator has pinned, if it is asked to.
+        let body = json!({"server_keys": batch, "org.roomstate.with_pinned": true});
         // One server that the notary chokes on should not cost the keys of all the others.
-        let documents = query(client, notary, json!({"server_keys": batch})).await;
+        let documents = query(client, notary, body).await;
         let documents = documents.map_err(|error| failure = Err(error)).unwrap_or_default();
         let is_good = |it: &KeyDocument| {
             batch.contains_key(it.server()) && it.is_signed_by(notary, &notary_keys)
