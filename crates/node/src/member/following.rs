@@ -11,8 +11,7 @@ use rand::SeedableRng;
 use roomstate_certificate::frame::{self, Age as FrameAge, Frame};
 use roomstate_certificate::steps::Draft;
 use roomstate_certificate::{
-    At, Finding, Invalid, Kind, Link, Signed, Statement, StatementSignature, Trust, Verified,
-    verify,
+    At, Invalid, Kind, Link, Signed, Statement, StatementSignature, Trust, Verified, verify,
 };
 use roomstate_event::codec::DecodeError;
 use roomstate_event::{EventId, ServerName, base64};
@@ -30,6 +29,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::residents::Miss;
+use super::unmerged::LastUpdate;
 use super::{Inner, Member, TIMERS, View, entries, paging, timeline};
 use crate::witness::Inquiry;
 
@@ -180,30 +180,29 @@ async fn read_feed(
     mut response: roomstate_federation::Response,
     news: &mpsc::UnboundedSender<Input>,
 ) -> Result<(), Miss> {
-    let (mut messages, mut taken) = (Messages::default(), None);
+    let (mut messages, mut last) = (Messages::default(), None::<LastUpdate>);
     while let Some(bytes) = response.chunk().await? {
         let _ = news.send(Input::Heard(feeder.clone()));
         member.services.context.metrics.feed_bytes.inc_by(bytes.len() as u64);
         let mut rest = Duration::from_secs(bytes.len() as u64) / BYTES_A_SECOND;
         messages.push(&bytes);
         while let Some(message) = messages.pop()? {
-            let took = match (message, &taken) {
-                (Message::Update(signatures, update), _) => {
+            match message {
+                Message::Update(signatures, update) => {
                     let (checked, took) = check(member, feeder, signatures, update).await?;
-                    let (age, is_new) = (checked.age.complete, !checked.frame.events.is_empty());
-                    taken = try_to_take(member, checked).await?;
-                    if taken.is_some() {
-                        let _ = news.send(Input::Proven(feeder.clone(), age));
-                        let _ = is_new.then(|| news.send(Input::Advanced(feeder.clone())));
-                    }
-                    took
+                    rest += took * REST_AFTER_WORK;
+                    let heads = checked.verified.finding.clone();
+                    let is_taken = try_to_take(member, feeder, checked, news).await?;
+                    last = Some(LastUpdate::after(last, heads, is_taken));
                 }
-                (Message::Unmerged(signatures, unmerged), Some(heads)) => {
-                    member.take_unmerged(feeder, heads, signatures, unmerged).await?
+                Message::Unmerged(signatures, unmerged) => {
+                    last.as_mut().ok_or("it has sent no heads yet")?.add(signatures, unmerged);
                 }
-                (Message::Heartbeat | Message::Unmerged(..), _) => continue,
-            };
-            rest += took * REST_AFTER_WORK;
+                Message::Heartbeat => {}
+            }
+            if let Some(last) = &mut last {
+                rest += last.show_unmerged(member, feeder).await? * REST_AFTER_WORK;
+            }
         }
         sleep(rest.max(SHORTEST_REST)).await;
     }
@@ -297,12 +296,23 @@ impl Inner {
     }
 }
 
-/// Returns the update's heads with their state, if the member has moved to them.
-async fn try_to_take(member: &Member, checked: Checked) -> Result<Option<Finding>, Miss> {
-    let finding = checked.verified.finding.clone();
-    member.prepare_for_redactions(&finding.at, finding.state_hash, &checked.frame).await?;
-    let is_taken = member.write(|member, database, view| take(member, database, view, checked));
-    Ok(is_taken.await?.then_some(finding))
+/// Returns whether the member has moved to the update's heads, and tells the follower if so.
+async fn try_to_take(
+    member: &Member,
+    feeder: &ServerName,
+    checked: Checked,
+    news: &mpsc::UnboundedSender<Input>,
+) -> Result<bool, Miss> {
+    let (finding, frame) = (&checked.verified.finding, &checked.frame);
+    member.prepare_for_redactions(&finding.at, finding.state_hash, frame).await?;
+    let (age, is_new) = (checked.age.complete, !frame.events.is_empty());
+    let is_taken =
+        member.write(|member, database, view| take(member, database, view, checked)).await?;
+    if is_taken {
+        let _ = news.send(Input::Proven(feeder.clone(), age));
+        let _ = is_new.then(|| news.send(Input::Advanced(feeder.clone())));
+    }
+    Ok(is_taken)
 }
 
 /// Moves the member to the heads of an update, unless they may be an old branch.

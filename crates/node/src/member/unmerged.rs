@@ -17,10 +17,46 @@ use roomstate_store::Database;
 use super::residents::Miss;
 use super::{Inner, Member, View, timeline};
 
+/// The most messages of unmerged events that wait for the member to take their heads.
+const MOST_WAITING: usize = 4;
+
+/// The heads of a feed's last update, and the unmerged events that are judged against them.
+pub(super) struct LastUpdate {
+    heads: Finding,
+    /// A member may refuse heads until they come again with fresher signatures.
+    is_taken: bool,
+    waiting: Vec<(Vec<SealsSignature>, Unmerged)>,
+}
+
+impl LastUpdate {
+    pub fn after(earlier: Option<Self>, heads: Finding, is_taken: bool) -> Self {
+        let waiting = earlier.filter(|it| it.heads == heads).map(|it| it.waiting);
+        Self { heads, is_taken, waiting: waiting.unwrap_or_default() }
+    }
+
+    pub fn add(&mut self, signatures: Vec<SealsSignature>, unmerged: Unmerged) {
+        self.waiting.truncate(MOST_WAITING - 1);
+        self.waiting.push((signatures, unmerged));
+    }
+
+    /// Shows the events that wait, if the member has the heads. Returns how long their check took.
+    pub async fn show_unmerged(
+        &mut self,
+        member: &Member,
+        feeder: &ServerName,
+    ) -> Result<Duration, Miss> {
+        let mut took = Duration::ZERO;
+        if self.is_taken {
+            for (signatures, unmerged) in std::mem::take(&mut self.waiting) {
+                took += member.take_unmerged(feeder, &self.heads, signatures, unmerged).await?;
+            }
+        }
+        Ok(took)
+    }
+}
+
 impl Member {
-    /// Checks unmerged events against the `heads` that their feed has just brought, and shows them.
-    /// Returns how long the check took.
-    pub(super) async fn take_unmerged(
+    async fn take_unmerged(
         &self,
         feeder: &ServerName,
         heads: &Finding,
