@@ -66,7 +66,8 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [two-round-trips.md](two-round-trips.md): one join for all contacts, the nearest template, and parents that are a second old.
 - [heal-on-100-machines.md](heal-on-100-machines.md): a second collapse, three wrong guesses, and the one line behind it.
 - [present-state.md](present-state.md): why no fork or flood undoes a ban: stored parents, replayed restrictions, and what they cost.
-- [full-size.md](full-size.md): 4,000 state machines in one process: what grows, a collapse of merges that is only partly cured, and a sample of mutants.
+- [full-size.md](full-size.md): 4,000 state machines in one process: what grows, and two collapses of merges that it found.
+- [mutants.md](mutants.md): what each crate's own tests missed, among them seals that could all be zero.
 - [bursts.md](bursts.md): fewer packets and nearer disputes, and a fix for late notaries that made the federation collapse.
 - [storm-on-machines.md](storm-on-machines.md): the baseline, the heal that collapsed on real machines, and QUIC against TCP.
 - [known-losses.md](known-losses.md): counting commits outside each database, so that damage is never silent, and what that costs.

@@ -2,13 +2,14 @@
 
 Small runs had hidden three collapses, and rented machines are slow to learn from. So `roomstate-lab scale` runs the real state
 machines of 4,000 servers against a model of the room and the network. [The guide](../docs/simulation.md#the-full-size) says which
-part is which. It found a fourth collapse, and **further merges of lagging branches now wait for each other**.
-That was not enough: **at full size the joins meet their target, but the run fails its limit on large merges.**
+part is which. It found two more collapses, and each changed the choice of parents: **further merges of lagging branches wait for each other**, and
+**a server moves on to its own merge of half a backlog**. With both, the full size keeps within every limit.
 
-The figures are from the storm's schedule as it was just before the two most popular witnesses were put into nearly every list, so
-a seed now gives other numbers. The model also lacks `FeedMerges`, by which a witness rations the merges that feeders ask about.
+The model lacks `FeedMerges` and the lanes in which a real room works out large merges, so it charges each merge to the one core.
 
-## The collapse
+## The first collapse: a burst of lagging branches
+
+These figures are from an earlier schedule and an earlier protocol, so a seed now gives others.
 
     roomstate-lab scale --residents 40 --newcomers 1500 --duration 60 --without merge-series
 
@@ -32,75 +33,78 @@ Seeds 2 to 5 make 7, 13, 21 and 6 large merges now. Before, in runs that ended 2
   similar merge for much less. The duplicate merges would still be made.
 - We did not try giving each resident other branches to merge, which would make the duplicates useful.
 
+## The second collapse: one resident with a slow backlog
+
+At full size there were still 148 large merges, and 124 after other changes, at about three a second from 37 s after the heal. With 1,000 servers there were five.
+We had two guesses, and both blamed the crowd: that merges spread more slowly among 1,000 residents than a quiet period lasts, or that
+residents which come back from their outages all merge. A storm of 150 s with the same 1,000 residents made only 5 and 7, which spoke against the first.
+
+Printing each merge's sender and parents settled it at once. **One server had made 69 of the first 75.** It is one with many users, and it came late to its backlog.
+
+1. Its backlog took longer than `longest_deferral`, so the bans in the half that had come were due. Its next event rightly merged them.
+2. The choice never moves to half a backlog, and that included our own merge of it. So those bans stayed unmerged, and due.
+3. Every further event merged the newest ban so far. Each was a new shape for all 1,000 residents, and also slowed the sender's own backlog.
+
+So the protocol was at fault, and not the model. Now a server that has had to merge amid a backlog moves to the first far event that has all of its binding
+ancestors. Later bans then wait their own 15 s. The test `a_slow_backlog_full_of_bans_is_not_merged_anew_by_every_event` counts 41 merges in a minute before, and at most 3 after.
+We considered moving to any such event, merged by us or not. But a server that is only behind would then settle on whichever branch came first. We did not build that.
+
+| Large merges at full size | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Before | 124 | | |
+| After | 6 | 7 | 5 |
+
+Small runs had hidden it because their backlogs are never that slow. It needs no attacker, only a resident that stands still for a while at the heal,
+which is also what [the storm with attackers](collapse-with-attackers.md) had. We have not shown that it happened there.
+
 ## What grows with the federation
 
 One run each, with seed 1, ten minutes, a quarter of the servers as residents, and the same 40,000 users an hour and 50,000 conflicts.
 
     roomstate-lab scale --residents 62 --newcomers 188        # then 250 and 750, and 1000 and 3000
 
-| Servers | 250 | 1,000 | 4,000 | 4,000 without pre-heal parents |
-|---|---|---|---|---|
-| A verified join, p50 / p99 in ms | 239 / 987 | 237 / 702 | 220 / 623 | 217 / 705 |
-| … p99 in the 30 s after the heal | 1,708 | 869 | 989 | 1,496 |
-| Joins that count, and others | 149, 33 | 610, 115 | 2,560, 340 | 2,560, 340 |
-| Templates asked for, and events signed, for each join | 11.5, 1.01 | 10.5, 1.00 | 11.0, 1.01 | 11.1, 1.02 |
-| Joins too new for a witness | 0 | 3 | 23 | 85 |
-| **Large merges** | 5 | 5 | **148** | 10 |
-| The last resident that was never down has merged, in s | 14.4 | 15.3 | 17.5 | 16.3 |
-| Requests that a resident serves, median and most | 2,269, 16,958 | 1,212, 49,842 | 1,174, 165,201 | 1,245, 155,078 |
-| Messages that it sends, median, in thousands | 39 | 44 | 62 | 63 |
-| Its connections, median and most | 103, 188 | 102, 512 | 105, 1,945 | 109, 2,285 |
-| Its processor time in s, median and most | 11, 14 | 11, 21 | 43, 80 | 13, 47 |
-| A newcomer's connections, median | 17 | 16 | 16 | 17 |
-| The run's own processor time | 11 s | 54 s | 9 minutes | 8 minutes |
+| Servers | 250 | 1,000 | 4,000 |
+|---|---|---|---|
+| A verified join, p50 / p99 in ms | 247 / 572 | 237 / 702 | 220 / 578 |
+| … p99 in the 30 s after the heal | 601 | 909 | 1,026 |
+| Joins that count, and others | 157, 25 | 606, 119 | 2,533, 367 |
+| Templates asked for, and events signed, for each join | 11.2, 1.01 | 10.6, 1.00 | 11.1, 1.01 |
+| Large merges | 4 | 7 | 6 |
+| The last resident that was never down has merged, in s | 13.2 | 16.1 | 18.5 |
+| Requests that a resident serves, median and most | 2,009, 18,118 | 1,173, 61,304 | 1,210, **132,698** |
+| Messages that it sends, median, in thousands | 40 | 43 | 63 |
+| Its connections, median and most | 99, 192 | 101, 522 | 106, **2,148** |
+| Its processor time in s, median and most | 10, 14 | 11, 22 | 12, **44** |
+| A newcomer's connections, median | 16 | 16 | 16 |
 
-The median resident's connections do not grow, nor does anything that a newcomer does. Its messages grow with the room's events.
-The most popular witness's requests and connections grow with the federation, and nearly all of those requests are questions.
+The median resident's connections do not grow, nor do the large merges, nor does anything that a newcomer does. Its messages grow with the room's events.
+**The most popular witness's requests, connections and processor time grow with the federation**, and 95% of those requests are questions.
+The time until all have merged grows slowly. The joins that do not count had no honest contact or too few witnesses in reach, and more than half of them never finish, since the model does not repeat a join.
 
-As a check, `--residents 100` gives 199 / 592 ms for joins, and both sides merged after 12 s in the median and 17 s at most. An earlier storm of that size on
+As a check, `--residents 100` once gave 199 / 592 ms for joins, and both sides merged after 12 s in the median and 17 s at most. An earlier storm of that size on
 [real machines](../docs/performance.md) had 263 / 770 ms, and 11 and 14 s. The heal's pace was fitted to that run, and the joins' was not.
 
 ## What the mechanisms are worth
 
-- **Deferred merges** decide everything. Without them 250 servers make 85 large merges in place of 5, and joins miss their target.
-- **The pre-heal parents** matter only when a burst meets the first merge. In the short storm, over five seeds, 20, 4, 17, 8 and 9 joins
-  were on parents that a witness of their own side lacked. Without the mechanism it was 161, 125, 140, 154 and 76, and the p99 after the heal rose from
-  0.7–1.1 s to 1.3–1.9 s. That is within the target, so the test limits the count. We set its 4% between those two ranges.
-  With 1,000 servers in ten minutes it is 3 against 5, and both pass. Our first small storms showed no difference either.
-  The mechanism also has a cost: without it the short storm made only 4 to 6 large merges.
+**Deferred merges** decide everything. Without them the full size makes 133 large merges, the worst resident works out 1,212, and over 1% of the joins fail.
+
+**The pre-heal parents** act for 24 s of the ten minutes. The limit on joins that are too new for a witness was 4% of *all* joins, so the full size passed without
+them. That was the test's fault. It now also limits their share of the joins in the 30 s after the heal. We set that 8% between the figures of seeds 1 and 2, and ran seed 3 afterwards.
+
+| Of about 355 joins after the heal | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Too new for a witness, with and without | 17, 43 | 8, 42 | 4, 31 |
+| Their p99 in ms, with and without | 1,026, 1,392 | 670, 968 | 1,106, 8,309 |
+| Large merges, with and without | 6, 5 | 7, 8 | 5, 4 |
+
+So the margin is small at full size, where the burst comes 12 s before the first merge. In the short storm the two meet. There, seeds 1 to 4 have 7 to 16 such joins of
+about 780 with the mechanism and 112 to 233 without. It also has a cost there: 8 to 15 large merges in place of 4 to 6.
 
 ## What is open
 
-- **148 large merges at full size.** The first eight are as in smaller runs. From 39 s after the heal they come at about three a second.
-  We have not found the cause. One guess is that each hop of gossip resolves a merge before it relays it, so that among 1,000 residents
-  merges spread more slowly than a quiet period lasts. Another is the 21 residents that come back from their outages at about that time.
-  Without the pre-heal parents there are 10, and that run keeps within every limit. We have no full-size run without the new pause, so we do not
-  know what it does there. On real machines, 1,000 residents have only ever met a tenth of the room and of the newcomers.
 - **A room that falls silent while a merge is overdue.** Every feeder then merges in its feed's heads, each in its own order, and witnesses
   work out each set. When the users stopped 36 s after the heal, residents worked out up to 81 large merges for 10 merging events.
-  The model's users now go on to the end, so the test does not cover this. It is not fixed.
+  Feeds now wait longer before they merge lagging branches. The model's users go on to the end, so the test does not cover this.
 - [present-state.md](present-state.md) counted 10 large merges in three small storms, where there had been 7. The model makes 3 to 11 in
   small storms that differ only in their seed, because any event within half a second of a merge is another. It has only the new
   code, so it cannot compare the two. Nor does it reach the rates at which `bench joining` has its lower ceiling.
-
-## Mutants
-
-We ran cargo-mutants 27.1.0 on four crates, each against its own tests only, in random order:
-
-    cargo mutants -p roomstate-CRATE --test-tool nextest --shuffle -f FILE …
-
-The machine was overloaded, and we stopped early. **Only `rules` has a useful sample.** A timeout may be the machine's, so none counts as caught.
-
-| Crate | All mutants | Chosen | Ran | Caught | Missed | Timed out | Did not build |
-|---|---|---|---|---|---|---|---|
-| `rules` | 330 | all | 166 | 121 | 8 | 7 | 30 |
-| `resolve`, without the test `long_heals` | 916 | 265 in `merge/`, `mainline`, `step` | 40 | 25 | 3 | 3 | 9 |
-| `certificate`, without its test of limits | 714 | 169 in `trust`, `verify`, `statement`, `authorship`, `steps/{certificate,fraud}` | 26 | 16 | 1 | 2 | 7 |
-| `protocol` | 2,153 | 689 in `parents`, the join's quorum and outcome, readiness, freshness, notarised keys | 39 | 26 | 5 | 5 | 3 |
-
-Of the 17 that were missed, eight now have a test. The worst was in the power levels: no case had a moderator demote a user of a *higher*
-level. The others were an invite's count of keys (two) and its signer, `Names::rewind`, a conviction's record, a rejected parent of a
-merge that is held back, and a template on more than 20 propagated extremities. We applied five of them by hand, and saw the tests fail.
-
-Four change only speed: the three in `resolve`, and the growth of the table of names. Two need 4 GiB of names, one moves the bound of
-1,024 events by one, and two are accessors of notarised keys. Those nine stay.

@@ -17,17 +17,35 @@ Before is commit 2906204. Lines are those of `wc -l` on each crate's `src`, with
 | Methods of `LiveRoom` | 106, in 17 files | 17, in one |
 | Cycles among a crate's top-level modules | 10, in 9 crates | 0 |
 | Modules in the largest of those | 17 | |
-| Cycles among the files of one top-level module | 11 | 13 |
-| Lines of `server` | 18,700 | 5,000 |
-| Of `node`, `matrix` and `api` | | 20,100, 3,100 and 300 |
-| Of `protocol` | | 11,100 |
-| Of `federation` | 3,800 | 4,500 |
-| Of all these | 22,500 | 44,100 |
+| Cycles among the files of one top-level module | 11 | 0 |
 
-**The aim was 19,000 lines, and there are more than twice as many.** About 5,800 of the new lines are members and their feed, and about 2,400 are tests
-beside the code. The rest came with room notaries, budgets, restrictions, known losses and transaction IDs, and with the state machines
-themselves: each has inputs, actions and a driver where an `async` function had none. We did not measure how that rest divides.
-The cut itself added about 300 lines, mostly the documentation of what became public.
+## The size
+
+**The aim was about 19,000 lines, and there are 48,500.** We counted both commits in the same way: the `src` of `server` and `federation` before, and of those two,
+`node`, `protocol`, `matrix` and `api` now. A test is a `tests.rs`, a model, or what follows `#[cfg(test)] mod`. Files count as members' or keys' by their names.
+
+| Lines | Code | Comments | Blank | Tests | All |
+|---|---|---|---|---|---|
+| Before | 17,604 | 2,346 | 2,009 | 555 | 22,514 |
+| Now | 35,157 | 5,459 | 4,156 | 3,730 | 48,502 |
+| … members, their feed and timelines | 5,164 | 696 | 553 | 408 | 6,821 |
+| … room notaries and keys | 1,872 | 293 | 249 | 284 | 2,698 |
+| … all the rest | 28,121 | 4,470 | 3,354 | 3,038 | 38,983 |
+
+So even without the two new features, tests and comments, the code is 1.6 times what it was. The rest also holds admission, budgets, restrictions, merges beside the room,
+known losses, transaction IDs and more of the Matrix API. And each state machine has inputs, actions and a driver where an `async` function had none: moving
+stage 2, the spreading of a join and the budget of disputes into `protocol` added about 300 lines without their tests. **A pure core and a smaller server pull in opposite directions.**
+
+We looked for lines to remove in three ways, and found almost none.
+
+- **Twins.** A search for runs of six equal lines in those crates finds API annotations, lists of constants and imports, and two pairs of six lines that only look alike.
+- **Dead code.** One public function in those crates, `room` and `store` had no caller outside tests. It is gone. Every timer is in use.
+- **Mechanisms that may move no figure.** The cached choice that lived longer when it had taken longer is gone [at no cost that we could measure](present-state.md). So are
+  the pause that let jobs gather, the wait for calm before a dispute, the second client for `make_join`, and [the lists of met peers, of a copy's audience and of events held elsewhere](replicas-and-readiness.md).
+  Those went with the code around them, so we have no figure for each alone. Dealing out forward extremities stays, since joins after an overrun cost half as much again without it.
+  The second clock for lagging branches stays too, as the deadline by which a ban is merged within 30 seconds.
+
+Getting near the aim would take removing features, or the state machines.
 
 ## How the last cycle went
 
@@ -51,12 +69,28 @@ We did not make a `Node` with all the parts in it for `join` and `matrix` to sha
   and re-exports to where an item is defined. It does not look into the arguments of macros.
 - Crates change the targets of log lines, so `roomstate_server=debug` would have gone quiet. It now stands for all three crates.
 
+## Cycles inside modules
+
+The test at first looked only at top-level modules, and 13 cycles hid below them. It now compares siblings at every depth. A module counts together with its children, so a `mod.rs` and
+the files below it may use each other. Most cycles came from a type that lay beside its first user, and moving it to a file of its own ended them.
+Seven were a type with a part that adds methods to it or drives it, and that part became its child. The door is one: it changes a `LiveRoom`, which holds the door's memory. We preferred that to
+splitting the door into data below and functions above, which would have made all its fields public to `rooms`.
+
+## Types
+
+`Position` has no arithmetic but adding a count and subtracting another position. Introducing it found no bug, but showed that counts of events and ends of the log were the same `usize` in many places.
+It must be `#[inline]`: without that, an incremental build of `roomstate-lab scale`, at 200 residents, spent 12% of its time calling it.
+
+`RoomId` and `ServerName` own their text. What is borrowed from a PDU stays `&str`, as do the look-ups that take such a name, since converting would allocate for every event. ruma's borrowed
+types avoid that with `unsafe`, which this workspace forbids.
+
 ## What is left
 
-- The files inside `rooms/`, `sync/` and `member/` still use each other in circles, as do those of some smaller modules. The test looks at top-level modules only.
 - `rooms::Context` is shared by every part. It holds no part, but it does hold all settings.
-- Stages 2 and 3 of the join, disputes and all of `matrix` are `async` code with timers, and not state machines.
-  The durations of connections are constants in `federation`, and the sender of transactions has a gentler back-off of its own.
-- Room IDs and server names are types where they are stored, and mostly `&str` in arguments. A position is still a `usize`.
-- `JobError::Response` still carries a ready Matrix error, for the refusals that have fields or codes of their own.
-- `api` has the command's client and the status. The other types are beside their handlers, and the lab has a second client, which can run on a simulated network.
+- The order of a join's stages, the rounds of a dispute and all of `matrix` are `async` code around pure decisions, with their pauses from `Timers`.
+  The durations of connections are constants in `federation`, and what a request is taken to cost is a constant beside its handler.
+- A member's own timeline counts in `u64`, and a cursor into another server's log in `usize`.
+- `JobError::Response` carries a ready Matrix error for the jobs that handlers write, and for a failed join.
+- A witness's `RecentParents` and the choice's `Arrivals` both note when events came. We kept both: the one has the times of day that are signed, and the other
+  monotonic times that are moved forward while a room catches up. Sharing a list would save about ten lines, and could get a moved time signed.
+- `api` has the command's client and the status. The other types are beside their handlers. The lab has its own client, which can run on a simulated network, and the sandbox a blocking one that the benchmarks share.

@@ -16,6 +16,7 @@ use roomstate_certificate::{At, Claim, Freshness, Hash, Link, Statement};
 use roomstate_event::{EventId, Pdu, RoomVersion, SigningKey, Template};
 use roomstate_federation::{MatrixError, escape};
 use roomstate_lab::misbehave::Conduct;
+use roomstate_protocol::Timers;
 use roomstate_protocol::join::Referral;
 use roomstate_protocol::witness::WitnessReply;
 use roomstate_testkit::generate::{Recipe, Shape, generate};
@@ -196,9 +197,9 @@ fn a_witness_signs_when_it_got_what_the_heads_lack_and_refuses_very_many_heads()
     let send = |event_type: &str, content| {
         let event =
             json!({"sender": alice, "type": event_type, "state_key": "", "content": content});
-        std::thread::sleep(Duration::from_millis(300));
+        std::thread::sleep(3 * Timers::DEFAULT.freshness_step);
         let id = node.in_room(&room, "send", event).json["event_id"].take();
-        std::thread::sleep(Duration::from_millis(300));
+        std::thread::sleep(3 * Timers::DEFAULT.freshness_step);
         id
     };
     let topic = |text| send("m.room.topic", json!({"topic": text}));

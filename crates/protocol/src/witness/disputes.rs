@@ -31,7 +31,7 @@ impl DisputeBudget {
         self.silent.retain(|_, until| now < *until);
         if self.silent.contains_key(accused) {
             return Err(Declined::Silent);
-        } else if self.under_way == MAX_AT_ONCE {
+        } else if self.under_way >= MAX_AT_ONCE {
             return Err(Declined::Busy);
         }
         self.under_way += 1;

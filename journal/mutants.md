@@ -1,0 +1,47 @@
+# What mutants showed of each crate's own tests
+
+**The problem.** `certificate` once passed its own tests with the witness threshold switched off, because the tests that would have noticed lay in
+other crates. We moved the tests home, but did not know what else they miss.
+
+**The decision.** We ran cargo-mutants 27.1.0 on `rules`, `resolve`, `certificate` and `protocol`, each against its own tests alone, with the files
+that decide whom to believe first. We wrote a test for each survivor that changes a verdict, a hash or what is signed, and left those that change only speed.
+
+    cargo mutants -p roomstate-CRATE --test-tool nextest --shuffle -f FILE …
+
+## The count
+
+The four crates had 4,113 mutants when we counted. **We ran 1,286, in three jobs on a busy machine, and only `rules` is complete.** A timeout is mostly an
+endless loop, but may be the machine's, so none counts as caught. An earlier sample of 271 had led to eight tests, of which the most important has a
+moderator demote a user of a *higher* level.
+
+| Crate | Chosen | Ran | Caught | Missed | Timed out | Did not build |
+|---|---|---|---|---|---|---|
+| `rules` | all 330 | 330 | 250 | 15 | 0 | 65 |
+| `resolve`, without the test `long_heals` | 311: `merge/`, the step, seals, commitments | 273 | 143 | 82 | 9 | 39 |
+| `certificate`, without its tests of limits | 423: trust, statements, steps, frames | 260 | 188 | 27 | 1 | 44 |
+| `protocol` | 577: the join's quorum and templates, admission, budgets, keys, readiness | 423 | 257 | 94 | 19 | 53 |
+
+Not run: `resolve`'s `History`, `certificate`'s chunks and `history`, and most of `protocol`, including the choice of parents, sync and the feed.
+
+## The gaps that mattered
+
+| What could be broken unnoticed | Why | The test now |
+|---|---|---|
+| Every seal could be zero, and so could a trie's leaves | The prover and the verifier share these functions. Only the vectors in `cli` pinned them | `resolve/tests/resolver/commitments.rs` spells the layouts out |
+| The join rule `invite` could be read as unknown | The cases had every other rule, and a missing one | `rules/tests/cases/member.txt` |
+| Packed auth fields could come back with another sender | Only `resolve` packs them | every case is packed and unpacked |
+| A retired or expired key could sign requests | Only `federation` asked | `protocol/src/keys/document.rs` |
+| A contact could have a newcomer sign another event than its join | The join's stories have honest event types | `protocol/src/join/template.rs` |
+| A frame could repeat an event, hide no old message of a banned user, or show any unmerged message | Only running members showed those | `certificate/tests/certificates/frames.rs` |
+
+We then ran those files again, against the new tests alone:
+
+SECOND
+
+## What survives, and why we left it
+
+- **`resolve/src/merge/`** has 54 of the survivors. We read their names and not each one's effect. Most are in the choice between two ways to the same result, in prefetching
+  and in counts of work. We expect the rest to fall to `long_heals`, and RESOLVE3
+- **When a newcomer looks for a second template** (`join/newcomer/second_template.rs`) has about 30. Its tests bound the time and the number of join events, and these
+  conditions mostly change whom it asks first. None can make it believe a state, but some could cost a join seconds. That gap is open.
+- Seven in `rules` need 4 GiB of names. A few in `certificate` move a limit by one.
