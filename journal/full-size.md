@@ -54,6 +54,8 @@ We considered moving to any such event, merged by us or not. But a server that i
 | Before | 124 | | |
 | After | 6 | 7 | 5 |
 
+After further changes to the choice of parents, seed 1 made 7, and still failed without the pre-heal parents.
+
 Small runs had hidden it because their backlogs are never that slow. It needs no attacker, only a resident that stands still for a while at the heal,
 which is also what [the storm with attackers](collapse-with-attackers.md) had. We have not shown that it happened there.
 

@@ -34,14 +34,23 @@ Not run: `resolve`'s `History`, `certificate`'s chunks and `history`, and most o
 | A contact could have a newcomer sign another event than its join | The join's stories have honest event types | `protocol/src/join/template.rs` |
 | A frame could repeat an event, hide no old message of a banned user, or show any unmerged message | Only running members showed those | `certificate/tests/certificates/frames.rs` |
 
-We then ran those files again, against the new tests alone:
+We then ran those files again, and the new state machines of the join for the first time:
 
-SECOND
+| | Ran | Caught | Missed | Timed out | Did not build |
+|---|---|---|---|---|---|
+| `resolve`: seals and commitments | 30 | 25 | 3 | 0 | 2 |
+| `rules`: packing, and join rules | 18 | 10 | 2 | 0 | 6 |
+| `certificate`: frames | 49 | 30 | 10 | 0 | 9 |
+| `protocol`: key documents, templates, stages 2 and 3, disputes | 184 | 134 | 14 | 5 | 31 |
+
+The three in `resolve` are equivalent. That round led to further tests: of unmerged messages, which six of the frames' survivors are about, of the power order
+outside a merge, and of which range a source is asked for.
 
 ## What survives, and why we left it
 
-- **`resolve/src/merge/`** has 54 of the survivors. We read their names and not each one's effect. Most are in the choice between two ways to the same result, in prefetching
-  and in counts of work. We expect the rest to fall to `long_heals`, and RESOLVE3
-- **When a newcomer looks for a second template** (`join/newcomer/second_template.rs`) has about 30. Its tests bound the time and the number of join events, and these
+- **`resolve/src/merge/`** has 52 of the survivors, and adding `long_heals` catches few more. Most are in the choice between two ways to the same result, in prefetching
+  and in counts of work. We read the code of about a dozen, which change only speed, and judged the others by their names. No test of this crate bounds a merge's work that closely.
+- **When a newcomer looks for a second template** (`join/newcomer/second_template.rs`) has 32. Its tests bound the time and the number of join events, and these
   conditions mostly change whom it asks first. None can make it believe a state, but some could cost a join seconds. That gap is open.
-- Seven in `rules` need 4 GiB of names. A few in `certificate` move a limit by one.
+- Seven in `rules` need 4 GiB of names. In `certificate`, ten are in the limits whose tests we had left out for their time, and we did not confirm that those catch them.
+  Three let a transcript repeat an item, which gives a certificate a second encoding and no other meaning. Events and records now have a case, and lists of citers do not.

@@ -92,8 +92,13 @@ fn events_and_records_come_once_in_order_and_bare() {
     // The encoder goes by what things are filed under.
     let (join, elsewhere) = (&fixture.pdus[4], EventId::from_bytes([0; 32]));
     let record = &honest.transcript.records[&join.id()];
-    let changes: [&dyn Fn(&mut Draft); 7] = [
+    let mut beside = *join.id().as_bytes();
+    beside[31] ^= 1;
+    let beside = EventId::from_bytes(beside);
+    let changes: [&dyn Fn(&mut Draft); 9] = [
         &|it| it.plan.steps.reverse(),
+        &|it| drop(it.transcript.events.insert(beside, join.redacted().unsigned_copy())),
+        &|it| drop(it.transcript.records.insert(beside, record.clone())),
         &|it| drop(it.transcript.events.insert(elsewhere, join.redacted().unsigned_copy())),
         &|it| drop(it.transcript.records.insert(elsewhere, record.clone())),
         &|it| drop(it.transcript.events.insert(join.id(), join.redacted())),

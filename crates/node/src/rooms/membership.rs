@@ -3,9 +3,9 @@
 use std::borrow::Cow;
 
 use roomstate_event::{Pdu, json};
-use roomstate_room::StateId;
+use roomstate_room::{Room, StateId};
+use roomstate_store::Database;
 
-use super::LiveRoom;
 use crate::JobError;
 
 const MEMBER: &str = "m.room.member";
@@ -18,10 +18,10 @@ pub fn membership_of(event: &Pdu) -> Option<Cow<'_, str>> {
 
 /// A user's membership in a state, if there is any.
 pub fn membership_in(
-    room: &mut LiveRoom,
+    room: &mut Room<Database>,
     state: StateId,
     user: &str,
 ) -> Result<Option<String>, JobError> {
-    let event = room.get(state, MEMBER, user).map(|id| room.held(&id)).transpose()?;
+    let event = room.get(state, MEMBER, user).map(|id| room.event(&id)).transpose()?.flatten();
     Ok(event.as_ref().and_then(membership_of).map(Into::into))
 }

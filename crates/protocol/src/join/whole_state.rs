@@ -206,6 +206,17 @@ mod tests {
     }
 
     #[test]
+    fn newcomers_ask_a_source_for_the_same_range_and_other_sources_for_others() {
+        let first = |name: &str, skipped| {
+            let mut wanted = VecDeque::from(Range::cover(600_000));
+            wanted.rotate_left(skipped);
+            take_nearest(&name.into(), &mut wanted).unwrap()
+        };
+        assert_eq!(first("a", 0), first("a", 7));
+        assert!(first("a", 0) != first("b", 0) && first("b", 0) != first("c", 0));
+    }
+
+    #[test]
     fn several_sources_share_the_work() {
         let ((alone, _), (together, asked)) = (download(&["a"]), download(&["a", "b", "c", "d"]));
         assert!(together * 3 < alone && asked.len() == 4, "{alone:?} {together:?}");

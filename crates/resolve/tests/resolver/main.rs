@@ -8,15 +8,36 @@ mod vectors;
 
 use clap::ValueEnum;
 use rayon::prelude::*;
-use roomstate_event::Pdu;
+use roomstate_event::{Pdu, RoomVersion, Template};
+use roomstate_resolve::power_order;
 use roomstate_testkit::compare::{self, assert_agrees, room_of};
 use roomstate_testkit::generate::{Recipe, Shape, generate};
 use roomstate_testkit::reference::{Reference, Variant};
+use roomstate_testkit::script::{ALICE, BOB, MEMBER, POWER_LEVELS, Script};
 use roomstate_testkit::{hostile, partition, seeds};
+use serde_json::json;
 
 #[test]
 fn hostile_rooms() {
     seeds(300).for_each(|seed| put_to_the_test(seed, &hostile::room_of(seed).pdus));
+}
+
+/// A room replays its unmerged bans in this order, outside any merge.
+#[test]
+fn the_power_order_puts_the_mightier_sender_first_and_an_auth_event_before_its_citer() {
+    let mut script = Script::new(RoomVersion::V11);
+    script.join(BOB);
+    let levels = json!({"users": {ALICE: 100, BOB: 50}});
+    let promotion = script.add(script.state(ALICE, POWER_LEVELS, "", levels));
+    let [by_bob, by_alice] = [BOB, ALICE].map(|sender| {
+        let ban = script.state(sender, MEMBER, "@eve:b.test", json!({"membership": "ban"}));
+        script.add(Template { prev_events: vec![promotion], ..ban })
+    });
+    let history = script.fixture.room.history();
+    let [promotion, by_bob, by_alice] =
+        [promotion, by_bob, by_alice].map(|id| history.find(&id).unwrap());
+    let Ok(order) = power_order(history, [by_bob, by_alice].into_iter(), |it| it == promotion);
+    assert_eq!(order, [promotion, by_alice, by_bob]);
 }
 
 #[test]
