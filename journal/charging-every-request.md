@@ -21,7 +21,7 @@ quarter of an hour's worth at once. That figure is a judgement.
 
 ## A budget must not be a way to stop others
 
-An independent attacker turned the budgets against honest servers, four times. Each time the attacker left an event where it had to wait for a turn, had another honest
+An independent attacker turned the budgets against honest servers, five times. Each time the attacker left an event where it had to wait for a turn, had another honest
 server build on it, and made that turn never come. All of that server's later events, its bans included, then waited too.
 
 | The event waited for | The cure |
@@ -29,7 +29,8 @@ server build on it, and made that turn never come. All of that server's later ev
 | its origin's budget, which gossip ran up without any bound | Only a deliverer's budget counts. Gossip charges an origin only until it is refused |
 | its deliverer's budget | A server whose forward extremities descend from the event pays in its place |
 | a rest behind 1,000 decoys of the same origin | An event that another waits for takes no rest. If the decoys get children too, they use up their deliverer's budget, and the row above applies |
-| a rest, because its child waited for another parent first | The door is told whenever a postponed event gets its first waiter |
+| a rest, because its child waited for another parent first | The door is told whenever a postponed event gets its first waiter. No test shows this one |
+| room among the waiting events, which were full of costly ones that the honest server had been made to hurry by rejected children | With more than 16 postponed, an event that another server relays takes no rest. A rest holds back only an attacker who makes no children |
 
 Handing the debt over whenever a child arrives was considered first. The attacker chooses the order of arrival, so it is done at each comparison with another server.
 Handing over all that waits for the stuck event would have been cheaper than walking down from that server's extremities, but would let the attacker hang its own costly

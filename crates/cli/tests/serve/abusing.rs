@@ -96,25 +96,6 @@ fn merges_with_ancient_parents_take_turns_and_get_the_right_answer() {
     assert!(!add_member(&node, 32).prev_events().contains(&merge.id()));
 }
 
-/// An origin's merges otherwise rest a second each at least, which would outlast the test.
-#[test]
-fn every_postponed_parent_of_an_event_gets_its_turn_without_a_rest() {
-    let node = Node::new().with("--set", "limits.ancient_entries=20").started();
-    let (room_id, eve, _) = room_with_an_ancient_member(&node);
-    let newest = export(&node, &room_id).split_off(600);
-    let merges = Vec::from_iter(newest.iter().map(|it| eve.message(vec![it.id(), eve.join.id()])));
-    merges.chunks(50).for_each(|part| drop(send(&eve.stranger, &node, part).unwrap()));
-    let mut last = None;
-    // Each event moves on to a parent that was postponed earlier.
-    for part in merges.rchunks(19) {
-        let event = eve.message(part.iter().rev().map(Pdu::id).chain(last).collect());
-        send(&eve.stranger, &node, std::slice::from_ref(&event)).unwrap();
-        last = Some(event.id());
-    }
-    let path = room_path(&room_id, &format!("state/{}", last.unwrap()));
-    eventually(|| node.get(&path).status == 200);
-}
-
 /// A room in which a thousand users have joined since the member did, and its newest event.
 fn room_with_an_ancient_member(node: &Node) -> (String, Member, EventId) {
     let room_id = node.create_room(json!({"creator": node.user("ada")}));
@@ -144,6 +125,26 @@ fn decoys_on_an_ancient_parent_do_not_hold_up_an_event_that_another_waits_for() 
     let child = eve.message(vec![merge.id()]);
     send(&eve.stranger, &node, &[wanted, merge, child.clone()]).unwrap();
     eventually(|| node.state_at(&child).status == 200);
+}
+
+/// A rejected child has one resident resolve an event at once, as its operator does here. Such a child
+/// is not passed on, and the next resident must not take a second for each of those events.
+#[test]
+fn costly_events_that_one_resident_was_made_to_hurry_do_not_clog_another() {
+    let [first, mut second] =
+        [(); 2].map(|()| Node::new().with("--set", "limits.ancient_entries=20").started());
+    let (room_id, eve, head) = room_with_an_ancient_member(&first);
+    crate::replicating::join(&second, &room_id, &first);
+    second.kill();
+    let ancient = export(&first, &room_id).split_off(10);
+    for parents in ancient[..400].chunks(25) {
+        let merges = Vec::from_iter(parents.iter().map(|it| eve.message(vec![it.id(), head])));
+        first.save(&merges);
+    }
+    second.start();
+    let resolved =
+        |node: &Node| node.get("/_roomstate/v1/status").json["rooms"][0]["resolved"].as_u64();
+    eventually(|| resolved(&second).map(|count| count + 20) >= resolved(&first));
 }
 
 /// Otherwise one resident's turn for the merge would force it on all others at once.

@@ -43,6 +43,8 @@ use crate::keys::Verified;
 use crate::rooms::{Context, Entitlement, LiveRoom, Standing};
 
 const TIMERS: Timers = Timers::DEFAULT;
+/// With more postponed events than this, those that another server has resolved take no rest.
+const MAX_RESTING: usize = 16;
 
 /// What a room remembers about those who deliver to it.
 pub(crate) struct Door {
@@ -351,7 +353,7 @@ impl Delivery {
             if !may_queue {
                 room.require_merged(event.prev_events(), entry.sender.clone())?;
             }
-            let retry_after = ancient_rest(room, event, is_costly);
+            let retry_after = ancient_rest(room, event, &entry.sender, is_costly);
             if !retry_after.is_zero() {
                 let reason = "merges with ancient parents take turns".into();
                 return Err(JobError::Overloaded { reason, retry_after });
@@ -391,9 +393,23 @@ fn needs_merge_beside(room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError
     Ok(is_next && beside::is_needed(room, event.prev_events())?)
 }
 
+/// How urgent a costly event is. A server that relays one has resolved it, and may have been made to do
+/// so without any rest. If we rested, we would fall ever further behind that server, and in the end
+/// have no room for its other events.
+fn need_of(room: &LiveRoom, event: &Pdu, deliverer: Option<&Sender>) -> Need {
+    let is_behind = room.postponed().len() > MAX_RESTING;
+    match deliverer {
+        _ if room.is_awaited(&event.id()) => Need::AwaitedEvent,
+        Some(deliverer) if deliverer.name == *event.origin() => Need::Event,
+        _ if is_behind => Need::AwaitedEvent,
+        Some(_) => Need::Event,
+        None => Need::TrustedEvent,
+    }
+}
+
 /// How long an event on one ancient parent has to wait. A merge has had its turn beside the room.
-fn ancient_rest(room: &LiveRoom, event: &Pdu, is_costly: bool) -> Duration {
-    let need = if room.is_awaited(&event.id()) { Need::AwaitedEvent } else { Need::Event };
+fn ancient_rest(room: &LiveRoom, event: &Pdu, deliverer: &Sender, is_costly: bool) -> Duration {
+    let need = need_of(room, event, Some(deliverer));
     match is_costly && !(room.is_merge(event.prev_events()) && room.require_caught_up().is_ok()) {
         true => room.door.lanes.rest(now().time, Lane::Ancient, need, event.origin()),
         false => Duration::ZERO,

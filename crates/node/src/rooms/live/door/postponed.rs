@@ -12,11 +12,10 @@ use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::admission::{OwnMembership, Sender, Source};
 use roomstate_protocol::budget::Cost;
-use roomstate_protocol::merges::Need;
 
 use super::beside::{self, Begun};
 use super::turn::Turn;
-use super::{Entry, TIMERS, ancient_rest, check_against_own_past, in_merge_budget};
+use super::{Entry, TIMERS, ancient_rest, check_against_own_past, in_merge_budget, need_of};
 use crate::{JobError, LiveRoom};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,8 +86,15 @@ fn resume(room: &mut LiveRoom, began: Time, occasion: Occasion) -> Result<(), Jo
             (_, None) => resume_trusted(room, &id)?,
             _ if now().since(began) >= TIMERS.delivery_slice => Some(Turn::after(Duration::ZERO)),
             (_, Some(entry)) => {
-                let (looked_at, turn) = (now().time, resume_charged(room, &id, &entry, occasion)?);
-                room.context.charge(entry.payer(), Cost { time: now().since(looked_at), bytes: 0 });
+                let (looked_at, event) = (now().time, room.held(&id)?);
+                let turn = resume_charged(room, &event, &entry, occasion)?;
+                let cost = Cost { time: now().since(looked_at), bytes: 0 };
+                // Only a deliverer that has pushed the event has an address, and it pays in full.
+                let source = match entry.payer().clone() {
+                    payer if payer.address.is_some() => Source::Pushed(payer),
+                    payer => Source::Fetched(payer),
+                };
+                room.context.budget.lock().charge_event(now().time, &source, event.origin(), cost);
                 turn
             }
         };
@@ -121,31 +127,32 @@ fn resume_trusted(room: &mut LiveRoom, id: &EventId) -> Result<Option<Turn>, Job
 /// Resolves or drops a remote server's event, or returns when to look at it again.
 fn resume_charged(
     room: &mut LiveRoom,
-    id: &EventId,
+    event: &Pdu,
     entry: &Entry,
     occasion: Occasion,
 ) -> Result<Option<Turn>, JobError> {
     if let Some(wait) = room.context.budget.lock().wait(now().time, entry.payer()) {
         return Ok(Some(Turn::after(wait)));
     }
-    let (event, is_cited) = (room.held(id)?, room.is_awaited(id));
+    let id = &event.id();
+    let is_cited = room.is_awaited(id);
     // The room took it while it could not tell who is in it, and its deliverer has turned out not to be.
     let is_from_stranger = entry.must_be_accepted
-        && OwnMembership::of(&event, &entry.sender.name).is_none()
+        && OwnMembership::of(event, &entry.sender.name).is_none()
         && !room.has_heard_of(&entry.sender.name);
     let is_invalid = is_from_stranger
-        || !is_cited && matches!(room.check_against_auth_events(&event), Some(Err(_)));
+        || !is_cited && matches!(room.check_against_auth_events(event), Some(Err(_)));
     if !is_invalid && beside::is_needed(room, event.prev_events())? {
-        return ask_for_merge(room, &event, Some(entry.payer())).map(Some);
+        return ask_for_merge(room, event, Some(entry.payer())).map(Some);
     }
     let is_costly = !is_invalid && room.is_costly(event.prev_events())?;
-    let rest = ancient_rest(room, &event, is_costly);
+    let rest = ancient_rest(room, event, entry.payer(), is_costly);
     if !rest.is_zero() || is_costly && occasion != Occasion::OwnJob {
         return Ok(Some(Turn::after(rest)));
     }
-    in_merge_budget(room, &event, is_costly, |room| {
+    in_merge_budget(room, event, is_costly, |room| {
         let must_be_accepted = entry.must_be_accepted && !is_cited;
-        if is_invalid || must_be_accepted && check_against_own_past(room, &event).is_err() {
+        if is_invalid || must_be_accepted && check_against_own_past(room, event).is_err() {
             room.context.metrics.dropped_events.inc();
             room.room.discard(id).map(drop)
         } else {
@@ -162,11 +169,7 @@ fn ask_for_merge(
     event: &Pdu,
     deliverer: Option<&Sender>,
 ) -> Result<Turn, JobError> {
-    let need = match deliverer {
-        _ if room.is_awaited(&event.id()) => Need::AwaitedEvent,
-        None => Need::TrustedEvent,
-        Some(_) => Need::Event,
-    };
+    let need = need_of(room, event, deliverer);
     let origin = deliverer.filter(|it| it.name == *event.origin()).cloned();
     let relay = deliverer.filter(|_| origin.is_none()).cloned();
     let payers = (origin.unwrap_or(event.origin().into()), relay);
