@@ -43,3 +43,7 @@ With 1,200 hostile rooms and 4,025 odd ones, none of 116,142 events differed but
 
 Two things went wrong. `explain` showed a huge level as the largest that JSON can hold, and so called two different levels a tie. It now compares the exact ones. And the generator
 itself panicked on the rare room in which it had put a list in place of an object, and had that accepted.
+
+Seven versions side by side also made `interop` fail once in four runs, for a reason that has nothing to do with versions. A server that imported a room lost three saved events. They had been parked for
+a key, which came from our own sources in the same moment as the create event's. Once the room had begun, they lacked that key again, now from the room's notaries. An event that still awaits what has just come is
+dropped, so that it is not released for ever. A parked event now also remembers whether its room was there.

@@ -53,6 +53,42 @@ fn before_its_create_event_an_event_is_saved_under_its_right_id_or_not_at_all() 
     assert!(told_by_signature > 100 && refused * 10 < told_by_signature, "{refused} refused");
 }
 
+/// The key is due by our own sources. Then the room begins, and only its notaries' word counts.
+#[test]
+fn an_event_stays_parked_if_its_key_comes_together_with_a_room_that_does_not_believe_it() {
+    let [founder, other] = ["a.test", "b.test"].map(hostile::signing_key);
+    let notaries = json!({"a.test": {founder.key_id(): founder.verifying_key().to_string()}});
+    let content =
+        json!({"creator": "@a:a.test", "room_version": "10", "org.roomstate.notaries": notaries});
+    let create = roomstate_event::Template {
+        room_id: "!room:a.test".into(),
+        sender: "@a:a.test".into(),
+        event_type: "m.room.create".into(),
+        state_key: Some(String::new()),
+        content: content.to_string(),
+        ..Default::default()
+    };
+    let first = create.build(RoomVersion::V10).unwrap().sign(&founder);
+    let message = roomstate_event::Template {
+        sender: "@b:b.test".into(),
+        event_type: "m.room.message".into(),
+        prev_events: vec![first.id()],
+        ..create
+    };
+    let events = [first, message.build(RoomVersion::V10).unwrap().sign(&other)];
+    let mut node = Node::new().with_keys(&Keys::default()).started();
+    node.save(&events);
+
+    node.kill();
+    fs::write(node.path("keys.json"), hostile::room_of(0).keys.to_json()).unwrap();
+    node.start();
+    crate::harness::eventually(|| node.state_at(&events[0]).status == 200);
+    // This release waits for the one that has started the room.
+    node.save(&hostile::room(1, RoomVersion::V12).pdus[..1]);
+    let reply = node.state_at(&events[1]);
+    assert_eq!((reply.status, &reply.json["missing_keys"][0][0]), (409, &json!("b.test")));
+}
+
 #[test]
 fn a_gap_is_named_and_never_guessed() {
     let room = hostile::room(7, RoomVersion::V12);

@@ -77,6 +77,10 @@ struct Entry {
     room_id: RoomId,
     cited: Vec<EventId>,
     awaits: Awaits,
+    /// Whether its room was there after its last release. Until then it awaits a key from our own
+    /// sources, and from then on the same key from the room's notaries.
+    #[serde(skip)]
+    has_room: bool,
     source: Source,
     stranger: Option<ServerName>,
     bytes: usize,
@@ -136,6 +140,7 @@ impl Parked {
                     room_id: event.room_id().into(),
                     cited: [event.prev_events(), event.auth_events()].concat(),
                     awaits,
+                    has_room: false,
                     source: source.clone(),
                     stranger: stranger.as_deref().map(Into::into),
                     bytes: json.len(),
@@ -206,8 +211,9 @@ impl Parked {
     pub fn now_awaits(&self, name: Name, awaits: Awaits) -> bool {
         let mut index = self.index.lock();
         let Some(old) = index.remove(&name) else { return false };
-        let has_changed = old.awaits != awaits;
-        let entry = Entry { awaits, ..old };
+        let has_room = self.rooms.get(&old.room_id).is_some();
+        let has_changed = old.awaits != awaits || old.has_room != has_room;
+        let entry = Entry { awaits, has_room, ..old };
         self.want_key_of(&entry);
         index.insert(name, entry);
         has_changed
