@@ -64,3 +64,5 @@ One scripted room says little about false alarms. So we once fed 20 hostile room
 | `gaps` | | | | **The audit failed**, on a room with more than 20 forward extremities |
 
 The last was an old bug of `explain`. Beyond 20 parents the resolver compares each with the next, and the copy that is made for a trace could compare them only with the first.
+After both fixes `censored` has no wrong state or verdict. `gaps` has 100 and 24: that feed too answers `/state_ids` carelessly, at events whose ancestors are all there as outliers, so that
+the right state can be computed. We did not trace each of those either.
