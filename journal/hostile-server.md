@@ -48,15 +48,17 @@ These were new:
 
 | Planted bug | Seeds | Seeds that fail |
 |---|---|---|
-| Each server believes its own sources about keys, not the room's notaries | 1 to 40 | 8 do not converge, 9 break a join, 6 refuse users' events |
-| A room takes any signed event from anybody | 1 to 40 | 3 keep a stranger's junk (with the first attacker) |
-| The heaviest branch is the present, whatever that drops | 1 to 100 | 1 breaks a ban. That is a thin margin |
+| Each server believes its own sources about keys, not the room's notaries | 1 to 60 | 19, of which 11 do not converge |
+| A room takes any signed event from anybody | 1 to 60 | 2 keep a stranger's junk (43 and 52). That is a thin margin |
+| The heaviest branch is the present, whatever that drops | 1 to 100 | 9 break a ban (5, 8, 28, 35, 55, 61, 68, 80 and 95) |
 
 ## What went wrong
 
 - The first attacker missed the heaviest fork in 40 seeds. A fork must be over a thousand valid events long, and be delivered by a server that is
   still in the room. Its floods were mostly junk, which the door drops, and it had used up its events before the ban. Now most floods are
   valid messages, it may flood again after the ban, and a name that is shut out asks another to deliver.
+- Even so, only 1 seed in 100 found that fork. Now the attacker often retaliates when it is thrown out. The first version of that found it in none
+  of 100 seeds, the second in 3 of 60, and the third in 9 of 100.
 - Its first run hung. A lock was held for the rest of a `let` statement that took it again, and a process that waits uses none of the
   processor time by which a seed is limited.
 
@@ -64,4 +66,4 @@ These were new:
 
 No time passes in the simulation while a server computes, and requests have no address there. So it does not show that memory, disk and
 processor time are limited to a rate. It gossips only on real processes, where seeds 1 to 6 passed, and no check there demands that a gossip link was opened.
-Its newcomers become residents, so it does not attack the feeds of members.
+It asks for feeds, but feeds no member, and it sends no third-party invites.

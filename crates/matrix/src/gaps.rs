@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use roomstate_event::{EventId, ServerName};
-use roomstate_node::rooms::role_as_source;
+use roomstate_node::rooms::{lead_nowhere, role_as_source};
 use roomstate_node::{LiveRoom, Outcomes, Priority, RoomHandle, Source};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Role;
@@ -25,6 +25,11 @@ pub async fn fetch_missing(
 ) -> Outcomes {
     let archive = Archive { matrix: &matrix, room: &room, holder: &holder };
     let events = ancestry(&ids, archive.each_with_ancestors(&ids).await.unwrap_or_default());
+    let server = holder.clone();
+    let sift = move |room: &mut LiveRoom| {
+        Ok(if lead_nowhere(room, &server, &events)? { Vec::new() } else { events })
+    };
+    let events = room.run(Priority::Live, sift).await.unwrap_or_default();
     let source = Source::Fetched(holder.as_str().into());
     let outcomes = matrix.intake.submit(source, Priority::Live, events).await.unwrap_or_default();
     let is_full = outcomes.iter().any(|it| it.as_ref().is_err_and(|it| it.retry_after().is_some()));

@@ -169,6 +169,27 @@ fn a_server_whose_join_we_never_saw_gets_in_with_that_join_s_ancestors() {
 }
 
 #[test]
+fn a_stranger_s_join_brings_no_ancestors_that_are_cut_off_from_the_room() {
+    let (node, room_id) = node_with_room("public");
+    let stranger = Attacker::new(&room_id);
+    let auth_events = stranger.make_join(&node).auth_events().to_vec();
+    let root = stranger.sign(stranger.draft(&[], &auth_events, 0));
+    let child = stranger.sign(stranger.draft(&[root.id()], &auth_events, 0));
+    let join = stranger.sign(Template {
+        event_type: "m.room.member".into(),
+        state_key: Some(stranger.user()),
+        content: json!({"membership": "join"}).to_string(),
+        ..stranger.draft(&[child.id()], &auth_events, 0)
+    });
+    let junk = [root, child];
+    *stranger.stock.lock() = junk.to_vec();
+    let _ = send(&stranger.server, &node, &[join]);
+    // The ancestors are fetched at once, and nothing shows that they have been dropped.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_unknown(&node, &junk);
+}
+
+#[test]
 fn a_far_side_s_survivor_gets_in_although_another_has_left_its_invite_or_join_waiting() {
     for left in [1, 2] {
         let (node, room_id) = node_with_room("public");

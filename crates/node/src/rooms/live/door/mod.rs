@@ -35,7 +35,7 @@ use self::ledger::{Entry, Ledger};
 use self::postponed::resume_new;
 pub(crate) use self::postponed::{resume_all, take_over_debts};
 use self::roles::Roles;
-pub use self::roles::{add_join_contact, role_as_source};
+pub use self::roles::{add_join_contact, lead_nowhere, role_as_source};
 pub(crate) use self::roles::{is_in_room, join_contacts};
 use self::turn::Turn;
 use crate::JobError;

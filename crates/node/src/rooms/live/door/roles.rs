@@ -1,9 +1,9 @@
 //! What each remote server is to a room: who is in it, and who was named to us when we joined.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 
-use roomstate_event::ServerName;
+use roomstate_event::{Pdu, ServerName};
 use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::admission::{OwnMembership, Role};
@@ -126,6 +126,32 @@ fn has_waiting_entry(room: &mut LiveRoom, server: &str) -> Result<bool, JobError
         }
     }
     Ok(false)
+}
+
+/// Whether these events are all the ancestors of a stranger's waiting memberships, and none is ours.
+/// Then the create event is not among them, so those memberships would be rejected.
+pub fn lead_nowhere(
+    room: &mut LiveRoom,
+    server: &ServerName,
+    ancestors: &[Pdu],
+) -> Result<bool, JobError> {
+    if role_as_source(room, server)? != Role::Entering || has_taken_our_waiting_join(room, server) {
+        return Ok(false);
+    }
+    let mut parents = Vec::new();
+    for id in Vec::from_iter(room.door.ledger.left_by_outsider(server).take(MAX_ENTRIES_TRIED)) {
+        parents.extend_from_slice(room.held(&id)?.prev_events());
+    }
+    let by_id: HashMap<_, _> = ancestors.iter().map(|event| (event.id(), event)).collect();
+    let mut seen = HashSet::new();
+    while let Some(id) = parents.pop() {
+        match by_id.get(&id).filter(|_| room.position(&id).is_none()) {
+            Some(event) if seen.insert(id) => parents.extend_from_slice(event.prev_events()),
+            Some(_) => {}
+            None => return Ok(false),
+        }
+    }
+    Ok(true)
 }
 
 /// When our user comes back to a room, our view of it is old, and may show our contact as gone.
