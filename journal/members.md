@@ -68,7 +68,10 @@ answered 1.2 s late. A member reads each signature by its witness's clock, and t
 every later signature look 1.2 s younger. Halving the round trip, as NTP does, would only halve the error. A reply now gives an interval. What the member believed
 stays if it fits, which is exact for clocks that agree, and otherwise it assumes the end that makes states look older. A seed replays only with its own binary, so a unit test stands for these two.
 
-A third seed did not converge because the outbox gave up one event for each back-off, which had grown to a minute. The newest event now stands for all.
+With that mended, and with redactions in the scenario, 3 of 2,016 seeds still failed in the same way. The age was worked out when an update was
+checked, and counted from when it was taken. In between, the member had fetched the power levels from slow residents, or had been paused. The age is now read at the moment of the move.
+
+Another of the 1,056 seeds did not converge because the outbox gave up one event for each back-off, which had grown to a minute. The newest event now stands for all.
 
 ## What a heal costs a member
 

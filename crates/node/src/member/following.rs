@@ -43,8 +43,9 @@ struct Checked {
     verified: Verified,
     /// The certificate of the heads, which needs nothing beside it.
     certificate: Vec<u8>,
-    /// The age of the heads, by the witnesses' signatures.
-    age: Age,
+    /// The witnesses' signatures. Their age is read only when the heads are taken, which may be
+    /// seconds later.
+    signatures: Vec<StatementSignature>,
     frame: Frame,
 }
 
@@ -278,15 +279,13 @@ impl Inner {
         let context = frame::Context { create: &self.create, state_hash, age: FrameAge::New };
         let frame = frame::verify(&update.frame, context, &verified.seals)?;
 
-        let roomstate_certificate::Basis::Witnesses { witnesses, threshold } = &verified.basis
-        else {
+        let roomstate_certificate::Basis::Witnesses { witnesses, .. } = &verified.basis else {
             return Err(DecodeError("the witnesses have not signed the heads").into());
         };
         signatures.retain(|signature| witnesses.contains(&signature.server.as_str().into()));
-        let age = self.services.witnesses.clocks().age(&signatures, *threshold, now());
-        draft.plan.anchors[0].signatures = signatures;
+        draft.plan.anchors[0].signatures.clone_from(&signatures);
         let certificate = draft.sign(self.services.client.signing_key());
-        Ok(Checked { verified, certificate, age, frame })
+        Ok(Checked { verified, certificate, signatures, frame })
     }
 
     fn others(&self, mut names: Vec<ServerName>) -> Vec<ServerName> {
@@ -305,24 +304,24 @@ async fn try_to_take(
 ) -> Result<bool, Miss> {
     let (finding, frame) = (&checked.verified.finding, &checked.frame);
     member.prepare_for_redactions(&finding.at, finding.state_hash, frame).await?;
-    let (age, is_new) = (checked.age.complete, !frame.events.is_empty());
-    let is_taken =
-        member.write(|member, database, view| take(member, database, view, checked)).await?;
-    if is_taken {
-        let _ = news.send(Input::Proven(feeder.clone(), age));
+    let is_new = !frame.events.is_empty();
+    let age = member.write(|member, database, view| take(member, database, view, checked)).await?;
+    if let Some(age) = age {
+        let _ = news.send(Input::Proven(feeder.clone(), age.complete));
         let _ = is_new.then(|| news.send(Input::Advanced(feeder.clone())));
     }
-    Ok(is_taken)
+    Ok(age.is_some())
 }
 
-/// Moves the member to the heads of an update, unless they may be an old branch.
+/// Moves the member to the heads of an update, and returns their age, unless they may be an old branch.
 fn take(
     member: &Inner,
     database: &mut Database,
     view: &mut View,
     checked: Checked,
-) -> io::Result<bool> {
-    let Checked { verified: Verified { finding, seals, .. }, certificate, age, frame } = checked;
+) -> io::Result<Option<Age>> {
+    let Checked { verified: Verified { finding, seals, .. }, certificate, signatures, frame } =
+        checked;
     let (held, events) = (view.progress.head_ids(), frame.events);
     let cited = events.iter().flat_map(|event| event.pdu.prev_events());
     let below: HashSet<_> = cited.chain(finding.at.events()).copied().collect();
@@ -331,8 +330,10 @@ fn take(
         true => Move::Descend,
         false => Move::Jump,
     };
-    if view.progress.ending.is_some() || !view.recency.try_move(now().time, age, how, &TIMERS) {
-        return Ok(false);
+    let now = now();
+    let age = member.services.witnesses.clocks().age(&signatures, member.policy.threshold(), now);
+    if view.progress.ending.is_some() || !view.recency.try_move(now.time, age, how, &TIMERS) {
+        return Ok(None);
     }
 
     if how == Move::Jump {
@@ -358,5 +359,5 @@ fn take(
     (progress.state_hash, progress.entries) = (finding.state_hash.to_string(), finding.entries);
     progress.certificate = Some(base64::encode(certificate));
     progress.residents = member.contacts.lock().in_order(&[]);
-    Ok(true)
+    Ok(Some(age))
 }

@@ -8,6 +8,9 @@ use roomstate_event::ServerName;
 
 use crate::{Now, Time};
 
+/// A reading that is off by no more than this may be due to rounding or drift.
+const SLACK_MS: i64 = 5;
+
 /// How far each witness's clock is ahead of ours. A witness that we have never asked ourselves is
 /// taken to have our time.
 #[derive(Clone, Debug, Default)]
@@ -35,7 +38,8 @@ impl Clocks {
         let least = signed(its_unix_ms).saturating_sub(now.unix_ms);
         let most = least.saturating_add(now.since(asked).as_millis() as i64);
         let ahead_ms = self.ahead_ms.entry(witness.into()).or_insert(0);
-        if !(least..=most).contains(ahead_ms) {
+        let fitting = least.saturating_sub(SLACK_MS)..=most.saturating_add(SLACK_MS);
+        if !fitting.contains(ahead_ms) {
             *ahead_ms = most;
         }
     }
