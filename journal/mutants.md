@@ -43,8 +43,8 @@ We then ran those files again, and the new state machines of the join for the fi
 | `certificate`: frames | 49 | 30 | 10 | 0 | 9 |
 | `protocol`: key documents, templates, stages 2 and 3, disputes | 184 | 134 | 14 | 5 | 31 |
 
-The three in `resolve` are equivalent. That round led to further tests: of unmerged messages, which six of the frames' survivors are about, of the power order
-outside a merge, and of which range a source is asked for.
+The three in `resolve` are equivalent. That round led to further tests: of unmerged messages, which seven of the frames' survivors are about, of the power order
+outside a merge, and of which range a source is asked for. Those seven are now caught. Two others are left, in a shortcut past the rules for a message that cites the current entries.
 
 ## What survives, and why we left it
 

@@ -18,7 +18,7 @@ pub struct PointArgs {
     /// The event: its verdict, and the state before it.
     #[arg(long, value_name = "EVENT_ID")]
     at: Option<EventId>,
-    /// Instead, the state after these events: for a room's heads, its current state.
+    /// Instead, the state after these events: for a room's forward extremities, its current state.
     #[arg(long, value_name = "EVENT_ID", num_args = 1..)]
     after: Vec<EventId>,
     /// The same, for more events than fit on a command line: a file with a JSON list of them.

@@ -89,8 +89,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Overview { name, version, key_id, rooms, parked, peers, joins, fraud, .. } =
-            &self.server;
+        let Overview {
+            name, version, key_id, rooms, parked, peers: replicas, joins, fraud, ..
+        } = &self.server;
         let readiness = match self.server.ready {
             true => style("ready").green(),
             false => style("not ready: loading, or catching up with its replicas").yellow(),
@@ -115,9 +116,9 @@ impl Display for Report {
         if !parked.is_empty() {
             section(f, "Parked events, which cannot enter their room yet", parked, parked_events)?;
         }
-        section(f, "Replicas", peers, |f, peer| {
-            let health = if peer.failing { style(", failing").red() } else { style("") };
-            write!(f, "\n  {}{health}", Printable(&peer.name))
+        section(f, "Replicas", replicas, |f, other| {
+            let health = if other.failing { style(", failing").red() } else { style("") };
+            write!(f, "\n  {}{health}", Printable(&other.name))
         })?;
         section(f, "Joins", joins, join)?;
         section(f, "Fraud proofs", fraud, |f, it| {
@@ -184,15 +185,15 @@ impl Report {
                 Count(detail.assumptions, "assumption")
             )?;
         }
-        let peers = self.agreement.get(&room.room_id).into_iter().flatten();
-        peers.into_iter().try_for_each(|peer| agreement(f, peer, room.resolved))
+        let others = self.agreement.get(&room.room_id).into_iter().flatten();
+        others.into_iter().try_for_each(|other| agreement(f, other, room.resolved))
     }
 }
 
-fn agreement(f: &mut Formatter<'_>, peer: &ServerAgreement, ours: usize) -> fmt::Result {
-    let gap = Count(peer.resolved.unwrap_or(ours).abs_diff(ours), "event");
-    let at = peer.at.map(|id| id.to_string()).unwrap_or_default();
-    let finding = match peer.agreement {
+fn agreement(f: &mut Formatter<'_>, other: &ServerAgreement, ours: usize) -> fmt::Result {
+    let gap = Count(other.resolved.unwrap_or(ours).abs_diff(ours), "event");
+    let at = other.at.map(|id| id.to_string()).unwrap_or_default();
+    let finding = match other.agreement {
         Agreement::Agrees => style("agrees".into()).green(),
         Agreement::Behind => style(format!("is {gap} behind")),
         Agreement::Ahead => style(format!("is {gap} ahead")),
@@ -204,8 +205,8 @@ fn agreement(f: &mut Formatter<'_>, peer: &ServerAgreement, ours: usize) -> fmt:
         }
         Agreement::Unknown => style("does not say".into()).yellow(),
     };
-    write!(f, "\n    {} {finding}", Printable(&peer.name))?;
-    peer.error.iter().try_for_each(|error| write!(f, " ({})", Printable(error)))
+    write!(f, "\n    {} {finding}", Printable(&other.name))?;
+    other.error.iter().try_for_each(|error| write!(f, " ({})", Printable(error)))
 }
 
 fn membership(f: &mut Formatter<'_>, it: &MembershipOverview) -> fmt::Result {

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use roomstate_certificate::{At, Checkpoint};
-use roomstate_event::{EventId, Keys};
+use roomstate_event::{EventId, Keys, ServerName};
 
 use crate::input::{RoomFiles, read_keys};
 use crate::output::{Waiting, tell};
@@ -43,7 +43,7 @@ const CHECKPOINT_EXAMPLES: &str = "Examples:
 pub struct CheckpointArgs {
     #[command(flatten)]
     files: RoomFiles,
-    /// An event whose seal to keep. May be repeated [default: the room's heads].
+    /// An event whose seal to keep. May be repeated [default: the room's forward extremities].
     #[arg(long, value_name = "EVENT_ID")]
     at: Vec<EventId>,
     /// Where the checkpoint goes.
@@ -62,7 +62,7 @@ pub struct KeyArgs {
     file: PathBuf,
     /// The server whose key it is.
     #[arg(long, value_name = "SERVER")]
-    name: String,
+    name: ServerName,
     /// Add the public key to this KEYS file, instead of printing it.
     #[arg(long, value_name = "KEYS")]
     add_to: Option<PathBuf>,
@@ -110,10 +110,8 @@ pub fn key(args: KeyArgs) -> Result<ExitCode> {
         _ => Keys::default(),
     };
     let key = match &args.replacing {
-        Some(old) => {
-            roomstate_node::keys::create_successor(&args.name.as_str().into(), old, &args.file)?
-        }
-        None => roomstate_node::load_or_create_key(&args.name.as_str().into(), &args.file)?,
+        Some(old) => roomstate_node::keys::create_successor(&args.name, old, &args.file)?,
+        None => roomstate_node::load_or_create_key(&args.name, &args.file)?,
     };
     keys.insert(key.server(), key.key_id(), key.verifying_key());
     let is_there = keys.with_id(key.server(), key.key_id()).len() == 1;

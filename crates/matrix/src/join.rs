@@ -46,7 +46,7 @@ pub(super) async fn make_join(
         true => (
             Joiner::Verifying { is_wide: sync.is_wide() },
             TemplateQuery::from_pairs(&query),
-            sync.near_residents(MAX_REFERRALS).iter().map(|name| name.as_str().into()).collect(),
+            sync.near_residents(MAX_REFERRALS),
         ),
         false => (Joiner::Trusting, TemplateQuery::default(), Vec::new()),
     };

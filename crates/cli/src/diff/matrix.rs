@@ -36,7 +36,7 @@ pub struct Args {
     /// That server's name [default: that of the other side, if it is a server].
     #[arg(long, value_name = "HOST:PORT")]
     name: Option<String>,
-    /// Start from this event, and not from the heads: a difference may have healed since.
+    /// Start from this event, and not from the forward extremities: a difference may have healed since.
     #[arg(long, value_name = "EVENT_ID")]
     at: Option<EventId>,
     /// Accept a self-signed certificate and a private address.

@@ -151,7 +151,7 @@ impl Joins {
     /// Takes up the joins that a restart has interrupted, and begins those of `auto_join`.
     pub fn resume(self: &Arc<Self>, plain: Arc<dyn PlainJoins>) -> Result<(), JobError> {
         for saved in saved::all(&self.parts.records)? {
-            let join = Join::new(saved.status.room_id.as_str().into(), self.parts.records.clone());
+            let join = Join::new(saved.status.room_id.clone(), self.parts.records.clone());
             join.conclude_stage_1(Ok(saved));
             self.by_room.lock().insert(join.room_id.clone(), join.clone());
             self.parts.stop.spawn(stages::carry_on(self.clone(), plain.clone(), join));

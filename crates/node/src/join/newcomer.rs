@@ -198,7 +198,7 @@ impl JoinContext {
 
     async fn template(self: Arc<Self>, server: ServerName, wants_signed: bool) -> Input {
         let query = self.parts.policy.as_ref().map(|policy| TemplateQuery {
-            witnesses: policy.witnesses().iter().map(|name| name.as_str().into()).collect(),
+            witnesses: policy.witnesses().iter().cloned().collect(),
             threshold: policy.threshold(),
             wants_signed,
         });

@@ -113,7 +113,7 @@ impl Saved {
         Ok(VerifiedJoin {
             sealed: self.sealed(),
             entries: status.events.iter().filter_map(|it| self.parse_event(it.get())).collect(),
-            sender: status.sender.as_str().into(),
+            sender: status.sender.clone(),
             residents: self.residents.clone(),
             create,
             join,

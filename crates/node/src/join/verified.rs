@@ -99,7 +99,7 @@ impl VerifiedJoin {
             sealed: None,
             entries,
             sender: welcome.statement.signature.server.as_str().into(),
-            residents: welcome.residents.iter().map(|name| name.as_str().into()).collect(),
+            residents: welcome.residents.to_vec(),
         })
     }
 }

@@ -89,7 +89,7 @@ impl KeyStore {
             records: records.clone(),
             believes_room_notaries: settings.federation.believe_room_notaries,
             rooms_on_own_sources: settings.federation.ignore_notaries_in.clone(),
-            default_notaries: default_notaries.map(|name| name.as_str().into()).collect(),
+            default_notaries: default_notaries.cloned().collect(),
             rooms: Mutex::default(),
             missing: Mutex::default(),
             searches: Mutex::default(),

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use roomstate_certificate::frame::SealedEvent;
 use roomstate_certificate::steps::{self, Anchor, Draft, Plan, Transcript};
 use roomstate_certificate::{At, Checkpoint, Claim, Finding, Hash, Kind, Record, Statement};
-use roomstate_event::{EventId, Pdu, ServerName, base64};
+use roomstate_event::{EventId, Pdu, base64};
 use roomstate_federation::{ClientError, now};
 use roomstate_store::Database;
 use tokio::time::timeout;
@@ -132,7 +132,7 @@ impl Member {
         let inquiry = Inquiry { room_id: self.room_id(), at, via, timeout };
         let witnesses =
             self.policy.witnesses().iter().filter(|it| !self.services.convictions.names(it));
-        let witnesses = Vec::from_iter(witnesses.map(|name| ServerName::from(name.as_str())));
+        let witnesses = Vec::from_iter(witnesses.cloned());
         let mut replies = self.services.witnesses.ask_all(witnesses, inquiry);
         let (mut signed, mut refusals) = (Vec::new(), 0);
         while let Some((_, reply)) = replies.next().await {

@@ -58,7 +58,7 @@ enum Outcome {
 
 /// Follows the room until the witnesses say that this server is no longer in it.
 pub(super) async fn keep_following(member: &Member) {
-    let witnesses = member.policy.witnesses().iter().map(|name| ServerName::from(name.as_str()));
+    let witnesses = member.policy.witnesses().iter().cloned();
     let (policy, random) =
         ((witnesses.collect(), member.policy.threshold()), Random::from_rng(&mut rand::rng()));
     let residents = member.contacts.lock().residents.clone();
@@ -87,7 +87,7 @@ pub(super) async fn keep_following(member: &Member) {
                         requests.push(Box::pin(learn_clocks(member)));
                     }
                     for witness in member.policy.witnesses() {
-                        requests.push(Box::pin(ask_for_place(member, witness.as_str().into())));
+                        requests.push(Box::pin(ask_for_place(member, witness.clone())));
                     }
                 }
                 Action::Removed => {
@@ -157,7 +157,7 @@ async fn follow(
     let subscription = Subscription {
         join: member.join(),
         held: member.view.borrow().progress.head_ids(),
-        witnesses: witnesses.map(|name| name.as_str().into()).collect(),
+        witnesses: witnesses.cloned().collect(),
         threshold: member.policy.threshold(),
     };
     let request = member.post(&feeder, "feed", &subscription).lane(Lane::Interactive);

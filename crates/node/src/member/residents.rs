@@ -89,7 +89,7 @@ impl Inner {
 
     /// This member's witnesses.
     pub(super) fn witnesses(&self) -> impl Iterator<Item = ServerName> {
-        self.policy.witnesses().iter().map(|name| name.as_str().into())
+        self.policy.witnesses().iter().cloned()
     }
 
     /// These residents, and then the witnesses. One hostile contact may have named all the others.

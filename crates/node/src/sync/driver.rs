@@ -188,6 +188,6 @@ pub(super) fn joined_servers(room: &mut LiveRoom, is_after_loss: bool) -> Result
     let is_in_room = is_after_loss || room.has_joined_member(state, &context.settings.name);
     let servers = if is_in_room { room.joined_servers(state) } else { Vec::new() };
     let names = servers.iter().filter(|name| HostPort::parse(name).is_some());
-    let sample = names.map(|name| name.as_str().into()).choose_multiple(&mut rand::rng(), GUESSES);
+    let sample = names.cloned().choose_multiple(&mut rand::rng(), GUESSES);
     Ok(Input::JoinedServers { sample, is_complete: servers.len() <= GUESSES })
 }

@@ -88,7 +88,7 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
 async fn take_referrals(sync: &RoomSync, referrer: &ServerName, theirs: &Heads) {
     let named = theirs.contacts.iter().take(SHARED_CONTACTS);
     let named = named.filter(|it| HostPort::parse(it).is_some());
-    let named = Vec::from_iter(named.map(|name| ServerName::from(name.as_str())));
+    let named = Vec::from_iter(named.cloned());
     if sync.room.is_joining() {
         let (named, referrer) = (named.clone(), referrer.clone());
         let add = move |room: &mut LiveRoom| {

@@ -97,7 +97,7 @@ impl History {
     /// make any of the states ready to read.
     pub(super) fn share(&mut self) -> Self {
         Self {
-            room_id: String::new().into(),
+            room_id: self.room_id.clone(),
             names: Names::default(),
             events: self.events.share(),
             states: self.states.share(),

@@ -65,7 +65,7 @@ impl Newcomer {
             newcomer.add_contact(&name, &name);
         }
         let witnesses = newcomer.config.policy.iter().flat_map(|policy| policy.witnesses());
-        for name in Vec::from_iter(witnesses.map(|name| ServerName::from(name.as_str()))) {
+        for name in Vec::from_iter(witnesses.cloned()) {
             if newcomer.may_use(&name) {
                 newcomer.remote(&name).is_witness = true;
             }
