@@ -120,7 +120,7 @@ fn save(agent: &ureq::Agent, url: &str, body: &str) -> Result<bool> {
     let mut response = agent.post(url).send(body)?;
     let text = response.body_mut().read_to_string()?;
     match response.status().as_u16() {
-        200 if text.ends_with(r#""refused":[]}"#) => Ok(true),
+        200 if text.contains(r#""refused":[]"#) => Ok(true),
         429 if response.headers().contains_key("retry-after") => Ok(false),
         status => bail!("{status}: {text}"),
     }
