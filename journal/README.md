@@ -15,6 +15,7 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [states.md](states.md): how states are held, and how merges reuse work.
 - [resolver-speed.md](resolver-speed.md): making it fast. It waits for memory, not for SHA-256.
 - [heal-memory.md](heal-memory.md): what a live heal costs one resident, guesses that were wrong, and 145 MiB from narrower columns.
+- [checkpoints.md](checkpoints.md): summaries and the tops of tries in the log, for restarts and old states, and why memory stayed as it was.
 - [reference.md](reference.md): testing the incremental resolver against a plain one.
 - [judge.md](judge.md): a real Synapse as the judge of what is right, and what it found.
 - [generator.md](generator.md): making two million events that are accepted, without a resolver.
