@@ -32,7 +32,7 @@ Not run: `resolve`'s `History`, `certificate`'s chunks and `history`, and most o
 | Packed auth fields could come back with another sender | Only `resolve` packs them | every case is packed and unpacked |
 | A retired or expired key could sign requests | Only `federation` asked | `protocol/src/keys/document.rs` |
 | A contact could have a newcomer sign another event than its join | The join's stories have honest event types | `protocol/src/join/template.rs` |
-| A frame could repeat an event, hide no old message of a banned user, or show any unmerged message | Only running members showed those | `certificate/tests/certificates/frames.rs` |
+| A frame could repeat an event, or show any unmerged message | Only running members showed those | `certificate/tests/certificates/frames.rs` |
 
 We then ran those files again, and the new state machines of the join for the first time:
 
