@@ -150,38 +150,47 @@ impl Deferred {
         self.mergeable_with_details(now).map(|(tip, _)| tip)
     }
 
-    /// When new events should begin to merge the far branches. A restriction that is in force
-    /// counts as a lagging branch, whatever it is on.
+    /// When new events should begin to merge the far branches.
+    ///
+    /// Each kind has a deadline of its own. Anybody can keep up a supply of old lagging branches,
+    /// and by their age every ban in a backlog would be overdue as soon as it arrived.
     pub fn due_at(
         &self,
         now: Time,
         arrivals: &Arrivals,
         restrictions: &[Position],
     ) -> Option<Time> {
-        let has_restriction = !restrictions.is_empty();
-        let restrictions = restrictions.iter().map(|&event| (event, (Reason::Lagging, event)));
-        let (mut oldest, mut newest, mut has_other_side) = (None, Position::FIRST, false);
-        for (tip, (reason, first)) in self.mergeable_with_details(now).chain(restrictions) {
-            (oldest, newest) = (Some(first.min(oldest.unwrap_or(first))), newest.max(tip));
-            has_other_side |= reason == Reason::OtherSide;
-        }
-        let waiting_since = arrivals.of(oldest?);
-        let wanted = match has_other_side {
-            true => waiting_since.max(self.backlog_until),
-            false => {
-                arrivals.of(newest).max(self.backlog_until).max(self.merged_at) + self.quiet_period
-            }
+        let tips = |is_other_side: bool| {
+            let tips = self.mergeable_with_details(now);
+            let tips = tips
+                .filter(move |(_, (reason, _))| (*reason == Reason::OtherSide) == is_other_side);
+            arrivals_of(arrivals, tips.map(|(tip, (_, oldest))| (oldest, tip)))
         };
-        let mut deadline = waiting_since + self.timers.longest_deferral;
-        // A burst of joins leaves more lagging branches than one event can cite. If the rest were
-        // due at once, every server would merge the same ones before it saw anybody else's merge.
-        let may_pause =
-            !has_restriction && !has_other_side && !self.timers.longest_merge_series.is_zero();
-        if let Some(since) = self.lagging_since.filter(|_| may_pause) {
-            let busy_until = self.merged_at.max(self.foreign_merge_until).max(self.backlog_until);
-            deadline = deadline.max(busy_until.min(since + self.timers.longest_merge_series));
-        }
-        Some(wanted.max(self.foreign_merge_until).min(deadline + self.quiet_period))
+        let busy_until = self.backlog_until.max(self.foreign_merge_until);
+        let after_lull = |newest: Time| {
+            (newest.max(self.backlog_until).max(self.merged_at) + self.quiet_period).max(busy_until)
+        };
+        let deadline = |oldest: Time| oldest + self.timers.longest_deferral + self.quiet_period;
+
+        let other_side = tips(true).map(|(oldest, _)| oldest.max(busy_until).min(deadline(oldest)));
+        let restrictions = arrivals_of(arrivals, restrictions.iter().map(|&it| (it, it)));
+        let restricting =
+            restrictions.map(|(oldest, newest)| after_lull(newest).min(deadline(oldest)));
+        let lagging = tips(false).map(|(oldest, newest)| {
+            after_lull(newest).min(deadline(oldest).max(self.series_pause() + self.quiet_period))
+        });
+        [other_side, restricting, lagging].into_iter().flatten().min()
+    }
+
+    /// Until when lagging branches stand back for other work, however long they have waited.
+    ///
+    /// A burst of joins leaves more of them than one event can cite. If the rest were due at once,
+    /// every server would merge the same ones before it saw anybody else's merge.
+    fn series_pause(&self) -> Time {
+        let Some(since) = self.lagging_since else { return self.backlog_until };
+        let longest = self.timers.longest_merge_series;
+        let after_merges = self.merged_at.max(self.foreign_merge_until).min(since + longest);
+        after_merges.max(self.backlog_until.min(since + 2 * longest))
     }
 
     fn mergeable_with_details(
@@ -197,4 +206,13 @@ impl Deferred {
             Reason::Ancient => false,
         })
     }
+}
+
+/// When the oldest and the newest event of some branches arrived, each given by those two events.
+fn arrivals_of(
+    arrivals: &Arrivals,
+    branches: impl Iterator<Item = (Position, Position)>,
+) -> Option<(Time, Time)> {
+    let (oldest, newest) = branches.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
+    Some((arrivals.of(oldest), arrivals.of(newest)))
 }

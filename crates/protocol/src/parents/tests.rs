@@ -328,6 +328,19 @@ fn no_user_s_event_merges_an_ancient_branch_unless_a_restriction_is_on_it() {
 }
 
 #[test]
+fn old_lagging_branches_do_not_make_a_backlog_s_first_ban_overdue() {
+    let mut server = Server::new(1);
+    let main = server.room.chain(&[TIP], 5000);
+    (0..100).for_each(|_| _ = server.push(&[TIP], HONEST, Effect::Message));
+    assert_eq!(server.for_event(), [main]);
+    server.wait(PROMISE);
+
+    server.parents.expect_backlog(server.now, &mut server.room);
+    server.push(&[Position::new(5)], HONEST, Effect::Restricts);
+    assert_eq!(server.for_event(), [main]);
+}
+
+#[test]
 fn with_dummy_events_a_template_merges_only_a_ban_that_none_has_merged_in_time() {
     let mut server = Server::new(1);
     server.parents.use_dummy_events(true);
