@@ -170,7 +170,11 @@ impl<'a> Driver<'a> {
             Ok(Ending::UpToDate) => {
                 Outcome::UpToDate { caught_up: self.theirs.caught_up && self.is_believed().await }
             }
-            Ok(Ending::Later) | Err(StepError::Room(_)) => Outcome::Ahead,
+            Ok(Ending::Later) => Outcome::Ahead,
+            Err(StepError::Room(error)) => {
+                tracing::debug!(from = %self.leader.name, %error, "the room has put a pull off");
+                Outcome::Ahead
+            }
             Ok(Ending::Failed(reason)) => self.unhelpful(reason),
             Err(StepError::Leader(error)) => self.unhelpful(&error.to_string()),
         };

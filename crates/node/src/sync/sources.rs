@@ -116,10 +116,19 @@ impl Sources {
     ) -> Result<(), ClientError> {
         let wanted = ids.iter().filter(|id| !copies.get(id).is_some_and(|it| it.is_whole()));
         let (wanted, deadline) = (Vec::from_iter(wanted.copied()), Instant::now() + patience);
-        let parts = wanted.chunks(MAX_EVENTS).map(|part| self.receive(name, deadline, part));
+        let (parts, began) = (
+            wanted.chunks(MAX_EVENTS).map(|part| self.receive(name, deadline, part)),
+            Instant::now(),
+        );
         let received = Vec::from_iter(try_join_all(parts).await?.into_iter().flatten());
+        let fetching = began.elapsed();
         let checked =
             self.syncing.keep_verified(self.room.keys(), received, name, self.room.pace()).await;
+        if began.elapsed() > TIMERS.sync_round && !self.room.is_in_background() {
+            let (wanted, good, checking) =
+                (wanted.len(), checked.len(), began.elapsed() - fetching);
+            tracing::debug!(from = name, wanted, good, ?fetching, ?checking, "a slow chunk");
+        }
         copies.extend(checked.into_iter().map(|event| (event.id(), event)));
         Ok(())
     }

@@ -187,8 +187,10 @@ impl Deferred {
     /// A burst of joins leaves more of them than one event can cite. If the rest were due at once,
     /// every server would merge the same ones before it saw anybody else's merge.
     fn series_pause(&self) -> Time {
-        let Some(since) = self.lagging_since else { return self.backlog_until };
         let longest = self.timers.longest_merge_series;
+        let Some(since) = self.lagging_since.filter(|_| !longest.is_zero()) else {
+            return Time::ZERO;
+        };
         let after_merges = self.merged_at.max(self.foreign_merge_until).min(since + longest);
         after_merges.max(self.backlog_until.min(since + 2 * longest))
     }
