@@ -358,12 +358,17 @@ def under_odd_levels(version: str):
     ]
     for fields in odd_levels():
         room = Room(version, "under the levels " + label(fields))
-        yield room.under_levels(usual | fields, [*attempts, ("m.room.power_levels", "", usual | fields)])
+        yield room.under_levels(
+            usual | fields, [*attempts, ("m.room.power_levels", "", usual | fields)]
+        )
     room = Room(version, "changes to odd levels")
     changes = [("m.room.power_levels", "", usual | fields) for fields in odd_levels()]
     yield room.under_levels(usual, changes)
     # A list's elements name its levels, and those of [2, 0, 0] are too high for its sender.
-    room, low = Room(version, "changes to lists of levels"), {"users_default": 1, "state_default": 0}
+    room, low = (
+        Room(version, "changes to lists of levels"),
+        {"users_default": 1, "state_default": 0},
+    )
     lists = ([], [0], [2, 0, 0], [2, 0, 0, 0], [2, 0, 1], [0, 0, 2], [-1, 0, 2], "")
     changes = [("m.room.power_levels", "", low | {"notifications": it}) for it in lists]
     yield room.under_levels(low | {"notifications": [2, 0, 0]}, changes)

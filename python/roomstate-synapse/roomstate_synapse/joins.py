@@ -122,7 +122,9 @@ class Joins:
             return response
 
         overlay = Overlay(client, _do_send_join=send_and_note)
-        result = await type(client).send_join(overlay, destinations, pdu, room_version, partial_state)
+        result = await type(client).send_join(
+            overlay, destinations, pdu, room_version, partial_state
+        )
         if proof:
             await self._check_answer(given, result, proof)
         return result

@@ -1,7 +1,7 @@
 # SPDX-License-Identifier: AGPL-3.0-or-later
 """The rooms in memory. Each mirrors what Synapse's database holds, and can be dropped at any time.
 
-The reactor only waits here: queries run in Synapse's database threads, and Rust in its thread pool.
+Queries run in Synapse's database threads, and all Rust that can take long in its thread pool.
 """
 
 import logging
