@@ -70,6 +70,7 @@ stays if it fits, which is exact for clocks that agree, and otherwise it assumes
 
 With that mended, and with redactions in the scenario, 3 of 2,016 seeds still failed in the same way. The age was worked out when an update was
 checked, and counted from when it was taken. In between, the member had fetched the power levels from slow residents, or had been paused. The age is now read at the moment of the move.
+Both causes were read from the traces, and those three seeds have no regression test beyond the simulation itself.
 
 Another of the 1,056 seeds did not converge because the outbox gave up one event for each back-off, which had grown to a minute. The newest event now stands for all.
 
