@@ -151,7 +151,10 @@ timers! {
     /// The same in the background, where nobody waits and fewer changes of leader save work.
     background_transfer_turn: Duration = secs(60),
     /// A pull holds its room for this long at a time, so that joins get their turn.
-    transfer_slice: Duration = millis(10),
+    transfer_slice: Duration = millis(20),
+    /// A backlog waits this long for joins and live events between two of its jobs. It must be in
+    /// before its first ban is due, or every resident merges a half of its own.
+    live_turn: Duration = millis(12),
     /// The same in the background, where longer slices mean fewer commits.
     background_transfer_slice: Duration = secs(1),
     /// On a slow disk a slice lasts as long as a commit, for which a join waits anyway, up to this.

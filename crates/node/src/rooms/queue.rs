@@ -5,12 +5,13 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use roomstate_event::ServerName;
-use roomstate_protocol::Time;
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Budget;
+use roomstate_protocol::{Time, Timers};
 
 /// Every so often the oldest job goes first whatever its priority, so that none starves.
 const TURNS_BETWEEN_OLDEST: u64 = 16;
+const BACKLOG_LANE: usize = 1;
 /// One remote server or address may fill this fraction of the queue.
 const SHARE_DIVISOR: usize = 4;
 
@@ -50,6 +51,8 @@ pub(super) struct Queue<T> {
     join_arrivals: VecDeque<Time>,
     pushed: u64,
     popped: u64,
+    /// Since when no job of a backlog has run.
+    live_since: Option<Time>,
 }
 
 /// Whom a job's weight counts against.
@@ -64,7 +67,7 @@ enum Holder {
 impl<T> Queue<T> {
     pub fn new() -> Self {
         let (lanes, weights, join_arrivals) = Default::default();
-        Self { lanes, weights, join_arrivals, pushed: 0, popped: 0 }
+        Self { lanes, weights, join_arrivals, pushed: 0, popped: 0, live_since: None }
     }
 
     /// Whether nothing waits, but joins come so fast that some soon will.
@@ -98,18 +101,18 @@ impl<T> Queue<T> {
         self.pushed += 1;
     }
 
-    pub fn pop(&mut self, budget: &Budget) -> Option<T> {
-        let lane = self.next_lane(budget)?;
-        self.take(lane)
+    pub fn pop(&mut self, now: Time, budget: &Budget) -> Option<T> {
+        let lane = self.next_lane(now, budget)?;
+        self.take(now, lane)
     }
 
     /// Like [`pop`](Self::pop), but nothing if it is the turn of a backlog or a bulk transfer.
-    pub fn pop_short(&mut self, budget: &Budget) -> Option<T> {
-        let lane = self.next_lane(budget).filter(|lane| *lane == 0)?;
-        self.take(lane)
+    pub fn pop_short(&mut self, now: Time, budget: &Budget) -> Option<T> {
+        let lane = self.next_lane(now, budget).filter(|lane| *lane == 0)?;
+        self.take(now, lane)
     }
 
-    fn next_lane(&mut self, budget: &Budget) -> Option<usize> {
+    fn next_lane(&mut self, now: Time, budget: &Budget) -> Option<usize> {
         for lane in &mut self.lanes {
             while let Some(first) = lane.first_entry()
                 && let (Ticket { sender: Some(sender), arrived, .. }, _) = first.get()
@@ -120,13 +123,18 @@ impl<T> Queue<T> {
                 lane.insert((turn, number), entry);
             }
         }
+        let live_turn_ends = self.live_since.map(|since| since + Timers::DEFAULT.live_turn);
+        if !self.lanes[BACKLOG_LANE].is_empty() && live_turn_ends.is_some_and(|end| now >= end) {
+            return Some(BACKLOG_LANE);
+        }
         let lanes = self.lanes.iter().enumerate();
         let mut fronts = lanes.filter_map(|(index, lane)| Some((lane.keys().next()?, index)));
         let oldest_first = (self.popped + 1).is_multiple_of(TURNS_BETWEEN_OLDEST);
         if oldest_first { fronts.min() } else { fronts.next() }.map(|(_, index)| index)
     }
 
-    fn take(&mut self, lane: usize) -> Option<T> {
+    fn take(&mut self, now: Time, lane: usize) -> Option<T> {
+        self.live_since = (lane != BACKLOG_LANE).then(|| self.live_since.unwrap_or(now));
         let (_, (ticket, job)) = self.lanes[lane].pop_first()?;
         for key in holders(&ticket).map(|holder| (ticket.priority, holder)) {
             let left = self.weights.remove(&key).unwrap_or(0).saturating_sub(ticket.weight);
@@ -151,7 +159,6 @@ fn holders(ticket: &Ticket) -> impl Iterator<Item = Holder> + use<> {
 mod tests {
     use std::time::Duration;
 
-    use roomstate_protocol::Timers;
     use roomstate_protocol::budget::{Cost, Rates};
 
     use super::*;
@@ -174,7 +181,7 @@ mod tests {
         ] {
             (0..count).for_each(|_| queue.push(ticket(priority, None), ()));
             assert!(!queue.awaits_many_joins(Time::ZERO));
-            while queue.pop(&budget()).is_some() {}
+            while queue.pop(Time::ZERO, &budget()).is_some() {}
             assert_eq!(queue.awaits_many_joins(Time::ZERO), awaits);
         }
         assert!(!queue.awaits_many_joins(Time::ZERO + within));
@@ -186,10 +193,24 @@ mod tests {
         queue.push(ticket(Priority::Bulk, None), "bulk");
         queue.push(ticket(Priority::Backlog, None), "backlog");
         (0..100).for_each(|_| queue.push(ticket(Priority::Join, None), "join"));
-        let order: Vec<_> = std::iter::from_fn(|| queue.pop(&budget)).collect();
+        let order: Vec<_> = std::iter::from_fn(|| queue.pop(Time::ZERO, &budget)).collect();
         let place = |name| order.iter().position(|job| *job == name);
         assert_eq!((place("join"), place("bulk"), place("backlog")), (Some(0), Some(15), Some(31)));
         assert_eq!((order.len(), queue.weights.len()), (102, 0));
+    }
+
+    #[test]
+    fn a_backlog_and_slow_live_jobs_take_turns() {
+        let (mut queue, budget, mut now) = (Queue::new(), budget(), Time::ZERO);
+        for _ in 0..4 {
+            queue.push(ticket(Priority::Live, None), "live");
+            queue.push(ticket(Priority::Backlog, None), "backlog");
+        }
+        let order = [(); 6].map(|()| {
+            now = now + Timers::DEFAULT.live_turn / 2;
+            queue.pop(now, &budget).unwrap()
+        });
+        assert_eq!(order, ["live", "live", "backlog", "live", "live", "backlog"]);
     }
 
     #[test]
@@ -198,10 +219,13 @@ mod tests {
         (0..100).for_each(|_| queue.push(ticket(Priority::Join, Some("flood")), "flood"));
         queue.push(ticket(Priority::Join, Some("newcomer")), "newcomer");
         queue.push(ticket(Priority::Live, None), "user");
-        assert_eq!(queue.pop(&budget), Some("flood"));
+        assert_eq!(queue.pop(Time::ZERO, &budget), Some("flood"));
         let cost = Cost { time: Duration::from_millis(1), bytes: 0 };
         budget.charge(Time::ZERO, &"flood".into(), cost);
-        assert_eq!([(); 3].map(|()| queue.pop(&budget).unwrap()), ["newcomer", "user", "flood"]);
+        assert_eq!(
+            [(); 3].map(|()| queue.pop(Time::ZERO, &budget).unwrap()),
+            ["newcomer", "user", "flood"]
+        );
     }
 
     #[test]

@@ -72,10 +72,10 @@ fn let_joins_gather(shared: &Shared) {
 fn next_or_retire(shared: &Shared) -> Option<Job> {
     let lingers = shared.summary.borrow().is_large();
     let mut inbox = shared.inbox.lock();
-    let mut next = inbox.queue.pop(&shared.context.budget.lock());
+    let mut next = inbox.queue.pop(now().time, &shared.context.budget.lock());
     if next.is_none() && lingers {
         shared.has_job.wait_for(&mut inbox, LINGERING);
-        next = inbox.queue.pop(&shared.context.budget.lock());
+        next = inbox.queue.pop(now().time, &shared.context.budget.lock());
     }
     inbox.has_worker = next.is_some();
     next
@@ -111,7 +111,7 @@ fn run_group(shared: &Shared, room: &mut LiveRoom, first: Job) -> io::Result<()>
             break;
         }
         if room.log_mut().needs_commit() && began.elapsed() < grouping {
-            next = shared.inbox.lock().queue.pop_short(&shared.context.budget.lock());
+            next = shared.inbox.lock().queue.pop_short(now().time, &shared.context.budget.lock());
         }
     }
     shared.keys.save(room.log_mut())?;
