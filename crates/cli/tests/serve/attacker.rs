@@ -196,11 +196,16 @@ impl Attacker {
         *self.stock.lock() = events.into();
     }
 
-    /// Publishes the events until the node holds the last one.
-    pub fn gossip(&self, node: &Node, events: &[Pdu]) {
+    /// A mesh without links, which ignores what it hears.
+    pub fn start_gossip(&self) -> Gossip {
         let _inside = self.server.runtime.enter();
         let ignore = |_| async { Validation::Ignore }.boxed();
-        let gossip = Gossip::start(self.server.client.clone(), self.path("gossip"), ignore);
+        Gossip::start(self.server.client.clone(), self.path("gossip"), ignore)
+    }
+
+    /// Publishes the events until the node holds the last one.
+    pub fn gossip(&self, node: &Node, events: &[Pdu]) {
+        let gossip = self.start_gossip();
         let mut last = events[events.len() - 1].clone();
         eventually(|| {
             gossip.dial(gossip.permit(&node.name));

@@ -244,10 +244,14 @@ impl Mesh {
             } => {
                 let server = server_at(endpoint.get_remote_address()).unwrap_or_else(|| "".into());
                 let inbound = endpoint.is_listener();
-                // A neighbour that dials again has given up on its earlier link.
-                self.close(|link| link.peer == peer && link.inbound == inbound);
+                // A neighbour that dials again has given up on its earlier link. Gossipsub tells a
+                // peer of its topic only over a first link, so the neighbour has to dial once more.
+                let is_again =
+                    self.links.lock().values().any(|it| it.peer == peer && it.inbound == inbound);
+                self.close(|link| is_again && link.peer == peer);
                 let mut links = self.links.lock();
-                if inbound && links.values().filter(|l| l.inbound).count() >= MAX_INBOUND_LINKS {
+                let is_full = links.values().filter(|it| it.inbound).count() >= MAX_INBOUND_LINKS;
+                if is_again || inbound && is_full {
                     self.swarm.close_connection(connection_id);
                 } else {
                     links.insert(connection_id, Link { server, peer, inbound });

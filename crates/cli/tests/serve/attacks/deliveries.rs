@@ -168,6 +168,22 @@ fn backdated_forks_do_not_undo_a_ban() {
     scene.assert_survives(|scene| assert_holds(scene, &banned, ban));
 }
 
+/// After a power cut, the other end of a link has no idea that it is dead.
+#[test]
+fn a_neighbour_that_dials_again_beside_its_old_link_can_gossip() {
+    let scene = Scene::new(1);
+    let (Courier { attacker, join }, node) = (Courier::of(&scene), &scene.residents[0]);
+    // Without the cure, about one try in twenty hangs.
+    for _ in 0..20 {
+        let old = attacker.start_gossip();
+        eventually(|| {
+            old.dial(old.permit(&node.name));
+            !old.neighbours().is_empty()
+        });
+        attacker.gossip(node, &[attacker.message(&[join.id()], &join, 0)]);
+    }
+}
+
 #[test]
 fn siblings_from_before_a_ban_do_not_crowd_it_out() {
     let (mut scene, courier, banned, join, ban) = with_a_banned_member();
