@@ -24,9 +24,9 @@ fn without_the_pre_heal_parents_witnesses_lack_what_they_are_asked_about() {
 }
 
 #[test]
-fn without_pauses_in_a_series_of_merges_all_residents_merge_at_once() {
-    let report = run(STORM, "--without merge-series");
-    assert!(report.failures().contains(&LARGE_MERGES), "{report}");
+fn without_pauses_in_a_series_of_merges_there_are_more_of_them() {
+    let [with, without] = ["", "--without merge-series"].map(|more| run(STORM, more));
+    assert!(without.large_merges.len() > with.large_merges.len(), "{with}\n{without}");
 }
 
 #[test]
