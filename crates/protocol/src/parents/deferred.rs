@@ -137,6 +137,11 @@ impl Deferred {
         self.foreign_merge_until = now + self.timers.foreign_merge;
     }
 
+    /// Whether another server's large merge is being worked out, or was a moment ago.
+    pub fn expects_merge(&self, now: Time) -> bool {
+        self.foreign_merge_until > Time::ZERO && now < self.foreign_merge_until + self.quiet_period
+    }
+
     pub fn note_backlog(&mut self, now: Time, more: bool) {
         self.backlog_until = if more { now + self.timers.backlog_silence } else { now };
     }
@@ -191,7 +196,7 @@ impl Deferred {
         let Some(since) = self.lagging_since.filter(|_| !longest.is_zero()) else {
             return Time::ZERO;
         };
-        let after_merges = self.merged_at.max(self.foreign_merge_until).min(since + longest);
+        let after_merges = self.merged_at.min(since + longest).max(self.foreign_merge_until);
         after_merges.max(self.backlog_until.min(since + 2 * longest))
     }
 

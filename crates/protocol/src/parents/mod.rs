@@ -68,6 +68,15 @@ pub struct Parents {
     templates: Templates,
 }
 
+/// Which far branches new parents take in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Far {
+    None,
+    /// Restrictions, our own last event, and the other side of a partition.
+    Urgent,
+    All,
+}
+
 /// The circumstances of a choice.
 #[derive(Debug)]
 struct Choice {
@@ -348,13 +357,24 @@ impl Parents {
     pub fn for_event(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
         self.choose(now, room);
         match self.is_merge_due(now, room, Duration::ZERO) {
-            true => self.for_merge(now, room),
-            false => self.extend(now, room, MAX_PREV_EVENTS, false),
+            true => self.for_due_merge(now, room),
+            false => self.extend(now, room, MAX_PREV_EVENTS, Far::None),
         }
     }
 
     /// The `prev_events` for a new event that merges the far branches, whether or not that is due.
     pub fn for_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
+        self.merge(now, room, Far::All)
+    }
+
+    /// While other servers' large merges are waiting to be worked out, ours leaves the lagging
+    /// branches out. They would make it one more large merge, and the queue would never empty.
+    fn for_due_merge(&mut self, now: Time, room: &mut impl Graph) -> Vec<Position> {
+        let far = if self.deferred.expects_merge(now) { Far::Urgent } else { Far::All };
+        self.merge(now, room, far)
+    }
+
+    fn merge(&mut self, now: Time, room: &mut impl Graph, far: Far) -> Vec<Position> {
         self.choose(now, room);
         self.has_merged_amid_backlog = self.is_amid_backlog(now);
         // One merge is enough for lagging branches. But these parents may never be used, and a
@@ -362,7 +382,7 @@ impl Parents {
         if self.restrictions(room).is_empty() {
             self.deferred.note_merge(now);
         }
-        self.extend(now, room, MAX_PREV_EVENTS, true)
+        self.extend(now, room, MAX_PREV_EVENTS, far)
     }
 
     /// Says whether this server sends a dummy event when one is [wanted](Self::wants_dummy_event).
@@ -383,7 +403,7 @@ impl Parents {
     pub fn for_dummy_event(&mut self, now: Time, room: &mut impl Graph) -> Option<Vec<Position>> {
         self.choose(now, room);
         self.wants_dummy_event = false;
-        self.is_merge_due(now, room, Duration::ZERO).then(|| self.for_merge(now, room))
+        self.is_merge_due(now, room, Duration::ZERO).then(|| self.for_due_merge(now, room))
     }
 
     /// The `prev_events` for a dummy event that merges ancient branches.
@@ -419,7 +439,7 @@ impl Parents {
             }
             false => self.is_merge_due(now, room, overdue),
         };
-        self.extend(now, room, MAX_PREV_EVENTS - 1, merges)
+        self.extend(now, room, MAX_PREV_EVENTS - 1, if merges { Far::All } else { Far::None })
     }
 
     /// The forward extremities that a feed's `heads` leave out, and that its members should see
@@ -480,8 +500,9 @@ impl Parents {
         now: Time,
         room: &mut impl Graph,
         slots: usize,
-        merges: bool,
+        taken: Far,
     ) -> Vec<Position> {
+        let merges = taken != Far::None;
         let Some(choice) = &self.last_choice else { return Vec::new() };
         match &choice.extended {
             Some((its_slots, parents)) if *its_slots == slots && !merges => return parents.clone(),
@@ -499,6 +520,7 @@ impl Parents {
                 lagging.contains(&it)
                     || it >= self.arrivals.settled && !self.deferred.is_held_back(it)
             });
+            lagging.retain(|_| taken == Far::All);
             lagging = origins_in_turn(room, &lagging);
             far = senders_in_turn(room, restrictions.clone());
             far.extend(own.into_iter().chain(self.deferred.because(Reason::OtherSide).take(1)));

@@ -14,7 +14,7 @@ use std::time::Duration;
 use roomstate_event::MAX_PREV_EVENTS;
 
 use super::comparison::{Comparison, NEAR};
-use super::{Effect, Graph, Parents, Position};
+use super::{Effect, Far, Graph, Parents, Position};
 use crate::{Now, Time};
 
 /// No more events than this count as still spreading, whatever their times say.
@@ -103,9 +103,9 @@ impl Parents {
         }
         self.choose_shared(now.time, room);
         if self.must_merge(now.time, room, joiner, Duration::ZERO) {
-            return self.for_merge(now.time, room);
+            return self.for_due_merge(now.time, room);
         }
-        let shared = self.extend(now.time, room, MAX_PREV_EVENTS, false);
+        let shared = self.extend(now.time, room, MAX_PREV_EVENTS, Far::None);
         self.deal_out(now.time, room, &shared).unwrap_or(shared)
     }
 
@@ -181,7 +181,7 @@ impl Parents {
             return parents.clone();
         }
         self.choose(now.time, room);
-        let newest = self.extend(now.time, room, MAX_PREV_EVENTS, false);
+        let newest = self.extend(now.time, room, MAX_PREV_EVENTS, Far::None);
         let tips = [self.waiting(room, &room.forward_extremities()), self.chosen.clone()].concat();
         // An event from the future would never count as propagated.
         let spreading = cut_ms..cut_ms + 2 * spread_ms;

@@ -341,6 +341,27 @@ fn old_lagging_branches_do_not_make_a_backlog_s_first_ban_overdue() {
 }
 
 #[test]
+fn while_other_servers_merges_are_waiting_ours_takes_a_ban_but_no_lagging_branch() {
+    let mut server = Server::new(1);
+    let main = server.room.chain(&[TIP], 5000);
+    server.push(&[TIP], HONEST, Effect::Message);
+    let wait_amid_merges = |server: &mut Server, time: Duration| {
+        for _ in 0..time.as_secs() {
+            server.parents.expect_merge(server.now.time);
+            server.wait(Duration::from_secs(1));
+        }
+    };
+    assert_eq!(server.for_event(), [main]);
+    wait_amid_merges(&mut server, 2 * TIMERS.longest_merge_series);
+    assert_eq!(server.for_event(), [main]);
+
+    let ban = server.push(&[Position::new(5)], HONEST, Effect::Restricts);
+    assert_eq!(server.for_event(), [main]);
+    wait_amid_merges(&mut server, PROMISE);
+    assert_eq!(server.for_event(), [main, ban]);
+}
+
+#[test]
 fn with_dummy_events_a_template_merges_only_a_ban_that_none_has_merged_in_time() {
     let mut server = Server::new(1);
     server.parents.use_dummy_events(true);

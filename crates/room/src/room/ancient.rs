@@ -74,6 +74,11 @@ impl<L: Log> Room<L> {
         self.is_large(&Edges { prev, ..Edges::default() })
     }
 
+    /// Whether the state after these resolved events is at hand, with nothing left to merge.
+    pub fn has_resolved(&self, parents: &[EventId]) -> Result<bool, RoomError> {
+        Ok(self.dag.history.has_resolved(&self.all_resolved(parents)?))
+    }
+
     /// Whether these resolved events have more than one state after them.
     pub fn is_merge(&self, parents: &[EventId]) -> bool {
         let history = &self.dag.history;

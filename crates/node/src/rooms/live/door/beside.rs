@@ -17,6 +17,9 @@ use super::{TIMERS, Turn};
 use crate::pace::Pace;
 use crate::{JobError, LiveRoom, blocking};
 
+/// How many sets of parents are remembered to be large merges.
+const MOST_REMEMBERED: usize = 4096;
+
 impl LiveRoom {
     /// Refuses with a retry hint while the state after `parents` is a large merge that has yet to
     /// be worked out, and has that begun if it is the turn of `asker`.
@@ -32,7 +35,19 @@ impl LiveRoom {
 
 /// Whether this merge belongs beside the room. A room that is catching up keeps nobody waiting.
 pub(super) fn is_needed(room: &mut LiveRoom, parents: &[EventId]) -> Result<bool, JobError> {
-    Ok(parents.len() > 1 && room.require_caught_up().is_ok() && room.is_large_merge(parents)?)
+    if parents.len() < 2 || room.require_caught_up().is_err() {
+        return Ok(false);
+    }
+    // Measuring takes milliseconds, and every waiting merge is looked at after each that ends.
+    if room.door.large_merges.contains(parents) {
+        return Ok(!room.has_resolved(parents)?);
+    }
+    let is_large = room.is_large_merge(parents)?;
+    if room.postponed().is_empty() || room.door.large_merges.len() >= MOST_REMEMBERED {
+        room.door.large_merges.clear();
+    }
+    room.door.large_merges.extend(is_large.then(|| parents.to_vec()));
+    Ok(is_large)
 }
 
 /// Asks for a merge, and returns how long it cannot have a turn. With zero it may be the next.

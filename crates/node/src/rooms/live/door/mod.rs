@@ -12,7 +12,7 @@ mod postponed;
 mod roles;
 mod turn;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,6 +50,8 @@ const MAX_RESTING: usize = 16;
 pub(crate) struct Door {
     ledger: Ledger,
     lanes: MergeLanes,
+    /// The parents that were found to be large merges, for as long as events are postponed.
+    large_merges: HashSet<Vec<EventId>>,
     /// How many merges have been worked out beside the room.
     pub merges_adopted: u64,
     roles: Roles,
@@ -71,6 +73,7 @@ impl Door {
         Ok(Self {
             ledger,
             lanes: MergeLanes::default(),
+            large_merges: HashSet::new(),
             merges_adopted: 0,
             roles: Roles::load(room)?,
             queued,
