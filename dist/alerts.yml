@@ -1,4 +1,4 @@
-# Prometheus rules, for a scrape job called "roomstate". docs/operating.md says what to do about each.
+# Prometheus rules, for a scrape job called "roomstate". docs/operators/operating.md says what to do about each.
 groups:
   - name: roomstate
     rules:

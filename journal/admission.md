@@ -7,7 +7,7 @@ one event under a withdrawn key kept restarted servers from ever becoming ready.
 
 **The decision.** All events go through one function that knows their deliverer. It drops what fails against its own
 `auth_events` unless something cites it, takes only membership from strangers, and charges time and bytes by name and address.
-[docs/admission.md](../docs/admission.md) has the rules. They came in `fed82c1`, and the queue in `2f9eede`.
+[docs/protocol/admission.md](../docs/protocol/admission.md) has the rules. They came in `fed82c1`, and the queue in `2f9eede`.
 
 ## Dropping without splitting the room
 

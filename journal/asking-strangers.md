@@ -4,7 +4,7 @@
 whatever a member had signed, or whatever a waiting event cited. While the room was being joined it took everything, and remembered
 that server as a contact for good. Five of 10,080 hostile seeds at `5a423a3` ended with an event that only strangers had delivered.
 
-**The decision.** A room asks for events only from servers in it, from replicas, and from [join contacts](../docs/admission.md#join-contacts).
+**The decision.** A room asks for events only from servers in it, from replicas, and from [join contacts](../docs/protocol/admission.md#join-contacts).
 A stranger is not asked, recommended or used as a helper. It may fill a gap only while its own join waits here. This came in `bb2eb42`.
 
 ## What the seeds showed

@@ -3,7 +3,7 @@
 Synapse builds on gaps and on redacted copies. A room that we share with it can therefore become unresolvable for good,
 and one redaction of a power-levels event is enough. An operator needs a way on. But promises 1 and 2 say that an answer
 depends on the event's ancestors alone and never changes, and an assumption is the opposite of both.
-[docs/assumed.md](../docs/assumed.md) says what was built.
+[docs/operators/assumed.md](../docs/operators/assumed.md) says what was built.
 
 ## Where the assumed events live
 

@@ -100,7 +100,7 @@ small to need a list of citers, so those have hand-written tests only.
 ## A verifier from the document alone
 
 The first Python verifier was written after reading the Rust, so it tested the vectors and not
-`docs/certificates.md`. The one that replaces it was written from that page, the vectors and the
+`docs/protocol/certificates.md`. The one that replaces it was written from that page, the vectors and the
 calling convention of `test_vectors.py`. It passed all twelve vectors that it can take on its first
 run. Only then was it compared with the Rust, which showed what the vectors do not reach:
 

@@ -5,7 +5,7 @@ handler, which is TLS, parsing and the request's signature, was nobody's. One ad
 
 **The decision.** A task that answers a federation request knows its caller, and `RoomHandle::run` charges that caller by itself. The listener
 measures the time for which it polls each connection, and pauses the connections of an address that has used too much.
-[docs/admission.md](../docs/admission.md#budgets) has the rates.
+[docs/protocol/admission.md](../docs/protocol/admission.md#budgets) has the rates.
 
 ## Why a task-local, and not an argument
 

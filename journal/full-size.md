@@ -1,7 +1,7 @@
 # The full size in one process
 
 Small runs had hidden three collapses, and rented machines are slow to learn from. So `roomstate-lab scale` runs the real state
-machines of 4,000 servers against a model of the room and the network. [The guide](../docs/simulation.md#the-full-size) says which
+machines of 4,000 servers against a model of the room and the network. [The guide](../docs/contributors/simulation.md#the-full-size) says which
 part is which. It found two more collapses, and each changed the choice of parents: **further merges of lagging branches wait for each other**, and
 **a server moves on to its own merge of half a backlog**. With both, the full size keeps within every limit.
 
@@ -84,7 +84,7 @@ The median resident's connections do not grow, nor do the large merges, nor does
 The time until all have merged grows slowly. The joins that do not count had no honest contact or too few witnesses in reach, and more than half of them never finish, since the model does not repeat a join.
 
 As a check, `--residents 100` once gave 199 / 592 ms for joins, and both sides merged after 12 s in the median and 17 s at most. An earlier storm of that size on
-[real machines](../docs/performance.md) had 263 / 770 ms, and 11 and 14 s. The heal's pace was fitted to that run, and the joins' was not.
+[real machines](../docs/results/performance.md) had 263 / 770 ms, and 11 and 14 s. The heal's pace was fitted to that run, and the joins' was not.
 
 ## What the mechanisms are worth
 

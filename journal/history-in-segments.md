@@ -49,7 +49,7 @@ A resident gathers notes only after it has sent a history, so the first newcomer
 
 A segment needs the verdicts of earlier events, and the states after those earlier events that it builds on. A verdict is one bit.
 A state is given as its difference from the previous hinted one, at about a byte for each changed entry. Its closure is counted afresh.
-[The format](../docs/certificates.md#hints) has the details.
+[The format](../docs/protocol/certificates.md#hints) has the details.
 
 - **To check a hint is to compute it again and compare.** The verifier diffs its own two states, and the result must be the very list that was sent.
   So a hint has one encoding, and one thread checks exactly what eight do.

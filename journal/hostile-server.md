@@ -3,7 +3,7 @@
 **The problem.** Several careful readings of the code had missed that one server could split a room with keys, stop it with one
 rejected event, or undo its own ban with a fork. Scripts for those attacks show only that those attacks are closed.
 
-**The decision.** The lab has [an attacker](../docs/simulation.md#the-hostile-server) that knows no attacks. It draws its keys,
+**The decision.** The lab has [an attacker](../docs/contributors/simulation.md#the-hostile-server) that knows no attacks. It draws its keys,
 parents, content, timestamps and path of delivery one by one, and the checker knows only the promises of [SECURITY.md](../SECURITY.md).
 
 ## How it is built, and why

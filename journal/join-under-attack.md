@@ -1,7 +1,7 @@
 # The join under attack
 
 The first tests of the join had only honest, dead and paused servers in them. Reading the code
-against what `docs/joining.md` promises suggested three holes. Each got a test first, and each test
+against what `docs/protocol/joining.md` promises suggested three holes. Each got a test first, and each test
 failed before its fix (`cargo test -p roomstate-cli --test serve -- deceiving settling`).
 
 ## Three holes

@@ -81,7 +81,7 @@ The findings were all at the edges, and none could be read off the specification
 - **A mistake of ours in the generator:** a second create event in version 12 has a room ID of its own, and
   Synapse rightly refused to resolve a merge with it.
 
-[docs/synapse.md](../docs/synapse.md) has the full lists.
+[docs/developers/synapse.md](../docs/developers/synapse.md) has the full lists.
 
 ## Recorded answers
 

@@ -86,4 +86,4 @@ gives the template, which would hide a round trip, and a newcomer could still ta
 price of the handshakes. No resident was short of CPU here. Stapling may pay where one witness is saturated by
 handshakes and most newcomers share one list. With QUIC a cold connection is a round trip cheaper, which should favour live.
 
-Certificates that are passed on to others do carry stapled statements: see [joining.md](../docs/joining.md).
+Certificates that are passed on to others do carry stapled statements: see [joining.md](../docs/protocol/joining.md).

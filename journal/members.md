@@ -6,7 +6,7 @@ The join was verified in 263 ms, and then the user could do nothing. Sending, re
 downloaded and recomputed 2.2 million events, which took 7 to 13 minutes. We found that by using the server as a new user would. No
 test had tried to talk after stage 1.
 
-[docs/members.md](../docs/members.md) says what was built. This entry says why. Most of these choices were made by argument and not by
+[docs/protocol/members.md](../docs/protocol/members.md) says what was built. This entry says why. Most of these choices were made by argument and not by
 measurement, and each says so. The one trade-off that was built both ways is in [sealed-and-step-frames.md](sealed-and-step-frames.md).
 
 ## A frame depends on nothing but the two sets of heads

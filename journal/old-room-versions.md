@@ -4,7 +4,7 @@
 little of it. Whoever can send power levels can write something that two servers read differently, and so split the room.
 
 **The decision.** roomstate reads levels exactly as Synapse does on Python 3.11, however absurd they are. Where Synapse fails on a value, the event that
-needs the value is rejected. [The guide](../docs/synapse.md#room-versions-6-to-9) lists the rules.
+needs the value is rejected. [The guide](../docs/developers/synapse.md#room-versions-6-to-9) lists the rules.
 
 ## How to hold a level
 

@@ -1,6 +1,6 @@
 # Making one core serve more
 
-This follows [joins-a-second.md](joins-a-second.md). [The performance page](../docs/performance.md#one-resident) has the figures
+This follows [joins-a-second.md](joins-a-second.md). [The performance page](../docs/results/performance.md#one-resident) has the figures
 from a quiet machine. Those here are from a shared one, at loads of 10 to 65, and only pairs that ran side by side mean much.
 
     roomstate-lab bench joining --scale 0.05 --visitors tls,strangers

@@ -6,7 +6,7 @@ the heaviest branch again, and 200 sibling messages pushed a ban out of the 20.
 
 **The decision.** The parents are stored, and move only forward. What they lack of bans, kicks, ACLs, join rules and
 power levels is replayed over their state, and everything needs permission from both states.
-[The guide](../docs/present-state.md) has the rules.
+[The guide](../docs/protocol/present-state.md) has the rules.
 
 Three ways of choosing parents became one pure module, which also runs on a model of a room.
 

@@ -1,7 +1,7 @@
 # The race against Synapse
 
 Our figures for Synapse's joins came from another day and another room. `roomstate-lab race` measures both in one run.
-[docs/performance.md](../docs/performance.md#the-race-against-synapse) has the results. Every run here was on a shared
+[docs/results/performance.md](../docs/results/performance.md#the-race-against-synapse) has the results. Every run here was on a shared
 machine of 32 cores, at a load average of 12 to 210.
 
 ## Getting a room of 100,000 into Synapse

@@ -5,7 +5,7 @@ Synapse has rooms with 1,651 gaps, and `resolve --all` over a few hundred took m
 
 **Every source is now turned into the same two things**: a file with one event a line, which the existing import reads, and
 somebody's word about the room's states. **What then waits behind a gap is worked out once, in one pass**, in a `Reconstruction`
-that has no seals. [docs/real-rooms.md](../docs/real-rooms.md) says how to use it.
+that has no seals. [docs/operators/real-rooms.md](../docs/operators/real-rooms.md) says how to use it.
 
 ## Why the server's shadow was slow
 

@@ -1,7 +1,7 @@
 # Making the resolver fast: it waits for memory, not for SHA-256
 
 The first full-size run (`b30e372`) missed four kinds of target: intake, the cold merge, memory and the restart.
-[docs/performance.md](../docs/performance.md) has the figures from a quiet machine, before and after. Those for
+[docs/results/performance.md](../docs/results/performance.md) has the figures from a quiet machine, before and after. Those for
 single steps below come from `perf` and a throwaway driver, which restored the first 2 million events of
 #open-harbor and then inserted the rest. That machine was overloaded (load 30 to 50 on 32 cores), and the same
 binary took 33 to 67 µs an event. So trust the shares of a profile and the memory more than the times.

@@ -5,7 +5,7 @@ three things to happen within 100 ms is seldom met, and never twice. The server 
 `Instant` in twenty files, drew from `rand::rng()`, kept `HashMap`s, and used threads, SQLite and sockets.
 
 **Result.** Three seams in the server, and a preloaded library for the rest. The first 600 seeds, which took a minute,
-found five bugs, and two of them lost acknowledged events. [docs/simulation.md](../docs/simulation.md) has the campaign.
+found five bugs, and two of them lost acknowledged events. [docs/contributors/simulation.md](../docs/contributors/simulation.md) has the campaign.
 
 ## Where to cut
 

@@ -1,6 +1,6 @@
 # The whole state in half the time
 
-**Problem.** On 100 machines of one core, [stage 2](../docs/joining.md) took 14.5 s in the median and 34 s at p99, against a target of 30.
+**Problem.** On 100 machines of one core, [stage 2](../docs/protocol/joining.md) took 14.5 s in the median and 34 s at p99, against a target of 30.
 In [that run's rows](../docs/results/100-to-residents/joins.jsonl), a newcomer that was alone on its machine mostly took 8 to 15 s. The slowest
 shared their machine with another, or fell into the heal. So the newcomer's processor time came first.
 

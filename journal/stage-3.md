@@ -1,6 +1,6 @@
 # Becoming a resident without being noticed
 
-**Problem.** On machines of one core, each with a resident and three newcomers, [stage 3](../docs/joining.md) cost about
+**Problem.** On machines of one core, each with a resident and three newcomers, [stage 3](../docs/protocol/joining.md) cost about
 140 µs an event, and 28 of 130 newcomers had finished after 17 minutes. Meanwhile the heal took 58 s instead of 27,
 events took 29 s to spread, and residents grew to 1,039 MiB. Nobody had profiled it.
 

@@ -8,7 +8,7 @@ leaves about 5 µs an event.
 
 The options below were weighed by counting hashes and cache misses before any code existed. Only the
 chosen ones were built, so **these figures are estimates**. What was measured afterwards is in
-[the performance page](../docs/performance.md) and the entries that it names.
+[the performance page](../docs/results/performance.md) and the entries that it names.
 
 ## Computing and committing are separate
 

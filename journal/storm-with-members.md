@@ -3,7 +3,7 @@
 The storm used to end for a newcomer when its join was verified. It now goes on: each newcomer's user sends a message at once, and
 must be shown everybody else's. This entry says how that is checked, and what the first runs found. Three faults were in the
 server: a member that became a resident lost events from its timeline, a paused witness still held up some joins, and a slow disk
-made a heal take a minute. [docs/storm.md](../docs/storm.md) is the manual.
+made a heal take a minute. [docs/contributors/storm.md](../docs/contributors/storm.md) is the manual.
 
 ## Checking nine million deliveries
 

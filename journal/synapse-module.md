@@ -5,7 +5,7 @@ at once cost it several seconds, and it believes whatever state a join is answer
 
 **The decision.** A module mirrors Synapse's state groups in our resolver, as a cache that can be dropped at any time. It replaces
 three functions that *answer* questions about state, and leaves the functions that *ask* them to run unchanged on placeholders.
-Joins are checked against one statement of each witness. [The guide](../docs/synapse-module.md) says how to use it.
+Joins are checked against one statement of each witness. [The guide](../docs/operators/synapse-module.md) says how to use it.
 
 ## Placeholders, and no rewritten callers
 

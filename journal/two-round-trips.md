@@ -23,7 +23,7 @@ change what `via` means, and we left it.
 ## What the machines said
 
 100 machines of one core, the whole of #open-harbor, 1,500 newcomers that stop after stage 1, in bursts of 150. One run each.
-Times are p50 / p90 of one burst, in ms. The command is the [storm's](../docs/performance.md), with
+Times are p50 / p90 of one burst, in ms. The command is the [storm's](../docs/results/performance.md), with
 `--seed 1 --newcomers 1500 --duration 120 --until verified`. In the first column's run, some hosts were ready late.
 The second column's build is that change before a rebase, with extra logging.
 

@@ -3,7 +3,7 @@
 
     verify.py CERT (--at ID | --after ID...) --keys FILE --policy FILE [--entry TYPE KEY FILE]...
 
-It follows "The format" in docs/certificates.md section by section, and needs only PyNaCl.
+It follows "The format" in docs/protocol/certificates.md section by section, and needs only PyNaCl.
 """
 
 import argparse

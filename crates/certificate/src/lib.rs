@@ -3,7 +3,7 @@
 //! A certificate binds a [`Finding`], and rests on one [`Basis`]. [`verify`] checks one that is in
 //! memory, and a [`Verifier`] one that streams. Under a verified state hash, a [`chunk`] proves
 //! one entry or many. A [fraud proof](check_fraud) convicts a server that signed a wrong
-//! [`Statement`]. This crate is all that a verifier needs. `docs/certificates.md` has the format.
+//! [`Statement`]. This crate is all that a verifier needs. `docs/protocol/certificates.md` has the format.
 
 mod authorship;
 pub mod chunk;

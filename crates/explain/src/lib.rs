@@ -1,7 +1,7 @@
 //! Why a room has its state: the rule that rejected an event, and how a merge chose each entry.
 //!
 //! Nothing here resolves anything. The real resolver runs once more with a recorder attached, and
-//! this crate puts its trace into words. `docs/explaining.md` is the operator's side.
+//! this crate puts its trace into words. `docs/operators/explaining.md` is the operator's side.
 //!
 //! A room does one thing at a time, and a merge can take seconds. So an [`Inquiry`] copies what the
 //! merge will read in short visits, and resolves it away from the room. [`explain`] does it all.

@@ -1,6 +1,6 @@
 //! The judge's comparison on answers that were recorded from a real Synapse, without Python.
 //!
-//! `docs/synapse.md` says how to record them anew.
+//! `docs/developers/synapse.md` says how to record them anew.
 
 use roomstate_lab::judge::{Outcome, Report, Resolver, Trial, compare, recording};
 

@@ -3,7 +3,7 @@
 //! Every source comes down to the same [`RoomData`]: a file with one event a line, and somebody's
 //! word about the room's states. That is imported as any file of events is, and whatever then
 //! waits behind a gap is worked out in a [reconstruction](roomstate_room::reconstruction).
-//! `docs/real-rooms.md` is the admin's side.
+//! `docs/operators/real-rooms.md` is the admin's side.
 
 mod assumptions;
 mod data;

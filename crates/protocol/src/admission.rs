@@ -1,4 +1,4 @@
-//! Which events a room takes in, and from whom. `docs/admission.md` gives the reasons.
+//! Which events a room takes in, and from whom. `docs/protocol/admission.md` gives the reasons.
 //!
 //! Admission decides only what is stored. It never changes the verdict or the state at an event.
 //! An event that is refused is taken later if a stored event cites it, so whatever one honest

@@ -11,7 +11,7 @@ pub enum StoreError {
     /// Another version of the program wrote the folder.
     #[error(
         "it has {found}, and this program has {ours}; nothing was changed. \
-         See \"Upgrades\" in docs/operating.md"
+         See \"Upgrades\" in docs/operators/operating.md"
     )]
     OtherVersion {
         /// The folder's stamp.

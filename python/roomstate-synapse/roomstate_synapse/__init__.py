@@ -1,5 +1,5 @@
 # SPDX-License-Identifier: AGPL-3.0-or-later
-"""roomstate as a Synapse module. `docs/synapse-module.md` is the operator's guide."""
+"""roomstate as a Synapse module. `docs/operators/synapse-module.md` is the operator's guide."""
 
 import logging
 from pathlib import Path

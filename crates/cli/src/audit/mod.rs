@@ -17,7 +17,7 @@ use crate::progress::Reporter;
 use crate::{NOT_YET_RESOLVABLE, REFUSED};
 
 const EXAMPLES: &str = "\
-It only reads, and Synapse may go on running. docs/real-rooms.md explains each finding.
+It only reads, and Synapse may go on running. docs/operators/real-rooms.md explains each finding.
 
 Exit codes: 0 nothing found; 1 a state reset, or a wrong stored state or verdict; 3 nothing found,
 but some room could not be audited.

@@ -1,4 +1,4 @@
-//! The procedures of `docs/operating.md`: a new key, a backup, an upgrade.
+//! The procedures of `docs/operators/operating.md`: a new key, a backup, an upgrade.
 
 use std::fs;
 use std::process::Command;

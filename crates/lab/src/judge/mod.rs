@@ -3,7 +3,7 @@
 //! Both are given [hostile](roomstate_testkit::hostile) rooms and rooms that end in an odd PDU. They must agree
 //! on every event's ID, verdict and state, but for the [`Stated`] differences. So that this proves
 //! something, every deliberately wrong resolver must fail the same comparison, and every rule must
-//! have rejected something. See `docs/synapse.md`.
+//! have rejected something. See `docs/developers/synapse.md`.
 
 mod compare;
 mod ours;

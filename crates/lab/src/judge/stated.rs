@@ -1,4 +1,4 @@
-//! The deliberate differences from Synapse. `docs/synapse.md` gives the reason for each.
+//! The deliberate differences from Synapse. `docs/developers/synapse.md` gives the reason for each.
 //!
 //! Each is recognised as narrowly as it can be, so that it hides no mistake.
 

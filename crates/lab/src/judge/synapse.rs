@@ -83,6 +83,9 @@ impl Synapse {
     }
 
     fn cannot_start(&self) -> String {
-        format!("cannot run {}; docs/synapse.md says how to install it", self.python.display())
+        format!(
+            "cannot run {}; docs/developers/synapse.md says how to install it",
+            self.python.display()
+        )
     }
 }

@@ -1,4 +1,4 @@
-//! What a resident's one core spends. `docs/simulation.md` says which of these were measured.
+//! What a resident's one core spends. `docs/contributors/simulation.md` says which of these were measured.
 
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 //!
 //! The state machines of `roomstate-protocol` go through the schedule of `roomstate-lab storm`.
 //! `sync`, `join`, `witness` and `feed` drive them as a server does. `room`, `costs`, `network` and
-//! `gossip` are models. `docs/simulation.md` says what that can show, and what it cannot.
+//! `gossip` are models. `docs/contributors/simulation.md` says what that can show, and what it cannot.
 
 mod clock;
 mod costs;

@@ -1,5 +1,5 @@
 //! `roomstate-lab simulate`: real servers on one thread, with a simulated network, clock and disk,
-//! so that a seed replays a run exactly. `docs/simulation.md` has the whole picture.
+//! so that a seed replays a run exactly. `docs/contributors/simulation.md` has the whole picture.
 //!
 //! Each seed is a `trial` in a process of its own. It runs a scenario of `roomstate-lab faults` on
 //! the simulated testbed, and the same checker judges it. The `summary` adds the seeds up.

@@ -16,7 +16,7 @@ use crate::loopback::roomstate_binary;
 
 /// Arguments of `roomstate-lab storm`.
 #[derive(Debug, clap::Args)]
-#[command(after_help = "docs/storm.md has the scenario, the figures and the files.")]
+#[command(after_help = "docs/contributors/storm.md has the scenario, the figures and the files.")]
 pub struct Args {
     /// The share of the full size: 1,000 residents, 3,000 newcomers, 2 million events, 10 minutes.
     #[arg(long, default_value_t = 0.01, value_parser = parse_scale)]

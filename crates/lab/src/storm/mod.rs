@@ -1,4 +1,4 @@
-//! `roomstate-lab storm`: real servers under a storm of joins. `docs/storm.md` is the manual.
+//! `roomstate-lab storm`: real servers under a storm of joins. `docs/contributors/storm.md` is the manual.
 //!
 //! 1. `harborline` draws a `schedule`, and `cast` gives its servers names. `stock` is the room.
 //! 2. Each `host` starts its `fleet`, `drive`s it and `observe`s it, and writes `records`. Each

@@ -1,4 +1,4 @@
-//! All that happens in a storm, decided before it begins. `docs/storm.md` describes the JSON.
+//! All that happens in a storm, decided before it begins. `docs/contributors/storm.md` describes the JSON.
 
 use std::ops::Range;
 

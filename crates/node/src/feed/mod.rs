@@ -1,5 +1,5 @@
 //! What a resident does for members: it feeds them, proves what they ask for, and takes their
-//! events. `docs/members.md` has the whole picture, and `member` is the other side.
+//! events. `docs/protocol/members.md` has the whole picture, and `member` is the other side.
 
 mod packing;
 mod publishing;

@@ -1,4 +1,4 @@
-//! The verified join. `docs/joining.md` has the whole picture.
+//! The verified join. `docs/protocol/joining.md` has the whole picture.
 //!
 //! 1. `newcomer`: a contact saves the join, and the state hash at it is verified.
 //! 2. `whole_state`: every entry comes from many residents, and is checked against that hash.

@@ -2,7 +2,7 @@
 //!
 //! A server is a member from the moment that its join is verified. It then follows one resident's
 //! feed (`following`), keeps the newest events (`timeline`), fills the gaps in them (`paging`),
-//! makes its users' events (`sending`), and answers for states (`answers`). `docs/members.md` has
+//! makes its users' events (`sending`), and answers for states (`answers`). `docs/protocol/members.md` has
 //! the whole picture, and `feed` is the resident's side.
 
 mod answers;

@@ -1,4 +1,4 @@
-//! Keeping rooms up to date with other roomstate servers. `docs/federation.md` has the whole
+//! Keeping rooms up to date with other roomstate servers. `docs/protocol/federation.md` has the whole
 //! picture.
 //!
 //! The decisions are those of [`roomstate_protocol::sync`]. This module carries them out.

@@ -1,6 +1,6 @@
 //! The feed, by which a member takes part in a room without holding its history.
 //!
-//! `docs/members.md` has the whole picture. The [`publisher`] is the resident's side, and the
+//! `docs/protocol/members.md` has the whole picture. The [`publisher`] is the resident's side, and the
 //! [`follower`] is the member's.
 
 pub mod follower;

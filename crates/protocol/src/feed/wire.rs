@@ -1,4 +1,4 @@
-//! What members and residents say to each other. `docs/members.md` lists the endpoints.
+//! What members and residents say to each other. `docs/protocol/members.md` lists the endpoints.
 
 use roomstate_certificate::{Seals, SealsSignature, StatementSignature, frame};
 use roomstate_event::codec::{DecodeError, Reader, Write};

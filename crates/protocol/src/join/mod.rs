@@ -1,4 +1,4 @@
-//! Stage 1 of the verified join, as the newcomer sees it. `docs/joining.md` has the whole picture.
+//! Stage 1 of the verified join, as the newcomer sees it. `docs/protocol/joining.md` has the whole picture.
 //!
 //! The newcomer asks its contacts and its witnesses for a template, since the nearest of them has
 //! answered by the time that a far contact is connected. It signs the first template, and sends

@@ -1,4 +1,4 @@
-//! What a resident answers to a signed join. `docs/joining.md` lists the endpoints.
+//! What a resident answers to a signed join. `docs/protocol/joining.md` lists the endpoints.
 
 use roomstate_certificate::{Invalid, Signed};
 use roomstate_event::ServerName;

@@ -9,7 +9,7 @@
 //! 3. Free slots go to restrictions, then to our own last event, then to origins in turn.
 //!
 //! The parents of a new event, of a member's feed and of a join template are all made from that
-//! choice. `docs/present-state.md` has the reasons.
+//! choice. `docs/protocol/present-state.md` has the reasons.
 
 mod arrivals;
 mod comparison;

@@ -1,4 +1,4 @@
-//! What servers tell each other when they sync. `docs/federation.md` lists the endpoints.
+//! What servers tell each other when they sync. `docs/protocol/federation.md` lists the endpoints.
 //!
 //! A server's *log* is its resolved events in the order in which it resolved them. It only grows,
 //! and has ancestors first. Each server has an order of its own, but events are fetched by ID,

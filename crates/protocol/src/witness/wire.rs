@@ -1,4 +1,4 @@
-//! What is said to and by a witness. `docs/joining.md` lists the endpoints.
+//! What is said to and by a witness. `docs/protocol/joining.md` lists the endpoints.
 
 use roomstate_certificate::{At, Invalid, SealsSignature, Signed, Testimony};
 use roomstate_event::EventId;

@@ -1,4 +1,4 @@
-//! Seals, paths and leaves against the layouts of `docs/certificates.md`, spelled out byte by byte.
+//! Seals, paths and leaves against the layouts of `docs/protocol/certificates.md`, spelled out byte by byte.
 //!
 //! A prover and a verifier share these functions, so they would agree on any mistake in them.
 

@@ -1,4 +1,4 @@
-//! The operator's assumptions: making and keeping them. `docs/assumed.md` has the whole picture.
+//! The operator's assumptions: making and keeping them. `docs/operators/assumed.md` has the whole picture.
 //!
 //! Only the local API reads them. Nothing that signs, spreads or offers a join knows of them.
 

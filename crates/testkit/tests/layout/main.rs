@@ -3,6 +3,7 @@
 //! Each rule is a function that lists its violations. One test runs it on the workspace, and
 //! another on a small example that breaks it.
 
+mod links;
 mod modules;
 
 use std::fs;

@@ -1,7 +1,7 @@
 //! The one way into a room.
 //!
 //! An event enters through [`Delivery::admit`], which takes it only with its signatures checked and
-//! knows who delivered it. The rules are in [`admission`], and `docs/admission.md` explains them.
+//! knows who delivered it. The rules are in [`admission`], and `docs/protocol/admission.md` explains them.
 //! This module gathers the facts for those rules, and charges what each event costs.
 #![expect(clippy::disallowed_methods, reason = "only the door inserts and resumes events")]
 
