@@ -87,3 +87,4 @@ Entries are not kept up to date. [docs/](../docs) says how things are now.
 - [old-room-versions.md](old-room-versions.md): versions 6 to 9: levels of 4,300 digits, levels that are no numbers, and joins that must stay whole.
 - [synapse-module.md](synapse-module.md): inside Synapse: placeholders in place of whole states, and one hash that proves a partial join.
 - [collapse-with-attackers.md](collapse-with-attackers.md): the full storm with members, and how one ancient merge during the heal makes it collapse. Not fixed.
+- [merges-beside-the-room.md](merges-beside-the-room.md): large merges on another thread, and seven full storms that still collapsed.
