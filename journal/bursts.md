@@ -74,7 +74,7 @@ None of these shows with 100 residents, and none was measured alone.
 
 ## What it came to
 
-[Three runs](../docs/results/performance.md#the-verified-join) of `af64b84`, on new seeds. The real schedule had a p99 of 770 ms, and the run through all stages met every target.
+[Three runs](../docs/results/storm.md) of `af64b84`, on new seeds. The real schedule had a p99 of 770 ms, and the run through all stages met every target.
 They also have [a cheaper stage 2](stage-2.md) and [narrower columns](heal-memory.md#narrower-columns).
 
 We could not get 1,000 machines, so the third put ten residents on each core, with a tenth of the events. We expected each machine's load to be

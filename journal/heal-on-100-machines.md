@@ -66,7 +66,7 @@ a server that was silent is left alone for two minutes. A liar is convicted some
 
 ## With bursts of the real size
 
-All 3,000 newcomers then joined the 100 residents, in ten minutes, with bursts of 300 ([figures](../docs/results/performance.md#earlier-and-worse-runs)).
+All 3,000 newcomers then joined the 100 residents, in ten minutes, with bursts of 300 ([figures](../docs/results/storm.md#earlier-and-worse-runs)).
 Nothing collapsed, and it showed three more things. [bursts.md](bursts.md) tells what became of them.
 
 - **A notary that is late costs minutes.** One side's notary came up 18 s after the start. By the code, its newcomers would by then have backed off to a
