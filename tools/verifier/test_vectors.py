@@ -39,7 +39,7 @@ def check_tampering(arguments, files):
 
 
 passed = refused = 0
-for folder in sorted(VECTORS.iterdir()):
+for folder in sorted(VECTORS.glob("v*")):
     files = {path.name: path.read_bytes() for path in folder.iterdir() if path.is_file()}
     for case in map(json.loads, files["cases.jsonl"].splitlines()):
         arguments, expected = shlex.split(case["verify"]), case["answer"]

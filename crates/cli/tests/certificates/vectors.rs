@@ -23,15 +23,28 @@ fn committed(version: RoomVersion) -> PathBuf {
 #[test]
 fn the_vectors_give_the_answers_that_they_list() {
     for folder in VERSIONS.map(committed) {
-        let cases = fs::read_to_string(folder.join("cases.jsonl")).unwrap();
-        assert!(cases.lines().count() > 10);
-        for case in cases.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
-            let arguments = case["verify"].as_str().unwrap();
-            let run = run(&folder, &format!("verify --keys keys.json --json {arguments}"));
-            assert_eq!(run.code, i32::from(case["answer"].is_null()), "{arguments}: {run:?}");
-            assert_eq!(run.answers().pop().unwrap_or_default(), case["answer"], "{arguments}");
-        }
+        assert!(check_cases(&folder) > 10);
     }
+}
+
+/// `tools/verifier/record_join.py` records these anew.
+#[test]
+fn the_recorded_joins_give_the_answers_that_they_list() {
+    for version in VERSIONS {
+        assert!(check_cases(&committed(version).join(format!("../join/v{version}"))) > 3);
+    }
+}
+
+/// Returns how many cases the folder has.
+fn check_cases(folder: &Path) -> usize {
+    let cases = fs::read_to_string(folder.join("cases.jsonl")).unwrap();
+    for case in cases.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
+        let arguments = case["verify"].as_str().unwrap();
+        let run = run(folder, &format!("verify --keys keys.json --json {arguments}"));
+        assert_eq!(run.code, i32::from(case["answer"].is_null()), "{arguments}: {run:?}");
+        assert_eq!(run.answers().pop().unwrap_or_default(), case["answer"], "{arguments}");
+    }
+    cases.lines().count()
 }
 
 #[test]
