@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use roomstate_event::{EventId, RoomId};
-use roomstate_node::sync::room_path;
+use roomstate_node::room_path;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 

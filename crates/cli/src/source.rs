@@ -8,7 +8,7 @@ use roomstate_certificate::At;
 use roomstate_event::{EventId, Pdu, RoomId, RoomVersion};
 use roomstate_explain::{Explanation, Question, SealPage, explain, keys_of, seals_of};
 use roomstate_federation::escape;
-use roomstate_node::sync::room_path;
+use roomstate_node::room_path;
 use roomstate_offline::OpenedRoom;
 use roomstate_room::reconstruction::Reconstruction;
 use roomstate_room::{RULE_SET, RoomView};

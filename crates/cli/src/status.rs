@@ -12,7 +12,8 @@ use roomstate_api::overview::{
 use roomstate_event::RoomId;
 use roomstate_node::Standing;
 use roomstate_node::join::Stage;
-use roomstate_node::sync::{Agreement, ServerAgreement, room_path};
+use roomstate_node::room_path;
+use roomstate_node::sync::{Agreement, ServerAgreement};
 use serde::Serialize;
 
 use crate::api::LocalApi;

@@ -17,10 +17,10 @@ use roomstate_node::{Delivery, JobError, LiveRoom, Priority, RoomHandle, Source,
 use roomstate_protocol::Timers;
 use roomstate_room::Inserted;
 
-use super::Archive;
 use super::Matrix;
+use super::RemoteHistory;
 
-/// A hundred events each.
+/// The longest gap that is filled, in pages of a hundred events.
 const MAX_BRIDGED_PAGES: usize = 5_000;
 
 /// Missing parents, each with the depth of a child, so that the newest sort last.
@@ -29,7 +29,7 @@ type Frontier = BTreeSet<(u64, EventId)>;
 /// A walk down one room's history, through one server.
 pub(crate) struct Backfill<'a> {
     matrix: &'a Matrix,
-    archive: Archive<'a>,
+    history: RemoteHistory<'a>,
     frontier: Frontier,
     /// Whether an event came redacted that counts only whole.
     pub was_given_redacted: bool,
@@ -37,13 +37,13 @@ pub(crate) struct Backfill<'a> {
 
 impl<'a> Backfill<'a> {
     pub fn new(matrix: &'a Matrix, room: &'a RoomHandle, holder: &'a ServerName) -> Self {
-        let archive = Archive { matrix, room, holder };
-        Self { matrix, archive, frontier: Frontier::new(), was_given_redacted: false }
+        let history = RemoteHistory { matrix, room, holder };
+        Self { matrix, history, frontier: Frontier::new(), was_given_redacted: false }
     }
 
     /// Fetches for as long as that brings something new. `progress` is called after each page.
     pub async fn run(&mut self, progress: impl Fn()) -> Result<(), ClientError> {
-        let _backfilling = self.matrix.sync.room(self.archive.room).hold_off_asking();
+        let _backfilling = self.matrix.sync.room(self.history.room).hold_off_asking();
         while self.next_page().await? || self.some_missing().await? {
             progress();
         }
@@ -54,25 +54,25 @@ impl<'a> Backfill<'a> {
     /// noting only where each page begins, and then fetches the pages again, the oldest first.
     pub(crate) async fn bridge(&mut self) -> Result<(), ClientError> {
         let missing = some_of(self.missing().await?.into_iter()).into_iter();
-        self.frontier = missing.take(Archive::MAX_ASKED).map(|id| (u64::MAX, id)).collect();
+        self.frontier = missing.take(RemoteHistory::MAX_ASKED).map(|id| (u64::MAX, id)).collect();
         let (mut pages, began) = (Vec::new(), Instant::now());
         while !self.frontier.is_empty() {
             if pages.len() == MAX_BRIDGED_PAGES || began.elapsed() > Timers::DEFAULT.gap_descent {
                 return Err(ClientError::BadResponse("the gap has no end".into()));
             }
             let seeds = self.seeds();
-            let events = ancestry(&seeds, self.archive.backfill(&seeds).await?);
+            let events = ancestry(&seeds, self.history.backfill(&seeds).await?);
             self.frontier.retain(|(_, id)| !events.is_empty() || !seeds.contains(id));
             self.pass(&events);
             // Saving nothing still takes what the room holds off the frontier.
             self.save(Vec::new()).await.map_err(ClientError::Refused)?;
             pages.push(seeds);
         }
-        let Archive { room, holder, .. } = self.archive;
+        let RemoteHistory { room, holder, .. } = self.history;
         while let Some(seeds) =
             pages.pop().filter(|_| began.elapsed() < 2 * Timers::DEFAULT.gap_descent)
         {
-            let events = ancestry(&seeds, self.archive.backfill(&seeds).await?);
+            let events = ancestry(&seeds, self.history.backfill(&seeds).await?);
             let events = self.matrix.sync.keep_verified(room.keys(), events, holder, Pace::Full);
             let delivery = Delivery::ancestors(Source::Fetched(holder.into()));
             intake::deliver(room, delivery, Priority::Bulk, events.await).await?;
@@ -83,18 +83,18 @@ impl<'a> Backfill<'a> {
     /// Takes what the room misses from the state at an event. Synapse redacts history that its
     /// visibility hides, power levels and all, but never a state or its auth chain.
     pub async fn take_from_state(&mut self, at: EventId) -> Result<bool, ClientError> {
-        let events = self.archive.state(at).await?;
+        let events = self.history.state(at).await?;
         self.absorb(&self.missing().await?, events).await
     }
 
     async fn next_page(&mut self) -> Result<bool, ClientError> {
         let seeds = self.seeds();
-        let events = self.archive.backfill(&seeds).await?;
+        let events = self.history.backfill(&seeds).await?;
         self.absorb(&seeds, events).await
     }
 
     fn seeds(&self) -> Vec<EventId> {
-        self.frontier.iter().rev().take(Archive::MAX_ASKED).map(|(_, id)| *id).collect()
+        self.frontier.iter().rev().take(RemoteHistory::MAX_ASKED).map(|(_, id)| *id).collect()
     }
 
     /// Moves the frontier past these events.
@@ -106,17 +106,18 @@ impl<'a> Backfill<'a> {
         self.frontier.retain(|(_, id)| !came.contains(id));
     }
 
-    /// The slow way, which also finds rejected events and those that are only auth events there.
+    /// Asks for some missing events by ID. That is slow, but it also finds rejected events and
+    /// those that are only auth events there.
     async fn some_missing(&mut self) -> Result<bool, ClientError> {
         self.frontier.clear();
         let seeds = some_of(self.missing().await?.into_iter());
-        let events = self.archive.each_with_ancestors(&seeds).await?;
+        let events = self.history.each_with_ancestors(&seeds).await?;
         self.absorb(&seeds, events).await
     }
 
     async fn missing(&self) -> Result<Vec<EventId>, ClientError> {
         let list = |room: &mut LiveRoom| Ok(room.missing(CONSIDERED));
-        Ok(self.archive.room.run(Priority::Bulk, list).await?)
+        Ok(self.history.room.run(Priority::Bulk, list).await?)
     }
 
     /// Saves those of the events that the seeds lead to, and says whether any was new.
@@ -125,13 +126,13 @@ impl<'a> Backfill<'a> {
         self.was_given_redacted |= events.iter().any(|it| it.needs_whole() && !it.is_whole());
         self.matrix.intake.redacted.note_among(&events);
         self.pass(&events);
-        let Archive { room, holder, .. } = self.archive;
+        let RemoteHistory { room, holder, .. } = self.history;
         let events = self.matrix.sync.keep_verified(room.keys(), events, holder, Pace::Full).await;
         self.save(events).await.map_err(ClientError::Refused)
     }
 
     async fn save(&mut self, events: Vec<Verified>) -> Result<bool, MatrixError> {
-        let Archive { room, holder, .. } = self.archive;
+        let RemoteHistory { room, holder, .. } = self.history;
         let delivery = Delivery::new(Source::Fetched(holder.into()));
         let outcomes = intake::deliver(room, delivery, Priority::Bulk, events).await?;
         let mut frontier = std::mem::take(&mut self.frontier);

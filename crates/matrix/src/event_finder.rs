@@ -17,14 +17,14 @@ const EVENTS_PER_JOB: usize = 16_384;
 
 #[derive(Default)]
 pub(super) struct EventFinder {
-    readers: Mutex<HashMap<RoomId, Readers>>,
+    readers: Mutex<HashMap<RoomId, PossibleReaders>>,
     /// Where the last event was found. A server that catches up asks about one room many times.
     last_room: Mutex<Option<RoomId>>,
 }
 
 /// Who may ever have been allowed to read a room, going by its first `events` events.
 #[derive(Default)]
-struct Readers {
+struct PossibleReaders {
     incarnation: u64,
     end: Position,
     servers: HashSet<ServerName>,
@@ -65,7 +65,8 @@ impl EventFinder {
         readers.get(room.room_id()).is_some_and(|it| it.everybody || it.servers.contains(server))
     }
 
-    /// A failure is not reported, since it would tell the asker of a room that is not its own.
+    /// Reads the room's new events. A failure is not reported, since it would tell the asker of a
+    /// room that is not its own.
     async fn update_readers(&self, room: &RoomHandle) {
         loop {
             let known = self.readers.lock().get(room.room_id()).map(|it| (it.incarnation, it.end));
@@ -91,12 +92,12 @@ impl EventFinder {
     }
 }
 
-fn readers_since(room: &mut LiveRoom, start: Position) -> Result<Readers, JobError> {
+fn readers_since(room: &mut LiveRoom, start: Position) -> Result<PossibleReaders, JobError> {
     let (mut everybody, end) = (false, room.end().min(start + EVENTS_PER_JOB));
     for position in room.positions_of("m.room.history_visibility", "", start.until(end)) {
         everybody |= room.event_at(position)?.content().contains("world_readable");
     }
     let origins = start.until(end).filter_map(|position| server_of(room.sender_at(position)));
     let servers = HashSet::<_>::from_iter(origins).into_iter().map(ServerName::from).collect();
-    Ok(Readers { incarnation: room.incarnation(), end, servers, everybody })
+    Ok(PossibleReaders { incarnation: room.incarnation(), end, servers, everybody })
 }

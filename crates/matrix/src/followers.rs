@@ -14,7 +14,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roomstate_event::{EventId, RoomId, ServerName, server_of};
 use roomstate_federation::{HostPort, MatrixError, Signed};
-use roomstate_node::sync::{self, room_path};
+use roomstate_node::room_path;
+use roomstate_node::sync::{self};
 use roomstate_node::{Commit, JobError, LiveRoom, Priority, RoomHandle, Source, errors};
 use roomstate_protocol::Timers;
 use serde::{Deserialize, Serialize};
@@ -24,7 +25,7 @@ use super::Matrix;
 use super::outbox;
 use super::roster::{Follower, Roster, Share, roster, store_follower};
 
-/// In one room.
+/// How many followers one room may have.
 const MAX_FOLLOWERS: usize = 4096;
 /// A follower that we learn of late gets what is due to it among this many of the newest events.
 const LOOK_BACK: usize = 1024;
@@ -36,29 +37,29 @@ fn follower_names(room: &mut LiveRoom) -> Result<Vec<ServerName>, JobError> {
 }
 
 /// Makes followers of those servers that have a joined user, and returns the new ones.
-fn enrol(
+fn add_followers(
     room: &mut LiveRoom,
     mut names: Vec<ServerName>,
-    hearsay: bool,
+    is_hearsay: bool,
 ) -> Result<Vec<ServerName>, JobError> {
     let (context, roster) = (room.context.clone(), roster(room)?);
     let places = MAX_FOLLOWERS.saturating_sub(roster.followers.len());
     names.retain(|name| {
         let runs_roomstate = roster.mistaken.contains(name) || context.settings.is_replica(name);
-        let is_known = roster.followers.contains_key(name) || hearsay && runs_roomstate;
+        let is_known = roster.followers.contains_key(name) || is_hearsay && runs_roomstate;
         !is_known && *name != context.settings.name && HostPort::parse(name).is_some()
     });
-    let mut enrolled = Vec::new();
+    let mut added = Vec::new();
     for name in BTreeSet::from_iter(names) {
         let present = room.present().state()?;
         let joins = room.joins_of(present, &name);
         let first = joins.iter().filter_map(|id| room.position(id)).min();
-        let Some(first) = first.filter(|_| enrolled.len() < places) else { continue };
+        let Some(first) = first.filter(|_| added.len() < places) else { continue };
         let after = room.id_at(first.max(room.end().back(LOOK_BACK)));
         store_follower(room, &name, Follower { share: Share::OwnEvents, after })?;
-        enrolled.push(name);
+        added.push(name);
     }
-    Ok(enrolled)
+    Ok(added)
 }
 
 /// Says that `name` speaks only Matrix, and that one of us has joined through the other.
@@ -69,7 +70,7 @@ pub(crate) async fn become_gateway(
     join: EventId,
 ) -> Result<(), MatrixError> {
     let follower = ServerName::from(name);
-    let enrol = move |room: &mut LiveRoom| {
+    let add_followers = move |room: &mut LiveRoom| {
         let followers = &roster(room)?.followers;
         let known = followers.get(&follower).map(|it| it.after);
         if known.is_some() || followers.len() < MAX_FOLLOWERS {
@@ -78,7 +79,7 @@ pub(crate) async fn become_gateway(
         }
         Ok(vec![follower])
     };
-    follow_with(matrix, room, enrol).await?;
+    follow_with(matrix, room, add_followers).await?;
     // If we go down right after the join, they must know whom to send to.
     let mut telling = FuturesUnordered::new();
     for resident in matrix.sync.room(room).last_heard(TOLD_AT_ONCE) {
@@ -91,23 +92,23 @@ pub(crate) async fn become_gateway(
 }
 
 /// Says that we have got the room from Matrix servers, so that any server in it may be one.
-pub(crate) async fn enrol_everyone(matrix: &Matrix, room: &RoomHandle) -> Result<(), MatrixError> {
-    let enrol = |room: &mut LiveRoom| {
+pub(crate) async fn add_all_servers(matrix: &Matrix, room: &RoomHandle) -> Result<(), MatrixError> {
+    let add_followers = |room: &mut LiveRoom| {
         let present = room.present().state()?;
         let names = room.joined_servers(present);
-        enrol(room, names, true)
+        add_followers(room, names, true)
     };
-    follow_with(matrix, room, enrol).await
+    follow_with(matrix, room, add_followers).await
 }
 
 /// Says that a request has shown `name` to speak only Matrix.
-pub(super) async fn enrol_follower(
+pub(super) async fn add_follower(
     matrix: &Matrix,
     room: &RoomHandle,
     name: &ServerName,
 ) -> Result<(), MatrixError> {
     let names = vec![name.into()];
-    follow_with(matrix, room, move |room| enrol(room, names, false)).await
+    follow_with(matrix, room, move |room| add_followers(room, names, false)).await
 }
 
 /// Swaps lists with a resident whose digest is this, unless there is nothing to learn.
@@ -152,7 +153,7 @@ async fn hear_of(
     mut names: Vec<ServerName>,
 ) -> Result<(), MatrixError> {
     names.truncate(MAX_FOLLOWERS);
-    follow_with(matrix, room, move |room| enrol(room, names, true)).await
+    follow_with(matrix, room, move |room| add_followers(room, names, true)).await
 }
 
 /// Runs a job that names followers, and sees to it that each is being sent to.
@@ -212,24 +213,24 @@ pub(super) async fn resume(matrix: Matrix) {
     }
 }
 
-/// Wakes the senders for our own events, and enrols the servers whose events followers bring.
+/// Wakes the senders for our own events, and adds the servers whose events followers bring.
 pub(super) async fn keep_watching(matrix: Matrix, room: RoomHandle) {
     let mut commits = room.commits();
     while let Some(Commit { positions, source, .. }) = commits.next().await {
         match source {
-            Some(Source::Operator) | None => matrix.outbox.ring(&room),
+            Some(Source::Operator) | None => matrix.outbox.wake_senders(&room),
             Some(Source::Pushed(from) | Source::Gossiped(from) | Source::Fetched(from))
                 if matrix.is_follower(&room, &from.name) =>
             {
-                let enrol = move |room: &mut LiveRoom| {
+                let add_followers = move |room: &mut LiveRoom| {
                     let positions = positions.start.until(positions.end.min(room.end()));
                     let origins = positions.filter_map(|at| server_of(room.sender_at(at)));
                     let origins =
                         BTreeSet::from_iter(origins).into_iter().map(Into::into).collect();
-                    enrol(room, origins, true)
+                    add_followers(room, origins, true)
                 };
-                let (matrix, enrolled) = (matrix.clone(), room.clone());
-                room.spawn(async move { drop(follow_with(&matrix, &enrolled, enrol).await) });
+                let (matrix, added) = (matrix.clone(), room.clone());
+                room.spawn(async move { drop(follow_with(&matrix, &added, add_followers).await) });
             }
             Some(_) => {}
         }

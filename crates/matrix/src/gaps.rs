@@ -8,8 +8,8 @@ use roomstate_node::{LiveRoom, Outcomes, Priority, RoomHandle, Source};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Role;
 
-use super::Archive;
 use super::Matrix;
+use super::RemoteHistory;
 use super::backfill::{Backfill, ancestry};
 
 /// Held while a room's long gap is being filled.
@@ -23,8 +23,8 @@ pub async fn fetch_missing(
     holder: ServerName,
     ids: Vec<EventId>,
 ) -> Outcomes {
-    let archive = Archive { matrix: &matrix, room: &room, holder: &holder };
-    let events = ancestry(&ids, archive.each_with_ancestors(&ids).await.unwrap_or_default());
+    let history = RemoteHistory { matrix: &matrix, room: &room, holder: &holder };
+    let events = ancestry(&ids, history.each_with_ancestors(&ids).await.unwrap_or_default());
     let server = holder.clone();
     let sift = move |room: &mut LiveRoom| {
         Ok(if lead_nowhere(room, &server, &events)? { Vec::new() } else { events })
@@ -45,7 +45,8 @@ async fn is_entering(room: &RoomHandle, server: &ServerName) -> bool {
     matches!(role, Ok(Role::Entering))
 }
 
-/// Fills a gap from its old end, beside the asking, which a slow server must not hold up.
+/// Fills a gap from its oldest end. It runs as a task of its own, so that a slow server does not
+/// hold up other requests for ancestors.
 async fn bridge(matrix: Matrix, room: RoomHandle, holder: ServerName) {
     let lock = |room: &mut LiveRoom| Ok(room.slot::<GapLock>().0.0.clone().try_lock_owned());
     let Ok(Ok(_alone)) = room.run(Priority::Live, lock).await else { return };

@@ -88,7 +88,8 @@ pub async fn change_through(
         }
     }
     let error = all_failed(&format!("the {}", change.as_str()), &failures);
-    // An invite that its own server will not hear declined is worth nothing.
+    // If the inviting server refuses the rejection for good, the invite is forgotten here all the
+    // same.
     if change == Change::Leave && error.status.is_client_error() {
         super::invites::close_invites(matrix, room_id, user).await?;
     }
@@ -110,7 +111,7 @@ async fn come_back(matrix: Matrix, room: RoomHandle, resident: ServerName, join:
     let _ = Backfill::new(&matrix, &room, &resident).run(|| ()).await;
     matrix.sync.room(&room).ask_for_ancestors(&resident);
     let _ = super::followers::become_gateway(&matrix, &room, &resident, join).await;
-    let _ = super::followers::enrol_everyone(&matrix, &room).await;
+    let _ = super::followers::add_all_servers(&matrix, &room).await;
 }
 
 impl Handshake<'_> {

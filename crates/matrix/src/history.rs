@@ -95,11 +95,11 @@ async fn copies(
 ) -> Result<Vec<Box<RawValue>>, MatrixError> {
     let name = reader.name.clone();
     let read = move |room: &mut LiveRoom| {
-        room.present().admit_reader(&name)?;
+        room.present().require_some_access(&name)?;
         let (mut copies, positions) = (Vec::new(), choose(room)?);
         if let Some(&newest) = positions.iter().max() {
             let newest = room.id_at(newest);
-            room.present().admit_to(&name, &newest)?;
+            room.present().require_access_to(&name, &newest)?;
         }
         for position in positions {
             let id = room.id_at(position);

@@ -27,9 +27,9 @@ use super::wire::{self, Incoming, Outgoing};
 use super::{MEMBER, membership_of, raw};
 
 const TABLE: &str = "invites";
-/// Past this, the oldest is forgotten.
+/// Beyond this many open invites, the oldest is forgotten.
 const MAX_INVITES: usize = 4096;
-/// Past this, a server's invites are refused.
+/// Beyond this many open invites from one server, its invites are refused.
 const MAX_FROM_ONE_SERVER: usize = 256;
 const MAX_PREVIEW_BYTES: usize = 8 << 10;
 

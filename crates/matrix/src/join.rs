@@ -19,7 +19,7 @@ use serde_json::Value;
 use super::MEMBER;
 use super::Matrix;
 use super::membership::{read_event, require_version};
-use super::reply::{self, Piece, events_json, large_turn};
+use super::reply::{self, Piece, events_json, large_reply_permit};
 use super::state::{self, Ids, PartialState};
 use super::wire::Incoming;
 
@@ -29,7 +29,7 @@ impl MatrixRelay for Matrix {
     }
 
     fn pass_on(&self, room: &RoomHandle) {
-        self.outbox.ring(room);
+        self.outbox.wake_senders(room);
     }
 }
 
@@ -61,7 +61,7 @@ pub(super) async fn send_join(
     let (room, omit_members) = (matrix.room(&sent.room_id.as_str().into())?, sent.omit_members);
     let (join, key) = (read_event(&request.body, &room, &sent.event_id)?, matrix.signing_key());
     let join = restricted::countersign((&matrix.rooms, key), &room, join).await?;
-    let turn = (!omit_members).then(|| large_turn(&matrix)).transpose()?;
+    let turn = (!omit_members).then(|| large_reply_permit(&matrix)).transpose()?;
     take_membership(
         (&room, Arc::new(matrix.clone())),
         request.sender(),

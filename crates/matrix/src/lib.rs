@@ -5,7 +5,6 @@
 //! its state, and fills in the traits by which the node asks for a plain join or an invite.
 
 mod answers;
-mod archive;
 mod backfill;
 mod event_finder;
 mod followers;
@@ -19,6 +18,7 @@ mod membership;
 mod outbox;
 mod plain_join;
 mod relay;
+mod remote_history;
 mod reply;
 mod roster;
 mod state;
@@ -45,12 +45,12 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 
-pub use self::archive::Archive;
 pub use self::followers::compare_followers;
 pub use self::gaps::fetch_missing;
 pub use self::handshake::{change_through, is_in};
 pub use self::invites::{Invite, Stripped};
 pub use self::members::change_as_member;
+pub use self::remote_history::RemoteHistory;
 pub use self::roster::followers_digest;
 pub use roomstate_node::join::resident::Change;
 
@@ -178,7 +178,7 @@ impl Matrix {
 }
 
 fn routes(matrix: &Matrix) -> Router<Matrix> {
-    // It covers the routes above it.
+    // This layer applies only to the routes that are added before it.
     let relay = from_fn_with_state(matrix.clone(), relay::through_members);
     let v1 = Router::new()
         .route("/make_join/{room_id}/{user_id}", get(join::make_join))

@@ -30,20 +30,21 @@ const MAX_SCANNED: usize = 4096;
 #[derive(Default)]
 pub(super) struct Outbox {
     rooms: Mutex<HashMap<RoomId, Senders>>,
-    lines: Mutex<HashMap<ServerName, Weak<Line>>>,
+    destinations: Mutex<HashMap<ServerName, Weak<Destination>>>,
 }
 
 /// One room's tasks.
 #[derive(Default)]
 struct Senders {
     names: HashSet<ServerName>,
-    /// Rings for events that all followers get from us. Most sleep through the others.
-    bell: watch::Sender<()>,
+    /// Wakes the tasks for an event that every follower gets from us. Most of them sleep through
+    /// other events.
+    wake: watch::Sender<()>,
 }
 
 /// What all rooms share of one follower.
 #[derive(Default)]
-struct Line {
+struct Destination {
     /// Synapse refuses a server's transaction while it works on another.
     turn: tokio::sync::Mutex<()>,
     heard_from: Notify,
@@ -51,16 +52,16 @@ struct Line {
 
 impl Outbox {
     /// Says that the room has a new event for all its followers.
-    pub fn ring(&self, room: &RoomHandle) {
+    pub fn wake_senders(&self, room: &RoomHandle) {
         if let Some(senders) = self.rooms.lock().get(room.room_id()) {
-            senders.bell.send_replace(());
+            senders.wake.send_replace(());
         }
     }
 
     /// Ends the pause after a failure, since the server is back.
     pub fn heard_from(&self, name: &ServerName) {
-        if let Some(line) = self.lines.lock().get(name).and_then(Weak::upgrade) {
-            line.heard_from.notify_waiters();
+        if let Some(destination) = self.destinations.lock().get(name).and_then(Weak::upgrade) {
+            destination.heard_from.notify_waiters();
         }
     }
 
@@ -73,14 +74,14 @@ impl Outbox {
         self.rooms.lock().get(room.room_id()).is_some_and(|it| it.names.contains(name))
     }
 
-    fn line(&self, name: &str) -> Arc<Line> {
-        let mut lines = self.lines.lock();
-        let line = lines.get(name).and_then(Weak::upgrade).unwrap_or_default();
-        if lines.len() == lines.capacity() {
-            lines.retain(|_, line| line.strong_count() > 0);
+    fn destination(&self, name: &str) -> Arc<Destination> {
+        let mut destinations = self.destinations.lock();
+        let destination = destinations.get(name).and_then(Weak::upgrade).unwrap_or_default();
+        if destinations.len() == destinations.capacity() {
+            destinations.retain(|_, destination| destination.strong_count() > 0);
         }
-        lines.insert(name.into(), Arc::downgrade(&line));
-        line
+        destinations.insert(name.into(), Arc::downgrade(&destination));
+        destination
     }
 }
 
@@ -91,12 +92,12 @@ pub(super) fn start_sending(matrix: &Matrix, room: &RoomHandle, name: &ServerNam
     let mut rooms = outbox.rooms.lock();
     let senders = rooms.entry(room.room_id().into()).or_default();
     if !senders.names.insert(name.into()) {
-        senders.bell.send_replace(());
+        senders.wake.send_replace(());
         return;
     }
-    let (line, bell) = (outbox.line(name), senders.bell.subscribe());
+    let (destination, wake) = (outbox.destination(name), senders.wake.subscribe());
     let sender =
-        Sender { matrix: matrix.clone(), room: room.clone(), name: name.into(), line, bell };
+        Sender { matrix: matrix.clone(), room: room.clone(), name: name.into(), destination, wake };
     room.spawn(sender.run(greeting));
 }
 
@@ -104,8 +105,8 @@ struct Sender {
     matrix: Matrix,
     room: RoomHandle,
     name: ServerName,
-    line: Arc<Line>,
-    bell: watch::Receiver<()>,
+    destination: Arc<Destination>,
+    wake: watch::Receiver<()>,
 }
 
 /// What the last transaction has achieved.
@@ -117,7 +118,7 @@ enum TransactionOutcome {
 }
 
 enum Next {
-    /// These events, which deals with the log up to that one.
+    /// Send these events. That covers the log up to the event with this ID.
     Send(Vec<Box<RawValue>>, EventId),
     LookFurther,
     Wait(Share),
@@ -134,8 +135,8 @@ impl Sender {
         let pauses = &Timers::DEFAULT.outbox_retry;
         let mut backoff = Backoff::gentle(pauses);
         loop {
-            summary.mark_unchanged();
-            self.bell.mark_unchanged();
+            let _ = summary.wait_for(|it| it.standing.is_serving()).await;
+            self.wake.mark_unchanged();
             let (matrix, name) = (self.matrix.clone(), self.name.clone());
             let look = move |room: &mut LiveRoom| next(&matrix, room, &name, progress);
             let Ok(next) = self.room.run(Priority::Live, look).await else {
@@ -148,7 +149,15 @@ impl Sender {
                 Next::LookFurther => {}
                 Next::Wait(Share::Everything) => drop(summary.changed().await),
                 Next::Wait(Share::OwnEvents) => {
-                    drop(timeout(Timers::DEFAULT.outbox_idle, self.bell.changed()).await)
+                    let other_events = async {
+                        let _ = summary.changed().await;
+                        sleep(Timers::DEFAULT.outbox_idle).await;
+                    };
+                    tokio::select! {
+                        biased;
+                        _ = self.wake.changed() => {}
+                        () = other_events => {}
+                    }
                 }
                 Next::Send(pdus, up_to) => match self.send(pdus, up_to).await {
                     Some(made) => {
@@ -157,7 +166,7 @@ impl Sender {
                     }
                     None => {
                         let pause = backoff.fail(&mut rand::rng());
-                        let woken = self.line.heard_from.notified();
+                        let woken = self.destination.heard_from.notified();
                         let _ = tokio::join!(timeout(pause, woken), sleep(*pauses.start()));
                     }
                 },
@@ -188,7 +197,7 @@ fn next(
     name: &ServerName,
     progress: TransactionOutcome,
 ) -> Result<Next, JobError> {
-    room.require_caught_up()?;
+    room.require_serving()?;
     let end = |room: &mut LiveRoom, mistaken| {
         // Inside the job, so that a join right after it finds no task and starts one.
         matrix.outbox.rooms.lock().get_mut(room.room_id()).map(|it| it.names.remove(name));
@@ -272,8 +281,8 @@ pub(super) async fn send_transaction(
     pdus.iter().for_each(|pdu| hash.update(pdu.get()));
     let id: [u8; 32] = if pdus.is_empty() { rand::random() } else { hash.finalize().into() };
     let id = base64::encode(&id[..18]).replace(['+', '/'], "_");
-    let line = matrix.outbox.line(name);
-    let _turn = line.turn.lock().await;
+    let destination = matrix.outbox.destination(name);
+    let _turn = destination.turn.lock().await;
     let (origin, time) = wire::origin_and_time(matrix)?;
     let mut transaction = send::Request::new(id.into(), origin, time);
     transaction.pdus = pdus;

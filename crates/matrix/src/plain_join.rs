@@ -13,7 +13,7 @@ use roomstate_certificate::At;
 use roomstate_event::{Pdu, RoomId, ServerName};
 use roomstate_federation::{ClientError, HostPort, MatrixError};
 use roomstate_node::join::resident::Change;
-use roomstate_node::join::{Join, PlainJoins, Saved, Stage, Vouched};
+use roomstate_node::join::{Join, PlainJoins, SavedJoin, Stage, Vouched};
 use roomstate_node::rooms::can_start_room;
 use roomstate_node::{LiveRoom, Priority, RoomHandle, Source, Standing};
 use roomstate_protocol::join::MAX_RESIDENTS;
@@ -34,14 +34,14 @@ impl PlainJoins for Matrix {
         room_id: &'a RoomId,
         user: &'a str,
         contacts: &'a [ServerName],
-    ) -> BoxFuture<'a, Result<Saved, MatrixError>> {
+    ) -> BoxFuture<'a, Result<SavedJoin, MatrixError>> {
         begin(self, room_id, user, contacts).boxed()
     }
 
     fn finish<'a>(
         &'a self,
         join: &'a Join,
-        saved: &'a Saved,
+        saved: &'a SavedJoin,
     ) -> BoxFuture<'a, Result<(), MatrixError>> {
         finish(self, join, saved).boxed()
     }
@@ -60,13 +60,13 @@ async fn begin(
     room_id: &RoomId,
     user: &str,
     contacts: &[ServerName],
-) -> Result<Saved, MatrixError> {
+) -> Result<SavedJoin, MatrixError> {
     let propose = async |resident| {
         let handshake = Handshake { matrix, resident, room_id, user, change: Change::Join };
         (handshake.propose(Default::default()).await, handshake)
     };
     let mut proposals = FuturesUnordered::new();
-    for resident in contacts.iter().filter(|it| !matrix.convictions.names(it)) {
+    for resident in contacts.iter().filter(|it| !matrix.convictions.is_convicted(it)) {
         proposals.push(propose(resident));
     }
     let mut failures = Vec::new();
@@ -84,7 +84,7 @@ async fn begin(
     Err(all_failed("the join", &failures))
 }
 
-async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<Saved, ClientError> {
+async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<SavedJoin, ClientError> {
     let Handshake { matrix, resident, .. } = *handshake;
     let policy = matrix.rooms.context().settings.witnesses.policy().ok().flatten();
     let vouched = match &policy {
@@ -105,14 +105,14 @@ async fn join_through(handshake: &Handshake<'_>, join: Pdu) -> Result<Saved, Cli
     if let Some(vouched) = vouched
         && let Some(verified) = vouched.verify(&join, &create, &state).await
     {
-        return Ok(Saved::of(verified));
+        return Ok(SavedJoin::of(verified));
     }
     let is_other = |name: &String| {
         HostPort::parse(name).is_some() && name != matrix.name() && name != resident
     };
     let others = servers_in_room.into_iter().flatten().filter(is_other).take(MAX_RESIDENTS);
     let residents = others.chain([resident.into()]).map(ServerName::from).collect();
-    Ok(Saved::unverified(&join, &create, resident, residents))
+    Ok(SavedJoin::unverified(&join, &create, resident, residents))
 }
 
 /// Whether this is the create event that the join builds on.
@@ -123,7 +123,7 @@ fn begins(create: &Pdu, join: &Pdu) -> bool {
 }
 
 /// Fetches the history, from whoever has it and for as long as it takes.
-async fn finish(matrix: &Matrix, join: &Join, saved: &Saved) -> Result<(), MatrixError> {
+async fn finish(matrix: &Matrix, join: &Join, saved: &SavedJoin) -> Result<(), MatrixError> {
     let (event, create) = saved.events()?;
     let room = matrix.directory.hold(create, Standing::Joining).await?;
     matrix.intake.submit(Source::Operator, Priority::Bulk, vec![event.clone()]).await?;
@@ -193,10 +193,10 @@ async fn conclude(
         }
     };
     super::followers::become_gateway(matrix, room, contact, id).await?;
-    super::followers::enrol_everyone(matrix, room).await?;
+    super::followers::add_all_servers(matrix, room).await?;
     let events = room.summary().resolved as u64;
     tracing::info!(room = room.room_id().as_str(), events, "computed the state at the join");
-    let record = |Saved { status, .. }: &mut Saved| {
+    let record = |SavedJoin { status, .. }: &mut SavedJoin| {
         (status.state_hash, status.entries) = (finding.state_hash.to_string(), finding.entries);
         (status.basis, status.events_fetched) = ("recomputed".into(), events);
         status.assumes = "cryptography holds, and the servers' keys are theirs".into();

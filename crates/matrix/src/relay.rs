@@ -45,7 +45,8 @@ pub(super) async fn through_members(
     }
 }
 
-/// The answer is streamed, because that to a join can be the room's whole state.
+/// Passes a request on to a resident. The answer is streamed, because the answer to a join can be
+/// the room's whole state.
 async fn pass_on(member: &Member, relay: &Relay) -> Result<Response, MatrixError> {
     let chunks = stream::try_unfold(member.pass_on(relay).await?, |mut response| async {
         response.chunk().await.map(|chunk| Some((chunk?, response)))

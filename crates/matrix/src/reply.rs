@@ -33,8 +33,8 @@ impl Piece {
     }
 }
 
-/// The right to send one large response, or 429.
-pub(super) fn large_turn(matrix: &Matrix) -> Result<OwnedSemaphorePermit, MatrixError> {
+/// Takes a place among the large responses that are under way, or refuses with 429.
+pub(super) fn large_reply_permit(matrix: &Matrix) -> Result<OwnedSemaphorePermit, MatrixError> {
     let turn = matrix.large_replies.clone().try_acquire_owned();
     turn.map_err(|_| errors::overloaded("too many large responses are under way"))
 }

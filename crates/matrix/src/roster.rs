@@ -64,7 +64,7 @@ fn read_roster(room: &mut LiveRoom) -> Result<Roster, JobError> {
     Ok(roster)
 }
 
-/// Stands for the followers' names, and is 0 if there are none.
+/// A digest of the followers' names, which is 0 if there are none.
 pub fn followers_digest(room: &mut LiveRoom) -> Result<u32, JobError> {
     Ok(roster(room)?.digest)
 }

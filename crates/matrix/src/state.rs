@@ -16,7 +16,7 @@ use ruma::api::federation::authorization::get_event_authorization;
 use ruma::api::federation::event::{get_room_state, get_room_state_ids};
 
 use super::Matrix;
-use super::reply::{self, Piece, events_json, large_turn};
+use super::reply::{self, Piece, events_json, large_reply_permit};
 use super::wire::{Incoming, event_id};
 
 /// A partial state with more text than this is written out anew for each join.
@@ -45,9 +45,9 @@ async fn list(
     [state_field, chain_field]: [&str; 2],
     form: fn(Ids) -> Piece,
 ) -> Result<Response, MatrixError> {
-    let (room, turn) = (matrix.room(&room_id.into())?, large_turn(matrix)?);
+    let (room, turn) = (matrix.room(&room_id.into())?, large_reply_permit(matrix)?);
     let name = reader.name.clone();
-    let admit = move |room: &mut LiveRoom| room.present().admit_to(&name, &event_id);
+    let admit = move |room: &mut LiveRoom| room.present().require_access_to(&name, &event_id);
     room.run_as(reader.clone(), Priority::Bulk, admit).await?;
     let (state, chain) = whole(matrix, &room, event_id, reader).await?;
     let pieces = vec![
@@ -65,9 +65,10 @@ pub(super) async fn event_auth(
     Incoming(request, Signed { origin, .. }): Incoming<get_event_authorization::v1::Request>,
 ) -> Result<Response, MatrixError> {
     let event_id = event_id(&request.event_id)?;
-    let (room, turn) = (matrix.room(&request.room_id.as_str().into())?, large_turn(&matrix)?);
+    let (room, turn) =
+        (matrix.room(&request.room_id.as_str().into())?, large_reply_permit(&matrix)?);
     let walk = move |room: &mut LiveRoom| {
-        room.present().admit_to(&origin, &event_id)?;
+        room.present().require_access_to(&origin, &event_id)?;
         state_before(room, &event_id)?;
         Ok(room.auth_chain_of(&[event_id], |_| false))
     };

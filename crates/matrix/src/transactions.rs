@@ -16,14 +16,14 @@ use tokio::time::timeout;
 
 use super::Matrix;
 use super::wire::{MAX_PDUS, Transaction};
-use super::{Archive, MEMBER};
+use super::{MEMBER, RemoteHistory};
 
 const MAX_CHAIN_REQUESTS: usize = 16;
 
 /// What the sender is told about each event: nothing, or why it was dropped.
 type Results = BTreeMap<EventId, Result<(), MatrixError>>;
 
-/// A transaction is safe to repeat, so whatever may pass with time fails the whole of it.
+/// Takes in a transaction. It is safe to repeat, so any temporary error fails the whole of it.
 pub(super) async fn receive(
     State(matrix): State<Matrix>,
     request: Signed,
@@ -92,7 +92,7 @@ async fn take_in(
     }
     fetch_unknown_join(matrix, room, request, &events).await?;
     if !is_roomstate && !matrix.is_follower(room, origin) {
-        super::followers::enrol_follower(matrix, room, origin).await?;
+        super::followers::add_follower(matrix, room, origin).await?;
     }
     let outcomes = matrix
         .intake
@@ -103,7 +103,7 @@ async fn take_in(
     for (event, outcome) in
         events.iter().zip(outcomes.into_iter().map(|it| it.map_err(MatrixError::from)))
     {
-        // If too much waits, it is filling the gap that makes room.
+        // If too many events are waiting, fetching their ancestors is what frees the space.
         let outcome = final_outcome(outcome).inspect_err(|_| sync.ask_for_ancestors(origin))?;
         match outcome.as_ref().map(|saved| saved.inserted) {
             Ok(Some(Inserted::Waiting) | None) => sync.ask_for_ancestors(origin),
@@ -131,13 +131,13 @@ async fn fetch_unknown_join(
     let keep_unknown = move |room: &mut LiveRoom| {
         wanted.retain(|id| room.position(id).is_none() && !room.is_waiting(id));
         let is_stranger = !wanted.is_empty()
-            && room.require_caught_up().is_ok()
+            && room.require_serving().is_ok()
             && !room.present().is_in_room(&name)?;
         Ok(if is_stranger { wanted } else { Vec::new() })
     };
     let wanted = room.run_as(request.sender(), Priority::Live, keep_unknown).await?;
-    let archive = Archive { matrix, room, holder: origin };
-    let chain = timeout(wait, membership_chain(archive, wanted)).await.unwrap_or_default();
+    let history = RemoteHistory { matrix, room, holder: origin };
+    let chain = timeout(wait, membership_chain(history, wanted)).await.unwrap_or_default();
     if chain.is_empty() {
         return Ok(());
     }
@@ -155,11 +155,11 @@ async fn fetch_unknown_join(
 
 /// The membership events among these events and their auth chain, the oldest first, as far as a few
 /// requests bring them.
-async fn membership_chain(archive: Archive<'_>, wanted: Vec<EventId>) -> Vec<Pdu> {
+async fn membership_chain(history: RemoteHistory<'_>, wanted: Vec<EventId>) -> Vec<Pdu> {
     let (mut wanted, mut asked, mut chain) = (VecDeque::from(wanted), HashSet::new(), Vec::new());
     while let Some(id) = wanted.pop_front().filter(|_| asked.len() < MAX_CHAIN_REQUESTS) {
         if asked.insert(id) {
-            let copies = archive.event(id).await.unwrap_or_default().into_iter();
+            let copies = history.event(id).await.unwrap_or_default().into_iter();
             if let Some(event) =
                 copies.filter(|it| it.event_type() == MEMBER).find(|it| it.id() == id)
             {

@@ -77,7 +77,7 @@ pub(super) async fn ask<R: OutgoingRequest<PathBuilder = SinglePath>>(
         .map_err(|error| ClientError::BadResponse(error.to_string()))
 }
 
-/// The same request for our client, which signs it.
+/// Turns ruma's request into one for our client, which signs it.
 pub(super) fn prepare<R: OutgoingRequest<PathBuilder = SinglePath>>(
     client: &Client,
     server: &str,
@@ -112,7 +112,7 @@ pub(super) fn event_id(id: &ruma::EventId) -> Result<EventId, MatrixError> {
     id.as_str().parse().map_err(MatrixError::invalid_param)
 }
 
-/// The same for a list.
+/// Like [`event_id`], for a list.
 pub(super) fn event_ids(ids: &[ruma::OwnedEventId]) -> Result<Vec<EventId>, MatrixError> {
     ids.iter().map(|id| event_id(id)).collect()
 }

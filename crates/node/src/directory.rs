@@ -54,7 +54,7 @@ impl Directory {
         if room.create().id() != id {
             return Err(JobError::forbidden("the room held here has another create event"));
         }
-        self.intake.parked.bell.notify_one();
+        self.intake.parked.changed.notify_one();
         room.run_admitted(Priority::Live, 1, |_| Ok(())).await?;
         Ok(room)
     }

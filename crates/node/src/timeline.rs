@@ -133,7 +133,7 @@ fn after_event(
     after: Option<(EventId, u32)>,
     limit: usize,
 ) -> Result<Batch, JobError> {
-    room.require_caught_up()?;
+    room.require_serving()?;
     let wanted = after.and_then(|(id, _)| room.position(&id)).map(|position| position + 1);
     let start = wanted.unwrap_or(room.end().back(limit));
     let end = room.end().min(start + limit);
@@ -186,7 +186,7 @@ fn scroll_back(
     from: Option<Vec<Link>>,
     limit: usize,
 ) -> Result<(Vec<SealedEvent>, Vec<Link>), JobError> {
-    room.require_caught_up()?;
+    room.require_serving()?;
     let from = match from {
         Some(links) => links,
         None => {

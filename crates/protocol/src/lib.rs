@@ -10,6 +10,8 @@
 //! [`Timers`], and their random numbers from a [`Random`] that the driver has seeded.
 
 pub mod admission;
+pub mod allowance;
+pub mod queue;
 
 mod backoff;
 

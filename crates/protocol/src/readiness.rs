@@ -23,6 +23,21 @@ pub enum Need {
     AcceptedLoss,
 }
 
+/// What a server knows of its own copy of a room.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Situation {
+    /// The server has never had the room's history.
+    pub is_joining: bool,
+    /// The room has caught up since the server started.
+    pub is_caught_up: bool,
+    /// The disk is known to have lost something, and the room has not recovered since.
+    pub has_lost: bool,
+    /// The operator has restored a backup, and the room has not recovered since.
+    pub was_restored: bool,
+    /// The operator has accepted a loss for which silent replicas were being waited for.
+    pub has_accepted_loss: bool,
+}
+
 /// How the last sync with another server ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -113,6 +128,22 @@ fn has_quorum(replicas: &[Option<Outcome>], waited: Duration, timers: &Timers) -
         || (heard > 0 && waited >= timers.replica_majority)
 }
 
+impl Situation {
+    /// Why the room has to catch up, if it does. `earlier` is the need that it has had until now.
+    pub fn need(self, earlier: Option<Need>) -> Option<Need> {
+        // A loss that is gone although the room has not caught up was accepted by the operator.
+        let was_after_loss = earlier.is_some_and(|it| it.is_loss() || it == Need::AcceptedLoss);
+        match self {
+            Self { is_joining: true, .. } => Some(Need::History),
+            Self { has_lost: true, .. } => Some(Need::Loss),
+            Self { was_restored: true, .. } => Some(Need::Restore),
+            Self { is_caught_up: true, .. } => None,
+            _ if was_after_loss || self.has_accepted_loss => Some(Need::AcceptedLoss),
+            _ => Some(Need::Restart),
+        }
+    }
+}
+
 impl Need {
     /// Whether the disk is known to lack events that it once had.
     pub fn is_loss(self) -> bool {
@@ -136,6 +167,26 @@ impl Outcome {
 mod tests {
     use super::Need::*;
     use super::*;
+
+    #[test]
+    fn a_known_loss_outweighs_having_caught_up_until_the_operator_accepts_it() {
+        let started = Situation::default();
+        let current = Situation { is_caught_up: true, ..started };
+        for (situation, earlier, need) in [
+            (started, None, Some(Restart)),
+            (started, Some(Restart), Some(Restart)),
+            (current, Some(Loss), None),
+            (Situation { is_joining: true, has_lost: true, ..started }, None, Some(History)),
+            (Situation { has_lost: true, was_restored: true, ..current }, None, Some(Loss)),
+            (Situation { was_restored: true, ..current }, None, Some(Restore)),
+            (Situation { has_accepted_loss: true, ..started }, None, Some(AcceptedLoss)),
+            (started, Some(Loss), Some(AcceptedLoss)),
+            (started, Some(Restore), Some(AcceptedLoss)),
+            (started, Some(AcceptedLoss), Some(AcceptedLoss)),
+        ] {
+            assert_eq!(situation.need(earlier), need, "{situation:?} after {earlier:?}");
+        }
+    }
 
     /// One letter for each server: `C` is up to date and caught up, `u` is up to date with one that
     /// is catching up, `>` is ahead, `-` is absent, `x` refuses, `~` is undecided, `!` is unhelpful,

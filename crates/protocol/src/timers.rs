@@ -63,7 +63,8 @@ timers! {
     // Admission and budgets.
     /// A sender may use this much of its future budget at once, which is enough for a heal's backlog.
     budget_burst: Duration = secs(60),
-    /// The same for transfers of whole states and histories. The largest room is read once without a pause.
+    /// A sender may use this much of its budget for whole states and histories at once. The largest
+    /// room is read once without a pause.
     bulk_budget_burst: Duration = secs(900),
     /// About how long the merge of a partition's two sides takes in a large room. A request that
     /// needs it is told to come back then.
@@ -144,18 +145,21 @@ timers! {
     /// A large transfer that brings nothing for this long loses its lease. Its first events take
     /// a dozen round trips to come.
     transfer_stall: Duration = secs(5),
-    /// The same for a transfer in the background, which stands still whenever the machine is busy.
+    /// A transfer in the background keeps its lease for this long, because it stands still whenever
+    /// the machine is busy.
     background_transfer_stall: Duration = secs(60),
     /// After this long another server may lead a pull, so a slow one does not set the pace.
     transfer_turn: Duration = secs(20),
-    /// The same in the background, where nobody waits and fewer changes of leader save work.
+    /// In the background a leader's turn lasts this long, because nobody waits and fewer changes of
+    /// leader save work.
     background_transfer_turn: Duration = secs(60),
     /// A pull holds its room for this long at a time, so that joins get their turn.
     transfer_slice: Duration = millis(20),
     /// A backlog waits this long for joins and live events between two of its jobs. It must be in
     /// before its first ban is due, or every resident merges a half of its own.
     live_turn: Duration = millis(12),
-    /// The same in the background, where longer slices mean fewer commits.
+    /// In the background a pull holds its room for this long at a time, because longer slices mean
+    /// fewer commits.
     background_transfer_slice: Duration = secs(1),
     /// On a slow disk a slice lasts as long as a commit, for which a join waits anyway, up to this.
     longest_slice: Duration = millis(200),
@@ -188,7 +192,8 @@ timers! {
     copy_hedge: Duration = millis(50),
     /// A copy waits this long for ancestors that gossip is probably bringing, before they are pulled.
     copy_overtaken: Duration = millis(100),
-    /// Then it waits this long for that pull, which leaves its sender time to ask another replica.
+    /// A copy waits this long for the pull of its ancestors, which leaves its sender time to ask
+    /// another replica.
     copy_pull: Duration = secs(3),
     /// A replica that has failed is the last to be asked for copies for this long.
     replica_failure_memory: Duration = secs(30),
@@ -200,8 +205,8 @@ timers! {
     replica_grace: Duration = secs(10),
     /// After this long, one replica's answer ends a restart even if most of the others are silent.
     replica_majority: Duration = secs(600),
-    /// A restarted server without replicas waits this long for a word from a room's other servers,
-    /// before it witnesses there. They may all have vanished, so it cannot wait for ever.
+    /// A restarted server without replicas waits this long for an answer from a room's other
+    /// servers, before it witnesses there. They may all have vanished, so it cannot wait for ever.
     consult_residents: Duration = secs(30),
 
     // The verified join.
@@ -214,12 +219,13 @@ timers! {
     join_deadline: Duration = secs(30),
     /// Once most contacts have said that the user may not join, the others get this long.
     wait_after_refusal: Duration = secs(2),
-    /// By now even the furthest contact has had its two round trips, so other residents may help.
+    /// After this long even the furthest contact has had its two round trips, so the join is sent
+    /// to other residents too.
     contact_overdue: Duration = millis(550),
     /// If the only contact is a needed witness, it gets this long to name another resident.
     wait_for_helper: Duration = secs(2),
-    /// A join event that the witnesses or the contacts have not confirmed by now may be on parents
-    /// that they lack, so a second template is sought.
+    /// A join event that the witnesses or the contacts have not confirmed within this time may be
+    /// on parents that they lack, so a second template is sought.
     join_doubt: Duration = millis(300),
     /// The pauses between two rounds of asking for a second template.
     template_rounds: RangeInclusive<Duration> = millis(300)..=secs(4),
@@ -233,7 +239,7 @@ timers! {
     wait_for_fresher: Duration = millis(1800),
     /// Two join events that no resident has welcomed for this long give way to a third.
     third_join_patience: Duration = secs(15),
-    /// If too few witnesses have vouched by now, the whole history is checked instead.
+    /// If too few witnesses have vouched within this time, the whole history is checked instead.
     history_after: Duration = secs(15),
     /// The first history is checked alone for this long, and `history_per_event` for each event.
     history_head_start: Duration = secs(1),
@@ -248,7 +254,7 @@ timers! {
     /// A resident asks the witnesses that its newcomers name this often. Their signatures count for
     /// `stale_join`, so this is how much of that time is gone when a witness goes down.
     kept_statements_round: Duration = secs(5),
-    /// A witness that has not answered that question by now is taken to be down.
+    /// A witness that has not answered that question within this time is taken to be down.
     kept_statements_timeout: Duration = secs(2),
     /// A resident stops asking a witness that no newcomer has named for this long.
     witness_interest: Duration = secs(60),
@@ -271,7 +277,8 @@ timers! {
     state_chunk: Duration = secs(6),
     /// How long a resident that lacks the join is left alone, while gossip brings it.
     state_chunk_pause: Duration = millis(500),
-    /// If it still lacks the join after this long, the sender kept it to itself, and we hand it over.
+    /// If a resident still lacks the join after this long, our contact has not passed it on, so we
+    /// send it ourselves.
     join_withheld: Duration = secs(3),
     /// The state's file is synced this often, so that little is left to wait for at the end.
     state_file_sync: Duration = secs(1),
@@ -297,9 +304,11 @@ timers! {
     parents_snapshot: Duration = secs(1),
     /// A question waits this long for events that are still on their way to the witness.
     witness_patience: Duration = secs(3),
-    /// The least pauses between two looks for those events. In a heal the room changes all the time.
+    /// A waiting question is tried again no more often than these pauses allow. In a heal the room
+    /// changes all the time.
     witness_looks: RangeInclusive<Duration> = millis(10)..=millis(160),
-    /// Events that gossip has not brought by now are pulled from the server that the asker names.
+    /// Events that gossip has not brought within this time are pulled from the server that the
+    /// asker names.
     witness_pull: Duration = millis(300),
     /// After a question that costs a large merge, a witness takes no other such for this long.
     rest_after_ancient_question: Duration = secs(20),
@@ -320,20 +329,23 @@ timers! {
     // The feed to members.
     /// A resident asks its members' witnesses about new heads no more often than this.
     feed_round: Duration = secs(1),
-    /// It asks this often when nothing happens, so that its members never become stale.
+    /// A resident asks those witnesses this often when nothing happens, so that its members never
+    /// become stale.
     feed_idle_round: Duration = millis(2500),
-    /// It asks other witnesses in place of those that have not signed this long into a round.
+    /// A resident asks other witnesses in place of those that have not signed this long into a
+    /// round.
     feed_hedge: Duration = millis(450),
-    /// It leaves a witness that has failed to sign alone for these pauses.
+    /// A resident leaves a witness that has failed to sign alone for these pauses.
     feed_witness_retry: RangeInclusive<Duration> = secs(1)..=secs(4),
-    /// It sends something this often, so that its members can tell silence from a quiet room.
+    /// A resident sends something on each feed this often, so that its members can tell silence
+    /// from a quiet room.
     feed_heartbeat: Duration = millis(300),
     /// A member looks for another feeder when it has heard nothing for this long.
     feed_silence: Duration = secs(1),
     /// After an update with new heads the next is due a round later. A member tries a second feed
     /// when that has not come in this time, long before it would be stale.
     feed_overdue: Duration = millis(1800),
-    /// A new feed gets this long for its first word, which takes a new connection.
+    /// A new feed gets this long for its first message, which takes a new connection.
     feed_opening: Duration = millis(1500),
     /// A new feed gets this long for its first proof, which waits for the next round.
     feed_trial: Duration = secs(3),
@@ -350,8 +362,9 @@ timers! {
     member_read_only: Duration = secs(30),
     /// A member's request goes to the next resident as well when one has not answered in this time.
     member_hedge: Duration = millis(600),
-    /// The same for a page that fills a gap. It is large, and after a heal every resident is busy
-    /// with them, so asking the next one sooner would only multiply that load.
+    /// A request for a page that fills a gap goes to the next resident after this long. Such a page
+    /// is large, and after a heal every resident is busy with them, so asking the next one sooner
+    /// would only multiply that load.
     member_gap_hedge: Duration = secs(2),
     /// A member gives up on a user's request after this long.
     member_patience: Duration = secs(10),
@@ -363,7 +376,8 @@ timers! {
     /// How long a member waits for a resident's template for another server. Synapse waits a minute,
     /// in which every resident that the member knows can be tried.
     relayed_template: Duration = secs(3),
-    /// The same for the signed event. The answer to a join can be the room's whole state.
+    /// How long a member waits for a resident to take another server's signed membership event. The
+    /// answer to a join can be the room's whole state.
     relayed_change: Duration = secs(30),
 
     // Our own users' requests.
@@ -403,7 +417,8 @@ timers! {
     matrix_send_join: Duration = secs(120),
     /// Our user waits this long for the invited server to sign an invite.
     matrix_invite: Duration = secs(30),
-    /// An idle sender of transactions looks at the room this often, in case it has missed the bell.
+    /// A task that sends transactions is woken for this server's own events. After other events it
+    /// looks at the room within this time, which is how it finds that its destination has left.
     outbox_idle: Duration = secs(30),
     /// A transaction that is not answered in this time is sent again.
     matrix_transaction: Duration = secs(60),

@@ -129,7 +129,7 @@ fn start_tasks(server: &Arc<Server>) {
         roomstate_node::key_exchange::complete_documents(keys.clone(), room)
     });
     let convictions = server.witnessing.convictions().clone();
-    let is_convicted = move |name: &str| convictions.names(name);
+    let is_convicted = move |name: &str| convictions.is_convicted(name);
     server.spawn(roomstate_node::intake::keep_evicting(server.rooms.clone(), is_convicted));
     server.rooms.for_each_room(roomstate_node::rooms::keep_resuming);
     let author = server.author().clone();

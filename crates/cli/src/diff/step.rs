@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use roomstate_certificate::{At, Checkpoint, Link, Trust, verify};
 use roomstate_event::{EventId, Keys, RoomId, RoomVersion};
-use roomstate_node::sync::room_path;
+use roomstate_node::room_path;
 use serde_json::Value;
 
 use crate::api::Api;

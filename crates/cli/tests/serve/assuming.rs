@@ -24,8 +24,8 @@ fn an_assumed_state_survives_a_crash_stays_here_and_gives_way() {
 
     let (node, peer) = (node(), node());
     let (names, at) = ([node.name.clone(), peer.name.clone()], merge.id().to_string());
-    let mut node = node.with("--peer", &names[1]).started();
-    let peer = peer.with("--peer", &names[0]).started();
+    let mut node = node.with("--replica", &names[1]).started();
+    let peer = peer.with("--replica", &names[0]).started();
     [&node, &peer].into_iter().for_each(Node::wait_until_ready);
     node.save(&Vec::from_iter(events.iter().filter(|&event| event != topic).cloned()));
     let public = |node: &Node| {

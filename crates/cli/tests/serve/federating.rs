@@ -17,7 +17,7 @@ pub fn federation(size: usize, keys: &Keys, lists: impl Fn(usize, usize) -> bool
     let names: Vec<_> = nodes.iter().map(|node| node.name.clone()).collect();
     let introduce = |(own, node): (usize, Node)| {
         let peers = (0..size).filter(|&other| other != own && lists(own, other));
-        peers.fold(node, |node, other| node.with("--peer", &names[other]))
+        peers.fold(node, |node, other| node.with("--replica", &names[other]))
     };
     nodes.into_iter().enumerate().map(introduce).collect()
 }

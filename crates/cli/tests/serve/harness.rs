@@ -51,8 +51,8 @@ impl Node {
     /// Two running servers, each the other's replica.
     pub fn replicas() -> [Self; 2] {
         let (first, second) = (Self::new(), Self::new());
-        let first = first.with("--peer", &second.name).started();
-        let second = second.with("--peer", &first.name).started();
+        let first = first.with("--replica", &second.name).started();
+        let second = second.with("--replica", &first.name).started();
         [first, second].map(|node| {
             node.wait_until_ready();
             node

@@ -73,8 +73,8 @@ fn an_invite_is_kept_across_a_restart_until_it_is_declined_withdrawn_or_accepted
 #[test]
 fn a_restricted_join_is_verified_on_witnesses_and_only_for_members_of_the_named_room() {
     let (host, witness) = (Node::new(), Node::new());
-    let host = host.with("--peer", &witness.name).started();
-    let witness = witness.with("--peer", &host.name).started();
+    let host = host.with("--replica", &witness.name).started();
+    let witness = witness.with("--replica", &host.name).started();
     [&host, &witness].into_iter().for_each(Node::wait_until_ready);
     let (lobby, room) = &restricted_room(&host);
     let node = Node::new().with("--witness", &witness.name).started();

@@ -19,7 +19,7 @@ impl Federation {
         let names: Vec<_> = residents.iter().map(|node| node.name.clone()).collect();
         for node in &mut residents {
             let peers = names.iter().filter(|name| **name != node.name);
-            node.arguments.extend(peers.flat_map(|name| ["--peer".into(), name.clone()]));
+            node.arguments.extend(peers.flat_map(|name| ["--replica".into(), name.clone()]));
             node.start();
         }
         eventually(|| residents.iter().all(|node| node.get("/ready").status == 200));

@@ -114,8 +114,8 @@ fn overload_refuses_with_a_hint_and_loses_nothing() {
 fn a_server_that_lost_its_key_with_its_data_waits_for_a_notary() {
     let (node, peer) = (Node::new(), Node::new());
     let node = node.with("--set", "federation.borrow_keys=false");
-    let mut node = node.with("--peer", &peer.name).started();
-    let peer = peer.with("--peer", &node.name).started();
+    let mut node = node.with("--replica", &peer.name).started();
+    let peer = peer.with("--replica", &node.name).started();
     eventually(|| node.get("/ready").status == 200);
     let current = room_path(
         &node.create_room(json!({"creator": node.user("alice"), "notaries": []})),

@@ -102,8 +102,8 @@ fn notes_replace_signatures_and_come_back_with_a_wiped_servers_events() {
     let (origin, mirror) = (Node::new(), Node::new());
     let key_file = origin.path("signing.key");
     let origin = origin.with("--signing-key", key_file.to_str().unwrap());
-    let mut origin = origin.with("--peer", &mirror.name).started();
-    let mirror = mirror.with("--peer", &origin.name).started();
+    let mut origin = origin.with("--replica", &mirror.name).started();
+    let mirror = mirror.with("--replica", &origin.name).started();
     eventually(|| origin.get("/ready").status == 200);
     let room = origin.create_room(json!({"creator": origin.user("alice")}));
     for user in 0..100 {

@@ -210,8 +210,8 @@ fn an_export_can_be_imported_offline_or_online() {
 fn with_a_peer_an_acknowledgement_needs_its_copy() {
     let room = hostile::room(9, RoomVersion::V12);
     let (first, second) = (Node::new().with_keys(&room.keys), Node::new().with_keys(&room.keys));
-    let mut first = first.with("--peer", &second.name).started();
-    let mut second = second.with("--peer", &first.name);
+    let mut first = first.with("--replica", &second.name).started();
+    let mut second = second.with("--replica", &first.name);
     first.try_save(&room.pdus).unwrap().assert_error(429, "M_LIMIT_EXCEEDED");
 
     second.start();
@@ -229,7 +229,7 @@ fn with_a_peer_an_acknowledgement_needs_its_copy() {
 fn a_stranger_can_leave_no_copies_and_cannot_start_a_room() {
     let keys = hostile::room_of(0).keys;
     let host = Node::new().with_keys(&keys).started();
-    let stranger = Node::new().with_keys(&keys).with("--peer", &host.name).started();
+    let stranger = Node::new().with_keys(&keys).with("--replica", &host.name).started();
     let status =
         |seed| stranger.try_save(&hostile::room(seed, RoomVersion::V12).pdus).unwrap().status;
     assert!((0..60).all(|seed| status(seed) == 429));
@@ -242,8 +242,8 @@ fn a_stranger_can_leave_no_copies_and_cannot_start_a_room() {
 fn a_destroyed_room_is_refused_until_it_is_back_from_a_peer() {
     let room = hostile::room(10, RoomVersion::V11);
     let (first, second) = (Node::new().with_keys(&room.keys), Node::new().with_keys(&room.keys));
-    let mut first = first.with("--peer", &second.name).started();
-    let second = second.with("--peer", &first.name).started();
+    let mut first = first.with("--replica", &second.name).started();
+    let second = second.with("--replica", &first.name).started();
     eventually(|| first.try_save(&room.pdus).unwrap().status == 200);
     first.signal("TERM");
     first.exit_status();

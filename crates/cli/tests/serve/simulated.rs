@@ -198,7 +198,7 @@ fn what_a_mirror_has_lost_stays_with_a_member_until_that_lists_the_mirror() {
     assert_ne!(mirror.get(&current).ids("heads"), member.get(&current).ids("heads"));
 
     member.kill();
-    let _member = member.with("--peer", &mirror.name).started();
+    let _member = member.with("--replica", &mirror.name).started();
     eventually(|| [&mirror, &peer].iter().all(|node| node.state_at(&event).status == 200));
 }
 

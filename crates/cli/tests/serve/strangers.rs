@@ -350,13 +350,13 @@ fn peers_that_stall_or_forge_cost_only_time() {
     let asked = ways.map(|_| Arc::<Mutex<usize>>::default());
     let liars = [0, 1].map(|index| liar(&room.events, ways[index], asked[index].clone()));
     let (node, honest) = (Node::new().with_keys(&keys), Node::new().with_keys(&keys));
-    let node = liars.iter().fold(node, |node, liar| node.with("--peer", &liar.name));
-    let node = node.with("--peer", &honest.name).started();
+    let node = liars.iter().fold(node, |node, liar| node.with("--replica", &liar.name));
+    let node = node.with("--replica", &honest.name).started();
     eventually(|| asked.iter().all(|asked| *asked.lock().unwrap() > 0));
     assert_eq!(crate::federating::resolved(&node), 1);
     assert_eq!(node.get("/ready").status, 503);
 
-    let honest = honest.with("--peer", &node.name).with("--set", "copies=0").started();
+    let honest = honest.with("--replica", &node.name).with("--set", "copies=0").started();
     import(&honest, &room.events);
     assert_converge(&[node], &room.events);
 }

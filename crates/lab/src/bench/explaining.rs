@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use roomstate_event::{EventId, Pdu};
 use roomstate_explain::Explanation;
-use roomstate_node::sync::room_path;
+use roomstate_node::room_path;
 use roomstate_sandbox::loopback::agent;
 use roomstate_testkit::generate::Partition;
 use serde_json::{Value, json};
@@ -68,7 +68,7 @@ pub fn run(harbor: &Harbor, report: &mut Report) -> Result<()> {
 fn explain(harbor: &Harbor, events: &[Pdu], server: &Server, report: &mut Report) -> Result<()> {
     let partition = harbor.manifest.partition.as_ref().context("the room has no partition")?;
     let ask = |query: &str| -> Result<Explanation> {
-        let path = room_path(&harbor.manifest.room_id.as_str().into(), &format!("explain?{query}"));
+        let path = room_path(harbor.manifest.room_id.as_str(), &format!("explain?{query}"));
         Ok(serde_json::from_str(&server.get(&path)?)?)
     };
     let heal = first_heal(partition, events).context("the sides never meet")?;
@@ -84,8 +84,7 @@ fn explain(harbor: &Harbor, events: &[Pdu], server: &Server, report: &mut Report
         ("a head with an ancient event", format!("heads={ancient},{head}")),
     ];
     // What a join would wait for: the room's thread, and the server's one core.
-    let probe =
-        room_path(&harbor.manifest.room_id.as_str().into(), &format!("state/{head}?inline=false"));
+    let probe = room_path(harbor.manifest.room_id.as_str(), &format!("state/{head}?inline=false"));
     for (name, query) in questions {
         let (began, mut waits) = (Instant::now(), Vec::new());
         let (explanation, took) = thread::scope(|scope| {

@@ -8,7 +8,7 @@ use rand::seq::index::sample;
 use roomstate_event::EventId;
 use roomstate_protocol::readiness::Outcome;
 use roomstate_protocol::sync::pull::{Answer, Ending, Fetched, NEARBY, Pull, Step};
-use roomstate_protocol::sync::wire::{Heads, MAX_HEADS, SHARED_CONTACTS, Tally};
+use roomstate_protocol::sync::wire::{Heads, LogSummary, MAX_HEADS, SHARED_CONTACTS};
 use roomstate_protocol::sync::{Action, Input, Report, Request, chunk};
 use roomstate_room::Position;
 
@@ -112,7 +112,7 @@ impl Syncing {
         Heads {
             heads: events.ids(log.extremities.iter().rev().take(MAX_HEADS).map(|&it| log.at(it))),
             has_more_heads: log.extremities.len() > MAX_HEADS,
-            log: Tally { length: log.len(), ..Tally::default() },
+            log: LogSummary { length: log.len(), ..LogSummary::default() },
             contacts: world.recommended(leader, SHARED_CONTACTS),
             amid_backlog: room.with_parents(&events, |parents, _| parents.is_amid_backlog(now)),
             caught_up: true,
@@ -130,7 +130,7 @@ impl Syncing {
                     if lists_all && lacking.is_empty() {
                         lacking = self.lacking(self.list_extremities(leader).await?);
                     }
-                    Answer::Compared { lacking, ours: Tally::default() }
+                    Answer::Compared { lacking, ours: LogSummary::default() }
                 }
                 Step::RequestTransfer => Answer::Granted(self.request_transfer(leader)),
                 Step::Sample { part, step } => {

@@ -1,6 +1,6 @@
 //! Dummy events, which merge far branches where no user's event does.
 //!
-//! Synapse sends them too, when a room has too many forward extremities. Here they serve twice.
+//! Synapse sends them too, when a room has too many forward extremities. Here they have two uses.
 //! Merging an ancient branch costs every server about as much as the whole room, so no user's event
 //! does that. And in a large room, feeds and templates leave all far branches to events.
 
@@ -15,7 +15,8 @@ use super::{Author, sign_and_admit, uncertified};
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 
 const DUMMY_EVENT: &str = "org.matrix.dummy_event";
-/// Of our users in the room. Most likely all of them may send it, or none.
+/// How many of our users in the room are tried as the sender. Most likely all of them may send it,
+/// or none.
 const SENDERS_TRIED: usize = 8;
 
 impl Author {

@@ -191,7 +191,8 @@ impl Author {
     }
 }
 
-/// The event and its transaction are committed together.
+/// Saves the event for a draft, unless an earlier request has. The event and its transaction are
+/// committed together.
 fn save_once(
     room: &mut LiveRoom,
     draft: Draft,
@@ -225,7 +226,7 @@ fn sign_and_admit(room: &mut LiveRoom, unsigned: Pdu, key: &SigningKey) -> Resul
 /// The state event of an earlier request for the same change, if that is still in force.
 pub fn already_sent(room: &mut LiveRoom, draft: &Draft) -> Result<Option<Pdu>, JobError> {
     let Some(state_key) = &draft.state_key else { return Ok(None) };
-    room.require_caught_up()?;
+    room.require_serving()?;
     let state = room.present().state()?;
     let Some(id) = room.get(state, &draft.event_type, state_key) else { return Ok(None) };
     let content = json::canonical(draft.content.as_bytes());
@@ -238,7 +239,8 @@ pub fn already_sent(room: &mut LiveRoom, draft: &Draft) -> Result<Option<Pdu>, J
     Ok((is_same && stands).then_some(event))
 }
 
-/// We make no event that the room's other servers could not admit.
+/// The error for a key that the room's notaries have not signed. We make no event that the room's
+/// other servers could not admit.
 fn uncertified(error: crate::keys::Unverified) -> JobError {
     JobError::unavailable(error)
 }

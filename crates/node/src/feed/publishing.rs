@@ -349,7 +349,7 @@ fn pack_for_each(
     let (mut all, mut shared) = (Vec::new(), None);
     let is_shared = !room.present().was_ever_hidden()?;
     for reader in readers {
-        if let Err(error) = room.present().admit(&reader.name) {
+        if let Err(error) = room.present().require_full_access(&reader.name) {
             all.push(if error.retry_after().is_some() { Packed::Nothing } else { Packed::Refused });
         } else if let Some(packed) = &shared {
             all.push(Packed::clone(packed));

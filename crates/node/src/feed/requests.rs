@@ -60,8 +60,8 @@ pub(super) async fn feed(
     witnesses.remove(feeds.client.signing_key().server());
     let reader = sender.name.clone();
     let those_in_room = move |room: &mut LiveRoom| {
-        room.present().admit(&reader)?;
-        room.require_caught_up()?;
+        room.present().require_full_access(&reader)?;
+        room.require_serving()?;
         witnesses.retain(|name| {
             room.context.is_replica(name)
                 || room.present().check_acl(name).is_ok()
@@ -239,7 +239,7 @@ fn admit_all(
     events: Vec<Verified>,
     relay: &dyn MatrixRelay,
 ) -> Result<Receipt, JobError> {
-    room.require_caught_up()?;
+    room.require_serving()?;
     let mut delivery = Delivery::in_order(Source::Pushed(sender));
     let mut receipt = Receipt { saved: 0, refusal: None };
     for event in events {

@@ -1,4 +1,4 @@
-//! Making room among the key documents. Servers are free to make, and each request from a new one
+//! Making room among the key documents. Server names cost nothing, and each request from a new one
 //! leaves a document here. Those that no event needs go again.
 
 use std::collections::BTreeSet;

@@ -200,25 +200,25 @@ impl Intake {
         (screened, opened): (Vec<Screened>, bool),
     ) -> Result<Outcomes, JobError> {
         let delivery = || Delivery::new(source.clone());
-        let (mut outcomes, mut wanting) = insert(delivery, priority, screened).await?;
+        let (mut outcomes, mut to_park) = insert(delivery, priority, screened).await?;
         if self.remote_server(&source).is_some() {
             let mut admissible = Vec::new();
-            for (index, it) in wanting {
+            for (index, it) in to_park {
                 match self.check_unverified(delivery(), priority, &it.event).await {
                     Ok(()) => admissible.push((index, it)),
                     Err(error) => outcomes[index] = Err(error),
                 }
             }
-            wanting = admissible;
+            to_park = admissible;
         }
-        if !wanting.is_empty() {
+        if !to_park.is_empty() {
             let (intake, indices) =
-                (self.clone(), wanting.iter().map(|it| it.0).collect::<Vec<_>>());
-            let wanting =
-                wanting.into_iter().map(|(index, it)| (it, events[index].json())).collect();
+                (self.clone(), to_park.iter().map(|it| it.0).collect::<Vec<_>>());
+            let to_park =
+                to_park.into_iter().map(|(index, it)| (it, events[index].json())).collect();
             let stranger = self.remote_server(&source);
             let parked =
-                errors::blocking_job(move || intake.parked.park(&source, stranger, wanting));
+                errors::blocking_job(move || intake.parked.park(&source, stranger, to_park));
             indices.into_iter().zip(parked.await?).for_each(|(index, it)| outcomes[index] = it);
         }
         if opened {
@@ -269,14 +269,14 @@ async fn insert(
     priority: Priority,
     screened: Vec<Screened>,
 ) -> Result<(Outcomes, Vec<(usize, ParkedEvent)>), JobError> {
-    let (mut outcomes, mut wanting) = (Outcomes::new(), Vec::new());
+    let (mut outcomes, mut to_park) = (Outcomes::new(), Vec::new());
     let mut by_room = BTreeMap::<String, (RoomHandle, Ready)>::new();
     for (index, screened) in screened.into_iter().enumerate() {
         outcomes.push(match screened {
             Screened::Refused(error) => Err(error),
-            Screened::ParkedEvent(it) => {
+            Screened::Park(it) => {
                 let id = it.event.id();
-                wanting.push((index, it));
+                to_park.push((index, it));
                 Ok(Saved { id, inserted: None })
             }
             Screened::Ready(room, event) => {
@@ -304,7 +304,7 @@ async fn insert(
             (Err(_), Ok(_)) => {}
         }
     }
-    Ok((outcomes, wanting))
+    Ok((outcomes, to_park))
 }
 
 /// Offers events to a room in their order, in as many short jobs as that takes. Joins and other

@@ -56,10 +56,10 @@ pub struct Parked {
     index: Mutex<Index>,
     /// The keys that events await, by the server that delivered them. The operator is `None`.
     searches: Mutex<Searches<Option<ServerName>, (RoomId, MissingKey)>>,
-    /// Rung whenever something is parked.
-    pub bell: Notify,
-    /// Rung when a key may be wanted that was not wanted before.
-    key_bell: Notify,
+    /// Notified whenever an event is parked, or a room is added.
+    pub changed: Notify,
+    /// Notified when a key may be wanted that was not wanted before.
+    key_wanted: Notify,
 }
 
 #[derive(Default)]
@@ -111,15 +111,15 @@ impl Parked {
                     split(stored).and_then(|(line, _)| serde_json::from_slice::<Entry>(line).ok());
                 if let (Ok(name), Some(entry)) = (name.try_into(), entry) {
                     if let Some(stranger) = &entry.stranger {
-                        context.allowance.charge(stranger, entry.bytes, Entitlement::Saved);
+                        context.allowance.lock().charge(stranger, entry.bytes, Entitlement::Saved);
                     }
                     index.insert(name, entry);
                 }
             })
         })?;
         let searches = Mutex::new(Searches::new(Random::from_rng(&mut rand::rng())));
-        let (index, bell, key_bell) = (Mutex::new(index), Notify::new(), Notify::new());
-        let parked = Self { context, rooms, index, searches, bell, key_bell };
+        let (index, changed, key_wanted) = (Mutex::new(index), Notify::new(), Notify::new());
+        let parked = Self { context, rooms, index, searches, changed, key_wanted };
         parked.index.lock().entries.values().for_each(|entry| parked.want_key_of(entry));
         Ok(parked)
     }
@@ -164,14 +164,14 @@ impl Parked {
             }
             Ok(outcomes)
         });
-        self.bell.notify_one();
+        self.changed.notify_one();
         outcomes
     }
 
     fn charge(&self, index: &Index, entry: &Entry) -> bool {
         match &entry.stranger {
             Some(stranger) => {
-                self.context.allowance.charge(stranger, entry.bytes, Entitlement::Unknown)
+                self.context.allowance.lock().charge(stranger, entry.bytes, Entitlement::Unknown)
             }
             None => {
                 index.trusted_bytes + entry.bytes <= self.context.settings.limits.parked_mib << 20
@@ -181,7 +181,7 @@ impl Parked {
 
     fn forget(&self, index: &mut Index, name: &Name) {
         if let Some(Entry { stranger: Some(stranger), bytes, .. }) = index.remove(name) {
-            self.context.allowance.refund(&stranger, bytes);
+            self.context.allowance.lock().refund(&stranger, bytes);
         }
     }
 
@@ -232,7 +232,7 @@ impl Parked {
             };
             tokio::select! {
                 Some(()) = running.next() => {}
-                () = self.key_bell.notified() => {}
+                () = self.key_wanted.notified() => {}
                 () = sleep_until(timeout) => {}
                 // The room's notaries may have what our own sources did not.
                 Some(_) = new_rooms.recv() => self.searches.lock().hurry(),
@@ -261,7 +261,7 @@ impl Parked {
         if let Awaits::Key(key) = &entry.awaits {
             let sender = entry.source.sender().map(|sender| sender.name.clone());
             self.searches.lock().want(sender, (entry.room_id.clone(), key.clone()));
-            self.key_bell.notify_one();
+            self.key_wanted.notify_one();
         }
     }
 

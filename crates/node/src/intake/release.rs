@@ -20,12 +20,12 @@ impl Intake {
             let events = events.into_iter().map(Incoming::Json).collect();
             let (screened, _) = self.screen(&source, Priority::Bulk, events).await?;
             let delivery = || Delivery::parked(source.clone());
-            let (_, wanting) = super::insert(delivery, Priority::Bulk, screened).await?;
+            let (_, to_park) = super::insert(delivery, Priority::Bulk, screened).await?;
 
             let mut done: Vec<_> = names.into_iter().map(Some).collect();
-            for (index, wanting) in wanting {
+            for (index, to_park) in to_park {
                 // What still awaits the very thing that has come would be released for ever.
-                done[index].take_if(|name| self.parked.now_awaits(*name, wanting.awaits));
+                done[index].take_if(|name| self.parked.now_awaits(*name, to_park.awaits));
             }
             let (intake, done) = (self.clone(), Vec::from_iter(done.into_iter().flatten()));
             errors::blocking_job(move || intake.parked.remove(&done)).await?;
@@ -52,7 +52,7 @@ impl Intake {
             backoff.reset();
             tokio::select! {
                 // What an event awaits can arrive between its screening and its parking.
-                () = self.parked.bell.notified() => {}
+                () = self.parked.changed.notified() => {}
                 () = keys.next() => {}
             }
         }

@@ -15,7 +15,7 @@ const EVENTS_PER_THREAD: usize = 128;
 
 pub(super) enum Screened {
     Ready(RoomHandle, Verified),
-    ParkedEvent(ParkedEvent),
+    Park(ParkedEvent),
     Refused(JobError),
 }
 
@@ -63,7 +63,7 @@ impl Intake {
     fn start_rooms(&self, source: &Source, candidates: &[Incoming]) -> Result<bool, JobError> {
         let mut opened = false;
         for candidate in candidates {
-            if let Screened::ParkedEvent(ParkedEvent { event, awaits: Awaits::Room(_) }) =
+            if let Screened::Park(ParkedEvent { event, awaits: Awaits::Room(_) }) =
                 self.screen_one(source, candidate, Priority::Bulk)?
                 && crate::rooms::can_start_room(&event)
             {
@@ -126,7 +126,7 @@ impl Intake {
                 _ => return Ok(Screened::Refused(error.into())),
             },
         };
-        Ok(Screened::ParkedEvent(ParkedEvent { event, awaits }))
+        Ok(Screened::Park(ParkedEvent { event, awaits }))
     }
 
     /// Without its room, an event may be of any version from 6 to 11. For most events all give the

@@ -13,6 +13,7 @@ use roomstate_protocol::join::{
 };
 
 use crate::keys::{RoomKeys, Unverified};
+use crate::room_path;
 
 /// The field of a resident's 503 that names an event which the join cites and the resident lacks.
 pub(crate) const MISSING: &str = "missing";
@@ -41,8 +42,9 @@ pub(crate) async fn send_join(
     welcome_in(join_request(client, resident, join).send().await).await
 }
 
-/// The same for a room whose keys we know. If the resident cannot have our key signed, as when it is
-/// cut off from the room's notaries, we ask them ourselves and try once more with their signature.
+/// Like [`send_join`], for a room whose keys we know. If the resident cannot have our key signed,
+/// as when it is cut off from the room's notaries, we ask them ourselves and try once more with
+/// their signature.
 pub(super) async fn send_join_certifying(
     client: &Client,
     resident: &str,
@@ -75,7 +77,7 @@ pub(super) async fn check_signer(
 }
 
 fn join_request(client: &Client, resident: &str, join: &Pdu) -> Request {
-    let path = format!("/_roomstate/v1/rooms/{}/join", escape(join.room_id()));
+    let path = room_path(join.room_id(), "join");
     let request = client.put(resident, path).lane(Lane::Join).bytes(join.to_json());
     request.timeout(Timers::DEFAULT.join_request).max_response_bytes(MAX_WELCOME_BYTES)
 }

@@ -18,9 +18,10 @@ use super::parts::Parts;
 use super::verified::invalid;
 use crate::JobError;
 use crate::member::Member;
+use crate::room_path;
 
-/// Events that an origin note is to cover are held until it comes, so this also bounds the memory
-/// that a liar can take.
+/// The size of the largest history. Events that an origin note is to cover are held until it comes,
+/// so this also bounds the memory that a liar can take.
 const MAX_BYTES: usize = 1 << 30;
 /// The size of the largest page of the names of keys.
 pub(super) const SIGNERS_PAGE_BYTES: usize = 2 << 20;
@@ -144,7 +145,7 @@ impl Download<'_> {
     }
 
     fn path(&self, endpoint: &str) -> String {
-        format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(self.create.room_id()))
+        room_path(self.create.room_id(), endpoint)
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! 1. `newcomer`: a contact saves the join, and the state hash at it is verified.
 //! 2. `whole_state`: every entry comes from many residents, and is checked against that hash.
-//! 3. `settle`: all history is fetched and recomputed, and must give the same hash.
+//! 3. `residency`: all history is fetched and recomputed, and must give the same hash.
 //!
 //! `stages` takes a join through them, and `upkeep` looks after it meanwhile and afterwards. Until
 //! stage 3 has passed, the server takes part by its `membership`. `resident` is the contact's side.
@@ -14,9 +14,9 @@ mod membership;
 mod newcomer;
 mod parts;
 mod progress;
+mod residency;
 pub mod resident;
 mod saved;
-mod settle;
 mod stages;
 mod state_file;
 mod status;
@@ -37,8 +37,8 @@ use roomstate_federation::{HostPort, MatrixError};
 
 pub use self::parts::Parts;
 pub use self::progress::Join;
-pub use self::saved::{Saved, unfinished_rooms};
-pub use self::settle::Residency;
+pub use self::residency::Residency;
+pub use self::saved::{SavedJoin, unfinished_rooms};
 pub use self::stages::PlainJoins;
 pub(crate) use self::state_file::StateFile;
 pub use self::status::{JoinRequest, JoinStatus, Stage, Withdrawal};
@@ -121,7 +121,7 @@ impl Joins {
     /// Whether a join of the room is verified, and on its way to making this server a resident.
     pub fn is_fetching(&self, room_id: &RoomId) -> bool {
         self.get(room_id).ok().and_then(|join| join.saved()).is_some_and(|saved| {
-            let Saved { until, status, .. } = saved;
+            let SavedJoin { until, status, .. } = saved;
             until == Stage::Resident && status.stage < until && status.error.is_none()
         })
     }
@@ -220,7 +220,8 @@ impl Joins {
         history::fetch_for(&self.parts, member, at).await
     }
 
-    /// For a server that is about to leave for good. Nobody can check its join without its key.
+    /// Has other servers fetch our key before this server stops for good, since nobody could check
+    /// its join without it.
     pub async fn leave_key_behind(&self, room_id: &RoomId) {
         let Some(saved) = self.get(room_id).ok().and_then(|join| join.saved()) else { return };
         let mut keepers = self.rooms.context().settings.federation.notaries.clone();

@@ -35,12 +35,13 @@ struct JoinContext {
     room_id: RoomId,
     user: String,
     holders: Holders,
-    /// Ends once our key is stapled, or has been waited for long enough.
+    /// Resolves once our key is stapled, or has been waited for long enough.
     stapled: Shared<BoxFuture<'static, ()>>,
     evidence: Mutex<Evidence>,
 }
 
-/// What the state machine has no need to see.
+/// The welcomes, certificates and statements themselves. The state machine sees only their
+/// outcomes.
 #[derive(Default)]
 struct Evidence {
     welcomes: BTreeMap<Delivery, (Pdu, Arc<Welcome>)>,
@@ -55,7 +56,7 @@ struct Evidence {
 }
 
 struct Driver {
-    errand: Arc<JoinContext>,
+    context: Arc<JoinContext>,
     running: FuturesUnordered<BoxFuture<'static, Option<Input>>>,
     template_requests: BTreeMap<ServerName, CancellationToken>,
     /// Cancels the work whose outcome is of no use once stage 1 is over.
@@ -74,7 +75,7 @@ pub(super) async fn run(
         drop(timeout(Timers::DEFAULT.wait_for_staple, keyring.until_stapled()).await)
     };
     let stapled = stapled.boxed().shared();
-    // The first look has the notaries asked.
+    // Polling it once sends the requests to the notaries.
     stapled.clone().now_or_never();
     let config = Config {
         key: parts.client.signing_key().clone(),
@@ -86,19 +87,20 @@ pub(super) async fn run(
         random: Random::seed_from_u64(rand::random()),
     };
     let (parts, room_id, user) = (parts.clone(), room_id.clone(), user.into());
-    let errand = JoinContext { parts, room_id, user, holders, stapled, evidence: Mutex::default() };
+    let context =
+        JoinContext { parts, room_id, user, holders, stapled, evidence: Mutex::default() };
     let mut driver = Driver {
-        errand: Arc::new(errand),
+        context: Arc::new(context),
         running: FuturesUnordered::new(),
         template_requests: BTreeMap::new(),
         finished: CancellationToken::new(),
     };
     let outcome = driver.drive(Newcomer::new(config, now())).await?;
-    let errand = driver.errand.clone();
-    errand.parts.stop.spawn(driver.hear_everyone_out());
+    let context = driver.context.clone();
+    context.parts.stop.spawn(driver.collect_late_replies());
     Ok(match outcome {
         Ok(joined) => {
-            let verified = errand.evidence.lock().verified.get(&joined.delivery).cloned();
+            let verified = context.evidence.lock().verified.get(&joined.delivery).cloned();
             let (verified, certificate_bytes) =
                 verified.ok_or_else(|| JobError::internal("the verified join is lost"))?;
             Ok(Passed { verified, joined, certificate_bytes })
@@ -114,10 +116,10 @@ impl Driver {
     ) -> Result<Result<Joined, NotJoined>, JobError> {
         loop {
             while let Some(action) = newcomer.poll_action() {
-                tracing::debug!(room = %self.errand.room_id, "{action}");
+                tracing::debug!(room = %self.context.room_id, "{action}");
                 match action {
                     Action::Finish(outcome) => return Ok(outcome),
-                    Action::Record(joins) => self.errand.record(joins).await?,
+                    Action::Record(joins) => self.context.record(joins).await?,
                     other => self.start(other),
                 }
             }
@@ -134,11 +136,14 @@ impl Driver {
     }
 
     fn start(&mut self, action: Action) {
-        let (errand, finished) = (self.errand.clone(), self.finished.clone());
+        let (context, finished) = (self.context.clone(), self.finished.clone());
         let task = match action {
             Action::Connect(name) => {
-                let keyring = errand.parts.keys.keyring().clone();
-                return errand.parts.stop.spawn(async move { keyring.get_acquainted(&name).await });
+                let keyring = context.parts.keys.keyring().clone();
+                return context
+                    .parts
+                    .stop
+                    .spawn(async move { keyring.get_acquainted(&name).await });
             }
             Action::WithdrawTemplateRequest(name) => {
                 return self.template_requests.remove(&name).iter().for_each(|it| it.cancel());
@@ -146,18 +151,18 @@ impl Driver {
             Action::AskForTemplate { server, wants_signed } => {
                 let withdrawn = finished.child_token();
                 self.template_requests.insert(server.clone(), withdrawn.clone());
-                withdrawn.run_until_cancelled_owned(errand.template(server, wants_signed)).boxed()
+                withdrawn.run_until_cancelled_owned(context.template(server, wants_signed)).boxed()
             }
             Action::AskWitness { witness, at, via } => {
                 // A task of its own sends the question while this one writes the join to disk.
-                tokio::spawn(errand.ask_witness(witness, at, via)).map(Result::ok).boxed()
+                tokio::spawn(context.ask_witness(witness, at, via)).map(Result::ok).boxed()
             }
-            Action::SendJoin(sender, join) => errand.send_join(sender, *join).map(Some).boxed(),
+            Action::SendJoin(sender, join) => context.send_join(sender, *join).map(Some).boxed(),
             Action::CheckWelcome(delivery, statements) => {
-                errand.check_welcome(delivery, statements).map(Some).boxed()
+                context.check_welcome(delivery, statements).map(Some).boxed()
             }
             Action::CheckHistory(delivery) => {
-                finished.run_until_cancelled_owned(errand.check_history(delivery)).boxed()
+                finished.run_until_cancelled_owned(context.check_history(delivery)).boxed()
             }
             Action::Record(_) | Action::Finish(_) => return,
         };
@@ -166,10 +171,10 @@ impl Driver {
 
     /// Finding the key of a witness that is down can take a while, so no template waits for that.
     fn check_kept_statements(&mut self) {
-        for response in std::mem::take(&mut self.errand.evidence.lock().unchecked) {
+        for response in std::mem::take(&mut self.context.evidence.lock().unchecked) {
             let documents = Arc::new(response.key_documents.clone());
             for signed in response.kept_statements() {
-                let checking = self.errand.clone().check_kept(signed, documents.clone());
+                let checking = self.context.clone().check_kept(signed, documents.clone());
                 let checking = self.finished.clone().run_until_cancelled_owned(checking);
                 self.running.push(checking.map(Option::flatten).boxed());
             }
@@ -177,7 +182,7 @@ impl Driver {
     }
 
     /// Waits for the answers that are on their way. If any two disagree, somebody lies.
-    async fn hear_everyone_out(mut self) {
+    async fn collect_late_replies(mut self) {
         self.finished.cancel();
         // By the end of this pause, the join has also reached the residents that are to dispute.
         let _ = timeout(Timers::DEFAULT.dispute_delay, async {
@@ -185,8 +190,8 @@ impl Driver {
             std::future::pending::<()>().await;
         })
         .await;
-        let statements = std::mem::take(&mut self.errand.evidence.lock().statements);
-        let JoinContext { parts, room_id, .. } = &*self.errand;
+        let statements = std::mem::take(&mut self.context.evidence.lock().statements);
+        let JoinContext { parts, room_id, .. } = &*self.context;
         parts.disputes.settle_disagreements(room_id, &statements).await;
     }
 }

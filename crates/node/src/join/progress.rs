@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::newcomer::Holders;
-use super::saved::Saved;
+use super::saved::SavedJoin;
 use super::{JoinStatus, Stage, StateFile, Withdrawal};
 use crate::JobError;
 use crate::Records;
@@ -23,13 +23,14 @@ pub struct Join {
     records: Records,
     began: Instant,
     /// Empty until stage 1 has passed or failed.
-    progress: watch::Sender<Option<Result<Saved, JobError>>>,
+    progress: watch::Sender<Option<Result<SavedJoin, JobError>>>,
     /// Held from reading the status until its change is stored and shown.
     saving: tokio::sync::Mutex<()>,
     /// The entries of stage 2, for as long as there is no room to ask instead.
     pub(super) state: Mutex<Option<Arc<StateFile>>>,
     pub(super) holders: Holders,
-    /// Cancelled when the join is forgotten or made anew. Nothing of it is stored after that.
+    /// This is cancelled when the join is forgotten or made anew. Nothing of it is stored after
+    /// that.
     pub ended: CancellationToken,
 }
 
@@ -48,7 +49,7 @@ impl Join {
     }
 
     /// What is stored of the join, once stage 1 has passed.
-    pub fn saved(&self) -> Option<Saved> {
+    pub fn saved(&self) -> Option<SavedJoin> {
         self.progress.borrow().clone()?.ok()
     }
 
@@ -64,24 +65,25 @@ impl Join {
     }
 
     /// Publishes the outcome of stage 1.
-    pub(super) fn conclude_stage_1(&self, outcome: Result<Saved, JobError>) {
+    pub(super) fn conclude_stage_1(&self, outcome: Result<SavedJoin, JobError>) {
         self.progress.send_replace(Some(outcome));
     }
 
     /// Waits for the outcome of stage 1.
-    pub(super) async fn stage_1(&self) -> Result<Saved, JobError> {
+    pub(super) async fn stage_1(&self) -> Result<SavedJoin, JobError> {
         let mut progress = self.progress.subscribe();
         let outcome = progress.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
         outcome.unwrap_or_else(|| Err(JobError::internal("the join has no outcome")))
     }
 
     /// Waits until stage 1 has passed and the join meets a condition.
-    pub async fn until(&self, condition: impl Fn(&Saved) -> bool) {
-        let holds = |it: &Option<Result<Saved, _>>| matches!(it, Some(Ok(it)) if condition(it));
+    pub async fn until(&self, condition: impl Fn(&SavedJoin) -> bool) {
+        let holds = |it: &Option<Result<SavedJoin, _>>| matches!(it, Some(Ok(it)) if condition(it));
         drop(self.progress.subscribe().wait_for(holds).await);
     }
 
-    /// `first`, and then each change without the evidence, until the stage `until` or an error.
+    /// Yields `first`, and then each change without the evidence, until the stage `until` or an
+    /// error.
     pub(super) fn statuses(
         self: Arc<Self>,
         first: JoinStatus,
@@ -107,7 +109,7 @@ impl Join {
     }
 
     /// Changes the status in memory alone, which is enough for progress.
-    pub fn update(&self, change: impl FnOnce(&mut Saved)) {
+    pub fn update(&self, change: impl FnOnce(&mut SavedJoin)) {
         self.progress.send_modify(|progress| {
             if let Some(Ok(saved)) = progress {
                 change(saved);
@@ -117,14 +119,14 @@ impl Join {
     }
 
     /// Changes the status durably. Nobody sees the change before it is on disk.
-    pub async fn save(&self, change: impl Fn(&mut Saved)) -> Result<(), JobError> {
+    pub async fn save(&self, change: impl Fn(&mut SavedJoin)) -> Result<(), JobError> {
         let _turn = self.saving.lock().await;
         let Some(mut saved) = self.saved() else { return Ok(()) };
         change(&mut saved);
         self.store(saved).await.map(|()| self.update(change))
     }
 
-    pub(super) async fn store(&self, saved: Saved) -> Result<(), JobError> {
+    pub(super) async fn store(&self, saved: SavedJoin) -> Result<(), JobError> {
         let ended = self.ended.clone();
         let store = move |records: &mut Database| match ended.is_cancelled() {
             true => Ok(()),
@@ -147,7 +149,7 @@ impl Join {
             _ => tracing::warn!(room, reason, "the join is withdrawn"),
         }
         let error = (withdrawal != Withdrawal::Left).then_some(reason);
-        let record = |Saved { status, .. }: &mut Saved| {
+        let record = |SavedJoin { status, .. }: &mut SavedJoin| {
             (status.withdrawn, status.error) = (Some(withdrawal), error.clone());
         };
         let _ = self.save(record).await;

@@ -14,14 +14,14 @@ use super::verified::{Passed, SealedJoin, VerifiedJoin};
 use super::{JoinStatus, Stage};
 use crate::{JobError, Records};
 
-/// A [`Saved`] for each room ID.
+/// A [`SavedJoin`] for each room ID.
 const JOINS_TABLE: &str = "joins";
 /// For each room ID, the join events that have been signed although none is verified.
 const SIGNED_TABLE: &str = "signed joins";
 
 /// A join that has passed stage 1.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Saved {
+pub struct SavedJoin {
     /// What the local API reports of the join.
     pub status: JoinStatus,
     pub(crate) until: Stage,
@@ -39,7 +39,7 @@ pub struct Saved {
     pub(super) contacts: Vec<ServerName>,
 }
 
-impl Saved {
+impl SavedJoin {
     /// A join that a server without certificates has taken.
     pub fn unverified(join: &Pdu, create: &Pdu, sender: &str, residents: Vec<ServerName>) -> Self {
         Self {
@@ -148,7 +148,7 @@ fn unusable() -> JobError {
 }
 
 /// Every join that has passed stage 1.
-pub(super) fn all(records: &Records) -> Result<Vec<Saved>, JobError> {
+pub(super) fn all(records: &Records) -> Result<Vec<SavedJoin>, JobError> {
     let mut all = Vec::new();
     records
         .transact(|it| it.each(JOINS_TABLE, |_, json| all.extend(serde_json::from_slice(json))))?;
@@ -185,7 +185,7 @@ pub(super) async fn signed_joins(
     Ok(joins)
 }
 
-/// Replaces those, durably.
+/// Durably replaces the user's join events that are signed and not verified.
 pub(super) async fn set_signed_joins(
     records: &Records,
     room_id: &RoomId,

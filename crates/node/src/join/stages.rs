@@ -14,8 +14,8 @@ use tokio::time::{sleep, timeout};
 
 use super::membership;
 use super::newcomer::holders_of;
-use super::{Join, JoinRequest, JoinStatus, Joins, Saved, Stage, VerifiedJoin, Withdrawal};
-use super::{newcomer, settle, upkeep, whole_state};
+use super::{Join, JoinRequest, JoinStatus, Joins, SavedJoin, Stage, VerifiedJoin, Withdrawal};
+use super::{newcomer, residency, upkeep, whole_state};
 use crate::member::{Beginning, remove_whole_state};
 use crate::{JobError, errors};
 
@@ -31,13 +31,13 @@ pub trait PlainJoins: Send + Sync {
         room_id: &'a RoomId,
         user: &'a str,
         contacts: &'a [ServerName],
-    ) -> BoxFuture<'a, Result<Saved, MatrixError>>;
+    ) -> BoxFuture<'a, Result<SavedJoin, MatrixError>>;
 
     /// Fetches the history behind such a join and computes the state, however long that takes.
     fn finish<'a>(
         &'a self,
         join: &'a Join,
-        saved: &'a Saved,
+        saved: &'a SavedJoin,
     ) -> BoxFuture<'a, Result<(), MatrixError>>;
 
     /// Closes the user's invites to a room that the user has joined in either way.
@@ -64,7 +64,7 @@ impl Begun {
         let Self { join, earlier, .. } = self;
         let room = join.room_id.as_str();
         match &outcome {
-            Ok(Saved { status, .. }) => tracing::info!(
+            Ok(SavedJoin { status, .. }) => tracing::info!(
                 room,
                 sender = status.sender.as_str(),
                 basis = status.basis,
@@ -82,7 +82,7 @@ impl Begun {
         carry_on(joins, plain, join).await;
     }
 
-    async fn stage_1(&self, joins: &Joins, plain: &dyn PlainJoins) -> Result<Saved, JobError> {
+    async fn stage_1(&self, joins: &Joins, plain: &dyn PlainJoins) -> Result<SavedJoin, JobError> {
         let Self { join, user, request, earlier } = self;
         let parts = &joins.parts;
         let contacts = request.via.clone();
@@ -91,7 +91,7 @@ impl Begun {
         let mut saved = match newcomer::run(parts, subject, contacts, join.holders.clone()).await? {
             Ok(passed) => {
                 beginning = membership::beginning(&passed.verified, Some(parts.witnesses.clocks()));
-                self.save_verified(joins, Saved::verified(passed)).await?
+                self.save_verified(joins, SavedJoin::verified(passed)).await?
             }
             Err(failed)
                 if joins.rooms.context().settings.federation.plain_joins
@@ -122,7 +122,11 @@ impl Begun {
         join.store(saved.clone()).await.map(|()| saved)
     }
 
-    async fn save_verified(&self, joins: &Joins, mut saved: Saved) -> Result<Saved, JobError> {
+    async fn save_verified(
+        &self,
+        joins: &Joins,
+        mut saved: SavedJoin,
+    ) -> Result<SavedJoin, JobError> {
         let holders = holders_of(&self.join.holders, saved.status.event_id);
         let named =
             joins.rooms.context().settings.witnesses.servers.iter().chain(&self.request.via);
@@ -161,7 +165,7 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
     let parts = &joins.parts;
     let stages = async {
         later_stages(&joins, &*plain, &join).await;
-        let is_sound = |it: Saved| {
+        let is_sound = |it: SavedJoin| {
             it.status.stage == Stage::Resident && it.status.withdrawn != Some(Withdrawal::Refuted)
         };
         if let (Some(room), Ok((event, _))) = (joins.rooms.get(&join.room_id), saved.events())
@@ -190,14 +194,14 @@ pub(super) async fn carry_on(joins: Arc<Joins>, plain: Arc<dyn PlainJoins>, join
 
 async fn later_stages(joins: &Joins, plain: &dyn PlainJoins, join: &Join) {
     let mut pauses = Backoff::new(&Timers::DEFAULT.retry);
-    let goes_on = |it: &Saved| it.status.error.is_none() && it.status.stage < Stage::Resident;
+    let goes_on = |it: &SavedJoin| it.status.error.is_none() && it.status.stage < Stage::Resident;
     while let Some(saved) = join.saved().filter(goes_on) {
         let outcome = match saved.status.stage {
             Stage::Unverified => plain.finish(join, &saved).await.map_err(JobError::from),
             _ => async { stages_2_and_3(joins, join, &saved.verified_join()?).await }.await,
         };
         let Err(error) = outcome else { return };
-        // Such as a disk that is full for a while. What has been fetched is not lost.
+        // The error may pass, as a full disk does. What has been fetched is not lost.
         if error.retry_after().is_some() {
             tracing::warn!(room = %join.room_id, %error, "the join is held up");
             *join.state.lock() = None;
@@ -244,10 +248,11 @@ async fn stages_2_and_3(
     let stage_3 = async {
         give_stage_2_its_head_start(join).await;
         join.until(|saved| saved.until >= Stage::Resident).await;
-        settle::run(&joins.residency, &joins.parts, join, verified).await
+        residency::run(&joins.residency, &joins.parts, join, verified).await
     };
     let is_right = tokio::select! { failed = stage_2 => failed, settled = stage_3 => settled }?;
-    // Nothing comes back for the file once the last stage is saved. Readers still have it open.
+    // The files are removed first, since nothing would remove them after the last stage is saved.
+    // Readers that have them open can go on.
     let remove = move || remove_if_there(&path).and_then(|()| remove_whole_state(&copy));
     errors::blocking_job(move || remove().map_err(JobError::unavailable)).await?;
     if is_right {
@@ -264,7 +269,7 @@ async fn give_stage_2_its_head_start(join: &Join) {
     let mut head_start = HeadStart::new(now().time, &Timers::DEFAULT);
     while let Some(old) = join.status().filter(|status| status.stage < Stage::WholeState) {
         head_start.note_entries(now().time, old.entries_fetched);
-        let has_moved = |Saved { status, .. }: &Saved| {
+        let has_moved = |SavedJoin { status, .. }: &SavedJoin| {
             status.entries_fetched > old.entries_fetched || status.stage > old.stage
         };
         if timeout(head_start.ends_at().since(now().time), join.until(has_moved)).await.is_err() {

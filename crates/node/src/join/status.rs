@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use crate::sync::room_path;
+use crate::room_path;
 
 /// A join to make. The witnesses and notaries come from the server's own settings.
 #[derive(Clone, Debug, Deserialize, ToSchema)]
@@ -152,7 +152,7 @@ pub struct JoinStatus {
 }
 
 impl JoinStatus {
-    /// Of a join that `sender` has taken, and of which nothing is known yet.
+    /// The status of a join that `sender` has taken, and of which nothing is known yet.
     pub(super) fn unverified(join: &Pdu, sender: &str) -> Self {
         Self {
             stage: Stage::Unverified,
@@ -177,7 +177,7 @@ impl JoinStatus {
             passed_over: Vec::new(),
             certificate_bytes: 0,
             certificate: None,
-            history: room_path(&join.room_id().into(), &format!("history?at={}", join.id())),
+            history: room_path(join.room_id(), &format!("history?at={}", join.id())),
             statements: Vec::new(),
             events: Vec::new(),
             entries_fetched: 0,
@@ -189,7 +189,8 @@ impl JoinStatus {
         }
     }
 
-    /// Of a join that this server has made in a room that it was in, and whose state it has computed.
+    /// The status of a join that this server has made in a room that it was in, and whose state it
+    /// has computed.
     pub fn of_further_user(join: &Pdu, finding: &Finding) -> Self {
         Self {
             status: if finding.accepted { "accepted" } else { "rejected" }.into(),
@@ -222,7 +223,7 @@ impl JoinStatus {
             && (is_left_out || self.withdrawn.is_some() || self.status == "rejected")
     }
 
-    /// The same without the certificate, the statements and the events.
+    /// This status without the certificate, the statements and the events.
     pub fn without_evidence(self) -> Self {
         Self { certificate: None, statements: Vec::new(), events: Vec::new(), ..self }
     }

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::newcomer::holders_of;
 use super::parts::Parts;
-use super::{Join, JoinStatus, Saved, Stage, VerifiedJoin, Withdrawal, client};
+use super::{Join, JoinStatus, SavedJoin, Stage, VerifiedJoin, Withdrawal, client};
 use crate::rooms::membership_of;
 use crate::witness::Convictions;
 use crate::{JobError, LiveRoom, Priority, RoomHandle};
@@ -21,7 +21,7 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle};
 pub(super) async fn spread(parts: &Parts, join: &Join, verified: &VerifiedJoin) {
     let mut spreading = Spreading::new(&verified.residents, &Timers::DEFAULT);
     let mut refusals = BTreeMap::new();
-    let is_convicted = |name: &ServerName| parts.disputes.convictions().names(name);
+    let is_convicted = |name: &ServerName| parts.disputes.convictions().is_convicted(name);
     let is_needed = |status: JoinStatus| {
         status.held_by.len() < HOLDERS_WANTED
             && status.stage < Stage::Resident
@@ -54,7 +54,7 @@ async fn report(join: &Join, held_by: Vec<ServerName>, refused_by: Vec<String>) 
     if !refused_by.is_empty() {
         tracing::warn!(room = %join.room_id, ?held_by, ?refused_by, "residents refuse our join");
     }
-    let record = |Saved { status, .. }: &mut Saved| {
+    let record = |SavedJoin { status, .. }: &mut SavedJoin| {
         (status.held_by, status.refused_by) = (held_by.clone(), refused_by.clone());
     };
     let _ = join.save(record).await;
@@ -116,7 +116,7 @@ fn loss_of_membership(
     room: &mut LiveRoom,
     join: &Pdu,
 ) -> Result<Option<(Withdrawal, String)>, JobError> {
-    room.require_caught_up()?;
+    room.require_serving()?;
     let (state, user) = (room.present().state()?, join.sender());
     let entry = room.get(state, "m.room.member", user).map(|id| room.held(&id)).transpose()?;
     let is_join = |event: &Pdu| {

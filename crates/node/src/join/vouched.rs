@@ -17,7 +17,8 @@ pub struct Vouched<'a> {
 }
 
 impl<'a> Vouched<'a> {
-    /// `None` if too few witnesses hold the room, answer or agree.
+    /// Asks the witnesses about the join's parents. Returns `None` if too few of them hold the
+    /// room, answer or agree.
     pub async fn ask(
         (witnesses, policy): (&'a WitnessClient, &'a Policy),
         contact: &'a ServerName,

@@ -21,7 +21,7 @@ use crate::JobError;
 use crate::errors;
 use crate::member::Member;
 use crate::pace::{Pace, PacedThread};
-use crate::sync::room_path;
+use crate::room_path;
 
 /// Anybody in the room can have the file searched by a redaction. So each search is followed by a
 /// pause that is this many times as long.
@@ -69,7 +69,7 @@ pub(super) async fn keep_erasing(file: Arc<StateFile>, member: &Member) -> Resul
 async fn complete(download: &Download<'_>, join: &Join, mut fetched: u64) -> Result<(), JobError> {
     let (sources, wanted) = (download.verified.residents.clone(), download.file.lacking());
     let mut machine = StateDownload::new(now().time, sources, wanted, &Timers::DEFAULT);
-    let is_convicted = |name: &ServerName| download.parts.disputes.convictions().names(name);
+    let is_convicted = |name: &ServerName| download.parts.disputes.convictions().is_convicted(name);
     let (mut running, mut reported) = (FuturesUnordered::new(), Instant::now());
     while !machine.is_complete() {
         while let Some(request) = machine.poll_request(now().time, is_convicted) {
@@ -147,7 +147,7 @@ impl Download<'_> {
         }
     }
 
-    /// So that little is left to wait for at the end.
+    /// Syncs the file from time to time, so that little is left to wait for at the end.
     async fn keep_syncing(&self) -> Result<(), JobError> {
         loop {
             sleep(Timers::DEFAULT.state_file_sync).await;

@@ -45,7 +45,7 @@ struct Store {
     records: Records,
     believes_room_notaries: bool,
     rooms_on_own_sources: Vec<RoomId>,
-    /// Those that a room which we create names, beside ourselves.
+    /// The notaries that a room which we create names, beside this server.
     default_notaries: Vec<ServerName>,
     /// By create event, the rooms whose keys somebody holds.
     rooms: Mutex<HashMap<EventId, Weak<room::Shared>>>,

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use roomstate_event::{Keys, Pdu, ServerName};
-use roomstate_federation::{ClientError, KeyDocument, Lane, escape};
+use roomstate_federation::{ClientError, KeyDocument, Lane};
 use roomstate_protocol::Timers;
 use roomstate_protocol::keys::Appointment;
 use serde::{Deserialize, Serialize};
@@ -18,11 +18,12 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::{MissingKey, RoomKeys, Unverified, Verified};
+use crate::room_path;
 
 const TIMERS: Timers = Timers::DEFAULT;
 /// The bytes of documents in one answer. With JSON's escapes it stays under what a client reads.
 const PAGE_BYTES: usize = 1 << 20;
-/// A hostile server could otherwise hand out pages for ever.
+/// The most pages that are read from one server. A hostile one could hand out pages for ever.
 const MAX_PAGES: usize = 256;
 const MAX_SEARCHES_FOR_REQUESTS: usize = 128;
 const DISPUTES_AT_ONCE: usize = 16;
@@ -325,8 +326,7 @@ impl RoomKeys {
         resident: &str,
         query: &DocumentQuery,
     ) -> Result<DocumentPage, ClientError> {
-        let path =
-            format!("/_roomstate/v1/rooms/{}/keys", escape(self.room_id().unwrap_or_default()));
+        let path = room_path(self.room_id().unwrap_or_default(), "keys");
         let lane = if query.servers.is_some() { Lane::Interactive } else { Lane::Bulk };
         self.store.0.client.post(resident, path).lane(lane).json(query).send().await?.json().await
     }

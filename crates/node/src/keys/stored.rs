@@ -28,7 +28,7 @@ pub(super) fn open_keyring(
     client: Client,
     own_key_is_new: bool,
 ) -> Result<Keyring> {
-    // Our own too: events that were signed with it outlive a change of key.
+    // Our own key is pinned too, because the events that it has signed outlive a change of key.
     let (mut pinned, own) = (Keys::default(), client.signing_key());
     pinned.insert(own.server(), own.key_id(), own.verifying_key());
     let restored = Some(folder.restored_keys()).filter(|file| file.exists());
@@ -70,7 +70,8 @@ pub(super) fn open_keyring(
     Ok(keyring)
 }
 
-/// Whoever names notaries has chosen whom to believe about keys, and borrows from nobody else.
+/// The servers that keys may be borrowed from. An operator who names notaries has chosen whom to
+/// believe about keys, and borrows from nobody else.
 fn lenders(settings: &Settings, own_key_is_new: bool) -> Result<KeySources> {
     if !settings.federation.borrow_keys || !settings.federation.notaries.is_empty() {
         return Ok(KeySources::default());

@@ -131,7 +131,7 @@ impl Member {
         let (via, timeout) = (via.as_deref().unwrap_or_default(), TIMERS.member_stale);
         let inquiry = Inquiry { room_id: self.room_id(), at, via, timeout };
         let witnesses =
-            self.policy.witnesses().iter().filter(|it| !self.services.convictions.names(it));
+            self.policy.witnesses().iter().filter(|it| !self.services.convictions.is_convicted(it));
         let witnesses = Vec::from_iter(witnesses.cloned());
         let mut replies = self.services.witnesses.ask_all(witnesses, inquiry);
         let (mut signed, mut refusals) = (Vec::new(), 0);

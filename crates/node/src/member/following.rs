@@ -290,7 +290,7 @@ impl Inner {
 
     fn others(&self, mut names: Vec<ServerName>) -> Vec<ServerName> {
         let own_name = self.services.client.signing_key().server();
-        names.retain(|name| **name != *own_name && !self.services.convictions.names(name));
+        names.retain(|name| **name != *own_name && !self.services.convictions.is_convicted(name));
         names
     }
 }

@@ -19,7 +19,7 @@ impl Member {
     /// The residents that this member would turn to, the most promising first.
     pub fn residents(&self) -> Vec<ServerName> {
         let mut residents = self.contacts.lock().in_order(&[]);
-        residents.retain(|name| !self.services.convictions.names(name));
+        residents.retain(|name| !self.services.convictions.is_convicted(name));
         residents
     }
 

@@ -9,12 +9,13 @@ use roomstate_certificate::chunk::{self, Range};
 use roomstate_certificate::{At, Hash};
 use roomstate_event::codec::Reader;
 use roomstate_event::{Pdu, ServerName};
-use roomstate_federation::{Lane, Request, escape};
+use roomstate_federation::{Lane, Request};
 use roomstate_protocol::feed::wire::ChunksRequest;
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
 use super::{Inner, MemberError, TIMERS};
+use crate::room_path;
 
 /// The most residents that one request is put to.
 const MOST_ASKED: usize = 8;
@@ -82,7 +83,7 @@ impl Inner {
         endpoint: &str,
         body: &impl Serialize,
     ) -> Request {
-        let path = format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(self.create.room_id()));
+        let path = room_path(self.create.room_id(), endpoint);
         // The join has left connections open in its lane, and QUIC opens others a round trip sooner.
         self.services.client.post(server, path).json(body).lane(Lane::Join)
     }
@@ -120,7 +121,7 @@ impl Inner {
         hedge: Duration,
         ask: impl Fn(ServerName) -> F,
     ) -> Result<(ServerName, T), MemberError> {
-        untried.retain(|name| !self.services.convictions.names(name));
+        untried.retain(|name| !self.services.convictions.is_convicted(name));
         let (mut untried, mut asked) = (untried.into_iter(), FuturesUnordered::new());
         let mut failure = "no resident has answered".to_owned();
         let asking = async {

@@ -95,7 +95,8 @@ impl Member {
             return Err(DecodeError("the seals are of another room").into());
         }
         let keys = self.services.context.keys.keyring().keys();
-        let is_excluded = |name: &str| *feeder == *name || self.services.convictions.names(name);
+        let is_excluded =
+            |name: &str| *feeder == *name || self.services.convictions.is_convicted(name);
         let vouched = seals.vouched(signatures, (&self.policy, &keys), is_excluded);
         let (create, state_hash) = (&self.create, heads.state_hash);
         frame::verify(frame, frame::Context { create, state_hash, age: Age::Unmerged }, &vouched)

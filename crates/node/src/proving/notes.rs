@@ -100,7 +100,7 @@ impl Notes {
     }
 
     fn own(&self, room: &mut LiveRoom) -> Result<OriginNote, JobError> {
-        room.require_caught_up()?;
+        room.require_serving()?;
         let (key, (origins, room)) = (self.client.signing_key(), room.slot::<Origins>());
         origins.count(room, key.server(), room.len());
         let events = origins

@@ -34,8 +34,9 @@ impl Replicas {
         self.place(events, PATH.into()).await
     }
 
-    /// The same for an event whose parents this server chose. Some of its ancestors may be on this
-    /// disk alone, and without those a copy would wait for ever. So the replica must have them too.
+    /// Like [`save_copies`](Self::save_copies), for an event whose parents this server chose. Some
+    /// of its ancestors may be on this disk alone, and without those a copy would wait for ever. So
+    /// the replica must have them too.
     pub async fn save_copies_with_past(&self, event: &Pdu) -> Result<usize, JobError> {
         if self.required_copies() == 0 {
             return Ok(0);

@@ -255,7 +255,8 @@ async fn read_page(
     Ok(page)
 }
 
-/// Becoming ready without such a room would make its acknowledged events look lost.
+/// The error for a replica's room whose create event cannot be checked. Becoming ready without such
+/// a room would make its acknowledged events look lost.
 fn lacks_key(replica: &ServerName) -> ClientError {
     static TOLD: Once = Once::new();
     TOLD.call_once(|| {
@@ -303,7 +304,8 @@ async fn serve_rooms(
     });
     for room in rooms {
         let name = sender.name.clone();
-        let may_read = move |room: &mut LiveRoom| Ok(room.present().admit(&name).is_ok());
+        let may_read =
+            move |room: &mut LiveRoom| Ok(room.present().require_full_access(&name).is_ok());
         if is_replica || room.run_as(sender.clone(), Priority::Bulk, may_read).await? {
             page.creates.extend(RawValue::from_string(room.create().to_json()));
         }

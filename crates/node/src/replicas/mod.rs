@@ -83,7 +83,7 @@ impl FromRef<Replicas> for Keyring {
 }
 
 impl Replicas {
-    /// Nobody is asked before [`start`](Self::start).
+    /// Reads the replicas from the settings. None is asked before [`start`](Self::start).
     pub fn new(rooms: Rooms, client: Client, keyring: Keyring) -> Self {
         let context = rooms.context().clone();
         let (settings, names) = (&context.settings, context.settings.replica_names());

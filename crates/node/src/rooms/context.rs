@@ -7,10 +7,11 @@ use roomstate_event::ServerName;
 use roomstate_federation::{Carrier, Client, ClientSettings, now};
 use roomstate_protocol::Timers;
 use roomstate_protocol::admission::Sender;
+use roomstate_protocol::allowance::Allowance;
 use roomstate_protocol::budget::{Budget, Cost};
 use roomstate_store::{Folder, Losses, RoomFiles, Store};
 
-use super::{Allowance, Priority};
+use super::Priority;
 use crate::keys::KeyStore;
 use crate::metrics::Metrics;
 use crate::{JobError, Records, Settings, Stop, identity};
@@ -29,7 +30,7 @@ pub struct Context {
     pub losses: Losses,
     /// The rooms' files.
     pub room_files: RoomFiles,
-    pub(crate) allowance: Allowance,
+    pub(crate) allowance: Mutex<Allowance>,
     pub(crate) budget: Mutex<Budget>,
     /// For transfers of whole states and histories, which must not use up a sender's other budget.
     pub(super) bulk_budget: Mutex<Budget>,
@@ -52,19 +53,20 @@ impl Context {
         let Store { folder, records, losses, room_files } =
             Store::open(&settings.data, Some(&settings.name), on_failure)?;
         let records = Records(records);
-        let allowance = Allowance::new(&settings.limits);
+        let limits = &settings.limits;
+        let allowance = Allowance::new(
+            limits.stranger_waiting_mib << 20,
+            limits.all_strangers_waiting_mib << 20,
+        )
+        .into();
+        let budget = |burst| Mutex::new(Budget::new(limits.sender_rates(), burst));
         let key_file = settings.signing_key.clone().unwrap_or_else(|| folder.signing_key());
         let key = identity::open_server_key(&settings.name, &key_file, &folder, &records, &losses)?;
         let client = Client::new(key, &ClientSettings { carrier, ..client_settings(&settings) })?;
         let keys = KeyStore::open(&settings, &folder, &records, client.clone(), &key_file)?;
         let context = Self {
-            budget: Budget::new(settings.limits.sender_rates(), Timers::DEFAULT.budget_burst)
-                .into(),
-            bulk_budget: Budget::new(
-                settings.limits.sender_rates(),
-                Timers::DEFAULT.bulk_budget_burst,
-            )
-            .into(),
+            budget: budget(Timers::DEFAULT.budget_burst),
+            bulk_budget: budget(Timers::DEFAULT.bulk_budget_burst),
             settings,
             folder,
             records,

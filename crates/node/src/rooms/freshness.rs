@@ -55,7 +55,7 @@ struct OwnView {
 
 impl OwnView {
     fn of(room: &mut LiveRoom) -> Result<Self, JobError> {
-        room.require_caught_up()?;
+        room.require_serving()?;
         let (parents, unmerged) = (room.present().parents()?, room.present().restrictions()?);
         let state = room.state_after(&parents)?;
         let new = recent_parents(room).first_new().until(room.end());
@@ -65,7 +65,8 @@ impl OwnView {
     }
 }
 
-/// A server that was removed from a room hears nothing more of it, unless a replica is still in.
+/// Whether this server and all its replicas have been removed from the room, and so hear nothing
+/// more of it.
 pub(crate) fn has_lost_its_place(room: &mut LiveRoom) -> Result<bool, JobError> {
     let context = room.context.clone();
     let names = || context.settings.replicas.iter().chain([&context.settings.name]);

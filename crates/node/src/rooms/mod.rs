@@ -4,7 +4,6 @@
 //! sits behind a [`RoomHandle`], which queues jobs for it and borrows a thread only while there
 //! are some. An idle room costs no thread, and a busy one holds up nobody else.
 
-mod allowance;
 mod commits;
 mod context;
 mod freshness;
@@ -13,7 +12,7 @@ mod live;
 mod membership;
 mod preload;
 mod present;
-mod queue;
+
 mod redactions;
 pub mod restricted;
 mod resuming;
@@ -28,10 +27,11 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use roomstate_event::{Pdu, RoomId};
 pub use roomstate_protocol::admission::Source;
+pub(crate) use roomstate_protocol::allowance::Entitlement;
+pub use roomstate_protocol::queue::Priority;
 use roomstate_room::{Answer, MemoryLog, Room};
 use tokio::sync::mpsc;
 
-pub(crate) use self::allowance::{Allowance, Entitlement};
 pub use self::commits::{Commit, Commits};
 pub use self::context::Context;
 pub(crate) use self::freshness::{freshness_of, has_lost_its_place};
@@ -42,7 +42,7 @@ pub(crate) use self::live::door::{is_in_room, join_contacts, take_over_debts};
 pub use self::membership::{membership_in, membership_of};
 pub use self::preload::preload;
 pub use self::present::{Access, Draft, Joiner, Present, StateReset, UndoneEntry};
-pub use self::queue::Priority;
+
 pub(crate) use self::redactions::{creators, reach_under};
 pub use self::resuming::keep_resuming;
 pub use self::scrubbing::keep_scrubbing;

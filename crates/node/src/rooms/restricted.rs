@@ -11,7 +11,8 @@ use serde_json::{Map, Value};
 use super::{Rooms, creators, membership_in};
 use crate::{Draft, JobError, LiveRoom, Priority, RoomHandle};
 
-/// Of the rooms that the join rules name and that we hold, and of our users who might vouch.
+/// How many of the rooms that the join rules name are looked at, and how many of our users are
+/// tried as the authoriser.
 const MAX_TRIED: usize = 32;
 
 /// The join with one of our users as its authoriser, if that is what it was `refused` for.
@@ -78,7 +79,7 @@ async fn check_conditions(
     for other in named.iter().filter_map(|room_id| rooms.get(&room_id.into())).take(MAX_TRIED) {
         let (own_name, user) = (rooms.context().settings.name.clone(), user.to_owned());
         let look = move |room: &mut LiveRoom| {
-            room.require_caught_up()?;
+            room.require_serving()?;
             let present = room.present().state()?;
             // A server that has left is not told who else does.
             let is_informed = room.has_joined_member(present, &own_name);
@@ -98,7 +99,7 @@ async fn check_conditions(
 
 /// The rooms whose members may join, if this room is restricted.
 fn allowed_rooms(room: &mut LiveRoom) -> Result<Option<Vec<String>>, JobError> {
-    room.require_caught_up()?;
+    room.require_serving()?;
     let present = room.present().state()?;
     let Some(rules) = room.setting(present, "m.room.join_rules")? else { return Ok(None) };
     let rule = json::get(rules.content(), "join_rule").and_then(json::string);

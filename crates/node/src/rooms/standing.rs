@@ -16,8 +16,9 @@ pub enum Standing {
     Joining,
     /// It may lack acknowledged events, and has yet to catch up with the replicas or a resident.
     Behind,
-    /// Restarted without replicas, and waiting for a word from the room's other servers. Meanwhile
-    /// the server offers joins and the current state and makes events, but does not witness.
+    /// Restarted without replicas, and waiting for an answer from the room's other servers.
+    /// Meanwhile the server offers joins and the current state and makes events, but does not
+    /// witness.
     Consulting,
     /// Caught up.
     Current,

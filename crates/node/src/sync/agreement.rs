@@ -24,7 +24,7 @@ pub struct ServerAgreement {
     /// Its name.
     #[schema(value_type = String)]
     pub name: ServerName,
-    /// In a word.
+    /// How its events and seals compare with ours.
     pub agreement: Agreement,
     /// How many events it has resolved.
     pub resolved: Option<usize>,
@@ -45,11 +45,11 @@ pub enum Agreement {
     Behind,
     /// We lack events that it has.
     Ahead,
-    /// Both.
+    /// Each of us lacks events that the other has.
     Forked,
     /// It signs another seal for the same event. One of us has computed wrongly.
     Disagrees,
-    /// It does not say.
+    /// It gives no usable answer.
     Unknown,
 }
 
@@ -78,13 +78,13 @@ impl Syncing {
     }
 }
 
-/// Fills in as much as it finds out.
+/// Compares with a server, and fills in `found` with as much as it has learnt before any error.
 async fn compare(remote: Remote<'_>, found: &mut ServerAgreement) -> Result<(), ClientError> {
     let theirs = remote.heads(None).await?;
     found.resolved = Some(theirs.log.length);
     let is_replica = theirs.shares_rejected;
     let look = move |room: &mut LiveRoom| {
-        let ours = log::tally(room);
+        let ours = log::log_summary(room);
         let (mut heads, mut agreement) = (theirs.heads, Agreement::Behind);
         // Only replicas share rejected events, so with others the forward extremities must do.
         let own_heads = room.heads();
@@ -131,7 +131,7 @@ async fn compare(remote: Remote<'_>, found: &mut ServerAgreement) -> Result<(), 
     Ok(())
 }
 
-/// What it signs about an event.
+/// Asks a server for its statement on an event, and checks the signature.
 async fn statement(remote: Remote<'_>, event: EventId) -> Result<Statement, ClientError> {
     let Remote { syncing, name, .. } = remote;
     let request = syncing.client.post(name, remote.path("statement")).json(&Question::Event(event));

@@ -4,30 +4,26 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use roomstate_event::{EventId, Pdu, RoomId};
+use roomstate_event::{EventId, Pdu};
 use roomstate_federation::{ClientError, Lane, escape};
 use roomstate_protocol::sync::chunk::{self, Packer};
 use roomstate_protocol::sync::wire::{Heads, MAX_LISTED_IDS, pack_ids, unpack_ids};
 
 use super::{Syncing, TIMERS};
 use crate::errors::blocking;
+use crate::room_path;
 use crate::{Priority, RoomHandle};
 
 const MAX_HEADS_BYTES: usize = 16 << 10;
 /// Requests for no more than this many events or IDs belong to the live traffic.
 const SMALL: usize = 128;
 
-/// The path of one of roomstate's own endpoints for a room.
-pub fn room_path(room_id: &RoomId, endpoint: &str) -> String {
-    format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(room_id))
-}
-
-/// Large transfers have their own connection.
+/// The lane for a request of this size. Large transfers have their own connection.
 fn lane(items: usize) -> Lane {
     if items <= SMALL { Lane::Interactive } else { Lane::Bulk }
 }
 
-/// Large transfers have a late place in the room's queue.
+/// The priority for a job of this size. Large transfers have a late place in the room's queue.
 pub(super) fn priority(items: usize) -> Priority {
     if items <= SMALL { Priority::Live } else { Priority::Backlog }
 }
@@ -42,12 +38,13 @@ pub(super) struct Remote<'a> {
 }
 
 impl Remote<'_> {
-    /// What it has. If our `newest` event is news to it, it will want to compare as well.
+    /// Asks what the server has of the room. If our `newest` event is news to it, it will want to
+    /// compare as well.
     pub async fn heads(&self, newest: Option<EventId>) -> Result<Heads, ClientError> {
         self.get_heads(self.path("heads") + &query("newest", newest)).await
     }
 
-    /// What it still lets us read after our removal from the room.
+    /// Asks what the server still lets us read after our removal from the room.
     pub async fn heads_as_removed(&self) -> Result<Heads, ClientError> {
         self.get_heads(self.path("heads?as_removed=true")).await
     }

@@ -6,13 +6,13 @@ use std::sync::atomic::Ordering;
 use rand::seq::IteratorRandom;
 use roomstate_event::ServerName;
 use roomstate_federation::{HostPort, now, sleep_until};
-use roomstate_protocol::readiness::Need;
+use roomstate_protocol::readiness::{Need, Situation};
 use roomstate_protocol::sync::{Action, Input, Report};
 use roomstate_store::Cause;
 use tokio::task::JoinSet;
 
 use super::room::{RoomSync, newest_loss};
-use super::{Syncing, pull, spread};
+use super::{Syncing, gossip, pull};
 use crate::rooms::join_contacts;
 use crate::{JobError, LiveRoom, Priority, Standing};
 
@@ -94,21 +94,14 @@ impl Driver {
         let mut losses = self.syncing.context().losses.outstanding_in(self.sync.room.room_id());
         losses.retain(|loss| loss.serial > self.sync.recovered.load(Ordering::Acquire));
         let newest = losses.iter().map(|loss| loss.serial).max().unwrap_or(0);
-        let was_waiting_after_loss =
-            self.need.is_some_and(|(it, _)| it.is_loss() || it == Need::AcceptedLoss);
-        let need = match standing {
-            Standing::Joining => Need::History,
-            _ if losses.iter().any(|loss| loss.cause != Cause::Restored) => Need::Loss,
-            _ if !losses.is_empty() => Need::Restore,
-            Standing::Current => return None,
-            _ if was_waiting_after_loss
-                || self.syncing.has_accepted_loss.load(Ordering::Acquire) =>
-            {
-                Need::AcceptedLoss
-            }
-            Standing::Behind | Standing::Consulting => Need::Restart,
+        let situation = Situation {
+            is_joining: standing == Standing::Joining,
+            is_caught_up: standing.is_caught_up(),
+            has_lost: losses.iter().any(|loss| loss.cause != Cause::Restored),
+            was_restored: losses.iter().any(|loss| loss.cause == Cause::Restored),
+            has_accepted_loss: self.syncing.has_accepted_loss.load(Ordering::Acquire),
         };
-        Some((need, newest))
+        Some((situation.need(self.need.map(|(need, _)| need))?, newest))
     }
 
     async fn act(&mut self, action: Action) {
@@ -140,7 +133,7 @@ impl Driver {
             Action::CheckNeighbours => drop(self.tasks.spawn(async move {
                 let mesh = sync.mesh().filter(|mesh| !mesh.neighbours().is_empty())?;
                 let expel = move |room: &mut LiveRoom| {
-                    spread::expel_unwelcome(room, &mesh);
+                    gossip::expel_unwelcome(room, &mesh);
                     Ok(())
                 };
                 sync.room.run(Priority::Live, expel).await.ok()?;

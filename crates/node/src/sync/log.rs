@@ -4,46 +4,48 @@ use std::collections::BTreeSet;
 
 use roomstate_event::{EventId, ServerName};
 use roomstate_protocol::sync::Withheld;
-use roomstate_protocol::sync::wire::{self, Tally};
+use roomstate_protocol::sync::wire::{self, LogSummary};
 use roomstate_room::Position;
 
 use crate::{Access, JobError, LiveRoom};
 
 /// What is kept beside a room's log. It is brought up to date whenever it is read.
 struct Index {
-    tally: Tally,
+    log_summary: LogSummary,
     withheld: Withheld,
 }
 
 impl Default for Index {
     fn default() -> Self {
         Self {
-            tally: Tally { epoch: rand::random(), length: 0, digest: 0 },
+            log_summary: LogSummary { epoch: rand::random(), length: 0, digest: 0 },
             withheld: Withheld::default(),
         }
     }
 }
 
 fn index(room: &mut LiveRoom) -> &Index {
-    let (Index { tally, withheld }, events) = room.slot::<Index>();
-    let new = Position::new(tally.length).until(events.end());
-    tally.digest = wire::digest(tally.digest, new.clone().map(|position| events.id_at(position)));
-    tally.length = events.len();
+    let (Index { log_summary, withheld }, events) = room.slot::<Index>();
+    let new = Position::new(log_summary.length).until(events.end());
+    log_summary.digest =
+        wire::digest(log_summary.digest, new.clone().map(|position| events.id_at(position)));
+    log_summary.length = events.len();
     for position in new {
         withheld.push(position, events.verdict_at(position).is_ok(), |it| events.parents_at(it));
     }
     room.slot().0
 }
 
-pub(super) fn tally(room: &mut LiveRoom) -> Tally {
-    index(room).tally
+pub(super) fn log_summary(room: &mut LiveRoom) -> LogSummary {
+    index(room).log_summary
 }
 
 /// The newest event that another server would get from us.
 pub(super) fn newest(room: &mut LiveRoom, is_replica: bool) -> Option<EventId> {
-    let Index { tally, withheld } = index(room);
-    let position =
-        (0..tally.length).map(Position::new).rfind(|it| is_replica || !withheld.contains(*it));
+    let Index { log_summary, withheld } = index(room);
+    let position = (0..log_summary.length)
+        .map(Position::new)
+        .rfind(|it| is_replica || !withheld.contains(*it));
     position.map(|position| room.id_at(position))
 }
 
@@ -63,7 +65,7 @@ pub(super) struct Reader<'a> {
 impl<'a> Reader<'a> {
     /// Refuses a server that may read nothing.
     pub fn admit(room: &'a mut LiveRoom, name: &'a ServerName) -> Result<Self, JobError> {
-        let removed_by = match room.present().admit_reader(name)? {
+        let removed_by = match room.present().require_some_access(name)? {
             Access::UpTo(tips) => Some(tips),
             Access::Whole | Access::None => None,
         };
@@ -88,13 +90,13 @@ impl<'a> Reader<'a> {
         heads
     }
 
-    pub fn tally(&mut self) -> Tally {
-        let tally = tally(self.room);
-        let Some(tips) = &self.removed_by else { return tally };
+    pub fn log_summary(&mut self) -> LogSummary {
+        let log_summary = log_summary(self.room);
+        let Some(tips) = &self.removed_by else { return log_summary };
         let last = tips.iter().filter_map(|tip| self.room.position(tip)).max();
         // It is another log, in which a cursor must not outlast the removal.
-        let epoch = wire::digest(tally.epoch, tips.iter().copied());
-        Tally { epoch, length: last.map_or(0, |last| last.index() + 1), digest: 0 }
+        let epoch = wire::digest(log_summary.epoch, tips.iter().copied());
+        LogSummary { epoch, length: last.map_or(0, |last| last.index() + 1), digest: 0 }
     }
 
     /// The IDs at those of the positions that it is told of.

@@ -19,7 +19,8 @@ use super::{Syncing, TIMERS};
 use crate::rooms::role_as_source;
 use crate::{LiveRoom, Outcomes, Priority, Source};
 
-/// Each request is for a random few of many, so that IDs which nobody has cannot starve the rest.
+/// How many missing events are considered. Each request is for a random few of them, so that IDs
+/// which nobody has cannot starve the rest.
 pub const CONSIDERED: usize = 4096;
 const ASKED: usize = 128;
 

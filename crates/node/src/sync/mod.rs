@@ -6,6 +6,7 @@
 mod agreement;
 mod client;
 mod driver;
+mod gossip;
 mod log;
 mod missing;
 mod offer;
@@ -13,7 +14,6 @@ mod pull;
 mod room;
 mod routes;
 mod sources;
-mod spread;
 
 use std::collections::HashMap;
 use std::ops::Deref;
@@ -26,17 +26,17 @@ use roomstate_event::{EventId, Pdu, RoomId, ServerName};
 use roomstate_federation::{Client, Keyring};
 use roomstate_protocol::Timers;
 pub use roomstate_protocol::sync::chunk;
-pub use roomstate_protocol::sync::wire::{Heads, Tally};
+pub use roomstate_protocol::sync::wire::{Heads, LogSummary};
 use roomstate_protocol::sync::{Meshes, Readers};
 use tokio::sync::{Notify, Semaphore, watch};
 
 pub use self::agreement::{Agreement, ServerAgreement};
-pub use self::client::room_path;
+
+pub use self::gossip::read_message;
+pub use self::gossip::resolved;
 pub use self::missing::CONSIDERED;
 pub use self::missing::some_of;
 pub use self::room::RoomSync;
-pub use self::spread::read_message;
-pub use self::spread::resolved;
 use crate::rooms::{Context, Rooms};
 use crate::{JobError, LiveRoom, Outcomes, Priority, RoomHandle, Source};
 
@@ -66,7 +66,7 @@ pub struct Shared {
     /// Replicas have places of their own, so that no remote server can keep a room from them.
     replica_syncs: Semaphore,
     uploads: Semaphore,
-    /// The same for backlogs, which whole histories must not crowd out.
+    /// Backlogs have their own places, so that whole histories cannot take them all.
     backlogs: Semaphore,
     readers: Mutex<Readers>,
     /// Threads that may unpack pulled events and check their signatures.
@@ -146,7 +146,7 @@ impl Syncing {
         let syncing = self.clone();
         self.rooms.for_each_room(move |room| {
             let (syncing, sync) = (syncing.clone(), syncing.room(&room));
-            room.spawn(spread::keep_publishing(syncing.clone(), sync.clone()));
+            room.spawn(gossip::keep_publishing(syncing.clone(), sync.clone()));
             room.spawn(missing::keep_fetching_ancestors(syncing.clone(), sync.clone()));
             room.spawn(missing::keep_fetching_whole_copies(syncing.clone(), sync.clone()));
             driver::Driver::new(syncing, sync).run()

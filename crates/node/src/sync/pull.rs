@@ -26,7 +26,7 @@ use crate::{Delivery, JobError, LiveRoom, Priority, Source};
 use roomstate_protocol::admission::{Role, Sender};
 use roomstate_protocol::budget::Cost;
 
-/// Enough to keep the line full at a round trip of 230 ms.
+/// This many chunks keep a connection busy at a round trip of 230 ms.
 const CHUNKS_IN_FLIGHT: usize = 8;
 /// A signature costs less in a larger batch, so a room in the background takes so many chunks as
 /// one.
@@ -147,10 +147,10 @@ struct Driver<'a> {
     request: &'a Request,
     sources: Arc<Sources>,
     theirs: Heads,
-    /// The leader, if it has a budget.
+    /// The leader, unless it is exempt from budgets.
     payer: Option<Sender>,
-    /// It is away while a job uses it, and lost if that job fails.
-    intake: Option<Intake>,
+    /// This moves into each job that inserts events, and is lost if that job fails.
+    insertion: Option<Insertion>,
 }
 
 impl<'a> Driver<'a> {
@@ -162,7 +162,7 @@ impl<'a> Driver<'a> {
         let pull = Pull::new(now(), request, &theirs, turn);
         let helpers = sync.machine.lock().helpers(&request.name);
         let sources = Sources::new(leader.syncing, &sync.room, &request.name, helpers);
-        Self { pull, leader, sync, request, sources, theirs, payer: None, intake: None }
+        Self { pull, leader, sync, request, sources, theirs, payer: None, insertion: None }
     }
 
     async fn run(&mut self) -> Outcome {
@@ -277,8 +277,11 @@ impl<'a> Driver<'a> {
         let compare = move |room: &mut LiveRoom| {
             take_over_debts(room, &leader, &heads)?;
             // Postponed events are not in our log yet, so its digest says nothing of what we lack.
-            let is_comparable = room.postponed().is_empty() || room.require_caught_up().is_err();
-            Ok((keep_lacking(room, heads), if is_comparable { log::tally(room) } else { theirs }))
+            let is_comparable = room.postponed().is_empty() || room.require_serving().is_err();
+            Ok((
+                keep_lacking(room, heads),
+                if is_comparable { log::log_summary(room) } else { theirs },
+            ))
         };
         let (mut lacking, ours) = self.sync.room.run(Priority::Live, compare).await?;
         let mut after = None;
@@ -371,9 +374,10 @@ impl<'a> Driver<'a> {
         chunk: Chunk,
         by_id: &mut usize,
     ) -> Result<(usize, Fetched), StepError> {
-        let mut intake = self.intake.take().unwrap_or_else(|| Intake::new(self.leader.name));
-        intake.inserted = 0;
-        intake.prepend(chunk);
+        let mut insertion =
+            self.insertion.take().unwrap_or_else(|| Insertion::new(self.leader.name));
+        insertion.inserted = 0;
+        insertion.prepend(chunk);
         let (room, is_backlog) = (&self.sync.room, self.pull.has_transfer());
         let slice = if room.is_in_background() {
             TIMERS.background_transfer_slice
@@ -381,36 +385,36 @@ impl<'a> Driver<'a> {
             TIMERS.transfer_slice
         };
         let mut result = Fetched::All;
-        while !intake.events.is_empty() {
-            let priority = priority(intake.events.len());
-            let before = intake.inserted;
+        while !insertion.events.is_empty() {
+            let priority = priority(insertion.events.len());
+            let before = insertion.inserted;
             let absent;
             let job = move |room: &mut LiveRoom| {
                 if is_backlog {
                     room.present().note_backlog(true);
                 }
                 let slice = room.slice(slice);
-                intake.insert_for(room, slice).map(|absent| (intake, absent))
+                insertion.insert_for(room, slice).map(|absent| (insertion, absent))
             };
-            (intake, absent) = room.run(priority, job).await?;
+            (insertion, absent) = room.run(priority, job).await?;
             // The lease must not run out because our own room is slow.
-            if intake.inserted > before {
-                self.keeps_transfer(intake.inserted - before);
+            if insertion.inserted > before {
+                self.keeps_transfer(insertion.inserted - before);
             }
             match (absent, by_id.checked_sub(1)) {
                 (None, _) => {}
                 (Some(id), Some(left)) => {
                     *by_id = left;
-                    intake.prepend(self.sources.clone().fetch(0, vec![id]).await?);
+                    insertion.prepend(self.sources.clone().fetch(0, vec![id]).await?);
                 }
                 (Some(_), None) => {
-                    intake.events.clear();
+                    insertion.events.clear();
                     result = Fetched::AncestorsMissing;
                 }
             }
         }
-        let (inserted, unusable) = (intake.inserted, intake.unusable.len());
-        self.intake = Some(intake);
+        let (inserted, unusable) = (insertion.inserted, insertion.unusable.len());
+        self.insertion = Some(insertion);
         let metrics = &self.leader.syncing.context().metrics;
         metrics.events.get_or_create(&[("outcome", "pulled")]).inc_by(inserted as u64);
         match unusable {
@@ -422,8 +426,9 @@ impl<'a> Driver<'a> {
         }
     }
 
-    /// An event is acknowledged even if it has to wait, so replicas share those as well. Doing so
-    /// only after a restart is not enough, since the last copy may be out of reach just then.
+    /// Fetches the events that wait at a replica. An event is acknowledged even if it has to wait,
+    /// so replicas share those as well. Doing so only after a restart is not enough, since the last
+    /// copy may be out of reach just then.
     async fn fetch_waiting(&self) -> Result<(), StepError> {
         let (room, theirs) = (&self.sync.room, self.theirs.waiting);
         let differs = move |room: &mut LiveRoom| Ok(log::waiting_digest(room) != theirs);
@@ -463,20 +468,22 @@ impl<'a> Driver<'a> {
         Ok(())
     }
 
-    /// A known loss is not made good on the word of a server that we know only by hearsay.
+    /// Whether the leader's claim to be caught up counts. After a known loss, that takes a server
+    /// which the room itself shows to be in it.
     async fn is_believed(&self) -> bool {
         let name = self.request.name.clone();
         let is_resident = move |room: &mut LiveRoom| {
-            Ok(is_in_room(room, &name)? || room.present().admit(&name).is_ok())
+            Ok(is_in_room(room, &name)? || room.present().require_full_access(&name).is_ok())
         };
         !self.request.is_after_loss
             || matches!(self.sync.room.run(Priority::Live, is_resident).await, Ok(true))
     }
 }
 
-/// An event that only waits for a turn is not fetched again, unless the room has yet to catch up.
+/// Whether an event need not be fetched: it has resolved, or it is only postponed in a room that
+/// has caught up.
 fn is_held(room: &LiveRoom, id: &EventId) -> bool {
-    room.position(id).is_some() || room.is_held_up(id) && room.require_caught_up().is_ok()
+    room.position(id).is_some() || room.is_held_up(id) && room.require_serving().is_ok()
 }
 
 fn keep_lacking(room: &LiveRoom, mut ids: Vec<EventId>) -> Vec<EventId> {
@@ -485,7 +492,7 @@ fn keep_lacking(room: &LiveRoom, mut ids: Vec<EventId>) -> Vec<EventId> {
 }
 
 /// A pull's events on their way through the room's door.
-struct Intake {
+struct Insertion {
     delivery: Delivery,
     events: VecDeque<Verified>,
     /// The events that nobody had a good copy of, and their descendants.
@@ -493,7 +500,7 @@ struct Intake {
     inserted: usize,
 }
 
-impl Intake {
+impl Insertion {
     fn new(leader: &str) -> Self {
         let delivery = Delivery::in_order(Source::Fetched(leader.into()));
         Self { delivery, events: VecDeque::new(), unusable: HashSet::new(), inserted: 0 }

@@ -84,7 +84,7 @@ impl RoomSync {
         self.names(|contacts| contacts.recommended(count, &mut rand::rng()))
     }
 
-    /// The same, but near ones.
+    /// Like [`residents`](Self::residents), but among the nearest.
     pub fn near_residents(&self, count: usize) -> Vec<ServerName> {
         self.names(|contacts| contacts.near(count, &mut rand::rng()))
     }

@@ -23,7 +23,8 @@ use crate::{JobError, LiveRoom, Priority, RoomHandle};
 
 /// A chunk ends with the event that takes it past this size.
 const FULL_CHUNK_BYTES: usize = 2 << 20;
-/// So many of the newest events may be somebody's backlog.
+/// A reader of this many of the newest events is taken to be fetching a backlog, and not the whole
+/// history.
 const RECENT: usize = 100_000;
 
 impl FromRef<Syncing> for Keyring {
@@ -84,7 +85,8 @@ async fn read<T: Send + 'static>(
     room.run_as(request.sender(), priority, job).await
 }
 
-/// Whoever reads from far back is becoming a resident, and must not hold up a heal.
+/// The priority for serving a pull. Whoever reads from far back is becoming a resident, and must
+/// not hold up a heal.
 fn upload_priority(room: &RoomHandle, items: usize, first_position: Position) -> Priority {
     match priority(items) {
         Priority::Backlog
@@ -121,15 +123,15 @@ async fn serve_heads(
     let contacts = sync.residents(SHARED_CONTACTS);
     let describe = move |mut reader: Reader| {
         if !as_removed {
-            reader.room.present().admit(reader.name)?;
+            reader.room.present().require_full_access(reader.name)?;
         }
-        let (mut heads, log) = (reader.forward_extremities(), reader.tally());
+        let (mut heads, log) = (reader.forward_extremities(), reader.log_summary());
         let Reader { room, is_replica, removed_by, .. } = reader;
         let has = |id: &EventId| room.position(id).is_some();
         let (has_news, has_more_heads) = (newest.map(|id| !has(&id)), heads.len() > MAX_HEADS);
         heads.sort_by_cached_key(|head| Reverse(room.position(head)));
         heads.truncate(MAX_HEADS);
-        let caught_up = room.require_caught_up().is_ok();
+        let caught_up = room.require_serving().is_ok();
         let heads = Heads {
             heads,
             has_more_heads,
@@ -212,7 +214,7 @@ async fn serve_log(
         syncing.admit_to_history(&request)?;
     }
     let list = move |mut reader: Reader| {
-        let positions = (from..to.min(reader.tally().length))
+        let positions = (from..to.min(reader.log_summary().length))
             .step_by(step)
             .take(MAX_LISTED_IDS)
             .map(Position::new);
@@ -264,7 +266,8 @@ async fn serve_gossip(
 ) -> Result<Response, MatrixError> {
     let room = syncing.held(&room_id, &request.origin)?;
     let mesh = syncing.room(&room).mesh().map(|mesh| (mesh.permit(&request.origin), mesh));
-    read(&room, &request, Priority::Live, |it| it.room.present().admit(it.name)).await?;
+    read(&room, &request, Priority::Live, |it| it.room.present().require_full_access(it.name))
+        .await?;
     let (permit, mesh) = mesh.ok_or(MatrixError::not_found("no mesh for this room"))?;
     Ok(mesh.accept(permit, request.upgrade))
 }

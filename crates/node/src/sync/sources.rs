@@ -25,7 +25,7 @@ pub(super) struct Sources {
     syncing: Syncing,
     room: RoomHandle,
     leader: ServerName,
-    /// Each is used until it first falls short.
+    /// Each helper is used until it first fails to deliver a whole chunk.
     helpers: Mutex<Vec<ServerName>>,
     /// The weight of the events that have come, and are not yet accounted for.
     checks: AtomicUsize,

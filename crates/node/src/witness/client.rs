@@ -15,6 +15,7 @@ use roomstate_protocol::witness::{
 };
 
 use super::Convictions;
+use crate::room_path;
 
 /// Asks other servers what they sign about a room. It is cheap to clone.
 #[derive(Clone)]
@@ -54,7 +55,8 @@ impl WitnessClient {
         self.put(inquiry.at.clone().into(), witness, inquiry).await
     }
 
-    /// The same for a feed's heads. A signature on the `unmerged` events is good, if there is one.
+    /// Like [`ask`](Self::ask), about a feed's heads. If the reply has a signature on the
+    /// `unmerged` events, that has been checked too.
     pub async fn ask_for_feed(
         &self,
         witness: &ServerName,
@@ -177,8 +179,7 @@ impl WitnessClient {
         question: Question,
         Inquiry { room_id, via, timeout, .. }: Inquiry<'_>,
     ) -> Result<Bytes, ClientError> {
-        let (room_id, via) = (escape(room_id), escape(via));
-        let path = format!("/_roomstate/v1/rooms/{room_id}/{endpoint}?via={via}");
+        let path = room_path(room_id, &format!("{endpoint}?via={}", escape(via)));
         let request = self.client.post(witness, path).json(&question);
         let request = request.lane(Lane::Join).timeout(timeout).max_response_bytes(MAX_REPLY_BYTES);
         request.send().await?.bytes().await
@@ -186,8 +187,9 @@ impl WitnessClient {
 
     fn counted<'a>(&'a self, policy: &'a Policy, via: &'a str) -> impl Iterator<Item = &'a str> {
         let witnesses = policy.witnesses().iter().map(ServerName::as_str);
-        witnesses
-            .filter(move |&it| it != via && it != self.own_name() && !self.convictions.names(it))
+        witnesses.filter(move |&it| {
+            it != via && it != self.own_name() && !self.convictions.is_convicted(it)
+        })
     }
 
     pub(crate) fn own_name(&self) -> &str {

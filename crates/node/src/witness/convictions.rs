@@ -14,8 +14,8 @@ use crate::Records;
 const PROOFS_TABLE: &str = "fraud";
 /// What each of those proofs shows, so that a start need not check or even read them again.
 const CONVICTIONS_TABLE: &str = "convictions";
-/// Server names are free, and can have themselves convicted. Past these bounds a proof still
-/// counts, but only for as long as the server runs.
+/// Server names cost nothing, and an attacker can have any number of its own convicted. Past these
+/// bounds a proof still counts, but only for as long as the server runs.
 const MAX_STORED_BYTES: usize = 64 << 20;
 const MAX_CONVICTIONS: usize = 4096;
 
@@ -52,8 +52,8 @@ impl Convictions {
         self.known.borrow().convictions.clone()
     }
 
-    /// Whether this server is convicted.
-    pub fn names(&self, server: &str) -> bool {
+    /// Whether there is a fraud proof against a server.
+    pub fn is_convicted(&self, server: &str) -> bool {
         self.all().iter().any(|conviction| conviction.server() == server)
     }
 

@@ -9,7 +9,7 @@ use roomstate_certificate::steps::{MAX_BYTES, room_of_fraud};
 use roomstate_certificate::{At, Hash, Signed, Testimony, check_fraud};
 use roomstate_event::{EventId, Keys, RoomId, ServerName};
 use roomstate_federation::{
-    self as federation, Client, ClientError, Keyring, Lane, MatrixError, escape, now,
+    self as federation, Client, ClientError, Keyring, Lane, MatrixError, now,
 };
 use roomstate_protocol::Timers;
 use roomstate_protocol::witness::{
@@ -20,6 +20,7 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::{Convictions, Witness};
+use crate::room_path;
 use crate::rooms::Rooms;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, errors};
 
@@ -77,9 +78,10 @@ impl Disputes {
         room.spawn(async move { drop(disputes.dispute(&held, statement).await) });
     }
 
-    /// For a server that does not hold the room. Wherever the servers that were asked about the
-    /// same events have signed different things, each side gets the chance to convict the other.
-    /// None of them need be trusted, because a fraud proof speaks for itself.
+    /// Has residents dispute statements, for a server that does not hold the room. Wherever the
+    /// servers that were asked about the same events have signed different things, each side gets
+    /// the chance to convict the other. None of them need be trusted, because a fraud proof speaks
+    /// for itself.
     pub async fn settle_disagreements(&self, room_id: &RoomId, statements: &[(At, Signed)]) {
         let by_witnesses = statements.iter().map(|(_, signed)| signed);
         let by_witnesses =
@@ -87,7 +89,7 @@ impl Disputes {
         // Anybody can invent a room, and in it a costly proof against a server of their own.
         let real_rooms = Vec::from_iter(by_witnesses.map(|signed| signed.statement.create));
         for (suspect, opponents) in accusations(statements) {
-            let is_convicted = |name: &str| self.convictions().names(name);
+            let is_convicted = |name: &str| self.convictions().is_convicted(name);
             for opponent in opponents {
                 if !is_convicted(&suspect.signature.server) && !is_convicted(opponent) {
                     self.have_disputed(room_id, suspect, opponent, &real_rooms).await;
@@ -97,7 +99,7 @@ impl Disputes {
     }
 
     async fn have_disputed(&self, room_id: &RoomId, signed: &Signed, by: &str, rooms: &[EventId]) {
-        let request = self.client.post(by, path(room_id, "dispute")).bytes(signed.to_bytes());
+        let request = self.client.post(by, room_path(room_id, "dispute")).bytes(signed.to_bytes());
         let request =
             request.lane(Lane::Bulk).timeout(Timers::DEFAULT.dispute).max_response_bytes(MAX_BYTES);
         if let Ok(proof) = async { request.send().await?.bytes().await }.await
@@ -173,7 +175,7 @@ impl Disputes {
         room_id: &RoomId,
         events: &[EventId],
     ) -> Result<Vec<Testimony>, ClientError> {
-        let request = self.client.post(accused, path(room_id, "testimony")).json(&events);
+        let request = self.client.post(accused, room_path(room_id, "testimony")).json(&events);
         Ok(read_testimonies(
             &request.timeout(Timers::DEFAULT.dispute_round).send().await?.bytes().await?,
         ))
@@ -219,10 +221,6 @@ impl From<NoProof> for MatrixError {
             other => Self::not_found(other),
         }
     }
-}
-
-fn path(room_id: &RoomId, endpoint: &str) -> String {
-    format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(room_id))
 }
 
 async fn serve_dispute(

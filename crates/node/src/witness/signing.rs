@@ -8,11 +8,11 @@ use roomstate_certificate::{At, Freshness, MAX_SEALS, SealsSignature, Signed, St
 use roomstate_event::{EventId, MAX_PREV_EVENTS, SigningKey};
 use roomstate_federation::{ClientAddress, now, now_ms};
 use roomstate_protocol::admission::Sender;
-use roomstate_protocol::witness::{FeedMerges, MAX_QUESTION_HEADS, Question, WitnessReply};
+use roomstate_protocol::witness::{FeedMerges, Load, MAX_QUESTION_HEADS, Question, WitnessReply};
 use roomstate_protocol::{Backoff, Timers};
 use roomstate_room::{Budget, Position, RoomError};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::Convictions;
 use crate::rooms::freshness_of;
@@ -24,8 +24,7 @@ const MAX_WAITING_QUESTIONS: usize = 2048;
 const ANCIENT_EVENTS: usize = 200_000;
 /// Of how many of the newest events a witness counts those that the asked events lack.
 const BEHIND_WINDOW: usize = 1024;
-/// A witness that has had this many questions within `Timers::witness_demand` is a popular one.
-const DEMAND: usize = 48;
+
 /// Heads that differ in up to about 8,000 entries are resolved for any feed.
 const SMALL_MERGE: Budget = Budget::of_steps(512);
 const SIGNATURES_KEPT: usize = 16;
@@ -38,10 +37,7 @@ struct Shared {
     key: SigningKey,
     convictions: Convictions,
     questions: Semaphore,
-    /// When the next question about ancient heads may be taken.
-    next_ancient: Mutex<Instant>,
-    /// When the last few questions about a large room's newest events came, the newest first.
-    asked: Mutex<VecDeque<Instant>>,
+    load: Mutex<Load>,
     /// The statements that were signed last.
     signed: Mutex<VecDeque<Signed>>,
 }
@@ -69,8 +65,7 @@ impl Witness {
             key,
             convictions,
             questions: Semaphore::new(MAX_WAITING_QUESTIONS),
-            next_ancient: Mutex::new(Instant::now()),
-            asked: Mutex::default(),
+            load: Mutex::default(),
             signed: Mutex::default(),
         }))
     }
@@ -82,11 +77,7 @@ impl Witness {
 
     /// Whether many newcomers rely on this server, so that it had better keep its core for them.
     pub fn is_in_demand(&self) -> bool {
-        self.0
-            .asked
-            .lock()
-            .get(DEMAND - 1)
-            .is_some_and(|at| at.elapsed() < Timers::DEFAULT.witness_demand)
+        self.0.load.lock().is_in_demand(now().time, &Timers::DEFAULT)
     }
 
     /// The reply to another server's question.
@@ -107,11 +98,10 @@ impl Witness {
         };
         let Observation { statement, freshness, behind } =
             self.observe_for(payer, room, question.into(), unmerged.is_some()).await?;
-        // Anybody can ask, and so keep readers of history away. Only what a newcomer asks counts.
+        // A witness in demand turns readers of history away, and anybody can ask it. So only
+        // questions like a newcomer's count.
         if behind < BEHIND_WINDOW && room.summary().is_large() {
-            let mut asked = self.0.asked.lock();
-            asked.push_front(Instant::now());
-            asked.truncate(DEMAND);
+            self.0.load.lock().note_question(now().time);
         }
         Ok(WitnessReply {
             unmerged: self.sign_seals(room, unmerged.unwrap_or_default()).await?.map(Box::new),
@@ -201,13 +191,11 @@ impl Witness {
     }
 
     fn take_ancient_turn(&self) -> Result<Priority, JobError> {
-        let (mut next, now) = (self.0.next_ancient.lock(), Instant::now());
-        if now < *next {
+        let taken = self.0.load.lock().take_ancient_question(now().time, &Timers::DEFAULT);
+        taken.map(|()| Priority::Bulk).map_err(|retry_after| {
             let reason = "merges that reach so far back are over their budget".into();
-            return Err(JobError::Overloaded { reason, retry_after: *next - now });
-        }
-        *next = now + Timers::DEFAULT.rest_after_ancient_question;
-        Ok(Priority::Bulk)
+            JobError::Overloaded { reason, retry_after }
+        })
     }
 }
 

@@ -15,7 +15,7 @@ use crate::{Time, Timers};
 pub(super) struct Attempt {
     pub join: Pdu,
     pub parents: At,
-    /// Whose template it was made of, unless an earlier request has signed it.
+    /// The server whose template was signed, or `None` if an earlier request has signed the event.
     pub proposer: Option<ServerName>,
     pub began: Time,
     /// Residents that the proposer has named. They are sent the join if the contacts need help.

@@ -62,7 +62,8 @@ impl Newcomer {
             .iter()
             .flat_map(|attempt| attempt.welcomes().map(|(name, _)| attempt.delivery(name)));
         for delivery in Vec::from_iter(welcomes) {
-            // A member's referrals share its place, and all helpers share one.
+            // Only one history is checked at a time for each contact that the user has named, with
+            // the residents that it refers to. All other residents together count as one more.
             let group = |name| self.servers.get(name).and_then(|it| it.contact_of.as_ref());
             let senders = self.attempts.iter().flat_map(|attempt| &attempt.senders);
             let mut checking = senders.filter(|(_, sender)| sender.is_checking_history());
@@ -96,7 +97,8 @@ impl Newcomer {
         })
     }
 
-    /// Whether the witnesses cannot be waited for. They are still asked, and may end the check.
+    /// Whether the whole history has to be checked, because the witnesses cannot be waited for.
+    /// They are still asked, and their statements end that check early.
     pub(super) fn needs_history(&self) -> bool {
         let Some(attempt) = self.attempts.last() else { return false };
         let Some(quorum) = self.quorum(&attempt.parents).filter(|_| self.config.policy.is_some())

@@ -70,7 +70,7 @@ impl KeptStatements {
         named.into_iter().take(MAX_ASKED).map(|(name, _)| name.clone()).collect()
     }
 
-    /// Keeps what a round has brought. The statements are the resident's own too.
+    /// Keeps what a round has brought. The resident has computed the same statement itself.
     pub fn end_round(&mut self, asked: Vec<ServerName>, round: SignedParents, timers: &Timers) {
         let has_signed = |name: &str| round.statements.iter().any(|it| it.signature.server == name);
         self.silent = asked.into_iter().filter(|name| !has_signed(name)).collect();
@@ -82,8 +82,9 @@ impl KeptStatements {
     /// The newest parents that enough of a newcomer's witnesses have signed, if too few of them
     /// answer. If this resident, `own_name`, is one of them, it can sign when it is asked.
     ///
-    /// A rare witness was often in no round before a popular one went down. So a newcomer that
-    /// insists gets parents that the silent ones have signed, and asks the others about those.
+    /// A rare witness was often in no round before a popular one went down. So a newcomer that asks
+    /// for signed parents gets parents that the silent ones have signed, and asks the others about
+    /// those.
     pub fn for_template(
         &self,
         query: &TemplateQuery,

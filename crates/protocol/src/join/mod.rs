@@ -129,7 +129,7 @@ pub struct Delivery {
 /// A join whose check has passed.
 #[derive(Clone, Debug)]
 pub struct Joined {
-    /// Whose welcome has passed.
+    /// The join event and the resident whose welcome has passed the check.
     pub delivery: Delivery,
     /// Whether the witnesses say that the join's parents have long lacked a restriction.
     pub is_stale: bool,
@@ -142,9 +142,9 @@ pub struct Joined {
 /// Why there is no verified join.
 #[derive(Clone, Debug)]
 pub struct NotJoined {
-    /// What became of each contact.
+    /// Each contact, with the reason why it gave no verified join.
     pub contacts: Vec<(ServerName, Failure)>,
-    /// The join events that a resident may have saved, for all that it has said.
+    /// The join events that a resident may have saved, whatever it has answered.
     pub maybe_saved: Vec<Pdu>,
 }
 

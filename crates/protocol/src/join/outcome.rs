@@ -80,7 +80,8 @@ impl Newcomer {
             && (self.template_of(name).is_some_and(is_tried) || !self.may_sign_another())
     }
 
-    /// A refusal is faster than any template, so the contacts that have not said no get a moment.
+    /// Whether most contacts have refused the user. A refusal comes faster than a template, so the
+    /// other contacts are given `wait_after_refusal` first.
     fn is_refused_by_most(&mut self) -> bool {
         let has_refused = |name: &&ServerName| {
             let failure = self.servers.get(*name).and_then(|it| it.request.failure.as_ref());

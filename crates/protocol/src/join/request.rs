@@ -24,7 +24,7 @@ pub(super) struct Request {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
     Due(Time),
-    /// Since this time.
+    /// The request was sent at this time.
     InFlight(Time),
     Ended,
 }

@@ -22,8 +22,8 @@ pub enum Residence {
     OnRequest,
 }
 
-/// The time that stage 2 has to itself. Only liars have the chunks of a false state, so if stage 3
-/// waited for all of stage 2, they could keep it from ever showing them up.
+/// The time for which stage 2 runs alone. Only liars have the chunks of a false state, so if stage
+/// 3 waited for all of stage 2, they could keep it from ever exposing them.
 pub struct HeadStart {
     timers: &'static Timers,
     began: Time,
@@ -50,7 +50,8 @@ pub enum Grounds {
     Own,
     /// The sender has named it as a resident.
     Referred,
-    /// None, until it answers the join with a welcome. Anybody can get a name into a user's list.
+    /// There are none until it answers the join with a welcome. Anybody can get a name into a
+    /// user's list.
     NoneYet,
 }
 

@@ -14,8 +14,8 @@ pub const MAX_WELCOME_BYTES: usize = 2 << 20;
 pub struct Welcome {
     /// For the join event, on the `witnesses` basis. Its one anchor is `statement`.
     pub certificate: Vec<u8>,
-    /// The resident's own word on what the join's parents resolve to. If that is a lie, this is
-    /// what convicts it.
+    /// The resident's own statement on what the join's parents resolve to. If that is a lie, this
+    /// is what convicts it.
     pub statement: Signed,
     /// The proofs of the [`first_entries`].
     pub entries: [Vec<u8>; 4],

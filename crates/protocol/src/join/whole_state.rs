@@ -10,9 +10,10 @@ use roomstate_event::ServerName;
 
 use crate::{Time, Timers};
 
-/// The more sources, the nearer each one's ranges are to those that it has packed already.
+/// How many residents are asked at once. With more of them, each is asked for fewer ranges, which
+/// it has more likely packed already.
 const SOURCES_AT_ONCE: usize = 16;
-/// Enough to keep a long line full.
+/// This many requests keep a connection with a long round trip busy.
 const REQUESTS_IN_FLIGHT: usize = 32;
 const MAX_REQUESTS_PER_SOURCE: usize = 4;
 
@@ -121,7 +122,7 @@ impl StateDownload {
                 return self.paused.push_back((now + self.timers.state_chunk_pause, request));
             }
             (ChunkOutcome::Verified, _) => self.slots.push_front(request.source),
-            // The slot is spent, or a liar could have ranges halved for ever.
+            // The source loses this slot, since otherwise a liar could have ranges halved for ever.
             (ChunkOutcome::TooLarge, Some(halves)) => self.wanted.extend(halves),
             (ChunkOutcome::TooLarge | ChunkOutcome::Useless, _) => {
                 self.wanted.push_front(request.range);
@@ -135,7 +136,8 @@ impl StateDownload {
         while let Some((_, request)) = self.paused.pop_front_if(|(until, _)| *until <= now) {
             self.in_flight -= 1;
             self.wanted.push_front(request.range);
-            // At first all lack the join. Those behind are our witnesses, who have enough to do.
+            // At first every source lacks the join, so this one keeps its turn. The sources at the
+            // back are our witnesses, which have enough to do.
             match now < self.hands_over_join_at() {
                 true => self.slots.push_front(request.source),
                 false => self.slots.push_back(request.source),

@@ -11,7 +11,8 @@ use super::{Cursor, Report};
 use crate::readiness::Outcome;
 use crate::{Backoff, Now, Random, Time, Timers};
 
-/// The same in a federation of any size, so connections and traffic are too. Replicas come on top.
+/// How many contacts a room has, beside its replicas. It is the same in a federation of any size,
+/// so a server's connections and traffic are too.
 pub(super) const MAX_CONTACTS: usize = 64;
 /// Contacts that once answered and no longer do may be the far side of a partition. Nobody on our
 /// side will name them again, so this many are kept for as long as it lasts.
@@ -19,7 +20,8 @@ const MAX_LOST: usize = 16;
 /// Names come faster than they can be tried. Past this many they only replace each other, so that
 /// most contacts are ones that have answered, and can be named to newcomers.
 pub(super) const MAX_UNASKED: usize = 16;
-/// Partners are the contacts that we sync with in turn, and open gossip links to.
+/// How many partners a room has. Those are the contacts that we sync with in turn, and open gossip
+/// links to.
 pub(super) const PARTNERS: usize = 4;
 /// One answering contact in so many replaces a partner, which keeps the mesh well mixed.
 const ROTATION: u32 = 16;

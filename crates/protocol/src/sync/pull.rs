@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use roomstate_event::EventId;
 
-use super::wire::{Heads, MAX_LISTED_IDS, Tally};
+use super::wire::{Heads, LogSummary, MAX_LISTED_IDS};
 use super::{Cursor, Request, chunk};
 use crate::{Now, Time};
 
@@ -26,7 +26,7 @@ const FRUITLESS_FETCHES: usize = 8;
 
 /// One pull from one leader.
 pub struct Pull {
-    theirs: Tally,
+    theirs: LogSummary,
     /// Whether each of us lists the other as a replica.
     is_replica: bool,
     /// Every event of the leader's is wanted, even a rejected one that only its log can reveal.
@@ -93,7 +93,7 @@ pub enum Answer {
         /// The leader's forward extremities that we lack.
         lacking: Vec<EventId>,
         /// Our own log.
-        ours: Tally,
+        ours: LogSummary,
     },
     /// Whether [`Step::RequestTransfer`] was granted.
     Granted(bool),
@@ -120,7 +120,8 @@ pub enum Answer {
 pub enum Fetched {
     /// The room has taken or refused every event.
     All,
-    /// The same, but for those that nobody had a usable copy of, and their descendants.
+    /// The room has taken or refused every event, except those that nobody had a usable copy of,
+    /// and their descendants.
     AllButUnusable,
     /// It stopped at an event with more missing ancestors than are worth asking for by ID.
     AncestorsMissing,
@@ -143,7 +144,7 @@ impl Pull {
     /// Begins to pull from a server that has answered with `theirs`. After a `turn` another server
     /// may lead, so that one which is slow on purpose does not set the pace.
     pub fn new(now: Now, request: &Request, theirs: &Heads, turn: Duration) -> Self {
-        let Tally { epoch, length, .. } = theirs.log;
+        let LogSummary { epoch, length, .. } = theirs.log;
         let is_replica = request.is_replica && theirs.shares_rejected;
         let reads_whole_log = is_replica && request.is_after_loss;
         let cursor = request.cursor.filter(|it| it.epoch == epoch && it.position <= length);
@@ -229,8 +230,8 @@ impl Pull {
         Step::Compare { lists_all: self.has_more_heads && !has_read_all }
     }
 
-    fn after_comparing(&mut self, lacking: Vec<EventId>, ours: Tally) -> Step {
-        let Tally { length, digest, .. } = self.theirs;
+    fn after_comparing(&mut self, lacking: Vec<EventId>, ours: LogSummary) -> Step {
+        let LogSummary { length, digest, .. } = self.theirs;
         let is_same = (length, digest) == (ours.length, ours.digest);
         // A replica's rejected events are no ancestors of its forward extremities.
         let lacks_others = match self.reads_whole_log {
@@ -379,7 +380,7 @@ mod tests {
             let request =
                 Request { name: "leader".into(), is_replica, is_after_loss, cursor: None };
             let digest = wire::digest(0, (0..self.length.min(1 << 20)).map(id));
-            let log = Tally { epoch: 1, length: self.length, digest };
+            let log = LogSummary { epoch: 1, length: self.length, digest };
             let theirs = Heads {
                 log,
                 shares_rejected: true,
@@ -407,7 +408,7 @@ mod tests {
                         wire::MAX_HEADS
                     });
                     let digest = wire::digest(0, self.held.iter().copied());
-                    let ours = Tally { epoch: 0, length: self.held.len(), digest };
+                    let ours = LogSummary { epoch: 0, length: self.held.len(), digest };
                     Answer::Compared {
                         lacking: heads.copied().map(id).filter(lacks).collect(),
                         ours,
@@ -475,7 +476,7 @@ mod tests {
         scene.unusable = Some(99);
         assert!(matches!(scene.pull(false, false), Ending::Failed(_)));
 
-        let log = Tally { epoch: 1, length: usize::MAX, digest: 0 };
+        let log = LogSummary { epoch: 1, length: usize::MAX, digest: 0 };
         let request = Request {
             name: "leader".into(),
             is_replica: false,
@@ -509,13 +510,13 @@ mod tests {
             cursor: None,
         };
         let theirs =
-            Heads { log: Tally { epoch: 1, length: 1 << 40, digest: 0 }, ..Heads::default() };
+            Heads { log: LogSummary { epoch: 1, length: 1 << 40, digest: 0 }, ..Heads::default() };
         let mut pull = Pull::new(Now::default(), &request, &theirs, Duration::from_secs(20));
         for _ in 0..100 {
             let answer = match pull.poll_action().unwrap() {
                 Step::End(ending) => return assert!(matches!(ending, Ending::Failed(_))),
                 Step::Compare { .. } => {
-                    Answer::Compared { lacking: vec![id(1)], ours: Tally::default() }
+                    Answer::Compared { lacking: vec![id(1)], ours: LogSummary::default() }
                 }
                 Step::RequestTransfer => Answer::Granted(true),
                 Step::Sample { .. } => Answer::Sampled(0),

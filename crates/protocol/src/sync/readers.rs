@@ -31,7 +31,7 @@ struct Asker {
 
 impl Readers {
     /// Whether a server has a place, or gets one. A witness that `is_in_demand` has only one.
-    /// Names are free, so one address gets only a few.
+    /// Server names cost nothing, so one address gets only a few.
     pub fn admit(
         &mut self,
         now: Now,

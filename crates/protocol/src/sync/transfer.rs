@@ -108,7 +108,7 @@ impl Transfers {
         names
     }
 
-    /// Forgets a server that is no longer a contact.
+    /// Forgets the servers that are no longer contacts.
     pub fn retain(&mut self, is_contact: impl Fn(&ServerName) -> bool) {
         self.waiting.retain(|name, _| is_contact(name));
     }

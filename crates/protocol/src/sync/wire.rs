@@ -32,7 +32,7 @@ pub struct Heads {
     pub shares_rejected: bool,
     /// The size and digest of its log.
     #[serde(flatten)]
-    pub log: Tally,
+    pub log: LogSummary,
     /// For a replica, a [`digest`] of the waiting events that it keeps for its operator and replicas.
     #[serde(default)]
     pub waiting: u32,
@@ -43,9 +43,9 @@ pub struct Heads {
     pub contacts: Vec<ServerName>,
 }
 
-/// A log in three numbers.
+/// What a server says about its log, without listing it.
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
-pub struct Tally {
+pub struct LogSummary {
     /// It changes whenever the room is read from disk, since the disk may be another one.
     pub epoch: u32,
     /// The number of resolved events.

@@ -4,6 +4,7 @@ mod disagreement;
 mod disputes;
 mod feed_merges;
 mod freshness;
+mod load;
 mod recent_parents;
 mod wire;
 
@@ -11,6 +12,7 @@ pub use self::disagreement::accusations;
 pub use self::disputes::{Declined, DisputeBudget};
 pub use self::feed_merges::FeedMerges;
 pub use self::freshness::{Age, Clocks};
+pub use self::load::Load;
 pub use self::recent_parents::{Dag, RecentParents, present};
 pub use self::wire::{
     JoinProofResponse, MAX_QUESTION_BYTES, MAX_QUESTION_HEADS, MAX_REPLY_BYTES, Question,

@@ -238,7 +238,7 @@ pub(super) async fn state(
         }
         // A room whose history has a gap never stops joining, so that must not count.
         if standing == roomstate_node::Standing::Behind {
-            room.require_caught_up()?;
+            room.require_serving()?;
         }
         Ok(crate::assumed::assuming(room, |all, room| all.current(room, with_state))?)
     };

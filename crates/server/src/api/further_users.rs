@@ -55,7 +55,7 @@ async fn membership(
     }
     let user = user.to_owned();
     let read = move |room: &mut LiveRoom| {
-        room.require_caught_up()?;
+        room.require_serving()?;
         let present = room.present().state()?;
         room.get(present, MEMBER, &user).map(|id| room.held(&id)).transpose()
     };

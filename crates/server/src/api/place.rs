@@ -3,8 +3,9 @@
 use axum::http::HeaderName;
 use roomstate_certificate::{At, Hash};
 use roomstate_event::{EventId, RoomId, ServerName};
-use roomstate_federation::{MatrixError, escape};
+use roomstate_federation::MatrixError;
 use roomstate_node::member::MemberStatus;
+use roomstate_node::room_path;
 use roomstate_node::{JobError, LiveRoom, Priority, RoomHandle, proving};
 use roomstate_protocol::Timers;
 use roomstate_room::Answer;
@@ -138,7 +139,7 @@ impl Place {
             return find_extremities(room, &name.into());
         }
         let Some(at) = self.spelt_out()? else {
-            room.require_caught_up()?;
+            room.require_serving()?;
             return Ok((At::Heads(room.heads()), Some(room.len())));
         };
         let Some(id) = at.events().iter().find(|id| room.position(id).is_none()) else {
@@ -198,7 +199,7 @@ impl Located {
         match self.moment.filter(|_| events.len() > MAX_HEADS_IN_LINK) {
             None => link(room_id, endpoint, &self.at),
             Some(moment) => {
-                format!("{}?extremities={moment}.{}", path(room_id, endpoint), digest(events))
+                format!("{}?extremities={moment}.{}", room_path(room_id, endpoint), digest(events))
             }
         }
     }
@@ -232,7 +233,7 @@ fn find_extremities(room: &LiveRoom, name: &ServerName) -> Result<(At, Option<us
             return Ok((At::Heads(heads), Some(moment)));
         }
     }
-    room.require_caught_up()?;
+    room.require_serving()?;
     Err(JobError::not_found(
         "this link is from another server, or from before a repair: POST the answer's `heads` to `history`",
     ))
@@ -246,11 +247,7 @@ fn digest(heads: &[EventId]) -> Hash {
 pub(super) fn link(room_id: &RoomId, endpoint: &str, at: &At) -> String {
     let name = if matches!(at, At::Event(_)) { "at" } else { "heads" };
     let ids = Vec::from_iter(at.events().iter().map(EventId::to_string)).join(",");
-    format!("{}?{name}={ids}", path(room_id, endpoint))
-}
-
-fn path(room_id: &RoomId, endpoint: &str) -> String {
-    format!("/_roomstate/v1/rooms/{}/{endpoint}", escape(room_id))
+    format!("{}?{name}={ids}", room_path(room_id, endpoint))
 }
 
 /// No event of a supported room version has an ID of any other shape.

@@ -47,7 +47,7 @@ fn a_new_room_names_its_creator_and_its_replicas_and_notaries_and_warns_of_one()
     assert_eq!(alone["notaries"], json!([others[0].name]));
     assert!(alone["warnings"][0].as_str().unwrap().contains("only one notary"));
 
-    let node = Node::new().with("--peer", &others[0].name).with("--notary", &others[1].name);
+    let node = Node::new().with("--replica", &others[0].name).with("--notary", &others[1].name);
     let node = node.with("--set", "copies=0").started();
     let mut names = [&node.name, &others[0].name, &others[1].name];
     names.sort();

@@ -28,7 +28,7 @@ pub trait MatrixRelay: Send + Sync {
     /// Notes such an event, in the job that inserts it.
     fn note_taken(&self, room: &mut LiveRoom, id: EventId) -> Result<(), JobError>;
 
-    /// Says that it is durable.
+    /// Says that the noted events are durable, and may be sent.
     fn pass_on(&self, room: &RoomHandle);
 }
 
@@ -111,7 +111,7 @@ pub async fn take_membership<T: Send + 'static>(
 
 /// Refuses an event that would wait, or whose user has been banned since the template was made.
 fn check_now(room: &mut LiveRoom, event: &Pdu) -> Result<(), JobError> {
-    room.require_caught_up()?;
+    room.require_serving()?;
     room.present().check_acl(event.origin())?;
     let mut cited = event.prev_events().iter().chain(event.auth_events());
     if let Some(unknown) = cited.find(|id| room.position(id).is_none()) {

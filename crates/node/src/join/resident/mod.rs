@@ -92,8 +92,9 @@ impl Resident {
     }
 }
 
-/// Sending the same join again is harmless, and gets the same answer. The event's signature stands
-/// for the request's: whoever else has the event has also seen all that the answer shows.
+/// Takes a signed join, and answers with a welcome. Sending the same join again is harmless, and
+/// gets the same answer. The event's signature stands for the request's: whoever else has the event
+/// has also seen all that the answer shows.
 async fn serve_join(
     State(resident): State<Arc<Resident>>,
     Path(room_id): Path<RoomId>,
@@ -125,7 +126,8 @@ async fn serve_join(
     Ok(welcome.to_bytes())
 }
 
-/// It walks no auth chain and reads no state but a few paths of the tries.
+/// Builds the welcome for a saved join. It walks no auth chain and reads no state but a few paths
+/// of the tries.
 fn welcome(
     room: &mut LiveRoom,
     resident: &Resident,
@@ -195,7 +197,7 @@ async fn serve_history(
     request: Signed,
 ) -> Result<Body, MatrixError> {
     let room = resident.directory.room(&room_id)?;
-    room.run_for(&request.origin, Priority::Live, |room| room.require_caught_up()).await?;
+    room.run_for(&request.origin, Priority::Live, |room| room.require_serving()).await?;
     let reader = Reader::Remote(request.origin.clone());
     Ok(resident.proving.stream_history(&room, At::Event(id), reader).await?)
 }

@@ -50,8 +50,8 @@ pub(super) async fn serve_join_proof(
     Ok(Json(JoinProofResponse { proof: base64::encode(JoinProof { members, signed }.to_bytes()) }))
 }
 
-/// The asker's signature is not checked: finding a newcomer's key would cost round trips, and the
-/// answer is only hashes about events whose IDs it already has.
+/// Answers a question to this witness. The asker's signature is not checked: finding a newcomer's
+/// key would cost round trips, and the answer is only hashes about events whose IDs it already has.
 async fn answer(
     resident: &Resident,
     room_id: &RoomId,

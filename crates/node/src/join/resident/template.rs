@@ -16,7 +16,7 @@ use crate::rooms::{Rooms, freshness_of, restricted};
 use crate::witness::{Inquiry, WitnessClient};
 use crate::{Draft, JobError, Joiner, LiveRoom, Priority, RoomHandle};
 
-/// What a server that asks for a template is like.
+/// A request for a template.
 pub struct Asker {
     /// The server that asks, and its address.
     pub sender: Sender,
@@ -26,7 +26,7 @@ pub struct Asker {
     pub query: TemplateQuery,
 }
 
-/// The answer to `make_join`, but for the names of other residents.
+/// Builds the answer to `make_join`. The caller adds the names of other residents.
 pub async fn offer_template(
     (rooms, witnesses): (&Rooms, &WitnessClient),
     room: &RoomHandle,
@@ -114,10 +114,10 @@ async fn keep_statements(room: RoomHandle, client: WitnessClient) {
     }
 }
 
-/// One round. Returns whether any witness is still named.
+/// Asks each named witness once. Returns whether any witness is still named.
 async fn ask_named_witnesses(room: &RoomHandle, client: &WitnessClient) -> Result<bool, JobError> {
     let begin = |room: &mut LiveRoom| {
-        room.require_caught_up()?;
+        room.require_serving()?;
         // Meanwhile our parents may be on the far side of a partition, which witnesses lack.
         if room.present().is_amid_backlog() {
             return Err(JobError::unavailable("a backlog is coming in"));
@@ -126,7 +126,8 @@ async fn ask_named_witnesses(room: &RoomHandle, client: &WitnessClient) -> Resul
         let ours = room.statement(&ours)?;
         let asked = room.with_slot(|kept: &mut KeptStatements, room| {
             let is_resident = |name: &str| {
-                name != room.context.settings.name && room.present().admit(name).is_ok()
+                name != room.context.settings.name
+                    && room.present().require_full_access(name).is_ok()
             };
             kept.begin_round(is_resident, now(), &Timers::DEFAULT)
         });

@@ -13,11 +13,12 @@ use roomstate_federation::{caller, now};
 use roomstate_protocol::Time;
 use roomstate_protocol::admission::Sender;
 use roomstate_protocol::budget::Cost;
+use roomstate_protocol::queue::{Queue, Ticket};
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::commits::{CommitLog, Commits};
-use super::queue::{Queue, Ticket};
+
 use super::standing::{Standing, Summary};
 use super::{Context, Gaps, LiveRoom, Priority};
 use crate::JobError;
@@ -85,7 +86,10 @@ impl RoomHandle {
         create: Pdu,
         standing: Standing,
     ) -> Self {
-        let inbox = Mutex::new(Inbox { queue: Queue::new(), has_worker: false });
+        let inbox = Mutex::new(Inbox {
+            queue: Queue::new(&roomstate_protocol::Timers::DEFAULT),
+            has_worker: false,
+        });
         let summary = Summary {
             loaded: false,
             standing,
@@ -119,7 +123,7 @@ impl RoomHandle {
         }))
     }
 
-    /// The create event, which is what a room is.
+    /// The create event, which identifies the room.
     pub fn create(&self) -> &Pdu {
         &self.0.create
     }
@@ -245,7 +249,9 @@ impl RoomHandle {
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
     ) -> Result<T, roomstate_federation::MatrixError> {
         let server = server.to_owned();
-        let job = move |room: &mut LiveRoom| room.present().admit(&server).and_then(|()| job(room));
+        let job = move |room: &mut LiveRoom| {
+            room.present().require_full_access(&server).and_then(|()| job(room))
+        };
         Ok(self.run(priority, job).await?)
     }
 
@@ -257,7 +263,7 @@ impl RoomHandle {
             return Ok(None);
         }
         let turn = self.0.old_state.acquire().await.ok();
-        // Whatever is left after so many is done by the job that needs it.
+        // Whatever is left after these jobs is done by the job that needs it.
         for _ in 0..MAX_RECALL_JOBS {
             let at = at.clone();
             if self.run(Priority::Live, move |room| Ok(room.recall_in_part(&at))).await? {
@@ -267,8 +273,8 @@ impl RoomHandle {
         Ok(turn)
     }
 
-    /// The right to begin a join, or 429. Refusing at its first request wastes the least, and
-    /// leaves the core to the joins that have begun.
+    /// Takes a place among the joins that are beginning, or refuses with 429. Refusing a join at
+    /// its first request wastes the least, and leaves the core to the joins that have begun.
     pub(crate) fn template_turn(&self) -> Result<SemaphorePermit<'_>, JobError> {
         self.0.templates.try_acquire().map_err(|_| JobError::overloaded("too many are joining"))
     }

@@ -15,8 +15,8 @@ use crate::rooms::{LiveRoom, Standing, Summary};
 
 /// How long a finished job may be kept waiting so that later ones can share its fsync.
 const GROUPING: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(20);
-/// Within those bounds, that is this many times as long as a commit takes. The worker of a busy
-/// room would otherwise spend most of its time waiting for the disk.
+/// Within `GROUPING`, a group of jobs lasts this many times as long as a commit takes. The worker
+/// of a busy room would otherwise spend most of its time waiting for the disk.
 const COMMIT_TIMES_FOR_A_GROUP: u32 = 4;
 /// How long the worker rests when it has run out of jobs at a high join rate.
 const GATHERING: Duration = Duration::from_millis(4);
@@ -53,7 +53,8 @@ fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
             run_group(shared, room, first)
         }));
         if !matches!(outcome, Ok(Ok(()))) {
-            // Memory may now be ahead of the disk, or half updated. The disk is the truth.
+            // The room in memory may now be ahead of the disk, or half updated, so it is read
+            // again.
             *slot = None;
             recover(shared, outcome.ok().and_then(Result::err));
         }
@@ -61,7 +62,8 @@ fn work_at(shared: &Shared, pace: Pace) -> ControlFlow<()> {
     ControlFlow::Continue(())
 }
 
-/// Waking for each job, and two fsyncs for each join, take much of a core that has none to spare.
+/// At a high join rate, pauses so that several joins share one wake-up and one fsync. Those would
+/// otherwise take much of a core that has none to spare.
 fn let_joins_gather(shared: &Shared) {
     let is_worth_it = shared.inbox.lock().queue.awaits_many_joins(now().time);
     if is_worth_it && !crate::blocking::threads_are_simulated() {
@@ -161,7 +163,8 @@ fn load(shared: &Shared) -> io::Result<LiveRoom> {
     Ok(room)
 }
 
-/// A failure of the disk surfaces in the commit. After any other, the next job brings another try.
+/// Judges the room's new redactions. A failure of the disk surfaces in the commit, and any other
+/// failure is retried after the next job.
 fn judge_redactions(room: &mut LiveRoom) {
     if !room.log_mut().has_failed()
         && let Err(error) = crate::rooms::redactions::judge_new(room)
@@ -170,7 +173,8 @@ fn judge_redactions(room: &mut LiveRoom) {
     }
 }
 
-/// After a storage error, or with `None` after a panic.
+/// Sets a damaged file aside, or stops the server after any other storage error. `None` stands for
+/// a panic.
 fn recover(shared: &Shared, error: Option<io::Error>) {
     let room = &shared.room_id;
     let result = match error {

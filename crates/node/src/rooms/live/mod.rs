@@ -114,24 +114,19 @@ impl LiveRoom {
 
     /// Refuses with a retry hint while the room [consults](Standing::Consulting) others, or is behind.
     pub fn require_may_witness(&self) -> Result<(), JobError> {
-        match self.standing.is_caught_up() {
-            true => Ok(()),
-            false => Err(JobError::unavailable("this server is catching up with the room")),
-        }
+        self.standing.is_caught_up().then_some(()).ok_or_else(present::catching_up)
     }
 
     /// Refuses with a retry hint unless the room [is serving](Standing::is_serving). It guards joins, the current state
     /// and new events. The state at a given event needs no guard, since that never changes.
-    pub fn require_caught_up(&self) -> Result<(), JobError> {
-        match self.standing.is_serving() {
-            true => Ok(()),
-            false => Err(JobError::unavailable("this server is catching up with the room")),
-        }
+    pub fn require_serving(&self) -> Result<(), JobError> {
+        self.standing.is_serving().then_some(()).ok_or_else(present::catching_up)
     }
 
-    /// 404, or a retry hint if the event may be one that this server had and has yet to get back.
+    /// The error for an unknown event: 404, or a retry hint if the event may be one that this
+    /// server had and has yet to get back.
     pub fn unknown_event(&self) -> JobError {
-        self.require_caught_up().err().unwrap_or_else(|| JobError::not_found("no such event here"))
+        self.require_serving().err().unwrap_or_else(|| JobError::not_found("no such event here"))
     }
 
     /// Positions hold from one job to the next only while this stays the same. It changes when the
@@ -150,9 +145,8 @@ impl LiveRoom {
 
     /// The room as it stands now: its parents, its restrictions, and who may read it.
     pub fn present(&mut self) -> Present<'_> {
-        let (standing, is_caught_up) = (self.standing, self.require_caught_up().is_ok());
-        let Self { room, present: memory, context, .. } = self;
-        Present { room, memory, context, standing, is_caught_up }
+        let Self { room, present: memory, context, standing, .. } = self;
+        Present { room, memory, context, standing: *standing }
     }
 
     /// An event that a resolved event or a state refers to, and that the room must therefore hold.

@@ -1,7 +1,7 @@
 //! Who may act now, who is in the room, and how much of it a remote server may read.
 //!
-//! Each needs permission twice: from the state of the chosen parents, and from that state with the
-//! restrictions replayed over it.
+//! Each of these needs permission twice: from the state of the chosen parents, and from that state
+//! with the restrictions replayed over it.
 
 use std::collections::HashSet;
 
@@ -16,7 +16,7 @@ use crate::JobError;
 const MEMBER: &str = "m.room.member";
 const VISIBILITY: &str = "m.room.history_visibility";
 /// How many unmerged invites and joins one event may rest on.
-const MAX_BEHIND: usize = 64;
+const MAX_UNMERGED_ENTRIES: usize = 64;
 /// How many of a server's unmerged joins are tried, newest first.
 const MAX_JOINS_TRIED: usize = 8;
 
@@ -53,10 +53,10 @@ impl Present<'_> {
         let (view, room) = self.view()?;
         let mut verdict = room.check_twice(view.state, &view.restrictions, &[], event);
         if verdict.is_err() {
-            let mut behind =
-                Behind { view, room, supplied, seen: HashSet::new(), found: Vec::new() };
-            behind.search(event)?;
-            let found = behind.found;
+            let mut search =
+                EntrySearch { view, room, supplied, seen: HashSet::new(), found: Vec::new() };
+            search.search(event)?;
+            let found = search.found;
             verdict = room.check_twice(view.state, &view.restrictions, &found, event);
         }
         verdict.map_err(JobError::forbidden)
@@ -143,7 +143,7 @@ impl Present<'_> {
     }
 
     /// Refuses a server unless it may read the whole room.
-    pub fn admit(&mut self, server: &str) -> Result<(), JobError> {
+    pub fn require_full_access(&mut self, server: &str) -> Result<(), JobError> {
         match self.access(server)? {
             Access::Whole => Ok(()),
             Access::UpTo(tips) => {
@@ -154,7 +154,7 @@ impl Present<'_> {
     }
 
     /// Refuses a server unless it may read some of the room, and otherwise says how much.
-    pub fn admit_reader(&mut self, server: &ServerName) -> Result<Access, JobError> {
+    pub fn require_some_access(&mut self, server: &ServerName) -> Result<Access, JobError> {
         match self.access(server)? {
             Access::None => Err(self.refusal(server)),
             access => Ok(access),
@@ -163,8 +163,8 @@ impl Present<'_> {
 
     /// Refuses a server unless it may read the whole room, or at least this event. The state
     /// before an event and its auth chain are among its ancestors.
-    pub fn admit_to(&mut self, server: &ServerName, id: &EventId) -> Result<(), JobError> {
-        if self.may_read(server, id)? { Ok(()) } else { self.admit(server) }
+    pub fn require_access_to(&mut self, server: &ServerName, id: &EventId) -> Result<(), JobError> {
+        if self.may_read(server, id)? { Ok(()) } else { self.require_full_access(server) }
     }
 
     /// Whether a server may read an event.
@@ -209,7 +209,9 @@ impl Present<'_> {
     fn refusal(&mut self, server: &str) -> JobError {
         match self.check_acl(server) {
             Err(refusal) => refusal,
-            Ok(()) if self.is_caught_up => JobError::forbidden("your server is not in this room"),
+            Ok(()) if self.standing.is_serving() => {
+                JobError::forbidden("your server is not in this room")
+            }
             // Its join may be among the events that we still lack.
             Ok(()) => JobError::Undecided,
         }
@@ -218,19 +220,19 @@ impl Present<'_> {
     /// Whether any event has tried to hide history. If none has, no old state needs to be recalled,
     /// which costs far more than reading an event.
     pub fn was_ever_hidden(&mut self) -> Result<bool, JobError> {
-        let secrecy = &mut self.memory.secrecy;
+        let visibility = &mut self.memory.visibility;
         for position in
-            self.room.positions_of(VISIBILITY, "", secrecy.searched.until(self.room.end()))
+            self.room.positions_of(VISIBILITY, "", visibility.searched.until(self.room.end()))
         {
-            secrecy.ever_hidden |= hides(&visibility_in(Some(self.room.event_at(position)?)));
+            visibility.ever_hidden |= hides(&visibility_in(Some(self.room.event_at(position)?)));
         }
-        secrecy.searched = self.room.end();
-        Ok(secrecy.ever_hidden)
+        visibility.searched = self.room.end();
+        Ok(visibility.ever_hidden)
     }
 }
 
 /// A search for the unmerged invites and joins that an event rests on.
-struct Behind<'a> {
+struct EntrySearch<'a> {
     view: &'a View,
     room: &'a mut Room<Database>,
     supplied: &'a [Pdu],
@@ -239,11 +241,12 @@ struct Behind<'a> {
     found: Vec<Pdu>,
 }
 
-impl Behind<'_> {
-    /// The recursion is at most [`MAX_BEHIND`] deep.
+impl EntrySearch<'_> {
+    /// Adds the entries that `event` rests on. The recursion is at most [`MAX_UNMERGED_ENTRIES`]
+    /// deep.
     fn search(&mut self, event: &Pdu) -> Result<(), JobError> {
         for id in event.auth_events() {
-            if self.seen.len() < MAX_BEHIND
+            if self.seen.len() < MAX_UNMERGED_ENTRIES
                 && !self.seen.contains(id)
                 && let Some(cited) = self.unmerged_entry_into_room(id)?
             {

@@ -47,7 +47,7 @@ pub struct UndoneEntry {
 impl Present<'_> {
     /// The last state resets of the present state, newest first.
     pub fn state_resets(&mut self) -> Result<Vec<StateReset>, JobError> {
-        if self.is_caught_up {
+        if self.standing.is_serving() {
             self.renew_view()?;
         }
         read(self.room, TABLE, RESETS_KEY)

@@ -42,7 +42,6 @@ pub struct Present<'a> {
     pub(super) memory: &'a mut PresentMemory,
     pub(super) context: &'a Context,
     pub(super) standing: Standing,
-    pub(super) is_caught_up: bool,
 }
 
 /// What a room remembers of its present from one job to the next.
@@ -55,7 +54,7 @@ pub(super) struct PresentMemory {
     stored: Option<(Time, Position)>,
     /// How often a new view has differed from the last in more than joins.
     revisions: u64,
-    secrecy: access::VisibilityHistory,
+    visibility: access::VisibilityHistory,
     readers: removal::Readers,
 }
 
@@ -106,7 +105,7 @@ impl PresentMemory {
             lacks_dummy_sender: false,
             stored: None,
             revisions: 0,
-            secrecy: access::VisibilityHistory::default(),
+            visibility: access::VisibilityHistory::default(),
             readers: removal::Readers::default(),
         }
     }
@@ -226,7 +225,7 @@ impl Present<'_> {
 
     /// Says that many events are about to come at once.
     pub fn expect_backlog(&mut self) {
-        match (self.is_caught_up, self.parts()) {
+        match (self.standing.is_serving(), self.parts()) {
             (true, (parents, mut graph)) => parents.expect_backlog(now(), &mut graph),
             (false, (parents, _)) => parents.note_backlog(now().time, true),
         }
@@ -252,7 +251,8 @@ impl Present<'_> {
     /// events and a state reset is noticed although nobody asks. Where that is costly, it is done
     /// once in a while.
     pub(super) fn prepare_commit(&mut self) -> Result<(), JobError> {
-        let (now, is_caught_up, stored) = (now().time, self.is_caught_up, self.memory.stored);
+        let (now, is_serving, stored) =
+            (now().time, self.standing.is_serving(), self.memory.stored);
         let (parents, graph) = self.parts();
         parents.observe(now, &graph);
         let is_amid_backlog = parents.is_amid_backlog(now);
@@ -260,10 +260,10 @@ impl Present<'_> {
             parents.last_restricting() >= stored.map(|(_, end)| end) && !is_amid_backlog;
         let is_cheap = !(parents.is_busy() || parents.has_deferred() || is_amid_backlog);
         let is_due = stored.is_none_or(|(at, _)| now.since(at) >= TIMERS.idle_choice);
-        if is_caught_up && (is_urgent || is_cheap || is_due) {
+        if is_serving && (is_urgent || is_cheap || is_due) {
             self.renew_view()?;
         }
-        if is_caught_up && (is_urgent || is_due) {
+        if is_serving && (is_urgent || is_due) {
             self.store_parents()?;
         }
         Ok(())
@@ -282,7 +282,7 @@ impl Present<'_> {
         &mut self,
         derive: impl FnOnce(&mut Parents, &mut RoomGraph) -> Vec<Position>,
     ) -> Result<Vec<EventId>, JobError> {
-        if !self.is_caught_up {
+        if !self.standing.is_serving() {
             return Err(catching_up());
         }
         // In a smaller room no merge is large enough to be worth an event.
@@ -295,7 +295,7 @@ impl Present<'_> {
 
     fn parts(&mut self) -> (&mut Parents, RoomGraph<'_>) {
         let PresentMemory { parents, last_replay, .. } = &mut *self.memory;
-        if !self.is_caught_up {
+        if !self.standing.is_serving() {
             parents.note_catching_up(now().time);
         }
         (parents, RoomGraph { room: self.room, last_replay })
@@ -341,7 +341,7 @@ impl Present<'_> {
     }
 }
 
-fn catching_up() -> JobError {
+pub(super) fn catching_up() -> JobError {
     JobError::unavailable("this server is catching up with the room")
 }
 

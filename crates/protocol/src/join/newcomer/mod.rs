@@ -36,7 +36,8 @@ pub struct Newcomer {
 
 /// A contact or a witness.
 pub(super) struct Remote {
-    /// For a contact: itself if the user has named it, or else the member that has.
+    /// If it is a contact, the contact that the user has named: itself, or the member that has
+    /// referred us to it.
     pub contact_of: Option<ServerName>,
     pub is_witness: bool,
     /// `make_join`. A contact whose request has failed for good is sent nothing more.
@@ -218,7 +219,8 @@ impl Newcomer {
         let Some(sender) = attempt.senders.get_mut(&delivery.sender) else { return };
         (sender.statement, sender.checked_under) = (None, 0);
         sender.request.fail(failure.clone(), self.clock.now, &mut self.config.random);
-        // A contact may refuse another server's template, or a liar's could get it dropped.
+        // A contact is not dropped for refusing a join on another server's template. Otherwise a
+        // liar's template could get honest contacts dropped.
         let remote = self.servers.get(&delivery.sender).filter(|it| it.contact_of.is_some());
         let is_own = attempt.proposer.as_ref() == Some(&delivery.sender);
         let is_excused = matches!(failure, Failure::Refused(_)) && !is_own;
@@ -276,7 +278,8 @@ impl Newcomer {
         }
     }
 
-    /// The most popular witnesses are in nearly every newcomer's list, and have enough to do.
+    /// Stops asking the witnesses for templates. The most popular ones are in nearly every
+    /// newcomer's list, and have enough to do.
     fn withdraw_witnesses_template_requests(&mut self) {
         for (name, remote) in &mut self.servers {
             if remote.contact_of.is_none() && remote.request.is_unanswered() {
@@ -321,7 +324,8 @@ impl Newcomer {
         }
     }
 
-    /// A welcome costs no work until enough witnesses have signed what it starts from.
+    /// Has each welcome checked once enough witnesses have signed the statement that it starts
+    /// from.
     fn check_welcomes(&mut self) {
         let mut overruled = Vec::new();
         for attempt in &mut self.attempts {

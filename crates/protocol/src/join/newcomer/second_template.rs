@@ -1,8 +1,8 @@
 //! When a newcomer signs a second template, and whose.
 //!
 //! Each template that is signed makes a join event, and a join may leave two. The first is signed
-//! blindly, for speed. So the second must work: the witnesses have to vouch for its parents before
-//! it is signed, and its other fields have to be those of a witness's own template.
+//! unchecked, for speed. So the second must work: the witnesses have to vouch for its parents
+//! before it is signed, and its other fields have to be those of a witness's own template.
 
 use roomstate_event::ServerName;
 
@@ -73,7 +73,7 @@ impl Newcomer {
         self.sign_template_of(proposer);
     }
 
-    /// Whether a stale join, which is verified, may yet be bettered.
+    /// Whether a stale join, which is verified, may still be replaced by a fresh one.
     pub(crate) fn may_become_fresh(&self) -> bool {
         let is_open =
             |attempt: &Attempt| self.quorum(&attempt.parents).is_some_and(|it| it.is_open());
@@ -99,8 +99,9 @@ impl Newcomer {
         self.attempts.len() < MAX_JOIN_EVENTS || self.are_all_dead() || self.needs_history()
     }
 
-    /// Two dead joins of an earlier request would block the room for good, so they give way to a
-    /// new join. They first have long enough for a contact that is merely behind to catch up.
+    /// Whether another join event may be signed now. Two events of an earlier request that no
+    /// resident takes would block the room for good, so they give way to a new one. A contact that
+    /// is merely behind is first given time to catch up.
     fn has_an_event_to_spare(&self) -> bool {
         self.attempts.len() < MAX_JOIN_EVENTS
             || self.are_all_dead()
@@ -143,8 +144,9 @@ impl Newcomer {
         (is_turned_down && has_waited(wait)).then_some(Doubt::TurnedDown)
     }
 
-    /// A first join is often in doubt only because its witnesses are far away. So the first round
-    /// then asks just the witnesses that are silent, which may know something else.
+    /// Begins a round of asking for templates, if one is due. A first join is often in doubt only
+    /// because its witnesses are far away. So the first round then asks just the witnesses that are
+    /// silent, which may know something else.
     fn ask_for_templates(&mut self, doubt: Doubt) {
         if !self.clock.has_reached(self.search.next_round) {
             return;

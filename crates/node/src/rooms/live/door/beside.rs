@@ -35,7 +35,7 @@ impl LiveRoom {
 
 /// Whether this merge belongs beside the room. A room that is catching up keeps nobody waiting.
 pub(super) fn is_needed(room: &mut LiveRoom, parents: &[EventId]) -> Result<bool, JobError> {
-    if parents.len() < 2 || room.require_caught_up().is_err() {
+    if parents.len() < 2 || room.require_serving().is_err() {
         return Ok(false);
     }
     // Measuring takes milliseconds, and every waiting merge is looked at after each that ends.

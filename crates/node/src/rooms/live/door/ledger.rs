@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::TIMERS;
 use crate::rooms::Context;
-use crate::rooms::allowance::Entitlement;
+use crate::rooms::Entitlement;
 use crate::{JobError, LiveRoom};
 
 const TABLE: &str = "waiting_from";
@@ -74,7 +74,7 @@ impl Ledger {
             Self { context, entries: BTreeMap::new(), from_outsiders: BTreeSet::new() };
         for (id, entry) in stored.into_iter().map(|(id, it)| (EventId::from_bytes(id), it)) {
             if room.is_waiting(&id) {
-                ledger.context.allowance.charge(
+                ledger.context.allowance.lock().charge(
                     &entry.sender.name,
                     entry.bytes,
                     Entitlement::Saved,
@@ -138,7 +138,7 @@ impl Ledger {
     /// Closes an event's entry, if it has one, and gives its sender the allowance back.
     pub fn remove(&mut self, room: &mut Room<Database>, id: &EventId) -> io::Result<()> {
         let Some((entry, _)) = self.entries.remove(id) else { return Ok(()) };
-        self.context.allowance.refund(&entry.sender.name, entry.bytes);
+        self.context.allowance.lock().refund(&entry.sender.name, entry.bytes);
         for name in entry.entrant.into_iter().chain([entry.sender.name]) {
             self.from_outsiders.remove(&(name, *id));
         }
@@ -172,7 +172,7 @@ impl Ledger {
 impl Drop for Ledger {
     fn drop(&mut self) {
         for (entry, _) in self.entries.values() {
-            self.context.allowance.refund(&entry.sender.name, entry.bytes);
+            self.context.allowance.lock().refund(&entry.sender.name, entry.bytes);
         }
     }
 }
@@ -197,7 +197,7 @@ pub(super) fn insert_waiting(
         }
         return Ok(room.room.insert(event)?);
     }
-    let charge = || context.allowance.charge(&entry.sender.name, entry.bytes, claim);
+    let charge = || context.allowance.lock().charge(&entry.sender.name, entry.bytes, claim);
     let is_charged = charge() || settle_assumed(room)? && charge();
     if !is_charged {
         return Err(JobError::overloaded("too many events are waiting for their ancestors"));
@@ -208,7 +208,7 @@ pub(super) fn insert_waiting(
         let expiry = room.door.ledger.put(&mut room.room, id, entry)?;
         room.door.wake_at(is_expiring.then_some(expiry));
     } else {
-        context.allowance.refund(&entry.sender.name, entry.bytes);
+        context.allowance.lock().refund(&entry.sender.name, entry.bytes);
     }
     Ok(inserted?)
 }

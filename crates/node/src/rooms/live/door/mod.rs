@@ -291,9 +291,7 @@ impl Delivery {
             )
         };
         Ok(match admission::decide(role, candidate, passes_now)? {
-            Err(Refusal::NotInRoom | Refusal::NotAllowedNow)
-                if room.require_caught_up().is_err() =>
-            {
+            Err(Refusal::NotInRoom | Refusal::NotAllowedNow) if room.require_serving().is_err() => {
                 Err(Refusal::CatchingUp)
             }
             decision => decision,
@@ -413,7 +411,7 @@ fn need_of(room: &LiveRoom, event: &Pdu, deliverer: Option<&Sender>) -> Need {
 /// How long an event on one ancient parent has to wait. A merge has had its turn beside the room.
 fn ancient_rest(room: &LiveRoom, event: &Pdu, deliverer: &Sender, is_costly: bool) -> Duration {
     let need = need_of(room, event, Some(deliverer));
-    match is_costly && !(room.is_merge(event.prev_events()) && room.require_caught_up().is_ok()) {
+    match is_costly && !(room.is_merge(event.prev_events()) && room.require_serving().is_ok()) {
         true => room.door.lanes.rest(now().time, Lane::Ancient, need, event.origin()),
         false => Duration::ZERO,
     }

@@ -119,7 +119,7 @@ fn resume_trusted(room: &mut LiveRoom, id: &EventId) -> Result<Option<Turn>, Job
     if beside::is_needed(room, event.prev_events())? {
         return ask_for_merge(room, &event, None).map(Some);
     }
-    let is_costly = room.require_caught_up().is_ok() && room.is_costly(event.prev_events())?;
+    let is_costly = room.require_serving().is_ok() && room.is_costly(event.prev_events())?;
     in_merge_budget(room, &event, is_costly, |room| room.room.resume(id))?;
     Ok(None)
 }

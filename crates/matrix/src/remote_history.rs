@@ -19,7 +19,7 @@ const MAX_STATE_BYTES: usize = 128 << 20;
 
 /// One room's history on another server.
 #[derive(Clone, Copy)]
-pub struct Archive<'a> {
+pub struct RemoteHistory<'a> {
     /// For the requests.
     pub matrix: &'a Matrix,
     /// The room whose events are fetched.
@@ -28,8 +28,9 @@ pub struct Archive<'a> {
     pub holder: &'a ServerName,
 }
 
-impl Archive<'_> {
-    /// IDs in one request for history, and requests for single events after it.
+impl RemoteHistory<'_> {
+    /// How many IDs one request for history names. As many requests for single events may follow
+    /// it.
     pub const MAX_ASKED: usize = 10;
 
     /// The newest hundred of these events and their ancestors.
@@ -60,7 +61,7 @@ impl Archive<'_> {
         Ok(events)
     }
 
-    /// One event, if the holder does as it should.
+    /// Asks for one event. A faulty server may return others.
     pub async fn event(&self, event: EventId) -> Result<Vec<Pdu>, ClientError> {
         let request = get_event::v1::Request::new(id(event)?);
         self.page(wire::prepare(&self.matrix.client, self.holder, request)?).await
@@ -74,7 +75,7 @@ impl Archive<'_> {
         self.parse_many(state.pdus).await
     }
 
-    /// The IDs of the same two.
+    /// The IDs of the state before an event, and those of its auth chain.
     pub async fn state_ids(&self, at: EventId) -> Result<[Vec<EventId>; 2], ClientError> {
         let request = get_room_state_ids::v1::Request::new(id(at)?, self.room_id()?);
         let state = wire::ask(self.holder(), request, as_listing).await?;

@@ -30,7 +30,7 @@ pub struct Residency {
     pub replicas: Replicas,
 }
 
-/// Says whether the result is what stage 1 was told.
+/// Fetches and recomputes the room, and returns whether that gives the state hash of stage 1.
 pub(super) async fn run(
     residency: &Residency,
     parts: &Parts,
@@ -68,7 +68,7 @@ async fn add_contacts(
     let mut silent = Vec::new();
     for name in [sender].into_iter().chain(&verified.residents) {
         match met.grounds(name) {
-            _ if parts.disputes.convictions().names(name) => {}
+            _ if parts.disputes.convictions().is_convicted(name) => {}
             Grounds::Own => sync.add_contact(name, None).await?,
             Grounds::Referred => sync.add_contact(name, Some(sender)).await?,
             Grounds::NoneYet => silent.push(name.clone()),

@@ -20,8 +20,9 @@ use roomstate_room::Position;
 use tokio::time::{sleep, timeout};
 
 use super::room::RoomSync;
-use super::{Syncing, TIMERS, room_path};
+use super::{Syncing, TIMERS};
 use crate::keys::RoomKeys;
+use crate::room_path;
 use crate::{JobError, LiveRoom, Priority, RoomHandle, Source, errors};
 
 const MAX_DOCUMENTS: usize = 32;
@@ -71,18 +72,20 @@ pub(super) async fn keep_publishing(syncing: Syncing, sync: Arc<RoomSync>) {
 
 /// The listeners that were found to be welcome, and the room's access version at that time.
 #[derive(Default)]
-struct Welcome(HashSet<ServerName>, u64);
+struct AllowedListeners(HashSet<ServerName>, u64);
 
 /// Cuts the links of the servers that may no longer read the room. Whatever is published or relayed
 /// must first pass a job that calls this, after its events have entered the room.
 pub(super) fn expel_unwelcome(room: &mut LiveRoom, mesh: &Gossip) {
-    room.with_slot(|Welcome(known, known_at): &mut Welcome, room| {
+    room.with_slot(|AllowedListeners(known, known_at): &mut AllowedListeners, room| {
         let version = room.present().access_version();
         if std::mem::replace(known_at, version) != version {
             known.clear();
         }
-        let (welcome, unwelcome): (HashSet<_>, _) = (mesh.listeners().into_iter())
-            .partition(|name| known.contains(name) || room.present().admit(name).is_ok());
+        let (welcome, unwelcome): (HashSet<_>, _) =
+            (mesh.listeners().into_iter()).partition(|name| {
+                known.contains(name) || room.present().require_full_access(name).is_ok()
+            });
         unwelcome.iter().for_each(|name| mesh.expel(name));
         *known = welcome;
     });

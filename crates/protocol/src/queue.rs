@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::IpAddr;
-use std::time::Duration;
 
+use crate::admission::Sender;
+use crate::budget::Budget;
+use crate::{Time, Timers};
 use roomstate_event::ServerName;
-use roomstate_protocol::admission::Sender;
-use roomstate_protocol::budget::Budget;
-use roomstate_protocol::{Time, Timers};
 
 /// Every so often the oldest job goes first whatever its priority, so that none starves.
 const TURNS_BETWEEN_OLDEST: u64 = 16;
@@ -15,9 +14,9 @@ const BACKLOG_LANE: usize = 1;
 /// One remote server or address may fill this fraction of the queue.
 const SHARE_DIVISOR: usize = 4;
 
-/// A high join rate is this many of their jobs within this time. A join has two, so that is 320
-/// joins a second.
-const HIGH_JOIN_RATE: (usize, Duration) = (64, Duration::from_millis(100));
+/// The join rate is high if this many jobs of joins arrive within `Timers::high_join_rate`. Each join
+/// has two jobs.
+const HIGH_JOIN_RATE_JOBS: usize = 64;
 
 /// What kind of work a job is. Each kind has its own bound in a room's queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -33,17 +32,21 @@ pub enum Priority {
 }
 
 /// What decides a job's place in the queue.
-pub(super) struct Ticket {
+pub struct Ticket {
+    /// The kind of work.
     pub priority: Priority,
+    /// How much the job counts against the queue's limit.
     pub weight: usize,
     /// The remote server that the job is for.
     pub sender: Option<Sender>,
+    /// When the job was queued.
     pub arrived: Time,
 }
 
 /// Joins and live jobs share the first lane. Within a lane, jobs go in the order of their arrival,
 /// except that a sender's jobs count as arriving only when its costs so far are paid off.
-pub(super) struct Queue<T> {
+pub struct Queue<T> {
+    timers: &'static Timers,
     /// By turn, and then by number. A turn may have become later since it was worked out.
     lanes: [BTreeMap<(Time, u64), (Ticket, T)>; 3],
     weights: HashMap<(Priority, Holder), usize>,
@@ -65,16 +68,17 @@ enum Holder {
 }
 
 impl<T> Queue<T> {
-    pub fn new() -> Self {
+    /// An empty queue.
+    pub fn new(timers: &'static Timers) -> Self {
         let (lanes, weights, join_arrivals) = Default::default();
-        Self { lanes, weights, join_arrivals, pushed: 0, popped: 0, live_since: None }
+        Self { timers, lanes, weights, join_arrivals, pushed: 0, popped: 0, live_since: None }
     }
 
     /// Whether nothing waits, but joins come so fast that some soon will.
     pub fn awaits_many_joins(&self, now: Time) -> bool {
-        let (jobs, within) = HIGH_JOIN_RATE;
+        let oldest = self.join_arrivals.get(HIGH_JOIN_RATE_JOBS - 1);
         self.lanes.iter().all(BTreeMap::is_empty)
-            && self.join_arrivals.get(jobs - 1).is_some_and(|&at| now.since(at) < within)
+            && oldest.is_some_and(|&at| now.since(at) < self.timers.high_join_rate)
     }
 
     /// Whether another job of this sender should be refused. Remote servers cannot fill the queue
@@ -88,12 +92,13 @@ impl<T> Queue<T> {
         }
     }
 
+    /// Adds a job, whether or not the queue [is full](Self::is_full).
     pub fn push(&mut self, ticket: Ticket, job: T) {
         for holder in holders(&ticket) {
             *self.weights.entry((ticket.priority, holder)).or_default() += ticket.weight;
         }
         if ticket.priority == Priority::Join {
-            self.join_arrivals.truncate(HIGH_JOIN_RATE.0 - 1);
+            self.join_arrivals.truncate(HIGH_JOIN_RATE_JOBS - 1);
             self.join_arrivals.push_front(ticket.arrived);
         }
         let lane = (ticket.priority as usize).saturating_sub(1);
@@ -101,6 +106,7 @@ impl<T> Queue<T> {
         self.pushed += 1;
     }
 
+    /// Takes the job whose turn it is.
     pub fn pop(&mut self, now: Time, budget: &Budget) -> Option<T> {
         let lane = self.next_lane(now, budget)?;
         self.take(now, lane)
@@ -123,7 +129,7 @@ impl<T> Queue<T> {
                 lane.insert((turn, number), entry);
             }
         }
-        let live_turn_ends = self.live_since.map(|since| since + Timers::DEFAULT.live_turn);
+        let live_turn_ends = self.live_since.map(|since| since + self.timers.live_turn);
         if !self.lanes[BACKLOG_LANE].is_empty() && live_turn_ends.is_some_and(|end| now >= end) {
             return Some(BACKLOG_LANE);
         }
@@ -159,7 +165,7 @@ fn holders(ticket: &Ticket) -> impl Iterator<Item = Holder> + use<> {
 mod tests {
     use std::time::Duration;
 
-    use roomstate_protocol::budget::{Cost, Rates};
+    use crate::budget::{Cost, Rates};
 
     use super::*;
 
@@ -173,7 +179,8 @@ mod tests {
 
     #[test]
     fn only_a_high_rate_of_joins_is_worth_waiting_for() {
-        let ((jobs, within), mut queue) = (HIGH_JOIN_RATE, Queue::new());
+        let (jobs, within) = (HIGH_JOIN_RATE_JOBS, Timers::DEFAULT.high_join_rate);
+        let mut queue = Queue::new(&Timers::DEFAULT);
         for (priority, count, awaits) in [
             (Priority::Live, jobs, false),
             (Priority::Join, jobs - 1, false),
@@ -189,7 +196,7 @@ mod tests {
 
     #[test]
     fn short_jobs_go_first_but_bulk_is_not_starved() {
-        let (mut queue, budget) = (Queue::new(), budget());
+        let (mut queue, budget) = (Queue::new(&Timers::DEFAULT), budget());
         queue.push(ticket(Priority::Bulk, None), "bulk");
         queue.push(ticket(Priority::Backlog, None), "backlog");
         (0..100).for_each(|_| queue.push(ticket(Priority::Join, None), "join"));
@@ -201,7 +208,7 @@ mod tests {
 
     #[test]
     fn a_backlog_and_slow_live_jobs_take_turns() {
-        let (mut queue, budget, mut now) = (Queue::new(), budget(), Time::ZERO);
+        let (mut queue, budget, mut now) = (Queue::new(&Timers::DEFAULT), budget(), Time::ZERO);
         for _ in 0..4 {
             queue.push(ticket(Priority::Live, None), "live");
             queue.push(ticket(Priority::Backlog, None), "backlog");
@@ -215,7 +222,7 @@ mod tests {
 
     #[test]
     fn a_flood_that_is_queued_already_falls_behind_as_soon_as_it_has_cost_something() {
-        let (mut queue, mut budget) = (Queue::new(), budget());
+        let (mut queue, mut budget) = (Queue::new(&Timers::DEFAULT), budget());
         (0..100).for_each(|_| queue.push(ticket(Priority::Join, Some("flood")), "flood"));
         queue.push(ticket(Priority::Join, Some("newcomer")), "newcomer");
         queue.push(ticket(Priority::Live, None), "user");
@@ -230,7 +237,7 @@ mod tests {
 
     #[test]
     fn remote_servers_fill_the_queue_only_for_themselves() {
-        let mut queue = Queue::new();
+        let mut queue = Queue::new(&Timers::DEFAULT);
         let is_full = |queue: &Queue<()>, name: Option<&str>| {
             queue.is_full(Priority::Live, name.map(Sender::from).as_ref(), 100)
         };
