@@ -157,10 +157,15 @@ pub fn check(
     read(chunk, room, state_hash, range, |event| events.push(event)).map(|()| events)
 }
 
-/// Checks a chunk as [`check`] does, but only counts its entries.
-pub fn count(chunk: &[u8], room: &RoomRef, state_hash: Hash, range: Range) -> Result<u64, Invalid> {
-    let mut entries = 0;
-    read(chunk, room, state_hash, range, |_| entries += 1).map(|()| entries)
+/// Checks a chunk as [`check`] does, but keeps only the IDs of its events.
+pub fn ids(
+    chunk: &[u8],
+    room: &RoomRef,
+    state_hash: Hash,
+    range: Range,
+) -> Result<Vec<EventId>, Invalid> {
+    let mut ids = Vec::new();
+    read(chunk, room, state_hash, range, |event| ids.push(event.id())).map(|()| ids)
 }
 
 /// The event of one entry of the state with this hash, or `None` if the state has no such entry.

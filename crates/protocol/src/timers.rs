@@ -329,6 +329,9 @@ timers! {
     // The feed to members.
     /// A resident asks its members' witnesses about new heads no more often than this.
     feed_round: Duration = secs(1),
+    /// A feed's heads may lack an event for this long, if that spares the witnesses a costly merge.
+    /// With the next round and its questions, that must stay below `member_stale`.
+    feed_lag: Duration = millis(2500),
     /// A resident asks those witnesses this often when nothing happens, so that its members never
     /// become stale.
     feed_idle_round: Duration = millis(2500),
@@ -373,6 +376,9 @@ timers! {
     /// A member begins to fill gaps in its timeline no more often than this, because anybody can
     /// make one appear by citing an old event.
     member_gap: Duration = secs(2),
+    /// It waits this long before it fetches the part of a gap that is older than its join, and rests
+    /// no longer between pages. The residents are busiest just after a heal.
+    member_old_gap: Duration = secs(20),
     /// How long a member waits for a resident's template for another server. Synapse waits a minute,
     /// in which every resident that the member knows can be tried.
     relayed_template: Duration = secs(3),

@@ -183,8 +183,8 @@ impl Feeds {
                     feeder.inbox.send(publisher::Input::Unsubscribed(id));
                 }
             }
-            follower::Action::AskWitnesses => (member.arrival.witnesses.iter())
-                .for_each(|&it| clock.spawn(self.clone().ask_for_residents(member.clone(), it))),
+            follower::Action::AskWitnesses(names) => (names.iter().map(|name| server_named(name)))
+                .for_each(|it| clock.spawn(self.clone().ask_for_residents(member.clone(), it))),
             follower::Action::Removed => {}
         }
     }

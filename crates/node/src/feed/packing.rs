@@ -7,6 +7,7 @@ use roomstate_certificate::{At, Kind, MAX_SEALS, Seals, Statement};
 use roomstate_event::{EventId, Keys, Pdu, ServerName, SigningKey};
 use roomstate_protocol::feed::publisher::Heads;
 use roomstate_protocol::feed::wire::{PageRequest, Unmerged, Update};
+use roomstate_protocol::witness::COSTLY_FEED_MERGE;
 use roomstate_room::Position;
 
 use crate::{JobError, LiveRoom};
@@ -27,6 +28,8 @@ pub(super) struct Round {
     pub statement: Statement,
     /// The newest of the forward extremities that the heads leave out, oldest first.
     pub unmerged: Seals,
+    /// Whether the heads leave events out only to spare the witnesses, so that the next round is due.
+    pub lags: bool,
 }
 
 /// The part of a message that members share.
@@ -39,13 +42,18 @@ pub(super) struct Body {
 
 impl Round {
     pub fn choose(room: &mut LiveRoom) -> Result<Self, JobError> {
-        let at = At::heads(room.present().parents_for_feed()?);
+        let newest = room.present().parents_for_feed()?;
+        let heads = match room.is_new_merge_above(&newest, COSTLY_FEED_MERGE)? {
+            true => room.present().spare_witnesses(&newest)?,
+            false => newest.clone(),
+        };
+        let (lags, at) = (heads != newest, At::heads(heads));
         let others = room.present().unmerged_for_feed(at.events())?;
         let newest = &others[others.len().saturating_sub(MAX_SEALS)..];
         let links = newest.iter().filter_map(|id| room.link(id)).collect();
         let statement = room.statement(&at)?;
         let unmerged = Seals { create: statement.create, links };
-        Ok(Self { heads: at.events().into(), statement, unmerged })
+        Ok(Self { heads: at.events().into(), statement, unmerged, lags })
     }
 
     /// The update for members that have the heads `held`, and may see the same copies of events as

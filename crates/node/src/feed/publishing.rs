@@ -255,7 +255,12 @@ impl Publishing {
 
     fn finish(&mut self, done: Done) {
         match done {
-            Done::News(input) => self.tell(input),
+            Done::News(input) => {
+                if matches!(&input, Input::Heads(Some(round)) if round.lags) {
+                    self.tell(Input::NewEvents);
+                }
+                self.tell(input);
+            }
             Done::Updates(round, all) => {
                 let served = all.into_iter().filter_map(|(to, it)| self.send_update(to, it));
                 let served = served.collect();

@@ -9,7 +9,7 @@
 //! and no journal. It ends before the first record that fails, and the rest is fetched again.
 //! A chunk that held redacted content is all zeros, and its range comes again later in the file.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::Path;
@@ -17,26 +17,36 @@ use std::path::Path;
 use parking_lot::Mutex;
 use roomstate_certificate::Finding;
 use roomstate_certificate::chunk::{self, Range};
-use roomstate_event::Pdu;
+use roomstate_event::{EventId, Pdu};
 use roomstate_store::sync_folder_of;
 
 /// The state at a join, or as much of it as has come.
 pub struct StateFile {
     finding: Finding,
     file: Mutex<File>,
-    /// Where the record of each range begins.
-    places: Mutex<BTreeMap<Range, u64>>,
+    records: Mutex<BTreeMap<Range, Record>>,
 }
+
+/// What is kept in memory of one record.
+struct Record {
+    /// Where it begins in the file.
+    place: u64,
+    /// The first bytes of its events' IDs. A redaction names no state key, and anybody can send one,
+    /// so it must not cost a reading of the whole file.
+    tags: Box<[Tag]>,
+}
+
+type Tag = [u8; 3];
 
 impl StateFile {
     /// The chunk that holds `range`, or else the first one after it, with its own range.
     pub fn chunk_from(&self, range: Range) -> io::Result<Option<(Range, Vec<Pdu>)>> {
         let mut file = self.file.lock();
         let found = {
-            let places = self.places.lock();
-            let holding = places.range(..=range).next_back();
+            let records = self.records.lock();
+            let holding = records.range(..=range).next_back();
             let holding = holding.filter(|(held, _)| held.contains(range.path()));
-            holding.or_else(|| places.range(range..).next()).map(|(held, place)| (*held, *place))
+            holding.or_else(|| records.range(range..).next()).map(|(held, it)| (*held, it.place))
         };
         let Some((found, place)) = found else { return Ok(None) };
         let bytes = read_chunk_at(&mut file, place)?;
@@ -44,37 +54,43 @@ impl StateFile {
         Ok(Some((found, self.events_in(&bytes, found)?)))
     }
 
-    /// Replaces those events with their redacted copies for which `is_redacted` holds. It reads and
-    /// checks the whole file.
+    /// Replaces those of the `targets` with their redacted copies for which `is_redacted` holds.
     pub(super) fn erase(
         &self,
+        targets: &HashSet<EventId>,
         mut is_redacted: impl FnMut(&Pdu) -> io::Result<bool>,
     ) -> io::Result<()> {
-        let places = self.places.lock().clone();
-        for (range, place) in places {
+        for (range, place) in self.places_that_may_hold(targets) {
             let old = read_chunk_at(&mut self.file.lock(), place)?;
             let (mut events, mut has_changed) = (self.events_in(&old, range)?, false);
             for event in events.iter_mut().filter(|event| event.is_whole()) {
-                if is_redacted(event)? {
+                if targets.contains(&event.id()) && is_redacted(event)? {
                     (*event, has_changed) = (event.redacted(), true);
                 }
             }
             if has_changed {
+                let ids = Vec::from_iter(events.iter().map(Pdu::id));
                 let new = chunk::repack(&old, events).map_err(io::Error::other)?;
                 // The old one goes first. After a crash in between, the range is fetched again.
                 let mut file = self.file.lock();
                 file.seek(SeekFrom::Start(place))?;
                 write_record(&mut file, range, &vec![0; old.len()])?;
-                self.append(&mut file, range, &new)?;
+                self.append(&mut file, range, &new, &ids)?;
                 file.sync_data()?;
             }
         }
         Ok(())
     }
 
+    fn places_that_may_hold(&self, ids: &HashSet<EventId>) -> Vec<(Range, u64)> {
+        let (tags, records) = (BTreeSet::from_iter(ids.iter().map(tag_of)), self.records.lock());
+        let holding = records.iter().filter(|(_, it)| it.tags.iter().any(|tag| tags.contains(tag)));
+        holding.map(|(range, record)| (*range, record.place)).collect()
+    }
+
     /// Gives the events of each chunk to `take`.
     pub fn each(&self, take: &mut dyn FnMut(Vec<Pdu>) -> io::Result<()>) -> io::Result<()> {
-        let ranges = Vec::from_iter(self.places.lock().keys().copied());
+        let ranges = Vec::from_iter(self.records.lock().keys().copied());
         ranges.into_iter().try_for_each(|range| {
             self.chunk_from(range)?.into_iter().try_for_each(|(_, events)| take(events))
         })
@@ -82,7 +98,7 @@ impl StateFile {
 
     /// The range of the chunk that follows the one of `range`.
     pub fn range_after(&self, range: Range) -> Option<Range> {
-        self.places.lock().range(range..).map(|(held, _)| *held).find(|held| *held != range)
+        self.records.lock().range(range..).map(|(held, _)| *held).find(|held| *held != range)
     }
 
     /// The file, and how many entries it has.
@@ -91,25 +107,27 @@ impl StateFile {
         let mut file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         sync_folder_of(path)?;
-        let (mut places, mut end, mut entries) = (BTreeMap::new(), 0, 0);
+        let (mut records, mut end, mut entries) = (BTreeMap::new(), 0, 0);
         while let Some((range, bytes)) = read_record(&mut file)? {
-            match chunk::count(&bytes, &finding.room, finding.state_hash, range) {
-                Ok(count) if places.insert(range, end).is_none() => entries += count,
+            match chunk::ids(&bytes, &finding.room, finding.state_hash, range) {
+                Ok(ids) if records.insert(range, Record::new(end, &ids)).is_none() => {
+                    entries += ids.len() as u64
+                }
                 Err(_) if bytes.is_empty() || bytes.iter().any(|byte| *byte != 0) => break,
                 _ => {}
             }
             end = file.stream_position()?;
         }
         file.set_len(end)?;
-        Ok((Self { finding, file: Mutex::new(file), places: Mutex::new(places) }, entries))
+        Ok((Self { finding, file: Mutex::new(file), records: Mutex::new(records) }, entries))
     }
 
     /// The ranges that are still to come.
     pub(super) fn lacking(&self) -> VecDeque<Range> {
-        let (places, mut lacking) = (self.places.lock(), VecDeque::new());
+        let (records, mut lacking) = (self.records.lock(), VecDeque::new());
         let mut pending = Range::cover(self.finding.entries);
         while let Some(range) = pending.pop() {
-            match places.range(range..).next().filter(|(held, _)| range.contains(held.path())) {
+            match records.range(range..).next().filter(|(held, _)| range.contains(held.path())) {
                 None => lacking.push_front(range),
                 Some((held, _)) if *held == range => {}
                 Some(_) => pending.extend(range.halves().into_iter().flatten()),
@@ -120,9 +138,9 @@ impl StateFile {
 
     /// Checks a chunk and keeps it. Returns how many entries it has, or `None` if it is bad.
     pub(super) fn add(&self, range: Range, bytes: &[u8]) -> io::Result<Option<u64>> {
-        let checked = chunk::count(bytes, &self.finding.room, self.finding.state_hash, range);
-        let Ok(entries) = checked else { return Ok(None) };
-        self.append(&mut self.file.lock(), range, bytes).map(|()| Some(entries))
+        let checked = chunk::ids(bytes, &self.finding.room, self.finding.state_hash, range);
+        let Ok(ids) = checked else { return Ok(None) };
+        self.append(&mut self.file.lock(), range, bytes, &ids).map(|()| Some(ids.len() as u64))
     }
 
     /// Makes what has been added durable. More can be added meanwhile.
@@ -131,10 +149,16 @@ impl StateFile {
         file.sync_data()
     }
 
-    fn append(&self, file: &mut File, range: Range, chunk: &[u8]) -> io::Result<()> {
+    fn append(
+        &self,
+        file: &mut File,
+        range: Range,
+        chunk: &[u8],
+        ids: &[EventId],
+    ) -> io::Result<()> {
         let place = file.seek(SeekFrom::End(0))?;
         write_record(file, range, chunk)?;
-        self.places.lock().insert(range, place);
+        self.records.lock().insert(range, Record::new(place, ids));
         Ok(())
     }
 
@@ -142,6 +166,16 @@ impl StateFile {
         let Finding { room, state_hash, .. } = &self.finding;
         chunk::check(chunk, room, *state_hash, range).map_err(io::Error::other)
     }
+}
+
+impl Record {
+    fn new(place: u64, ids: &[EventId]) -> Self {
+        Self { place, tags: ids.iter().map(tag_of).collect() }
+    }
+}
+
+fn tag_of(id: &EventId) -> Tag {
+    std::array::from_fn(|index| id.as_bytes()[index])
 }
 
 fn write_record(file: &mut File, range: Range, chunk: &[u8]) -> io::Result<()> {

@@ -59,8 +59,7 @@ pub(super) async fn keep_erasing(file: Arc<StateFile>, member: &Member) -> Resul
     loop {
         let targets = member.until_old_events_are_redacted(&mut cursor).await?;
         let (file, member, began) = (file.clone(), member.clone(), Instant::now());
-        let erase =
-            move || file.erase(|it| Ok(targets.contains(&it.id()) && member.has_redacted(it)?));
+        let erase = move || file.erase(&targets, |it| member.has_redacted(it));
         errors::blocking_job(move || erase().map_err(JobError::unavailable)).await?;
         sleep(began.elapsed() * REST_AFTER_ERASING).await;
     }

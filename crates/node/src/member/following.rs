@@ -66,9 +66,9 @@ pub(super) async fn keep_following(member: &Member) {
     let (news, mut heard) = mpsc::unbounded_channel();
     let (mut feeds, mut last_readable) = (HashMap::<_, AbortHandle>::new(), Vec::new());
     let mut requests = FuturesUnordered::<BoxFuture<Outcome>>::new();
-    let mut clocks_learnt_at = now().time;
+    let (began, mut clocks_learnt_at) = (now().time, HashMap::new());
     if member.view.borrow().recency.is_read_only(now().time, &TIMERS) {
-        requests.push(Box::pin(learn_clocks(member)));
+        member.witnesses().for_each(|it| requests.push(Box::pin(learn_clock(member, it))));
     }
     loop {
         while let Some(action) = follower.poll_action() {
@@ -81,13 +81,14 @@ pub(super) async fn keep_following(member: &Member) {
                 Action::Close(resident) => {
                     feeds.remove(&resident).iter().for_each(AbortHandle::abort)
                 }
-                Action::AskWitnesses => {
-                    if now().since(clocks_learnt_at) >= TIMERS.member_clocks {
-                        clocks_learnt_at = now().time;
-                        requests.push(Box::pin(learn_clocks(member)));
-                    }
-                    for witness in member.policy.witnesses() {
-                        requests.push(Box::pin(ask_for_place(member, witness.clone())));
+                Action::AskWitnesses(witnesses) => {
+                    for witness in witnesses {
+                        let learnt_at = clocks_learnt_at.entry(witness.clone()).or_insert(began);
+                        if now().since(*learnt_at) >= TIMERS.member_clocks {
+                            *learnt_at = now().time;
+                            requests.push(Box::pin(learn_clock(member, witness.clone())));
+                        }
+                        requests.push(Box::pin(ask_for_place(member, witness)));
                     }
                 }
                 Action::Removed => {
@@ -127,11 +128,11 @@ impl Inner {
 }
 
 /// Each time that a witness signs is read by its own clock, which a restart has forgotten.
-async fn learn_clocks(member: &Member) -> Outcome {
+async fn learn_clock(member: &Member, witness: ServerName) -> Outcome {
     let at = At::Event(member.join());
     let (room_id, timeout) = (member.room_id(), TIMERS.member_stale);
     let inquiry = Inquiry { room_id, at: &at, via: "", timeout };
-    member.services.witnesses.ask_all(member.witnesses(), inquiry).count().await;
+    let _ = member.services.witnesses.ask(&witness, inquiry).await;
     Outcome::Nothing
 }
 
@@ -343,6 +344,7 @@ fn take(
     let depth = heads.map(|event| event.pdu.depth()).fold(view.progress.depth, u64::max);
     let blank = events.iter().filter(|event| event.is_shown && !event.pdu.is_whole());
     let blank = Vec::from_iter(blank.map(|event| event.record.link()));
+    let old = view.progress.cited_only_before_join(&events);
     let mut lacking = timeline::append(member, database, view, events, Some(&certificate))?;
     lacking.extend(timeline::unknown_among(member, database, seals.iter().copied())?);
     lacking.retain(|link: &Link| !held.contains(&link.id));
@@ -351,7 +353,7 @@ fn take(
         lacking.extend(entry.filter(|(_, entry)| entry.is_blank()).map(|_| link));
     }
     view.confirm(member, database, |id| below.contains(id))?;
-    view.progress.widen_gap(lacking, held);
+    view.progress.widen_gaps(lacking, &old, &held);
 
     let progress = &mut view.progress;
     (progress.heads.seals, progress.depth, progress.power_levels) =

@@ -47,7 +47,7 @@ pub use self::error::MemberError;
 pub(crate) use self::extent::Cursor;
 use self::outgoing::Outgoing;
 pub(crate) use self::paging::going_back;
-use self::progress::{Progress, Tables};
+use self::progress::{Part, Progress, Tables};
 pub use self::residents::Chunk;
 use self::whole_state::WholeState;
 pub(crate) use self::whole_state::remove_whole_state;
@@ -367,7 +367,7 @@ impl Member {
             stale,
             read_only: read_only || removed,
             removed,
-            has_gap: view.progress.gap.is_some(),
+            has_gap: view.progress.gaps.iter().any(Option::is_some),
             unconfirmed: view.outbox.len(),
             residents,
             warnings: warnings.into_iter().filter(|it| it.0).map(|it| it.1.into()).collect(),
@@ -381,7 +381,8 @@ impl Member {
                 biased;
                 _ = member.ended() => {}
                 () = following::keep_following(&member) => {}
-                () = paging::keep_filling_gaps(&member) => {}
+                () = paging::keep_filling_gaps(&member, Part::Recent) => {}
+                () = paging::keep_filling_gaps(&member, Part::Old) => {}
             }
         };
         self.spawn(taking_part);

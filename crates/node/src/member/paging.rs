@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
+use rand::{Rng, SeedableRng};
 use roomstate_certificate::frame::{self, Age, Frame, SealedEvent};
 use roomstate_certificate::{At, Checkpoint, Claim, Hash, Link};
 use roomstate_event::{EventId, ServerName};
+use roomstate_federation::now;
+use roomstate_protocol::Random;
 use roomstate_protocol::feed::wire::{MAX_PAGE_STARTS, PageRequest};
 use roomstate_protocol::witness::MAX_QUESTION_HEADS;
 use roomstate_room::Reach;
@@ -15,7 +18,7 @@ use tokio::time::sleep;
 
 use super::ending::Ending;
 use super::extent::LARGEST_GAP;
-use super::progress::{Gap, Progress, ids_of};
+use super::progress::{Gap, Part, Progress, ids_of};
 use super::residents::Miss;
 use super::{Inner, Member, MemberError, TIMERS, View, timeline};
 use crate::rooms::{membership_of, reach_under};
@@ -23,6 +26,9 @@ use crate::rooms::{membership_of, reach_under};
 /// Gaps are filled no faster than this. After a heal all members have one at the same moment, and
 /// the residents' uplinks must stay free for joins.
 const BYTES_A_SECOND: u32 = 1 << 20;
+/// After a page from before its join, a member rests this many times as long as the page took. So it
+/// slows down when its own machine or the resident's is busy.
+const REST_AFTER_OLD_PAGE: u32 = 50;
 
 /// Which old events are wanted, and under which state.
 pub(super) struct Wanted<'a> {
@@ -34,17 +40,32 @@ pub(super) struct Wanted<'a> {
 }
 
 impl Progress {
-    /// Notes events that the heads after `held` lead to, and that the timeline lacks.
-    pub(super) fn widen_gap(&mut self, lacking: BTreeSet<Link>, held: Vec<EventId>) {
-        if !lacking.is_empty() {
-            let from = Checkpoint { create: self.heads.create, seals: Vec::new() };
-            let from = &mut self.gap.get_or_insert(Gap { from, held, fetched: 0 }).from.seals;
-            *from = lacking
-                .into_iter()
-                .chain(from.drain(..))
-                .collect::<BTreeSet<_>>()
-                .into_iter()
-                .collect();
+    /// The parents that these events cite, if all that cite them are older than the join.
+    pub(super) fn cited_only_before_join(&self, events: &[SealedEvent]) -> BTreeSet<Link> {
+        let cited = |are_old: bool| {
+            let events = events.iter();
+            let events =
+                events.filter(|it| (it.pdu.origin_server_ts() < self.joined_ms) == are_old);
+            BTreeSet::from_iter(events.flat_map(|event| &event.record.prev).copied())
+        };
+        &cited(true) - &cited(false)
+    }
+
+    /// Notes events that the heads after `held` lead to, and that the timeline lacks. Those among
+    /// `old` are not urgent.
+    pub(super) fn widen_gaps(
+        &mut self,
+        lacking: BTreeSet<Link>,
+        old: &BTreeSet<Link>,
+        held: &[EventId],
+    ) {
+        for (gap, links) in self.gaps.iter_mut().zip([&lacking - old, &lacking & old]) {
+            if !links.is_empty() {
+                let from = Checkpoint { create: self.heads.create, seals: Vec::new() };
+                let gap = gap.get_or_insert(Gap { from, held: held.into(), fetched: 0 });
+                let all = BTreeSet::from_iter(links.into_iter().chain(gap.from.seals.drain(..)));
+                gap.from.seals.extend(all);
+            }
         }
     }
 
@@ -163,13 +184,22 @@ pub(crate) fn going_back(
     (events, next.into_iter().collect())
 }
 
-/// Fills each gap that the feed leaves.
-pub(super) async fn keep_filling_gaps(member: &Member) {
+/// Fills this part of each gap that the feed leaves.
+pub(super) async fn keep_filling_gaps(member: &Member, part: Part) {
+    let mut random = Random::from_rng(&mut rand::rng());
     loop {
-        member.until(|view| view.progress.gap.as_ref().map(drop)).await;
-        let mut source = None;
-        while let Some(bytes) = fill_some(member, &mut source).await {
-            sleep(Duration::from_secs(bytes as u64) / BYTES_A_SECOND).await;
+        member.until(|view| view.progress.gaps[part as usize].as_ref().map(drop)).await;
+        if part == Part::Old {
+            sleep(TIMERS.member_old_gap.mul_f64(random.random_range(0.5..1.0))).await;
+        }
+        let (mut source, mut began) = (None, now().time);
+        while let Some(bytes) = fill_some(member, part, &mut source).await {
+            let rest = match part {
+                Part::Recent => Duration::ZERO,
+                Part::Old => TIMERS.member_old_gap.min(now().since(began) * REST_AFTER_OLD_PAGE),
+            };
+            sleep(rest.max(Duration::from_secs(bytes as u64) / BYTES_A_SECOND)).await;
+            began = now().time;
         }
         sleep(TIMERS.member_gap).await;
     }
@@ -177,9 +207,9 @@ pub(super) async fn keep_filling_gaps(member: &Member) {
 
 /// Fetches one page of the gap, and returns its size if there may be more. The `source` of the
 /// page before is asked first.
-async fn fill_some(member: &Member, source: &mut Option<ServerName>) -> Option<usize> {
+async fn fill_some(member: &Member, part: Part, source: &mut Option<ServerName>) -> Option<usize> {
     let progress = member.view.borrow().progress.clone();
-    let (gap, at) = (progress.gap.as_ref()?, &progress.at());
+    let (gap, at) = (progress.gaps[part as usize].as_ref()?, &progress.at());
     let (from, state_hash) = (&gap.from.seals, progress.parsed_state_hash().ok()?);
     let wanted = Wanted { from, held: &gap.held, limit: frame::MAX_EVENTS, at, state_hash };
     let mut residents = member.before_witnesses(member.contacts.lock().for_a_gap());
@@ -193,7 +223,7 @@ async fn fill_some(member: &Member, source: &mut Option<ServerName>) -> Option<u
     let asked = Vec::from_iter(from.iter().take(MAX_PAGE_STARTS).copied());
     let is_last = page.events.is_empty();
     let narrow = move |member: &Inner, database: &mut Database, view: &mut View| {
-        narrow_gap(member, database, view, &asked, page.events)
+        narrow_gap(member, database, view, part, &asked, page.events)
     };
     member.write(narrow).await.ok().filter(|()| !is_last).map(|()| bytes)
 }
@@ -202,17 +232,23 @@ fn narrow_gap(
     member: &Inner,
     database: &mut Database,
     view: &mut View,
+    part: Part,
     asked: &[Link],
     events: Vec<SealedEvent>,
 ) -> io::Result<()> {
-    let Some(mut gap) = view.progress.gap.take() else { return Ok(()) };
+    let Some(mut gap) = view.progress.gaps[part as usize].take() else { return Ok(()) };
     // An empty page says that all of those are older than the gap.
     let mut settled = BTreeSet::from_iter(events.iter().map(|event| event.record.link()));
     settled.extend(asked.iter().filter(|_| events.is_empty()));
     gap.from.seals.retain(|link| !settled.contains(link));
     gap.fetched += events.len();
+    let old = view.progress.cited_only_before_join(&events);
     let mut lacking = timeline::append(member, database, view, events, None)?;
     lacking.retain(|link| !gap.held.contains(&link.id) && !gap.from.seals.contains(link));
+    if part == Part::Recent {
+        view.progress.widen_gaps(&lacking & &old, &old, &gap.held);
+        lacking = &lacking - &old;
+    }
     gap.from.seals.extend(lacking);
 
     if gap.fetched > LARGEST_GAP || gap.from.seals.len() > LARGEST_GAP {
@@ -225,7 +261,7 @@ fn narrow_gap(
         timeline::prune(member, database, extent, 0)?;
         (extent.first, extent.next) = (extent.first + 1, extent.next + 1);
     } else if !gap.from.seals.is_empty() {
-        view.progress.gap = Some(gap);
+        view.progress.gaps[part as usize] = Some(gap);
     }
     Ok(())
 }
@@ -255,7 +291,7 @@ pub(super) async fn read_to_the_end(member: &Member, mut last_readable: Vec<Vec<
     let end = |member: &Inner, database: &mut Database, view: &mut View| {
         timeline::append(member, database, view, events, None)?;
         view.progress.ending.get_or_insert(Ending::Removed(removed_by));
-        view.progress.gap = None;
+        view.progress.gaps = Default::default();
         Ok(())
     };
     let _ = member.write(end).await;

@@ -56,7 +56,10 @@ pub(super) struct Progress {
     /// The greatest `depth` among the heads, as far as their events have come.
     pub depth: u64,
     pub timeline: Extent,
-    pub gap: Option<Gap>,
+    /// The `origin_server_ts` of the join.
+    pub joined_ms: i64,
+    /// By [`Part`].
+    pub gaps: [Option<Gap>; 2],
     pub residents: Vec<ServerName>,
     pub ending: Option<Ending>,
     #[serde(default)]
@@ -72,6 +75,16 @@ pub(super) struct Gap {
     pub held: Vec<EventId>,
     /// How many events have been fetched for it.
     pub fetched: usize,
+}
+
+/// The two parts of what a timeline lacks.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Part {
+    /// What has happened since this server joined. Its users are waiting for that.
+    Recent,
+    /// The events that only events from before the join lead to, such as most of a heal's backlog.
+    /// Senders choose their own times, so these are fetched too, but slowly.
+    Old,
 }
 
 /// The keys of one room's rows.
@@ -90,7 +103,8 @@ impl Progress {
             power_levels: power_levels.as_ref().map(Pdu::id),
             depth: join.depth(),
             timeline: Extent::new(),
-            gap: None,
+            joined_ms: join.origin_server_ts(),
+            gaps: Default::default(),
             residents: [sender].into_iter().chain(residents).cloned().collect(),
             ending: None,
             discretion: Discretion::new(beginning.join_rules.as_ref()),
@@ -114,11 +128,11 @@ impl Progress {
 
     /// A quiet room brings a fresher certificate for the same heads, which is not worth an fsync.
     pub fn differs_on_disk_from(&self, other: &Self) -> bool {
-        (&self.heads, self.timeline, &self.gap, &self.ending, self.certificate.is_some())
+        (&self.heads, self.timeline, &self.gaps, &self.ending, self.certificate.is_some())
             != (
                 &other.heads,
                 other.timeline,
-                &other.gap,
+                &other.gaps,
                 &other.ending,
                 other.certificate.is_some(),
             )

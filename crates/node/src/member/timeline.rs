@@ -131,8 +131,8 @@ fn take_over(
     let limit = if heads.is_empty() { 0 } else { LARGEST_GAP };
     let between = |from: &[_], held: &[_]| room.events_between(from, held, limit, usize::MAX);
     let mut positions = BTreeSet::from_iter(between(&room.heads(), heads));
-    positions
-        .extend(progress.gap.iter().flat_map(|gap| between(&ids_of(&gap.from.seals), &gap.held)));
+    let gaps = progress.gaps.iter().flatten();
+    positions.extend(gaps.flat_map(|gap| between(&ids_of(&gap.from.seals), &gap.held)));
     let lacking = positions.into_iter().map(|position| room.id_at(position)).collect();
     Ok(Some((lacking, room.id_at(room.end().back(1)))))
 }
@@ -159,7 +159,7 @@ fn end_timeline(
     prune(member, database, extent, 0)?;
     view.progress.ending =
         Some(Ending::Resident(Handover { events, first, is_limited, newest }.into()));
-    view.progress.gap = None;
+    view.progress.gaps = Default::default();
     Ok(())
 }
 

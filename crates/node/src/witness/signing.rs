@@ -8,9 +8,11 @@ use roomstate_certificate::{At, Freshness, MAX_SEALS, SealsSignature, Signed, St
 use roomstate_event::{EventId, MAX_PREV_EVENTS, SigningKey};
 use roomstate_federation::{ClientAddress, now, now_ms};
 use roomstate_protocol::admission::Sender;
-use roomstate_protocol::witness::{FeedMerges, Load, MAX_QUESTION_HEADS, Question, WitnessReply};
+use roomstate_protocol::witness::{
+    COSTLY_FEED_MERGE, FeedMerges, Load, MAX_QUESTION_HEADS, Question, WitnessReply,
+};
 use roomstate_protocol::{Backoff, Timers};
-use roomstate_room::{Budget, Position, RoomError};
+use roomstate_room::Position;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -24,9 +26,6 @@ const MAX_WAITING_QUESTIONS: usize = 2048;
 const ANCIENT_EVENTS: usize = 200_000;
 /// Of how many of the newest events a witness counts those that the asked events lack.
 const BEHIND_WINDOW: usize = 1024;
-
-/// Heads that differ in up to about 8,000 entries are resolved for any feed.
-const SMALL_MERGE: Budget = Budget::of_steps(512);
 const SIGNATURES_KEPT: usize = 16;
 
 /// This server as a witness. Clones share everything.
@@ -163,7 +162,8 @@ impl Witness {
         }
         let (mut changes, at, timers) = (room.watch(), Arc::new(at), Timers::DEFAULT);
         let waiting = async {
-            let (mut priority, mut pauses) = (Priority::Join, Backoff::new(&timers.witness_looks));
+            let mut priority = if is_for_feed { Priority::Live } else { Priority::Join };
+            let mut pauses = Backoff::new(&timers.witness_looks);
             loop {
                 let (at, asker) = (at.clone(), payer.clone());
                 let job = move |room: &mut LiveRoom| match is_for_feed {
@@ -213,7 +213,7 @@ fn try_to_observe_for_feed(
     let began = now().time;
     let is_large = matches!(at, At::Heads(heads) if heads.iter().all(|id| room.position(id).is_some())
         && !room.is_costly(heads)?
-        && matches!(room.check_budget(at, heads, SMALL_MERGE), Err(RoomError::TooFar)));
+        && room.is_merge_above(heads, COSTLY_FEED_MERGE)?);
     if !is_large {
         return try_to_observe(room, at, priority);
     }

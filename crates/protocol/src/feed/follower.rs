@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::SliceRandom;
 use roomstate_event::ServerName;
 
 use crate::{Backoff, Random, Time, Timers};
@@ -42,8 +43,8 @@ pub enum Action {
     Open(ServerName),
     /// Hang up on this resident.
     Close(ServerName),
-    /// Ask every witness for residents, and whether this server is still in the room.
-    AskWitnesses,
+    /// Ask these witnesses for residents, and whether this server is still in the room.
+    AskWitnesses(Vec<ServerName>),
     /// Enough witnesses have said that this server has lost its place. Nothing follows this.
     Removed,
 }
@@ -60,6 +61,9 @@ pub struct Follower {
     /// While a feed is audible but stale, the witnesses may be down, and searching will not help.
     trials: Pace,
     questions: Pace,
+    /// The witnesses that have not been asked in the present turn, the next one last.
+    unasked: Vec<ServerName>,
+    has_asked_only_one: bool,
     called_removed: BTreeSet<ServerName>,
     has_ended: bool,
     timeout: Option<Time>,
@@ -108,6 +112,8 @@ impl Follower {
             threshold,
             residents: BTreeMap::new(),
             feeds: Vec::new(),
+            unasked: Vec::new(),
+            has_asked_only_one: false,
             called_removed: BTreeSet::new(),
             has_ended: false,
             timeout: None,
@@ -140,7 +146,11 @@ impl Follower {
                 residents.into_iter().take(MAX_REFERRALS).for_each(|it| self.learn(it, true));
             }
             Input::CalledRemoved(witness) => {
+                let is_first = self.called_removed.is_empty() && self.witnesses.contains(&witness);
                 self.called_removed.extend(self.witnesses.get(&witness).cloned());
+                if is_first && self.has_asked_only_one {
+                    self.ask_witnesses(false);
+                }
             }
             Input::Timeout => {}
         }
@@ -249,13 +259,13 @@ impl Follower {
         if self.timeout.is_some_and(|fails_at| now < fails_at) {
             return;
         }
+        let feeder = self.feeder(now).cloned();
         // When a popular witness is slow, all feeds are overdue at once. It must not be asked then.
         let lost_at = self.feeds.iter().map(|feed| self.silent_or_stale_at(feed)).max();
         if self.questions.not_before.max(lost_at.unwrap_or(now)) <= now {
             self.questions.rest(now, &mut self.random);
-            self.actions.push_back(Action::AskWitnesses);
+            self.ask_witnesses(feeder.is_some() && self.called_removed.is_empty());
         }
-        let feeder = self.feeder(now).cloned();
         let freshest = self.feeds.iter().max_by_key(|feed| feed.fresh_until);
         let kept = feeder.clone().or_else(|| freshest.map(|feed| feed.resident.clone()));
         // A connection can die without a word, so a feed that stays silent is opened anew.
@@ -278,6 +288,18 @@ impl Follower {
         let times = changes.chain(rested_at.map(|at| at.max(may_try_at)));
         self.timeout =
             times.chain([self.questions.not_before]).chain(lost_at).filter(|at| *at > now).min();
+    }
+
+    /// In an overloaded room all members are stale at once, although their feeders are audible. Each
+    /// then asks `only_one` witness at a time, or the popular ones would have no time for anything else.
+    fn ask_witnesses(&mut self, only_one: bool) {
+        if self.unasked.is_empty() || !only_one {
+            self.unasked = Vec::from_iter(self.witnesses.iter().cloned());
+            self.unasked.shuffle(&mut self.random);
+        }
+        self.has_asked_only_one = only_one;
+        let first = if only_one { self.unasked.len().saturating_sub(1) } else { 0 };
+        self.actions.push_back(Action::AskWitnesses(self.unasked.split_off(first)));
     }
 
     fn unopened(&self) -> impl Iterator<Item = &Resident> {
@@ -392,15 +414,23 @@ mod tests {
             self.follower.feeder(self.now).map(ServerName::as_str)
         }
 
+        fn asked(&self) -> Vec<&str> {
+            let asked = self.actions.iter().flat_map(|action| match action {
+                Action::AskWitnesses(names) => &names[..],
+                _ => &[],
+            });
+            asked.map(ServerName::as_str).collect()
+        }
+
         fn act(&mut self, action: &Action) {
             match action {
                 Action::Open(name) => assert!(self.open.insert(name.clone())),
                 Action::Close(name) => drop(self.open.remove(name)),
-                Action::AskWitnesses if self.witnesses_are_up => {
+                Action::AskWitnesses(_) if self.witnesses_are_up => {
                     let referral = Input::Referred("w1".into(), self.witnesses_name.clone());
                     self.follower.handle(self.now, referral);
                 }
-                Action::AskWitnesses | Action::Removed => {}
+                Action::AskWitnesses(_) | Action::Removed => {}
             }
         }
     }
@@ -434,7 +464,7 @@ mod tests {
         bench.follower.handle(now, Input::Advanced(feeder));
         assert!(bench.run(3).is_some_and(|name| name.starts_with('w')));
         assert_eq!(bench.open.len(), 1);
-        assert!(!bench.actions.contains(&Action::AskWitnesses));
+        assert_eq!(bench.asked(), [""; 0]);
     }
 
     #[test]
@@ -453,6 +483,23 @@ mod tests {
         bench.witnesses_are_up = true;
         assert_eq!(bench.run(2).map(String::from), first);
         assert_eq!(bench.open.len(), 1);
+    }
+
+    #[test]
+    fn a_stale_member_that_hears_its_feeder_asks_one_witness_at_a_time_until_one_calls_it_removed()
+    {
+        let mut bench = Bench::new(1, &["honest"], &[]);
+        bench.run(5);
+        bench.witnesses_are_up = false;
+        while bench.asked().len() < 3 {
+            bench.run(1);
+        }
+        assert_eq!(BTreeSet::from_iter(&bench.asked()[..3]).len(), 3);
+        let is_for_all = |it: &Action| matches!(it, Action::AskWitnesses(all) if all.len() > 1);
+        assert!(!bench.actions.iter().any(is_for_all));
+
+        bench.follower.handle(bench.now, Input::CalledRemoved("w2".into()));
+        assert!(std::iter::from_fn(|| bench.follower.poll_action()).any(|it| is_for_all(&it)));
     }
 
     #[test]

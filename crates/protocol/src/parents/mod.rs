@@ -14,6 +14,7 @@
 mod arrivals;
 mod comparison;
 mod deferred;
+mod feeds;
 mod graph;
 pub mod model;
 mod order;
@@ -29,6 +30,7 @@ use self::arrivals::Arrivals;
 pub use self::comparison::NEAR;
 use self::comparison::{Branch, Comparison, Tips};
 use self::deferred::{Deferred, Reason};
+use self::feeds::CostlyHeads;
 pub use self::graph::{Ancestors, Effect, Graph, Position};
 use self::order::{origins_in_turn, senders_in_turn};
 pub use self::templates::Joiner;
@@ -66,6 +68,7 @@ pub struct Parents {
     arrivals: Arrivals,
     deferred: Deferred,
     templates: Templates,
+    costly_heads: CostlyHeads,
 }
 
 /// Which far branches new parents take in.
@@ -125,6 +128,7 @@ impl Parents {
             arrivals: Arrivals::new(now, room.end()),
             deferred: Deferred::new(timers, random),
             templates: Templates::default(),
+            costly_heads: CostlyHeads::default(),
         }
     }
 

@@ -488,3 +488,41 @@ fn whatever_arrives_no_choice_drops_a_restriction_or_a_settled_event() {
         }
     }
 }
+
+impl Server {
+    fn for_costly_feed(&mut self) -> Vec<Position> {
+        let heads = self.for_feed();
+        self.parents.spare_witnesses(self.now.time, &self.room, heads)
+    }
+}
+
+#[test]
+fn a_busy_feed_rests_on_one_event_for_as_long_as_events_do_the_merging() {
+    let (mut server, mut tips) = (Server::new(1), vec![TIP]);
+    for _ in 0..20 {
+        let merge = server.room.chain(&tips, 1);
+        tips = [server.siblings(tips[0], 10), vec![merge]].concat();
+        let heads = server.for_costly_feed();
+        assert!(heads.len() == 1 && tips.contains(&heads[0]), "{heads:?}");
+        server.wait(TIMERS.feed_round);
+    }
+    server.wait(TIMERS.feed_lag);
+    assert_eq!(server.for_costly_feed(), server.for_feed(), "a quiet room's feed lacks nothing");
+}
+
+#[test]
+fn a_feed_that_must_merge_does_so_in_few_rounds_but_at_once_for_a_ban() {
+    let (mut server, mut rounds) = (Server::new(1), Vec::new());
+    let mut tips = server.siblings(TIP, 5);
+    server.wait(TIMERS.feed_lag);
+    for _ in 0..10 {
+        tips.iter_mut().for_each(|tip| *tip = server.room.chain(&[*tip], 1));
+        rounds.push(server.for_costly_feed());
+        server.wait(TIMERS.feed_round);
+    }
+    rounds.dedup();
+    assert_eq!(Vec::from_iter(rounds.iter().map(Vec::len)), [5; 4]);
+
+    let ban = server.push(&[TIP], HONEST, Effect::Restricts);
+    assert!(server.for_costly_feed().contains(&ban));
+}

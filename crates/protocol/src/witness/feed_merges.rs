@@ -1,4 +1,4 @@
-//! How much of its time a witness gives to large merges for members' feeds.
+//! How much of its time a witness gives to costly merges for members' feeds.
 //!
 //! After a heal, every feeder may ask the same popular witness about a merge of its own, once a
 //! second. That is more than a core can resolve, and every newcomer's question would queue behind
@@ -8,6 +8,9 @@ use std::time::Duration;
 
 use crate::{Time, Timers};
 
+/// A feed's heads are costly if merging them compares more entries than this. It then takes about a
+/// millisecond, and as much again to hash the result.
+pub const COSTLY_FEED_MERGE: usize = 512;
 /// Such merges get one part in so many of a room's time.
 const SHARE: u32 = 4;
 

@@ -5,7 +5,7 @@
 //! second. It looks for the newest snapshot that the asked heads descend from, and nothing before
 //! that snapshot can be lacking. The walk is then only as long as the heads are behind.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use roomstate_certificate::Freshness;
@@ -145,26 +145,40 @@ pub fn present(now: Now, timers: &Timers) -> u64 {
 /// Some events and their ancestors, which are walked only as far back as somebody asks.
 struct Ancestry<'a, D> {
     dag: &'a D,
-    unvisited: BTreeSet<Position>,
-    /// In descending order.
-    visited: Vec<Position>,
+    newest: Position,
+    /// Whether an event is known to be among them, by its distance from the newest.
+    marks: Vec<bool>,
+    /// The parents of so many of the newest events have been marked.
+    visited: usize,
 }
 
 impl<'a, D: Dag> Ancestry<'a, D> {
     fn of(dag: &'a D, heads: &[Position]) -> Self {
-        Self { dag, unvisited: heads.iter().copied().collect(), visited: Vec::new() }
+        let newest = heads.iter().copied().max().unwrap_or_default();
+        let mut ancestry = Self { dag, newest, marks: Vec::new(), visited: 0 };
+        heads.iter().for_each(|&head| ancestry.mark(head));
+        ancestry
     }
 
     fn has(&mut self, position: Position) -> bool {
-        while !self.unvisited.contains(&position)
-            && let Some(newest) = self.unvisited.last().copied().filter(|it| *it > position)
-        {
-            self.unvisited.pop_last();
-            self.unvisited.extend(self.dag.prev_events(newest));
-            self.visited.push(newest);
+        let (Some(distance), dag) = (self.newest.since(position), self.dag) else { return false };
+        while self.visited < distance.min(self.marks.len()) && !self.is_marked(distance) {
+            if self.marks[self.visited] {
+                dag.prev_events(self.newest.back(self.visited)).for_each(|it| self.mark(it));
+            }
+            self.visited += 1;
         }
-        self.unvisited.contains(&position)
-            || self.visited.binary_search_by(|it| position.cmp(it)).is_ok()
+        self.is_marked(distance)
+    }
+
+    fn mark(&mut self, position: Position) {
+        let distance = self.newest - position;
+        self.marks.resize(self.marks.len().max(distance + 1), false);
+        self.marks[distance] = true;
+    }
+
+    fn is_marked(&self, distance: usize) -> bool {
+        self.marks.get(distance) == Some(&true)
     }
 
     fn has_all(&mut self, positions: &[Position]) -> bool {

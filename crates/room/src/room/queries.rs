@@ -274,6 +274,13 @@ impl<L: Log> Room<L> {
         Ok(self.dag.history.is_large_merge(&events, limit))
     }
 
+    /// The same for a server that has resolved nothing like it, whatever this room has.
+    pub fn is_new_merge_above(&mut self, ids: &[EventId], limit: usize) -> Result<bool, RoomError> {
+        let events = self.all_resolved(ids)?;
+        self.recall_states_after(&events);
+        Ok(self.dag.history.merge_work(&events, limit) > limit)
+    }
+
     /// Lets another thread resolve the states after these events, while the room goes on.
     pub fn detach_merge(&mut self, ids: &[EventId]) -> Result<Detached, RoomError> {
         let events = self.all_resolved(ids)?;

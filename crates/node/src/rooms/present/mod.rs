@@ -170,6 +170,12 @@ impl Present<'_> {
         self.derive(|parents, graph| parents.for_feed(now().time, graph))
     }
 
+    /// What a feed takes in place of those `heads`, if they are costly for its witnesses to merge.
+    pub fn spare_witnesses(&mut self, heads: &[EventId]) -> Result<Vec<EventId>, JobError> {
+        let heads = Vec::from_iter(heads.iter().filter_map(|id| self.room.position(id)));
+        self.derive(|parents, graph| parents.spare_witnesses(now().time, graph, heads))
+    }
+
     /// The forward extremities that members get beside the `heads` of a feed, oldest first.
     pub fn unmerged_for_feed(&mut self, heads: &[EventId]) -> Result<Vec<EventId>, JobError> {
         let heads = Vec::from_iter(heads.iter().filter_map(|id| self.room.position(id)));
