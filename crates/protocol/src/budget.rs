@@ -46,10 +46,17 @@ pub struct Budget {
     tidy_at: usize,
 }
 
-#[derive(PartialEq, Eq, Hash)]
-enum Account {
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Account {
     Name(ServerName),
     Address(IpAddr),
+}
+
+impl Account {
+    /// The one of a sender's accounts of which it cannot simply make more.
+    pub fn scarcest(sender: &Sender) -> Self {
+        sender.address.map_or_else(|| Self::Name(sender.name.clone()), Self::Address)
+    }
 }
 
 impl Budget {

@@ -3,7 +3,11 @@
 //! Whoever sends an event chooses its parents, so anybody in a room can ask for seconds of work. A
 //! room has two lanes, and works on one merge at a time in each. The merges of a heal therefore
 //! never wait for one with an ancient parent.
+//!
+//! The servers that pay for merges stand in line, with one place each. So a server's merge waits for
+//! one merge of each other server at most, however many those have asked for.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::time::Duration;
 
@@ -11,6 +15,7 @@ use rand::Rng;
 use roomstate_event::{EventId, ServerName};
 
 use crate::admission::Sender;
+use crate::budget::Account;
 use crate::{Time, Timers};
 
 /// How far apart the parents of a large merge are.
@@ -27,12 +32,12 @@ pub enum Lane {
 pub enum Need {
     /// A request, which its sender can repeat.
     Question,
-    /// An event that a remote server has delivered.
+    /// An event that its origin has delivered, and that no server is known to need.
     Event,
-    /// An event that a replica has resolved. That replica has made it wait for a turn already.
-    TrustedEvent,
-    /// An event that others wait for. Honest servers may have built on it, so it gets no rest.
-    AwaitedEvent,
+    /// An event that some server has resolved. If we rested, we would fall behind that server.
+    ResolvedElsewhere,
+    /// The same, and others wait for it. This only orders the merges of one payer.
+    Awaited,
 }
 
 /// A merge that somebody needs.
@@ -43,9 +48,9 @@ pub struct Request {
     /// What needs it.
     pub need: Need,
     /// The server that signed the event, or asked the question.
-    pub origin: Sender,
-    /// The server that delivered the event, if that is another one which has a budget.
-    pub relay: Option<Sender>,
+    pub origin: ServerName,
+    /// The server whose place in line and whose budget the merge takes.
+    pub payer: Sender,
     /// The events to merge.
     pub parents: Vec<EventId>,
 }
@@ -57,10 +62,22 @@ pub struct MergeLanes([Turns; 2]);
 #[derive(Debug, Default)]
 struct Turns {
     is_busy: bool,
-    next: Option<Request>,
+    next: Option<(Rank, Request)>,
+    line: HashMap<Account, Place>,
+    places_given: u64,
     /// Until when the lane rests, and each origin that it has served lately.
     rests_until: Time,
     resting: HashMap<ServerName, Time>,
+}
+
+/// The greatest goes first: its class of need, its payer's place, and its need.
+type Rank = (Need, Reverse<u64>, Need);
+
+#[derive(Debug)]
+struct Place {
+    number: u64,
+    /// Whether its holder has asked since the last merge began. Otherwise it loses the place.
+    is_wanted: bool,
 }
 
 impl Lane {
@@ -81,22 +98,28 @@ impl MergeLanes {
         let own = turns.resting.get(origin).copied().unwrap_or_default();
         match need {
             Need::Question | Need::Event => turns.rests_until.max(own).since(now),
-            Need::TrustedEvent => own.since(now),
-            Need::AwaitedEvent => Duration::ZERO,
+            Need::ResolvedElsewhere | Need::Awaited => Duration::ZERO,
         }
     }
 
-    /// Makes a request the next in its lane, unless the lane is busy, a more urgent one is next, or
-    /// it has to [rest](Self::rest) for the time that is returned. Among equals the last one wins,
-    /// so that an honest merge need not wait for a flood that came before it.
+    /// Puts a request's payer in line, unless the request has to [rest](Self::rest) for the time that
+    /// is returned. The request is the next if its lane is free and nothing outranks it. Otherwise
+    /// it is forgotten, and must be made again when a merge has ended.
     pub fn ask(&mut self, now: Time, request: Request) -> Duration {
-        let rest = self.rest(now, request.lane, request.need, &request.origin.name);
-        let turns = &mut self.0[request.lane as usize];
-        let is_outranked = turns.next.as_ref().is_some_and(|next| next.need > request.need);
-        if rest.is_zero() && !turns.is_busy && !is_outranked {
-            turns.next = Some(request);
+        let rest = self.rest(now, request.lane, request.need, &request.origin);
+        if !rest.is_zero() {
+            return rest;
         }
-        rest
+        let turns = &mut self.0[request.lane as usize];
+        turns.places_given += 1;
+        let last = Place { number: turns.places_given, is_wanted: true };
+        let place = turns.line.entry(Account::scarcest(&request.payer)).or_insert(last);
+        place.is_wanted = true;
+        let rank = (request.need.min(Need::ResolvedElsewhere), Reverse(place.number), request.need);
+        if !turns.is_busy && turns.next.as_ref().is_none_or(|(best, _)| rank >= *best) {
+            turns.next = Some((rank, request));
+        }
+        Duration::ZERO
     }
 
     /// Whether [`begin_next`](Self::begin_next) has a merge to give.
@@ -107,14 +130,17 @@ impl MergeLanes {
     /// A merge to work out now. Its lane is busy until [`end`](Self::end).
     pub fn begin_next(&mut self) -> Option<Request> {
         let turns = self.0.iter_mut().find(|turns| turns.next.is_some())?;
+        let (_, request) = turns.next.take()?;
         turns.is_busy = true;
-        turns.next.take()
+        turns.line.remove(&Account::scarcest(&request.payer));
+        turns.line.retain(|_, place| std::mem::take(&mut place.is_wanted));
+        Some(request)
     }
 
     /// Frees the lane of a merge that has been worked out.
     pub fn end(&mut self, now: Time, request: &Request, took: Duration, timers: &Timers) {
         self.0[request.lane as usize].is_busy = false;
-        self.charge(now, request.lane, &request.origin.name, took, timers);
+        self.charge(now, request.lane, &request.origin, took, timers);
     }
 
     /// Begins the rests after some work.
@@ -145,7 +171,7 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     fn request(lane: Lane, need: Need, origin: &str) -> Request {
-        Request { lane, need, origin: origin.into(), relay: None, parents: Vec::new() }
+        Request { lane, need, origin: origin.into(), payer: origin.into(), parents: Vec::new() }
     }
 
     #[test]
@@ -156,8 +182,10 @@ mod tests {
         lanes.charge(now, Lane::Ancient, "eve", Duration::ZERO, &Timers::DEFAULT);
         let rests = |need| ["eve", "ada"].map(|it| lanes.rest(now, Lane::Ancient, need, it));
         assert_eq!([rests(Need::Question), rests(Need::Event)], [[39 * SECOND, 9 * SECOND]; 2]);
-        assert_eq!(rests(Need::TrustedEvent), [39 * SECOND, Duration::ZERO]);
-        assert_eq!(rests(Need::AwaitedEvent), [Duration::ZERO; 2]);
+        assert_eq!(
+            [rests(Need::ResolvedElsewhere), rests(Need::Awaited)],
+            [[Duration::ZERO; 2]; 2]
+        );
         assert_eq!(lanes.ask(now, request(Lane::Ancient, Need::Event, "ada")), 9 * SECOND);
         assert!(!lanes.has_next());
     }
@@ -183,15 +211,43 @@ mod tests {
         lanes.ask(now, ancient.clone());
         assert_eq!(lanes.begin_next().as_ref(), Some(&ancient));
 
-        let heal = request(Lane::Ordinary, Need::Event, "ada");
-        lanes.ask(now, request(Lane::Ancient, Need::AwaitedEvent, "mallory"));
+        let heal = request(Lane::Ordinary, Need::ResolvedElsewhere, "ada");
+        lanes.ask(now, request(Lane::Ancient, Need::Awaited, "mallory"));
         lanes.ask(now, request(Lane::Ordinary, Need::Event, "eve"));
         lanes.ask(now, heal.clone());
         lanes.ask(now, request(Lane::Ordinary, Need::Question, "mallory"));
         assert_eq!([lanes.begin_next(), lanes.begin_next()], [Some(heal), None]);
 
         lanes.end(now, &ancient, SECOND, &Timers::DEFAULT);
-        lanes.ask(now, request(Lane::Ancient, Need::AwaitedEvent, "mallory"));
+        lanes.ask(now, request(Lane::Ancient, Need::Awaited, "mallory"));
         assert!(lanes.has_next());
+    }
+
+    /// The number of merges that go before an honest server's, if in each round the hostile payers
+    /// that `hostile` gives ask too, both before it and after it.
+    fn merges_before_ours(hostile: impl Fn(usize) -> Vec<Sender>) -> usize {
+        let (mut lanes, now) = (MergeLanes::default(), Time::ZERO);
+        let ours = request(Lane::Ancient, Need::ResolvedElsewhere, "ada");
+        let is_ours = |round: &usize| {
+            let flood = hostile(*round).into_iter();
+            let flood = flood.map(|payer| Request { payer, need: Need::Awaited, ..ours.clone() });
+            for request in flood.clone().chain([ours.clone()]).chain(flood) {
+                lanes.ask(now, request);
+            }
+            let next = lanes.begin_next().unwrap();
+            lanes.end(now, &next, SECOND, &Timers::DEFAULT);
+            next == ours
+        };
+        (0..1000).find(is_ours).unwrap()
+    }
+
+    #[test]
+    fn a_merge_waits_for_one_merge_of_each_other_payer_at_most() {
+        let names = |names: std::ops::Range<usize>, address| {
+            Vec::from_iter(names.map(|it| Sender { name: it.to_string().into(), address }))
+        };
+        assert_eq!(merges_before_ours(|_| names(0..5, None)), 5);
+        assert_eq!(merges_before_ours(|round| names(round..round + 1, None)), 1);
+        assert_eq!(merges_before_ours(|_| names(0..100, Some([10, 0, 0, 1].into()))), 1);
     }
 }

@@ -71,6 +71,9 @@ timers! {
     large_merge: Duration = millis(300),
     /// The origin of a large merge waits at least this long for its next one.
     shortest_merge_rest: Duration = secs(1),
+    /// When a server's events are held up behind a postponed one, that one is looked at again this
+    /// much later. Held-up events come in bursts, which then share one look.
+    sponsoring: Duration = millis(100),
     /// A job stops taking in events after this long, so that joins get their turn.
     delivery_slice: Duration = millis(10),
     /// A server that was found to be in a room may deliver for this long without another look,

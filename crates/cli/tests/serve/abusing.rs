@@ -147,6 +147,66 @@ fn costly_events_that_one_resident_was_made_to_hurry_do_not_clog_another() {
     eventually(|| resolved(&second).map(|count| count + 20) >= resolved(&first));
 }
 
+/// An event waits for one parent at a time, and each of these would rest its origin for a second.
+#[test]
+fn each_postponed_parent_of_an_event_gets_its_turn_as_the_event_moves_on_to_it() {
+    let node = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let (room_id, eve, head) = room_with_an_ancient_member(&node);
+    let ancient = export(&node, &room_id).split_off(10);
+    let merges = Vec::from_iter(ancient[..400].iter().map(|it| eve.message(vec![it.id(), head])));
+    let cite = |events: &[Pdu]| eve.message(events.iter().map(Pdu::id).collect());
+    let children = Vec::from_iter(merges.chunks(20).map(cite));
+    let top = cite(&children);
+    for part in [&merges[..], &children, std::slice::from_ref(&top)].concat().chunks(50) {
+        send(&eve.stranger, &node, part).unwrap();
+    }
+    eventually(|| node.state_at(&top).status == 200);
+}
+
+#[test]
+fn a_large_fork_that_the_resolution_discards_does_not_make_the_present_ancient() {
+    let mut node = Node::new().with("--set", "limits.ancient_entries=20").started();
+    let room_id = node.create_room(json!({"creator": node.user("ada")}));
+    let [banned, member] = [(); 2].map(|()| Member::of(&node, &room_id));
+    let ban =
+        json!({"sender": node.user("ada"), "user_id": banned.join.sender(), "membership": "ban"});
+    assert_eq!(node.in_room(&room_id, "membership", ban).status, 200);
+    let mut tip = member.join.id();
+    let fork = (0..40).map(|number| {
+        let template = Template {
+            room_id: room_id.clone(),
+            sender: banned.join.sender().into(),
+            event_type: "m.room.third_party_invite".into(),
+            state_key: Some(number.to_string()),
+            content: "{}".into(),
+            prev_events: vec![tip],
+            auth_events: vec![banned.join.id()],
+            ..Template::default()
+        };
+        let key = banned.stranger.client.signing_key();
+        let event = template.build(RoomVersion::V12).unwrap().sign(key);
+        tip = event.id();
+        event
+    });
+    let fork = Vec::from_iter(fork);
+    send(&member.stranger, &node, &fork).unwrap();
+    assert_eq!(node.state_at(&fork[39]).json["status"], "accepted");
+
+    for _ in 0..2 {
+        let old = export(&node, &room_id).into_iter().rfind(|it| it.origin() == node.name.as_str());
+        (0..1100).for_each(|_| assert_eq!(say(&node, &room_id).status, 200));
+        let lagging = member.message(vec![old.unwrap().id()]);
+        send(&member.stranger, &node, std::slice::from_ref(&lagging)).unwrap();
+        eventually(|| {
+            assert_eq!(say(&node, &room_id).status, 200);
+            export(&node, &room_id).iter().any(|it| it.prev_events().contains(&lagging.id()))
+        });
+        node.kill();
+        node.start();
+        node.wait_until_ready();
+    }
+}
+
 /// Otherwise one resident's turn for the merge would force it on all others at once.
 #[test]
 fn an_ancient_merge_that_a_replica_passes_on_is_held_back_there_too() {

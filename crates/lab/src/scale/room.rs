@@ -189,7 +189,7 @@ impl Graph for Room<'_> {
         self.event(event).timestamp
     }
 
-    fn is_ancient(&mut self, _: Position) -> bool {
+    fn is_ancient(&mut self, _: Position, _: Position) -> bool {
         false
     }
 

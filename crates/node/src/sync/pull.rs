@@ -21,7 +21,7 @@ use super::sources::{Chunk, Sources};
 use super::{Syncing, TIMERS, log, offer};
 use crate::intake::SCREENING_TIME;
 use crate::keys::Verified;
-use crate::rooms::{add_join_contact, is_in_room, role_as_source, take_over_debts};
+use crate::rooms::{add_join_contact, add_sponsor, is_in_room, role_as_source};
 use crate::{Delivery, JobError, LiveRoom, Priority, Source};
 use roomstate_protocol::admission::{Role, Sender};
 use roomstate_protocol::budget::Cost;
@@ -275,7 +275,7 @@ impl<'a> Driver<'a> {
         let heads = self.theirs.heads.clone();
         let (theirs, leader) = (self.theirs.log, self.leader.name.into());
         let compare = move |room: &mut LiveRoom| {
-            take_over_debts(room, &leader, &heads)?;
+            add_sponsor(room, &leader, &heads);
             // Postponed events are not in our log yet, so its digest says nothing of what we lack.
             let is_comparable = room.postponed().is_empty() || room.require_serving().is_err();
             Ok((
@@ -300,7 +300,7 @@ impl<'a> Driver<'a> {
     async fn lacking(&self, ids: Vec<EventId>) -> Result<Vec<EventId>, JobError> {
         let (priority, leader) = (priority(ids.len()), self.leader.name.into());
         let filter = move |room: &mut LiveRoom| {
-            take_over_debts(room, &leader, &ids)?;
+            add_sponsor(room, &leader, &ids);
             Ok(keep_lacking(room, ids))
         };
         self.sync.room.run(priority, filter).await

@@ -342,10 +342,11 @@ impl Parents {
         [branch, choice]: [Tips; 2],
     ) -> bool {
         let Some(tip) = comparison.tip(event) else { return false };
+        let present = self.chosen.last().copied().unwrap_or(event);
         let reason = match comparison.branch(tip, branch) {
             Branch::Near => return false,
             Branch::OtherSide => Reason::OtherSide,
-            Branch::Lagging if room.is_ancient(event) => Reason::Ancient,
+            Branch::Lagging if room.is_ancient(event, present) => Reason::Ancient,
             Branch::Lagging => Reason::Lagging,
         };
         let oldest = comparison.oldest_added(tip, choice).unwrap_or(event);

@@ -82,7 +82,7 @@ impl Graph for Model {
         self.events[event.index()].timestamp
     }
 
-    fn is_ancient(&mut self, event: Position) -> bool {
+    fn is_ancient(&mut self, event: Position, _: Position) -> bool {
         self.ancient.contains(&event)
     }
 

@@ -5,9 +5,9 @@
 //! They wait in the log like any other, and get the same answer whenever that is.
 
 use roomstate_event::{EventId, Pdu};
-use roomstate_resolve::{Edges, Event};
+use roomstate_resolve::{Edges, Event, StateId};
 
-use crate::{Inserted, Log, Room, RoomError};
+use crate::{Inserted, Log, Position, Room, RoomError};
 
 /// A merge is large if it compares more entries and counts than this. It then takes about 20 ms.
 const LARGE_MERGE: usize = 16_384;
@@ -16,8 +16,10 @@ const LARGE_MERGE: usize = 16_384;
 pub struct Ancient {
     /// How many entries a parent's state may lack before it is ancient.
     limit: Option<u64>,
-    /// The entries of the largest state so far. States hardly ever lose any.
+    /// The entries of the largest state so far, which may be on a fork that the resolution discards.
     pub largest: u64,
+    /// The entries of the state that the room's owner builds on, once it has named one.
+    present: Option<u64>,
     /// Whether every event that has waited is postponed, whatever its parents.
     pub postpones_woken: bool,
     /// Waiting events that lack nothing, oldest first.
@@ -28,6 +30,11 @@ impl<L: Log> Room<L> {
     /// From now on, an event is postponed if the state of one of its parents lacks `entries`.
     pub fn postpone_ancient(&mut self, entries: u64) {
         self.dag.ancient.limit = Some(entries);
+    }
+
+    /// Names the state that new events build on, so that no state near it counts as ancient.
+    pub fn set_present(&mut self, state: StateId) {
+        self.dag.ancient.present = Some(self.entries(state));
     }
 
     /// While this is on, an event whose last ancestor arrives is postponed too. One insertion then
@@ -53,11 +60,11 @@ impl<L: Log> Room<L> {
         self.wake(*id)
     }
 
-    /// Whether the state after a resolved event is far smaller than the room's.
-    pub fn is_ancient(&mut self, id: &EventId) -> Result<bool, RoomError> {
-        let event = self.dag.history.find(id).ok_or(RoomError::Unresolved(*id))?;
+    /// Whether the states after two events differ so far in size that merging them is costly.
+    pub fn are_far_apart(&mut self, events: [Position; 2]) -> Result<bool, RoomError> {
         let Some(limit) = self.ancient_limit() else { return Ok(false) };
-        Ok(self.entries_at(event)?.0 + limit <= self.dag.ancient.largest)
+        let [one, other] = events.map(|position| self.entries_at(position.event()));
+        Ok(one?.0.abs_diff(other?.0) >= limit)
     }
 
     /// Whether building on these resolved events is costly: their states are far apart in size,
@@ -93,6 +100,11 @@ impl<L: Log> Room<L> {
         self.dag.waiting.is_held_up(id)
     }
 
+    /// The postponed event that a [held-up](Self::is_held_up) one waits for now, which may be itself.
+    pub fn blocker_of(&self, id: &EventId) -> Option<EventId> {
+        self.dag.waiting.blocker_of(id)
+    }
+
     /// Like [`insert`](Self::insert), but even an event that lacks nothing is left to
     /// [`resume`](Self::resume).
     pub fn insert_postponed(&mut self, pdu: &Pdu) -> Result<Inserted, RoomError> {
@@ -120,7 +132,10 @@ impl<L: Log> Room<L> {
         let (mut least, mut most) = (u64::MAX, 0);
         for &parent in &edges.prev {
             let (entries, is_live) = self.entries_at(parent)?;
-            if !is_live && entries + limit <= self.dag.ancient.largest {
+            let Ancient { largest, present, .. } = self.dag.ancient;
+            let is_far = |size: u64| entries.abs_diff(size) >= limit;
+            // The present may have been named before a long backlog.
+            if !is_live && is_far(largest) && present.is_none_or(is_far) {
                 return Ok(true);
             }
             (least, most) = (least.min(entries), most.max(entries));

@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::fast::RandomState;
-use hashbrown::{HashMap, HashSet, HashTable};
+use hashbrown::{HashMap, HashTable};
 use roomstate_event::EventId;
 
 use crate::{Log, Room, RoomError};
@@ -26,10 +26,9 @@ pub struct Waiting {
     hasher: RandomState,
     /// The slots of events that are waited for, and are not here even to wait.
     absent: BTreeSet<u32>,
-    /// The events that are postponed, and those that wait for one of these.
-    held_up: HashSet<EventId>,
-    /// Those of them that have got their first waiter since the owner last asked.
-    newly_awaited: Vec<EventId>,
+    /// The events that are postponed, and those that wait for one of these. Each has the ancestor
+    /// that it waits for, and a postponed one has none.
+    held_up: HashMap<EventId, Option<EventId>>,
     /// By place in the log, the missing ancestors that have been worked out since the last change.
     named: HashMap<u64, Arc<[EventId]>>,
 }
@@ -68,31 +67,41 @@ impl Waiting {
         let (waiter, awaited) = (self.move_to(&id, place), self.slot(&missing));
         let next = std::mem::replace(&mut self.slots[awaited as usize].first_waiter, waiter);
         self.slots[waiter as usize].next_waiter = next;
-        self.set_held_up(waiter, self.is_held_up(&missing));
-        self.newly_awaited.extend((next == END && self.is_held_up(&missing)).then_some(missing));
+        self.set_held_up(waiter, Some(missing), self.is_held_up(&missing));
     }
 
     /// Notes that an event waits for nothing but its turn.
     pub fn postpone(&mut self, id: &EventId, place: u64) {
         let slot = self.move_to(id, place);
-        self.set_held_up(slot, true);
+        self.set_held_up(slot, None, true);
     }
 
     pub fn is_held_up(&self, id: &EventId) -> bool {
-        self.held_up.contains(id)
+        self.held_up.contains_key(id)
     }
 
-    /// Marks an event and all that wait for it.
-    fn set_held_up(&mut self, slot: u32, is_held_up: bool) {
-        let mut unvisited = vec![slot];
-        while let Some(slot) = unvisited.pop() {
+    pub fn blocker_of(&self, id: &EventId) -> Option<EventId> {
+        let mut blocker = id;
+        while let Some(awaited) = self.held_up.get(blocker)? {
+            blocker = awaited;
+        }
+        Some(*blocker)
+    }
+
+    /// Marks an event that waits for `awaited`, and all that wait for that event.
+    fn set_held_up(&mut self, slot: u32, awaited: Option<EventId>, is_held_up: bool) {
+        let mut unvisited = vec![(slot, awaited)];
+        while let Some((slot, awaited)) = unvisited.pop() {
             let Slot { id, first_waiter, .. } = self.slots[slot as usize];
-            let has_changed =
-                if is_held_up { self.held_up.insert(id) } else { self.held_up.remove(&id) };
+            let has_changed = match is_held_up {
+                true => self.held_up.insert(id, awaited).is_none(),
+                false => self.held_up.remove(&id).is_some(),
+            };
             if has_changed {
                 let present = |waiter: u32| (waiter != END).then_some(waiter);
                 let next = |&waiter: &u32| present(self.slots[waiter as usize].next_waiter);
-                unvisited.extend(std::iter::successors(present(first_waiter), next));
+                let waiters = std::iter::successors(present(first_waiter), next);
+                unvisited.extend(waiters.map(|waiter| (waiter, Some(id))));
             }
         }
     }
@@ -202,12 +211,6 @@ impl<L: Log> Room<L> {
     /// Whether a waiting event waits for this one. Each waits for one ancestor at a time.
     pub fn is_awaited(&self, id: &EventId) -> bool {
         self.dag.waiting.is_awaited(id)
-    }
-
-    /// The events that only wait for a turn, and that have become [awaited](Self::is_awaited) since the
-    /// last call. That happens also when a waiting event moves on to its next parent.
-    pub fn take_newly_awaited(&mut self) -> Vec<EventId> {
-        std::mem::take(&mut self.dag.waiting.newly_awaited)
     }
 
     /// Forgets a waiting event, unless another waits for it. Returns whether it did.

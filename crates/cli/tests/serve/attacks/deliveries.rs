@@ -148,9 +148,12 @@ fn rejected_events_that_a_member_builds_on_reach_everybody_and_stop_nothing() {
     let junk = courier.deliver_by_every_path(&scene, true, |node| stranger.junk(node).split_off(2));
     drop(stranger);
     scene.assert_survives(|scene| {
-        for event in &junk {
+        for (path, event) in PATHS.iter().zip(&junk) {
             let holders = scene.residents.iter().filter(|node| holds(node, event)).count();
-            assert!([0, scene.residents.len()].contains(&holders), "{holders} hold {}", event.id());
+            assert!(
+                [0, scene.residents.len()].contains(&holders),
+                "{holders} hold that by {path:?}"
+            );
         }
         assert!(holds(&scene.residents[0], &junk[0]));
     });

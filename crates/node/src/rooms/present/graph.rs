@@ -77,8 +77,8 @@ impl Graph for RoomGraph<'_> {
         self.room.timestamp_at(event)
     }
 
-    fn is_ancient(&mut self, event: Position) -> bool {
-        self.room.is_ancient(&self.room.id_at(event)).unwrap_or(false)
+    fn is_ancient(&mut self, event: Position, present: Position) -> bool {
+        self.room.are_far_apart([event, present]).unwrap_or(false)
     }
 
     fn replay(

@@ -113,11 +113,13 @@ impl PresentMemory {
 
 impl View {
     fn of(now: Time, parents: &Parents, graph: &mut RoomGraph) -> Result<Self, JobError> {
+        let state = graph.state_after(parents.chosen())?;
+        graph.room.set_present(state);
         Ok(Self {
             checked: (now, parents.changes()),
             parents: parents.chosen().to_vec(),
             merged: parents.merged().clone(),
-            state: graph.state_after(parents.chosen())?,
+            state,
             restrictions: graph.restrictions_of(parents)?,
             acls: None,
             last_access: None,

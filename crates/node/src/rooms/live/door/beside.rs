@@ -27,8 +27,12 @@ impl LiveRoom {
         if !is_needed(self, parents)? {
             return Ok(());
         }
-        let retry_after =
-            ask(self, parents, (asker, None), Need::Question)?.max(TIMERS.large_merge);
+        let debt = self.context.budget.lock().wait(now().time, &asker);
+        let wait = match debt {
+            Some(wait) => wait,
+            None => ask(self, parents, &asker.name, &asker, Need::Question)?,
+        };
+        let retry_after = wait.max(TIMERS.large_merge);
         Err(JobError::Overloaded { reason: "large merges take turns".into(), retry_after })
     }
 }
@@ -54,17 +58,13 @@ pub(super) fn is_needed(room: &mut LiveRoom, parents: &[EventId]) -> Result<bool
 pub(super) fn ask(
     room: &mut LiveRoom,
     parents: &[EventId],
-    (origin, relay): (Sender, Option<Sender>),
+    origin: &str,
+    payer: &Sender,
     need: Need,
 ) -> Result<Duration, JobError> {
     let lane = if room.is_costly(parents)? { Lane::Ancient } else { Lane::Ordinary };
-    // An event's deliverer has passed its budget already. Its origin's must not count, or that could
-    // run up a debt here and so stop all that others have built on the event.
-    let wait = room.context.budget.lock().wait(now().time, &origin);
-    if let Some(wait) = wait.filter(|_| need == Need::Question) {
-        return Ok(wait);
-    }
-    let request = Request { lane, need, origin, relay, parents: parents.to_vec() };
+    let (origin, payer) = (origin.into(), payer.clone());
+    let request = Request { lane, need, origin, payer, parents: parents.to_vec() };
     let wait = room.door.lanes.ask(now().time, request);
     if room.door.lanes.has_next() {
         room.door.wake_at(Some(now().time));
@@ -105,20 +105,12 @@ impl Begun {
         let pace = if request.lane == Lane::Ancient { Pace::Polite } else { Pace::Full };
         let resolution = blocking::spawn(move || pace.run(|| detached.resolve())).await;
         let took = now().since(began);
-        tracing::debug!(room = room_id.as_str(), %request.origin.name, ?request.lane, ?request.need, ?took, "merged beside the room");
+        tracing::debug!(room = room_id.as_str(), %request.origin, %request.payer.name, ?request.lane, ?request.need, ?took, "merged beside the room");
         move |room: &mut LiveRoom| {
             room.require_incarnation(incarnation)?;
             room.door.lanes.end(now().time, &request, took, &TIMERS);
-            let cost = Cost { time: took, bytes: 0 };
-            match request.relay {
-                Some(relay) => room.context.budget.lock().charge_event(
-                    now().time,
-                    &Source::Gossiped(relay),
-                    &request.origin.name,
-                    cost,
-                ),
-                None => room.context.charge(&request.origin, cost),
-            }
+            let (source, cost) = (Source::Gossiped(request.payer), Cost { time: took, bytes: 0 });
+            room.context.budget.lock().charge_event(now().time, &source, &request.origin, cost);
             room.door.turns.retain(|_, turn| *turn != Turn::AfterMerge);
             room.door.wake_at(Some(now().time));
             room.door.merges_adopted += 1;

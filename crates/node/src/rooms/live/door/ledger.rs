@@ -41,19 +41,9 @@ pub(super) struct Entry {
     pub is_acknowledged: bool,
     /// The event of a server outside the room is dropped if it turns out to be rejected.
     pub must_be_accepted: bool,
-    /// A server that has resolved the event, and pays for its time in the sender's place.
-    #[serde(skip)]
-    pub sponsor: Option<Sender>,
     /// The stranger whose own join or invite this is, if it has offered the event after the sender did.
     #[serde(skip)]
     pub entrant: Option<ServerName>,
-}
-
-impl Entry {
-    /// Whose budget the event waits for.
-    pub fn payer(&self) -> &Sender {
-        self.sponsor.as_ref().unwrap_or(&self.sender)
-    }
 }
 
 pub(super) struct Ledger {
@@ -102,10 +92,6 @@ impl Ledger {
             self.from_outsiders.insert((entrant.clone(), id));
             entry.entrant = Some(entrant);
         }
-    }
-
-    pub fn set_payer(&mut self, id: &EventId, payer: Sender) {
-        self.entries.entry(*id).and_modify(|(entry, _)| entry.sponsor = Some(payer));
     }
 
     /// The time at which the next entry expires.

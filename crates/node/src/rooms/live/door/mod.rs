@@ -10,6 +10,7 @@ mod dropped;
 mod ledger;
 mod postponed;
 mod roles;
+mod sponsors;
 mod turn;
 
 use std::collections::{HashMap, HashSet};
@@ -32,19 +33,19 @@ pub(crate) use self::beside::Begun;
 use self::dropped::Dropped;
 pub use self::ledger::Gaps;
 use self::ledger::{Entry, Ledger};
+pub(crate) use self::postponed::resume_all;
 use self::postponed::resume_new;
-pub(crate) use self::postponed::{resume_all, take_over_debts};
 use self::roles::Roles;
 pub use self::roles::{add_join_contact, lead_nowhere, role_as_source};
 pub(crate) use self::roles::{is_in_room, join_contacts};
+use self::sponsors::Sponsors;
+pub(crate) use self::sponsors::add_sponsor;
 use self::turn::Turn;
 use crate::JobError;
 use crate::keys::Verified;
 use crate::rooms::{Context, Entitlement, LiveRoom, Standing};
 
 const TIMERS: Timers = Timers::DEFAULT;
-/// With more postponed events than this, those that another server has resolved take no rest.
-const MAX_RESTING: usize = 16;
 
 /// What a room remembers about those who deliver to it.
 pub(crate) struct Door {
@@ -55,6 +56,7 @@ pub(crate) struct Door {
     /// How many merges have been worked out beside the room.
     pub merges_adopted: u64,
     roles: Roles,
+    sponsors: Sponsors,
     /// The room's first so many postponed events have been found to need their turn.
     queued: usize,
     turns: HashMap<EventId, Turn>,
@@ -76,6 +78,7 @@ impl Door {
             large_merges: HashSet::new(),
             merges_adopted: 0,
             roles: Roles::load(room)?,
+            sponsors: Sponsors::default(),
             queued,
             turns: HashMap::new(),
             due,
@@ -86,15 +89,6 @@ impl Door {
     /// Whether a waiting event came from a remote server, and so counts against its allowance.
     pub fn is_charged(&self, waiting: &EventId) -> bool {
         self.ledger.get(waiting).is_some()
-    }
-
-    fn look_again_at<'a>(&mut self, ids: impl Iterator<Item = &'a EventId>) {
-        for id in ids {
-            if let Some(turn @ Turn::At(_)) = self.turns.get_mut(id) {
-                *turn = Turn::At(Time::ZERO);
-                self.wake_at(Some(now().time));
-            }
-        }
     }
 
     fn wake_at(&mut self, time: Option<Time>) {
@@ -158,12 +152,17 @@ impl Delivery {
         room: &mut LiveRoom,
         event: Verified,
     ) -> Result<Result<Inserted, JobError>, JobError> {
-        let (began, first) = (now().time, room.end());
+        let (began, first, id) = (now().time, room.end(), event.id());
         let outcome = match self.admit_metered(room, event) {
             Err(error @ JobError::Storage(_)) => return Err(error),
             outcome => outcome,
         };
         resume_new(room, began, &self.source)?;
+        if let Some(sender) = self.sender().filter(|_| outcome.is_ok())
+            && room.blocker_of(&id).is_some_and(|blocker| blocker != id)
+        {
+            add_sponsor(room, sender, &[id]);
+        }
         room.note_delivery(first, &self.source);
         room.door.time_spent += now().since(began);
         Ok(outcome)
@@ -313,14 +312,8 @@ impl Delivery {
                 let bytes = if room.is_waiting(&id) { 0 } else { event.to_json().len() };
                 let is_acknowledged = self.kind == Kind::Parked
                     || admission::acknowledges_waiting(&self.source, role);
-                let entry = Entry {
-                    sender,
-                    bytes,
-                    is_acknowledged,
-                    must_be_accepted,
-                    sponsor: None,
-                    entrant: None,
-                };
+                let entry =
+                    Entry { sender, bytes, is_acknowledged, must_be_accepted, entrant: None };
                 let inserted = self.enter_metered(room, role, event, entry)?;
                 self.bytes_stored += bytes;
                 inserted
@@ -354,7 +347,7 @@ impl Delivery {
             if !may_queue {
                 room.require_merged(event.prev_events(), entry.sender.clone())?;
             }
-            let retry_after = ancient_rest(room, event, &entry.sender, is_costly);
+            let retry_after = ancient_rest(room, event, Need::Event, is_costly);
             if !retry_after.is_zero() {
                 let reason = "merges with ancient parents take turns".into();
                 return Err(JobError::Overloaded { reason, retry_after });
@@ -394,23 +387,8 @@ fn needs_merge_beside(room: &mut LiveRoom, event: &Pdu) -> Result<bool, JobError
     Ok(is_next && beside::is_needed(room, event.prev_events())?)
 }
 
-/// How urgent a costly event is. A server that relays one has resolved it, and may have been made to do
-/// so without any rest. If we rested, we would fall ever further behind that server, and in the end
-/// have no room for its other events.
-fn need_of(room: &LiveRoom, event: &Pdu, deliverer: Option<&Sender>) -> Need {
-    let is_behind = room.postponed().len() > MAX_RESTING;
-    match deliverer {
-        _ if room.is_awaited(&event.id()) => Need::AwaitedEvent,
-        Some(deliverer) if deliverer.name == *event.origin() => Need::Event,
-        _ if is_behind => Need::AwaitedEvent,
-        Some(_) => Need::Event,
-        None => Need::TrustedEvent,
-    }
-}
-
 /// How long an event on one ancient parent has to wait. A merge has had its turn beside the room.
-fn ancient_rest(room: &LiveRoom, event: &Pdu, deliverer: &Sender, is_costly: bool) -> Duration {
-    let need = need_of(room, event, Some(deliverer));
+fn ancient_rest(room: &LiveRoom, event: &Pdu, need: Need, is_costly: bool) -> Duration {
     match is_costly && !(room.is_merge(event.prev_events()) && room.require_serving().is_ok()) {
         true => room.door.lanes.rest(now().time, Lane::Ancient, need, event.origin()),
         false => Duration::ZERO,

@@ -4,7 +4,6 @@
 //! judged and charged one by one when they wake, just as if they had been delivered then, and those
 //! that do not fit into the job or the budget are left to a task of the room's own.
 
-use std::collections::HashSet;
 use std::time::Duration;
 
 use roomstate_event::{EventId, Pdu};
@@ -12,10 +11,12 @@ use roomstate_federation::now;
 use roomstate_protocol::Time;
 use roomstate_protocol::admission::{OwnMembership, Sender, Source};
 use roomstate_protocol::budget::Cost;
+use roomstate_protocol::merges::Need;
 
 use super::beside::{self, Begun};
+use super::sponsors::Sponsor;
 use super::turn::Turn;
-use super::{Entry, TIMERS, ancient_rest, check_against_own_past, in_merge_budget, need_of};
+use super::{Entry, TIMERS, ancient_rest, check_against_own_past, in_merge_budget};
 use crate::{JobError, LiveRoom};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,35 +39,6 @@ pub(super) fn resume_new(
     resume(room, began, if is_operator { Occasion::Operator } else { Occasion::Delivery })
 }
 
-/// Says that a server has `resolved` these events. If they wait here for an ancestor whose deliverer
-/// is out of budget, that server pays for it instead. Otherwise an attacker could leave an event here,
-/// run up a debt, and hold up all that an honest server has built on it.
-pub(crate) fn take_over_debts(
-    room: &mut LiveRoom,
-    server: &Sender,
-    resolved: &[EventId],
-) -> Result<(), JobError> {
-    let context = room.context.clone();
-    let is_in_debt = |payer: &Sender| context.budget.lock().wait(now().time, payer).is_some();
-    let is_stuck = |room: &LiveRoom, id: &EventId| {
-        room.door.ledger.get(id).is_some_and(|it| is_in_debt(it.payer()))
-    };
-    if !room.postponed().iter().any(|id| is_stuck(room, id)) || is_in_debt(server) {
-        return Ok(());
-    }
-    let (mut unvisited, mut visited) = (resolved.to_vec(), HashSet::new());
-    while let Some(id) = unvisited.pop() {
-        if room.is_held_up(&id) && visited.insert(id) {
-            unvisited.extend(super::cited(&room.held(&id)?));
-            if is_stuck(room, &id) {
-                room.door.ledger.set_payer(&id, server.clone());
-                room.door.look_again_at([&id].into_iter());
-            }
-        }
-    }
-    Ok(())
-}
-
 /// Gives every postponed event that is due its turn. Returns the merges that have begun.
 pub(crate) fn resume_all(room: &mut LiveRoom) -> Result<Vec<Begun>, JobError> {
     let LiveRoom { door, room: inner, .. } = room;
@@ -74,6 +46,7 @@ pub(crate) fn resume_all(room: &mut LiveRoom) -> Result<Vec<Begun>, JobError> {
     door.turns.retain(|id, _| inner.is_waiting(id));
     (door.queued, door.due) = (0, door.ledger.expiry());
     resume(room, now().time, Occasion::OwnJob)?;
+    resume_sponsored(room)?;
     beside::begin(room)
 }
 
@@ -86,54 +59,104 @@ fn resume(room: &mut LiveRoom, began: Time, occasion: Occasion) -> Result<(), Jo
             (_, None) => resume_trusted(room, &id)?,
             _ if now().since(began) >= TIMERS.delivery_slice => Some(Turn::after(Duration::ZERO)),
             (_, Some(entry)) => {
-                let (looked_at, event) = (now().time, room.held(&id)?);
-                let turn = resume_charged(room, &event, &entry, occasion)?;
-                let cost = Cost { time: now().since(looked_at), bytes: 0 };
-                // Only a deliverer that has pushed the event has an address, and it pays in full.
-                let source = match entry.payer().clone() {
-                    payer if payer.address.is_some() => Source::Pushed(payer),
-                    payer => Source::Fetched(payer),
-                };
-                room.context.budget.lock().charge_event(now().time, &source, event.origin(), cost);
-                turn
+                let event = room.held(&id)?;
+                let is_own = entry.sender.name == *event.origin();
+                let need = if is_own { Need::Event } else { need_of_resolved(room, &id) };
+                resume_charged(room, &event, &entry, (&entry.sender, need), occasion)?
             }
         };
         if let Some(turn) = turn {
             room.door.queued += 1;
             room.door.turns.insert(id, turn);
-            if let Turn::At(time) = turn {
-                room.door.wake_at(Some(time));
-            }
+            room.door.wake_at(turn.time());
             room.context.metrics.postponed_events.inc_by((occasion != Occasion::OwnJob).into());
         }
     }
-    // An event that another waits for has a better claim to a turn.
-    let awaited = room.room.take_newly_awaited();
-    room.door.look_again_at(awaited.iter());
     Ok(())
+}
+
+/// Lets the sponsors, in turn, pay for the events that block theirs.
+fn resume_sponsored(room: &mut LiveRoom) -> Result<(), JobError> {
+    let deadline = now().time + TIMERS.delivery_slice;
+    for _ in 0..room.door.sponsors.len() {
+        let Some(mut sponsor) = room.door.sponsors.pop_front() else { break };
+        resume_for(room, &sponsor, deadline)?;
+        sponsor.events.retain(|id| room.is_held_up(id));
+        room.door.sponsors.extend((!sponsor.events.is_empty()).then_some(sponsor));
+        if now().time >= deadline {
+            room.door.wake_at(Some(now().time));
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn resume_for(room: &mut LiveRoom, sponsor: &Sponsor, deadline: Time) -> Result<(), JobError> {
+    let mut stuck = Vec::new();
+    for id in &sponsor.events {
+        while now().time < deadline
+            && let Some(blocker) = room.blocker_of(id).filter(|it| !stuck.contains(it))
+            && let Some(entry) = room.door.ledger.get(&blocker).cloned()
+        {
+            let (event, claim) =
+                (room.held(&blocker)?, (&sponsor.server, need_of_resolved(room, &blocker)));
+            match resume_charged(room, &event, &entry, claim, Occasion::OwnJob)? {
+                Some(turn) => {
+                    stuck.push(blocker);
+                    room.door.wake_at(turn.time());
+                }
+                // The list of postponed events has changed.
+                None => (room.door.queued, room.door.due) = (0, Some(now().time)),
+            }
+        }
+    }
+    Ok(())
+}
+
+fn need_of_resolved(room: &LiveRoom, id: &EventId) -> Need {
+    if room.is_awaited(id) { Need::Awaited } else { Need::ResolvedElsewhere }
 }
 
 /// Resolves an event for which no remote server answers, or returns when to look at it again.
 fn resume_trusted(room: &mut LiveRoom, id: &EventId) -> Result<Option<Turn>, JobError> {
     let event = room.held(id)?;
     if beside::is_needed(room, event.prev_events())? {
-        return ask_for_merge(room, &event, None).map(Some);
+        let need = need_of_resolved(room, id);
+        return ask_for_merge(room, &event, &event.origin().into(), need).map(Some);
     }
     let is_costly = room.require_serving().is_ok() && room.is_costly(event.prev_events())?;
     in_merge_budget(room, &event, is_costly, |room| room.room.resume(id))?;
     Ok(None)
 }
 
-/// Resolves or drops a remote server's event, or returns when to look at it again.
+/// Resolves or drops a remote server's event at the expense of `payer`, or returns when to look at
+/// it again.
 fn resume_charged(
     room: &mut LiveRoom,
     event: &Pdu,
     entry: &Entry,
+    (payer, need): (&Sender, Need),
     occasion: Occasion,
 ) -> Result<Option<Turn>, JobError> {
-    if let Some(wait) = room.context.budget.lock().wait(now().time, entry.payer()) {
+    let began = now().time;
+    if let Some(wait) = room.context.budget.lock().wait(began, payer) {
         return Ok(Some(Turn::after(wait)));
     }
+    let turn = judge(room, event, entry, (payer, need), occasion)?;
+    // Only a server that has pushed an event has an address, and it pays in full.
+    let source = if payer.address.is_some() { Source::Pushed } else { Source::Fetched };
+    let (source, cost) = (source(payer.clone()), Cost { time: now().since(began), bytes: 0 });
+    room.context.budget.lock().charge_event(now().time, &source, event.origin(), cost);
+    Ok(turn)
+}
+
+fn judge(
+    room: &mut LiveRoom,
+    event: &Pdu,
+    entry: &Entry,
+    (payer, need): (&Sender, Need),
+    occasion: Occasion,
+) -> Result<Option<Turn>, JobError> {
     let id = &event.id();
     let is_cited = room.is_awaited(id);
     // The room took it while it could not tell who is in it, and its deliverer has turned out not to be.
@@ -143,10 +166,10 @@ fn resume_charged(
     let is_invalid = is_from_stranger
         || !is_cited && matches!(room.check_against_auth_events(event), Some(Err(_)));
     if !is_invalid && beside::is_needed(room, event.prev_events())? {
-        return ask_for_merge(room, event, Some(entry.payer())).map(Some);
+        return ask_for_merge(room, event, payer, need).map(Some);
     }
     let is_costly = !is_invalid && room.is_costly(event.prev_events())?;
-    let rest = ancient_rest(room, event, entry.payer(), is_costly);
+    let rest = ancient_rest(room, event, need, is_costly);
     if !rest.is_zero() || is_costly && occasion != Occasion::OwnJob {
         return Ok(Some(Turn::after(rest)));
     }
@@ -163,16 +186,12 @@ fn resume_charged(
     Ok(None)
 }
 
-/// The event's origin pays for the merge. A `deliverer` that only relays it pays a relay's share.
 fn ask_for_merge(
     room: &mut LiveRoom,
     event: &Pdu,
-    deliverer: Option<&Sender>,
+    payer: &Sender,
+    need: Need,
 ) -> Result<Turn, JobError> {
-    let need = need_of(room, event, deliverer);
-    let origin = deliverer.filter(|it| it.name == *event.origin()).cloned();
-    let relay = deliverer.filter(|_| origin.is_none()).cloned();
-    let payers = (origin.unwrap_or(event.origin().into()), relay);
-    let wait = beside::ask(room, event.prev_events(), payers, need)?;
+    let wait = beside::ask(room, event.prev_events(), event.origin(), payer, need)?;
     Ok(if wait.is_zero() { Turn::AfterMerge } else { Turn::after(wait) })
 }

@@ -17,4 +17,11 @@ impl Turn {
     pub(super) fn after(wait: Duration) -> Self {
         Self::At(now().time + wait)
     }
+
+    pub(super) fn time(self) -> Option<Time> {
+        match self {
+            Self::At(time) => Some(time),
+            Self::AfterMerge => None,
+        }
+    }
 }
