@@ -149,11 +149,12 @@ fn rejected_events_that_a_member_builds_on_reach_everybody_and_stop_nothing() {
     drop(stranger);
     scene.assert_survives(|scene| {
         for (path, event) in PATHS.iter().zip(&junk) {
-            let holders = scene.residents.iter().filter(|node| holds(node, event)).count();
-            assert!(
-                [0, scene.residents.len()].contains(&holders),
-                "{holders} hold that by {path:?}"
-            );
+            // The courier still offers what it has cited in a join, so a pull can bring that at any time.
+            let is_held = |node| holds(node, event);
+            if scene.residents.iter().any(is_held) {
+                scene.converge();
+                assert!(scene.residents.iter().all(is_held), "only some hold that by {path:?}");
+            }
         }
         assert!(holds(&scene.residents[0], &junk[0]));
     });
