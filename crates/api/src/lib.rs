@@ -1,6 +1,6 @@
 //! A client for a roomstate server's local API, and the types of the server's status.
 //!
-//! `docs/operators/server.md` describes the API. The types of the other requests and responses are beside
+//! `docs/developers/local-api.md` describes the API. The types of the other requests and responses are beside
 //! their handlers, in `roomstate-server`.
 
 mod client;
