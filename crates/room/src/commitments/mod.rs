@@ -1,6 +1,11 @@
 //! The Merkle tries of recent states. Those of any other are made on demand, from the nearest.
+//!
+//! Most tries in memory are *present* ones: they descend from one trie, share nearly all its
+//! branches, and are unfolded. A trie that is planted from a saved top shares none, and each change
+//! to it first unfolds a subtree. So it is a start only for states that are far from the present.
 
 mod by_prefix;
+mod sketch;
 
 use hashbrown::HashMap;
 use roomstate_event::EventId;
@@ -13,15 +18,21 @@ use roomstate_trie::{Change, Forest, Hash, Leaves, Nodes, Path, Prefix, Root, To
 
 use self::by_prefix::ByPrefix;
 pub use self::by_prefix::top_depth;
+use self::sketch::Sketch;
 
 /// How many states are committed to between two looks at which are still wanted.
 const BATCH: usize = 256;
 /// How far back among the states that a state was made from to look for one to start from.
 const LINEAGE: usize = 64;
-/// Differences that are small enough to stop looking for a better start, in the order tried.
-const NEAR: [usize; 2] = [1024, 8192];
-/// How many heads are considered as starts.
-const HEADS: usize = 24;
+/// So few changes are made faster than a better start is found.
+const FEW_CHANGES: usize = 16;
+/// A change to a folded trie costs about this many changes to a present one.
+const COST_OF_UNFOLDING: usize = 8;
+/// Planting a top costs about as much as one change to present tries for every so many events.
+const EVENTS_FOR_EACH_PLANTED_CHANGE: usize = 1024;
+const LEAST_COST_OF_PLANTING: usize = 128;
+/// A state is far from the present if they differ in an entry for every so many events.
+const EVENTS_FOR_EACH_FAR_CHANGE: usize = 32;
 /// By how many entries a donor is judged.
 const SAMPLE: usize = 32;
 
@@ -41,6 +52,18 @@ struct Committed {
     tries: Tries,
     roots: Roots,
     last_used: u64,
+    /// Only present tries have one.
+    sketch: Option<Sketch>,
+}
+
+/// What a state's tries are wanted for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// One answer, for which the cheapest start is the best.
+    Question,
+    /// A new event. Thousands may build on it, as in the backlog of a partition, so its tries are
+    /// made from present ones unless those are far.
+    NewEvent,
 }
 
 /// A state's two tries.
@@ -78,8 +101,14 @@ pub enum Value<'a> {
 
 impl Commitments {
     /// The commitment to `state`. `seals` must cover every event in its closure.
-    pub fn roots(&mut self, history: &mut History, seals: &[Hash], state: StateId) -> Roots {
-        self.commit(history, seals, state).roots
+    pub fn roots(
+        &mut self,
+        history: &mut History,
+        seals: &[Hash],
+        state: StateId,
+        purpose: Purpose,
+    ) -> Roots {
+        self.commit(history, seals, state, purpose).roots
     }
 
     /// One of the tries of `state`, to read.
@@ -90,7 +119,7 @@ impl Commitments {
         state: StateId,
         trie: Trie,
     ) -> (View<'a, Meaning<'a>>, Root) {
-        let root = self.commit(history, seals, state).tries[trie as usize];
+        let root = self.commit(history, seals, state, Purpose::Question).tries[trie as usize];
         let state = history.snapshot(state);
         (self.view(history, seals, state, trie), root)
     }
@@ -110,18 +139,32 @@ impl Commitments {
         self.committed.is_empty()
     }
 
-    /// Whether the tries of `state` can be made with at most `limit` changed entries.
-    pub fn has_within(&self, history: &mut History, state: StateId, limit: usize) -> bool {
-        let nearest = self.nearest(history, state);
-        history.is_live(nearest) && {
-            let pair = [nearest, state].map(|it| history.snapshot(it));
+    /// Whether the tries of `state` can be made for less than planting a top, which lies so many
+    /// `changes` away.
+    pub fn is_cheaper_than_top(
+        &self,
+        history: &mut History,
+        state: StateId,
+        changes: usize,
+    ) -> bool {
+        let planting = (history.len() / EVENTS_FOR_EACH_PLANTED_CHANGE).max(LEAST_COST_OF_PLANTING);
+        let (start, limit) = (self.start(history, state, Purpose::Question), planting + changes);
+        let limit =
+            if self.is_present(start) { limit } else { changes + planting / COST_OF_UNFOLDING };
+        !self.is_empty() && history.is_live(start) && {
+            let pair = [start, state].map(|it| history.snapshot(it));
             history.are_within(pair, limit)
         }
     }
 
+    /// Whether some present tries are not far from `state`.
+    pub fn is_near_present(&self, history: &mut History, state: StateId) -> bool {
+        self.nearest_present(history, state).is_some()
+    }
+
     /// The tries of `state`, which stay in memory until they are [released](Self::release_tries).
     pub fn keep_tries(&mut self, history: &mut History, seals: &[Hash], state: StateId) -> Tries {
-        let tries = self.commit(history, seals, state).tries;
+        let tries = self.commit(history, seals, state, Purpose::Question).tries;
         tries.into_iter().for_each(|root| self.forest.keep(root));
         tries
     }
@@ -166,7 +209,7 @@ impl Commitments {
         });
         let tries = planted.map(|(root, _)| root);
         if planted.map(|(_, hash)| hash) == [roots.state, roots.closure] {
-            self.committed.insert(state, Committed { tries, roots, last_used: self.clock });
+            self.insert(history, snapshot, (tries, roots), None);
         } else {
             self.forest.release(tries);
         }
@@ -192,13 +235,19 @@ impl Commitments {
         self.forest.view(Meaning { trie, state, history, seals, by_prefix: &self.by_prefix })
     }
 
-    fn commit(&mut self, history: &mut History, seals: &[Hash], state: StateId) -> Committed {
+    fn commit(
+        &mut self,
+        history: &mut History,
+        seals: &[Hash],
+        state: StateId,
+        purpose: Purpose,
+    ) -> Committed {
         self.clock += 1;
         if let Some(committed) = self.committed.get_mut(&state) {
             committed.last_used = self.clock;
             return *committed;
         }
-        let start = self.nearest(history, state);
+        let start = self.start(history, state, purpose);
         self.make_room(history, start);
         let (start, wanted) = (history.snapshot(start), history.snapshot(state));
         let donor = self.donor(history, start, wanted);
@@ -217,38 +266,82 @@ impl Commitments {
             (root, view.hash(root))
         });
 
-        let tries = [state_trie, closure_trie];
         let roots = Roots { state: state_root, closure, entries: wanted.entries() };
-        let committed = Committed { tries, roots, last_used: self.clock };
-        self.committed.insert(state, committed);
+        let sketch = self.committed.get(&start.id()).and_then(|start| start.sketch);
+        let sketch = sketch.map(|it| it.moved(history, [start, wanted]));
+        self.insert(history, wanted, ([state_trie, closure_trie], roots), sketch)
+    }
+
+    /// Tries that were not made from present ones become the present if the state is far larger than
+    /// those, or if there are none. So a restart on an ancient branch is soon made good.
+    fn insert(
+        &mut self,
+        history: &History,
+        state: Snapshot,
+        (tries, roots): (Tries, Roots),
+        mut sketch: Option<Sketch>,
+    ) -> Committed {
+        let is_outgrown = |it: &Committed| it.roots.entries + (far(history) as u64) < roots.entries;
+        if sketch.is_none() && self.present().all(|(_, it, _)| is_outgrown(it)) {
+            self.committed.values_mut().for_each(|committed| committed.sketch = None);
+            sketch = Some(Sketch::default());
+        }
+        let committed = Committed { tries, roots, last_used: self.clock, sketch };
+        self.committed.insert(state.id(), committed);
         committed
     }
 
-    /// A state that is committed to, or the empty one, from which `state` differs little.
-    ///
-    /// While two branches grow at once, the states that were made around the same time are no guide.
-    /// Starting from the wrong branch rehashes all that the two differ in.
-    fn nearest(&self, history: &mut History, state: StateId) -> StateId {
+    fn present(&self) -> impl Iterator<Item = (StateId, &Committed, &Sketch)> {
+        self.committed.iter().filter_map(|(state, it)| Some((*state, it, it.sketch.as_ref()?)))
+    }
+
+    fn is_present(&self, state: StateId) -> bool {
+        self.committed.get(&state).is_some_and(|committed| committed.sketch.is_some())
+    }
+
+    /// The state to make the tries of `state` from. It is committed to, or the empty one.
+    fn start(&self, history: &mut History, state: StateId, purpose: Purpose) -> StateId {
         let (wanted, related) = (history.snapshot(state), self.related(history, state));
-        if let Some(related) = related {
-            let start = history.snapshot(related);
-            if history.are_within([start, wanted], NEAR[0]) {
-                return related;
-            }
-        }
-        let made_with = |state: StateId| {
-            let all = self.committed.keys().copied().chain([StateId::EMPTY]);
-            all.min_by_key(|other| (other.distance(state), *other)).unwrap_or_default()
+        let is_within = |history: &mut History, start, limit| {
+            let start = history.snapshot(start);
+            history.are_within([start, wanted], limit)
         };
-        let heads = history.heads().rev().take(HEADS).chain(history.heads().take(HEADS / 4));
-        let mut candidates = Vec::from_iter(related);
-        candidates.extend(history.lineage(state).take(3).map(made_with));
-        candidates.extend(heads.map(|head| history.before(head)));
-        candidates.retain(|it| self.committed.contains_key(it) && history.is_live(*it));
-        let candidates: Vec<_> = candidates.into_iter().map(|it| history.snapshot(it)).collect();
-        let within = |limit| candidates.iter().find(|it| history.are_within([**it, wanted], limit));
-        let near = NEAR.into_iter().find_map(within).map(Snapshot::id);
-        near.or(related).unwrap_or_else(|| made_with(state))
+        if let Some(related) = related.filter(|&it| self.is_present(it))
+            && is_within(history, related, FEW_CHANGES)
+        {
+            return related;
+        }
+        let all = self.committed.keys().copied().chain([StateId::EMPTY]);
+        let other = related.or_else(|| all.min_by_key(|it| (it.distance(state), *it)));
+        let other = other.unwrap_or_default();
+        let Some((present, distance)) = self.nearest_present(history, state) else { return other };
+        let is_other_cheaper = purpose == Purpose::Question
+            && !self.is_present(other)
+            && history.is_live(other)
+            && is_within(history, other, distance / COST_OF_UNFOLDING);
+        if is_other_cheaper { other } else { present }
+    }
+
+    /// The state with present tries that differs least from `state`, and about how much. `None` if
+    /// the present is far.
+    ///
+    /// While several branches grow at once, neither a state's lineage nor the time when it was made
+    /// is a guide, and starting from the wrong branch rehashes all that the two differ in.
+    fn nearest_present(&self, history: &mut History, state: StateId) -> Option<(StateId, usize)> {
+        let (wanted, far) = (history.snapshot(state), far(history));
+        let is_in_reach = |(state, it, _): &(StateId, &Committed, _)| {
+            it.roots.entries.abs_diff(wanted.entries()) <= far as u64 && history.is_live(*state)
+        };
+        let candidates = Vec::from_iter(self.present().filter(is_in_reach));
+        // Any of them gives the wanted sketch, and a near one gives it sooner.
+        let near = self.related(history, state).unwrap_or(state);
+        let &(reference, _, sketch) =
+            candidates.iter().min_by_key(|it| (it.0.distance(near), it.0))?;
+        let reference = history.snapshot(reference);
+        let sketch = sketch.moved(history, [reference, wanted]);
+        let distances =
+            candidates.iter().map(|(state, _, other)| (other.distance(&sketch), *state));
+        distances.min().filter(|it| it.0 <= 2 * far).map(|(distance, state)| (state, distance))
     }
 
     /// The last state that is committed to among those that `state` was lately made from.
@@ -262,8 +355,11 @@ impl Commitments {
         let mut lacking = Vec::new();
         history.visit_differing_entries([start, wanted], |key, [_, new]| lacking.push((key, new)));
         let sample: Vec<_> = lacking.iter().step_by(lacking.len() / SAMPLE + 1).collect();
-        let candidates: Vec<_> =
-            parents.iter().filter_map(|&parent| self.related(history, parent)).collect();
+        let candidates: Vec<_> = parents
+            .iter()
+            .filter_map(|&parent| self.related(history, parent))
+            .filter(|&it| self.is_present(it) == self.is_present(start.id()))
+            .collect();
         let scored = candidates.into_iter().map(|candidate| {
             let candidate = history.snapshot(candidate);
             (
@@ -286,14 +382,16 @@ impl Commitments {
         // The newest state has up to 1.44 branches for each key and event. States from far back
         // share few of them, so a handful of those can cost more than everything else.
         let budget = 2 * (history.len() + history.names().len()) + 1_000_000;
-        let newest = history.heads().next_back().map(|head| history.before(head));
+        let worth = |it: &Committed| (it.sketch.is_some(), it.last_used);
         while self.forest.branches() > budget {
+            let newest = self.committed.iter().max_by_key(|(state, it)| (worth(it), **state));
+            let newest = newest.map(|(state, _)| *state);
             let spare = |state| state != needed && Some(state) != newest;
-            let uses = self.committed.iter().filter(|(state, _)| spare(**state));
-            let mut uses: Vec<_> = uses.map(|(_, committed)| committed.last_used).collect();
-            uses.sort_unstable();
-            let Some(&cutoff) = uses.get(uses.len() / 4) else { break };
-            self.release(|state, committed| spare(state) && committed.last_used <= cutoff);
+            let spares = self.committed.iter().filter(|(state, _)| spare(**state));
+            let mut worths: Vec<_> = spares.map(|(_, committed)| worth(committed)).collect();
+            worths.sort_unstable();
+            let Some(&cutoff) = worths.get(worths.len() / 4) else { break };
+            self.release(|state, committed| spare(state) && worth(committed) <= cutoff);
         }
     }
 
@@ -301,6 +399,11 @@ impl Commitments {
         let gone = self.committed.extract_if(|state, committed| unwanted(*state, committed));
         self.forest.release(gone.flat_map(|(_, committed)| committed.tries));
     }
+}
+
+/// States that differ in more entries than this are far apart.
+fn far(history: &History) -> usize {
+    history.len() / EVENTS_FOR_EACH_FAR_CHANGE
 }
 
 impl Trie {

@@ -22,7 +22,7 @@ use roomstate_event::codec::{DecodeError, Write};
 use roomstate_resolve::{Event, History, Roots, StateId};
 use roomstate_trie::{Hash, Path, Root, TopEntry, leaves, subtree};
 
-use crate::commitments::{Top, Trie, Tries, top_depth};
+use crate::commitments::{Purpose, Top, Trie, Tries, top_depth};
 use crate::{Log, Room, RoomError, entry};
 
 /// Every so many events a state is saved: an eighth of the room, within these bounds.
@@ -33,10 +33,8 @@ const TOP_INTERVAL: RangeInclusive<usize> = 16..=128;
 const MOST_CHANGES: usize = 2048;
 /// How many tops on each side of a state are considered. Some may be on other branches of the room.
 const TOPS_CONSIDERED: usize = 4;
-/// Making tries from their tops costs about as much as changing this many entries.
-const COST_OF_TOPS: usize = 128;
-/// A new event's state is far from the present if they differ in an entry for every so many events.
-const EVENTS_FOR_EACH_FAR_CHANGE: usize = 32;
+/// The state at one of this many newest events is never made from a top.
+const RECENT_EVENTS: usize = 128;
 /// After a restart, the present tries are unfolded in parts: the subtrees at this depth.
 const PART_DEPTH: usize = 10;
 /// In a smaller room, all of that work is too little to matter.
@@ -94,25 +92,22 @@ impl<L: Log> Room<L> {
     /// The commitment to a state.
     pub(crate) fn roots(&mut self, state: StateId) -> Roots {
         self.recall_tries(state);
-        self.dag.commitments.roots(&mut self.dag.history, &self.dag.seals, state)
+        self.dag.commitments.roots(&mut self.dag.history, &self.dag.seals, state, Purpose::Question)
     }
 
     /// The commitment to the state before the event that was just added.
-    ///
-    /// More events may build on this one, as in the backlog of a partition. So its tries are made
-    /// from those of the present, which are unfolded, unless the two are very far apart.
     pub(super) fn roots_before_new(&mut self, event: Event) -> Roots {
-        let history = &self.dag.history;
-        let (before, far) = (history.before(event), history.len() / EVENTS_FOR_EACH_FAR_CHANGE);
+        let (history, before) = (&self.dag.history, self.dag.history.before(event));
         // The event's own state may be a new merge, for which there can be no checkpoint.
         let near = history.prev_of(event).iter().max().map_or(before, |&it| history.before(it));
         if self.dag.commitments.is_empty() || self.lacks_tries_of_old(near) {
             self.recall(near);
-            if !self.dag.commitments.has_within(&mut self.dag.history, near, far) {
+            if !self.dag.commitments.is_near_present(&mut self.dag.history, near) {
                 self.roots(near);
             }
         }
-        self.dag.commitments.roots(&mut self.dag.history, &self.dag.seals, before)
+        let dag = &mut self.dag;
+        dag.commitments.roots(&mut dag.history, &dag.seals, before, Purpose::NewEvent)
     }
 
     /// Whether the room has been restored, and the tries of its present state are still folded.
@@ -158,7 +153,12 @@ impl<L: Log> Room<L> {
         if self.lacks_tries_of_old(state) && self.read_tops_near(state) {
             return false;
         }
-        self.dag.commitments.roots(&mut self.dag.history, &self.dag.seals, state);
+        self.dag.commitments.roots(
+            &mut self.dag.history,
+            &self.dag.seals,
+            state,
+            Purpose::Question,
+        );
         true
     }
 
@@ -198,7 +198,7 @@ impl<L: Log> Room<L> {
 
     fn lacks_tries_of_old(&self, state: StateId) -> bool {
         let history = &self.dag.history;
-        let is_old = |event: Event| event.index() + COST_OF_TOPS < history.len();
+        let is_old = |event: Event| event.index() + RECENT_EVENTS < history.len();
         !self.dag.commitments.has(state) && history.origin(state).is_some_and(is_old)
     }
 
@@ -220,8 +220,7 @@ impl<L: Log> Room<L> {
             Some((changes, event, place))
         });
         let Some((changes, event, place)) = tops.min() else { return false };
-        let limit = changes + COST_OF_TOPS;
-        (commitments.is_empty() || !commitments.has_within(history, state, limit))
+        !commitments.is_cheaper_than_top(history, state, changes)
             && self.read_tops(event, place).is_ok()
     }
 

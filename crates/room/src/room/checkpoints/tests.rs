@@ -154,7 +154,7 @@ fn a_new_event_starts_from_the_present_tries_unless_its_parents_are_far_from_the
         };
         template.build(RoomVersion::V12).unwrap()
     };
-    let recent = events.len() - COST_OF_TOPS - 10;
+    let recent = events.len() - RECENT_EVENTS - 10;
     for (first, is_far) in [(recent, false), (events.len() / 2, true), (events.len() / 8, true)] {
         for parents in [vec![&events[first]], Vec::from_iter(&events[first - 10..=first])] {
             let mut room = restarted(&room);
