@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use roomstate_event::RoomId;
 use roomstate_federation::escape;
 use serde::de::DeserializeOwned;
@@ -16,11 +16,24 @@ const MAX_REPLY_BYTES: u64 = 256 << 20;
 /// How often a request is made while the server says that it is overloaded.
 const TRIES: usize = 10;
 
-/// One server's local API.
+/// One server's local API. Clones share their connections.
+#[derive(Clone)]
 pub struct Api {
     url: String,
     token: Option<String>,
     agent: ureq::Agent,
+    /// How long a request may take, if the caller has chosen that.
+    timeout: Option<Duration>,
+}
+
+/// A response with any status.
+pub struct Response {
+    /// The HTTP status.
+    pub status: u16,
+    /// Whether it has a `Retry-After` header.
+    pub has_retry_hint: bool,
+    /// The whole body.
+    pub body: String,
 }
 
 /// Any status but 200, with its body.
@@ -47,7 +60,12 @@ impl Api {
         let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
         let agent = config.max_redirects(0).build().new_agent();
         let url = format!("{scheme}{}", url.trim_end_matches('/'));
-        Self { url, token: token.map(Into::into), agent }
+        Self { url, token: token.map(Into::into), agent, timeout: None }
+    }
+
+    /// The same API, at which every request fails after this long.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout: Some(timeout), ..self }
     }
 
     /// The URL, without a final slash.
@@ -82,32 +100,47 @@ impl Api {
     pub fn call<T: DeserializeOwned>(&self, method: &str, path: &str, body: &str) -> Result<T> {
         let mut reply = self.exchange(method, path, body);
         for _ in 1..TRIES {
-            if matches!(reply, Ok((429, _))) {
+            if reply.as_ref().is_ok_and(|it| it.status == 429) {
                 std::thread::sleep(Duration::from_secs(1));
                 reply = self.exchange(method, path, body);
             }
         }
-        let (status, bytes) = reply.with_context(|| format!("cannot reach {}", self.url))?;
+        let Response { status, body, .. } =
+            reply.with_context(|| format!("cannot reach {}", self.url))?;
         if status != 200 {
-            let body = serde_json::from_slice(&bytes).unwrap_or_default();
+            let body = serde_json::from_str(&body).unwrap_or_default();
             return Err(anyhow!(Refusal { status, body }).context(self.url.clone()));
         }
-        serde_json::from_slice(&bytes)
+        serde_json::from_str(&body)
             .with_context(|| format!("{} does not answer as roomstate's local API does", self.url))
     }
 
-    fn exchange(&self, method: &str, path: &str, body: &str) -> Result<(u16, Vec<u8>)> {
+    /// Makes a request once, and returns the body. Any other status than `status` is an error.
+    pub fn expect(&self, status: u16, method: &str, path: &str, body: &str) -> Result<String> {
+        let Response { status: got, body, .. } = self.exchange(method, path, body)?;
+        ensure!(got == status, "{method} {}{path}: {got} {body}", self.url);
+        Ok(body)
+    }
+
+    /// Makes a request once, and returns the response whatever its status.
+    pub fn exchange(&self, method: &str, path: &str, body: &str) -> Result<Response> {
         let mut request = ureq::http::Request::builder().method(method);
         if let Some(token) = &self.token {
             request = request.header("Authorization", format!("Bearer {token}"));
         }
         let request = request.uri(format!("{}{path}", self.url)).body(body)?;
         // What changes something is waited for, however long it takes.
-        let timeout = matches!(method, "GET" | "POST").then_some(TIMEOUT);
+        let timeout = self.timeout.or(matches!(method, "GET" | "POST").then_some(TIMEOUT));
         let request = self.agent.configure_request(request).timeout_global(timeout).build();
         let mut reply = self.agent.run(request)?;
-        let bytes = reply.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec()?;
-        Ok((reply.status().as_u16(), bytes))
+        let body = reply
+            .body_mut()
+            .with_config()
+            .limit(MAX_REPLY_BYTES)
+            .lossy_utf8(true)
+            .read_to_string()?;
+        let has_retry_hint = reply.headers().contains_key("retry-after");
+        Ok(Response { status: reply.status().as_u16(), has_retry_hint, body })
     }
 }
 

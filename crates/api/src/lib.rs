@@ -6,4 +6,4 @@
 mod client;
 pub mod overview;
 
-pub use client::{Api, Refusal};
+pub use client::{Api, Refusal, Response};

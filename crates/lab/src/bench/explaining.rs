@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use roomstate_event::{EventId, Pdu};
 use roomstate_explain::Explanation;
 use roomstate_node::room_path;
-use roomstate_sandbox::loopback::agent;
+
 use roomstate_testkit::generate::Partition;
 use serde_json::{Value, json};
 
@@ -55,11 +55,7 @@ pub fn run(harbor: &Harbor, report: &mut Report) -> Result<()> {
     let found = diff("diff: one lacks the newest events", &honest, &behind, report)?;
     report.check("they are counted", found["sides"][1]["lacks"]["events"] == last.len());
     let lines: String = last.iter().map(|event| event.to_json() + "\n").collect();
-    agent(None)
-        .post(format!("{}/_roomstate/v1/import", behind.url))
-        .send(lines)?
-        .body_mut()
-        .read_to_vec()?;
+    behind.post("/_roomstate/v1/import", &lines)?;
     let found = diff("diff: the same", &honest, &behind, report)?;
     report.check("no difference is found", found["status"] == "same");
     Ok(())

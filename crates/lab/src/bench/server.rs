@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
+use roomstate_api::Api;
 use roomstate_event::Keys;
-use roomstate_sandbox::loopback::agent;
 use tempfile::TempDir;
 
 use crate::loopback::Process;
@@ -95,6 +95,11 @@ impl Server {
         get(&format!("{}{path}", self.url))
     }
 
+    /// Posts to its local API, which must answer with 200.
+    pub fn post(&self, path: &str, body: &str) -> Result<()> {
+        Api::new(&self.url, None).expect(200, "POST", path, body).map(drop)
+    }
+
     /// One figure of `/metrics`.
     pub fn metric(&self, name: &str) -> Result<f64> {
         let (text, prefix) = (self.get("/metrics")?, format!("roomstate_{name} "));
@@ -148,7 +153,5 @@ fn allowed_cores() -> Vec<usize> {
 
 /// The answer at an address of a local API.
 pub fn get(url: &str) -> Result<String> {
-    let mut response = agent(None).get(url).call()?;
-    ensure!(response.status().is_success(), "{url}: {}", response.status());
-    Ok(response.body_mut().with_config().read_to_string()?)
+    Api::new(url, None).expect(200, "GET", "", "")
 }

@@ -6,10 +6,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use roomstate_api::{Api, Response};
 use roomstate_event::{Keys, RoomVersion};
 use roomstate_federation::escape;
 use roomstate_room::Room;
-use roomstate_sandbox::loopback::agent;
 use roomstate_store::FileLog;
 use roomstate_testkit::generate::{Recipe, Shape, generate};
 use serde_json::Value;
@@ -79,15 +79,15 @@ impl Workload {
     pub fn send(&self, url: &str, clients: usize, batch: usize) -> Result<Sent> {
         let request = |events: &[(String, String)]| {
             let lines: Vec<_> = events.iter().map(|(_, line)| line.as_str()).collect();
-            (format!("{url}/_roomstate/v1/events?room={}", escape(&events[0].0)), lines.join("\n"))
+            (format!("/_roomstate/v1/events?room={}", escape(&events[0].0)), lines.join("\n"))
         };
         let requests: Vec<_> = self.events.chunks(batch).map(request).collect();
         let (next, refusals) = (AtomicUsize::new(0), AtomicUsize::new(0));
         let client = || {
-            let (agent, mut times) = (agent(None), Vec::new());
-            while let Some((url, body)) = requests.get(next.fetch_add(1, Relaxed)) {
+            let (api, mut times) = (Api::new(url, None), Vec::new());
+            while let Some((path, body)) = requests.get(next.fetch_add(1, Relaxed)) {
                 let start = Instant::now();
-                while !save(&agent, url, body)? {
+                while !save(&api, path, body)? {
                     refusals.fetch_add(1, Relaxed);
                     thread::sleep(IMPATIENCE);
                 }
@@ -116,12 +116,11 @@ impl Workload {
 }
 
 /// Whether the events were acknowledged, or else refused with a retry hint.
-fn save(agent: &ureq::Agent, url: &str, body: &str) -> Result<bool> {
-    let mut response = agent.post(url).send(body)?;
-    let text = response.body_mut().read_to_string()?;
-    match response.status().as_u16() {
-        200 if text.contains(r#""refused":[]"#) => Ok(true),
-        429 if response.headers().contains_key("retry-after") => Ok(false),
-        status => bail!("{status}: {text}"),
+fn save(api: &Api, path: &str, events: &str) -> Result<bool> {
+    let Response { status, has_retry_hint, body } = api.exchange("POST", path, events)?;
+    match status {
+        200 if body.contains(r#""refused":[]"#) => Ok(true),
+        429 if has_retry_hint => Ok(false),
+        _ => bail!("{status}: {body}"),
     }
 }

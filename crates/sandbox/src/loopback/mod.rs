@@ -8,7 +8,7 @@ mod resident;
 
 pub use embedded::Embedded;
 pub use network::{Network, Traffic};
-pub use process::{Process, agent, call, copy_folder, eventually, free_port};
+pub use process::{Process, call, copy_folder, eventually, free_port};
 pub use proxy::{Fate, Hop, Links, serve_proxy};
 pub use resident::{Resident, roomstate_binary};
 pub use rustix::process::Signal;

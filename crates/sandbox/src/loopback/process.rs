@@ -8,7 +8,8 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use roomstate_api::Api;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
@@ -128,32 +129,8 @@ impl Ports {
 /// A request with a JSON answer. Any status but 200 is an error.
 pub fn call(method: &str, url: &str, token: Option<&str>, body: Option<&Value>) -> Result<Value> {
     let body = body.map(Value::to_string).unwrap_or_default();
-    Ok(serde_json::from_str(&call_expecting(200, PATIENCE, method, url, token, &body)?)?)
-}
-
-pub(super) fn call_expecting(
-    status: u16,
-    patience: Duration,
-    method: &str,
-    url: &str,
-    token: Option<&str>,
-    body: &str,
-) -> Result<String> {
-    let agent = agent(Some(patience));
-    let mut request = ureq::http::Request::builder().method(method).uri(url);
-    if let Some(token) = token {
-        request = request.header("Authorization", format!("Bearer {token}"));
-    }
-    let mut response = agent.run(request.body(body)?)?;
-    let text = response.body_mut().with_config().read_to_string()?;
-    ensure!(response.status() == status, "{method} {url}: {} {text}", response.status());
-    Ok(text)
-}
-
-/// The blocking HTTP client, for which no status is an error. It keeps its connections.
-pub fn agent(patience: Option<Duration>) -> ureq::Agent {
-    let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
-    config.timeout_global(patience).build().new_agent()
+    let text = Api::new(url, token).with_timeout(PATIENCE).expect(200, method, "", &body)?;
+    Ok(serde_json::from_str(&text)?)
 }
 
 /// Tries until it works, and otherwise gives the last error.

@@ -7,11 +7,12 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use roomstate_api::Api;
 use roomstate_event::{Pdu, RoomVersion, SigningKey};
 use roomstate_room::{MemoryLog, Room};
 use serde_json::Value;
 
-use super::process::{PATIENCE, Process, call, call_expecting, eventually, free_port};
+use super::process::{PATIENCE, Process, eventually, free_port};
 
 /// The `roomstate` program: the one chosen, or else the one beside this program.
 pub fn roomstate_binary(chosen: &Option<PathBuf>) -> Result<PathBuf> {
@@ -117,19 +118,20 @@ impl Resident {
         path: &str,
         body: &str,
     ) -> Result<String> {
-        call_expecting(200, patience, method, &format!("{}{path}", self.api), None, body)
+        Api::new(&self.api, None).with_timeout(patience).expect(200, method, path, body)
     }
 
     /// The answer to a `GET` below `/_roomstate/v1`, which must come with status 409.
     pub fn conflict(&self, path: &str) -> Result<Value> {
-        let url = format!("{}/_roomstate/v1{path}", self.api);
-        Ok(serde_json::from_str(&call_expecting(409, PATIENCE, "GET", &url, None, "")?)?)
+        let api = Api::new(&self.api, None).with_timeout(PATIENCE);
+        Ok(serde_json::from_str(&api.expect(409, "GET", &format!("/_roomstate/v1{path}"), "")?)?)
     }
 
     /// Posts to `/_roomstate/v1/rooms` and below, for as long as the server asks us to retry.
     pub fn post(&self, path: &str, body: Value) -> Result<Value> {
-        let url = format!("{}/_roomstate/v1/rooms{path}", self.api);
-        eventually("a request is taken", || call("POST", &url, None, Some(&body)))
+        let (path, body) = (format!("/_roomstate/v1/rooms{path}"), body.to_string());
+        let answer = eventually("a request is taken", || self.text("POST", &path, &body))?;
+        Ok(serde_json::from_str(&answer)?)
     }
 
     /// The room's events, one a line, ancestors first.
@@ -139,8 +141,8 @@ impl Resident {
 
     /// The heads and the hash of the current state.
     pub fn current(&self, room_id: &str) -> Result<Value> {
-        let url = format!("{}/_roomstate/v1/rooms/{room_id}/state?inline=false", self.api);
-        call("GET", &url, None, None)
+        let path = format!("/_roomstate/v1/rooms/{room_id}/state?inline=false");
+        Ok(serde_json::from_str(&self.text("GET", &path, "")?)?)
     }
 
     /// The events of the current state. They are worked out from an export, and must have the

@@ -22,7 +22,7 @@ use roomstate_store::FileLog;
 use serde_json::Value;
 
 use self::audience::Audience;
-use self::scene::{Member, Scene, lines, post};
+use self::scene::{Member, Scene, lines};
 use self::traffic::{BUSY, QUIET, Traffic};
 use super::harbor::Harbor;
 use super::joining::newcomer::catch_up;
@@ -78,7 +78,7 @@ pub fn run(harbor: &Harbor, seed: u64, settings: &[String], report: &mut Report)
         scene
             .residents
             .iter()
-            .try_for_each(|it| post(it, "/_roomstate/v1/events", &join.to_json()))?;
+            .try_for_each(|it| it.post("/_roomstate/v1/events", &join.to_json()))?;
     }
     let (measured, watched) = (scene.member(3, &mut random)?, scene.member(4, &mut random)?);
     let (name, most) =
@@ -219,7 +219,7 @@ impl Bench<'_> {
         let (backlog, token, before) = (&backlog.join("\n"), self.token()?, self.usage()?);
         thread::scope(|scope| {
             let import =
-                |resident| scope.spawn(move || post(resident, "/_roomstate/v1/import", backlog));
+                |resident: &'_ Server| scope.spawn(move || resident.post("/_roomstate/v1/import", backlog));
             let imports = Vec::from_iter(self.scene.residents.iter().map(import));
             imports.into_iter().try_for_each(|import| import.join().expect("no panic"))
         })?;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use roomstate_event::{Keys, Pdu, SigningKey};
 use roomstate_room::{Log, Room};
-use roomstate_sandbox::loopback::agent;
+
 use roomstate_store::FileLog;
 use serde_json::{Value, json};
 
@@ -90,10 +90,10 @@ impl Scene {
         let server = self.launch(&key, None, core, settings)?.ready()?;
         let user = format!("@new:{}", key.server());
         let join = json!({"user": user, "via": [feeder.server()], "until": "verified"});
-        post(&server, &room_path(&self.room_id, "join"), &join.to_string())?;
+        server.post(&room_path(&self.room_id, "join"), &join.to_string())?;
         let message =
             json!({"sender": user, "type": "m.room.message", "content": {"body": "hello"}});
-        post(&server, &room_path(&self.room_id, "send"), &message.to_string())?;
+        server.post(&room_path(&self.room_id, "send"), &message.to_string())?;
         let first_bytes = self.network.traffic(key.server()).received_bytes;
         let member = Member { server, first_bytes, name: key.server().into() };
         eventually("the member follows the feeder", || {
@@ -111,7 +111,7 @@ impl Scene {
 
     /// Gives the feeder an event.
     pub fn submit(&self, event: &Pdu) -> Result<()> {
-        post(self.feeder(), "/_roomstate/v1/events", &event.to_json())
+        self.feeder().post("/_roomstate/v1/events", &event.to_json())
     }
 
     /// An answer about the room.
@@ -140,14 +140,6 @@ impl Scene {
         arguments.extend(settings.iter().flat_map(|setting| ["--set", setting]));
         Server::launch(key.server(), folder, &self.keys, core, &arguments)
     }
-}
-
-/// A request to a local API, which must succeed.
-pub fn post(server: &Server, path: &str, body: &str) -> Result<()> {
-    let mut response = agent(None).post(format!("{}{path}", server.url)).send(body)?;
-    let text = response.body_mut().with_config().read_to_string()?;
-    ensure!(response.status().is_success(), "{path}: {text}");
-    Ok(())
 }
 
 /// The lines of the generated room, as far as `range` has them.
