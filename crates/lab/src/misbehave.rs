@@ -244,7 +244,7 @@ impl Rogue {
                 let mut welcome =
                     false_welcome(liar, room, &join, Welcome::from_bytes(truth)?, key)?;
                 if self.args.conduct == Conduct::Forge {
-                    let keys = self.server.keys_snapshot();
+                    let keys = self.server.keys().snapshot();
                     let (certificate, statement) = liar.step_to(room, &join, &keys, key)?;
                     (welcome.certificate, welcome.statement) = (certificate, statement.sign(key));
                 }

@@ -158,7 +158,7 @@ pub(crate) async fn add_holders(
             .drain(..)
             .try_for_each(|name| add_join_contact(room, name, Some(contact.clone())))?)
     };
-    room.run_admitted(Priority::Live, 1, add).await
+    room.run_admitted(Priority::Live, add).await
 }
 
 /// Those of the events that are seeds, or are cited from a seed through the others. Oldest first.

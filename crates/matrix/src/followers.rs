@@ -115,7 +115,7 @@ pub(super) async fn add_follower(
 pub async fn compare_followers(
     matrix: &Matrix,
     room: &RoomHandle,
-    replica: &ServerName,
+    resident: &ServerName,
     theirs: u32,
 ) {
     let is_news = move |room: &mut LiveRoom| {
@@ -126,18 +126,18 @@ pub async fn compare_followers(
         Ok(is_news)
     };
     if theirs != 0 && room.run(Priority::Live, is_news).await.unwrap_or(false) {
-        swap_followers(matrix, room, replica, None).await;
+        swap_followers(matrix, room, resident, None).await;
     }
 }
 
 async fn swap_followers(
     matrix: &Matrix,
     room: &RoomHandle,
-    replica: &ServerName,
+    resident: &ServerName,
     after: Option<EventId>,
 ) -> Option<()> {
     let followers = room.run(Priority::Live, follower_names).await.ok()?;
-    let request = matrix.client.post(replica, room_path(room.room_id(), "followers"));
+    let request = matrix.client.post(resident, room_path(room.room_id(), "followers"));
     let response = request
         .json(&List { followers, after })
         .timeout(Timers::DEFAULT.followers_swap)
@@ -164,7 +164,7 @@ async fn follow_with(
 ) -> Result<(), MatrixError> {
     let (matrix, room) = (matrix.clone(), room.clone());
     errors::detached(async move {
-        for name in room.run_admitted(Priority::Live, 1, job).await? {
+        for name in room.run_admitted(Priority::Live, job).await? {
             outbox::start_sending(&matrix, &room, &name, false);
         }
         Ok(())
@@ -202,8 +202,7 @@ pub(super) async fn swap(
 pub(super) async fn resume(matrix: Matrix) {
     for room in matrix.rooms.all() {
         let list = |room: &mut LiveRoom| Ok(roster(room)?.followers.clone());
-        for (name, follower) in room.run_admitted(Priority::Bulk, 1, list).await.unwrap_or_default()
-        {
+        for (name, follower) in room.run_admitted(Priority::Bulk, list).await.unwrap_or_default() {
             let is_gateway = follower.share == Share::Everything;
             if is_gateway || room.summary().waiting > 0 {
                 matrix.sync.room(&room).ask_for_ancestors(&name);

@@ -78,9 +78,7 @@ pub(super) async fn send_join(
     let origin = format!(r#"{{"origin":{},"event":"#, Value::from(matrix.name()));
     let mut pieces = vec![Piece::text(origin), Piece::Text(json)];
     pieces.extend(match omit_members {
-        true => {
-            room.run_admitted(Priority::Join, 1, move |room| without_members(room, &join)).await?
-        }
+        true => room.run_admitted(Priority::Join, move |room| without_members(room, &join)).await?,
         false => {
             let whole = state::whole(&matrix, &room, join.id(), request.sender()).await?;
             with_members(&room, join, whole).await?
@@ -125,7 +123,7 @@ async fn with_members(
         let own_chain = room.auth_chain_of(&[join.id()], |id| partial.included.contains(id));
         Ok(own_chain.into_iter().chain(join.auth_events().iter().copied()).collect())
     };
-    let mut unlisted: HashSet<_> = room.run_admitted(Priority::Bulk, 1, own_chain).await?;
+    let mut unlisted: HashSet<_> = room.run_admitted(Priority::Bulk, own_chain).await?;
     for id in chain.iter() {
         unlisted.remove(id);
     }

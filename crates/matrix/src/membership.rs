@@ -81,7 +81,7 @@ pub(super) async fn send_knock(
     take(&matrix, &room, &request.event_id, Change::Knock, &sender).await?;
     let preview =
         |room: &mut LiveRoom| room.present().state().and_then(|it| preview(room, it, None));
-    let preview = room.run_admitted(Priority::Live, 1, preview).await?;
+    let preview = room.run_admitted(Priority::Live, preview).await?;
     Ok(Outgoing(send_knock::Response::new(as_room_state(&preview))))
 }
 

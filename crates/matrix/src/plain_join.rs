@@ -183,7 +183,7 @@ async fn conclude(
         room.mark_caught_up();
         Ok(Ok(room.finding(&At::Event(id))?))
     };
-    let finding = match room.run_admitted(Priority::Live, 1, look).await? {
+    let finding = match room.run_admitted(Priority::Live, look).await? {
         Ok(finding) => finding,
         Err(missing) => {
             if join.status().is_some_and(|status| status.missing != missing) {

@@ -68,7 +68,7 @@ async fn write(room: RoomHandle, piece: Piece, start: usize) -> Result<Bytes, Ma
         }
         Piece::Events(ids) => {
             let ids = slice(&ids);
-            room.run_admitted(Priority::Bulk, 1, move |room| events_json(room, &ids)).await?
+            room.run_admitted(Priority::Bulk, move |room| events_json(room, &ids)).await?
         }
     };
     Ok(if start == 0 { text } else { format!(",{text}") }.into())

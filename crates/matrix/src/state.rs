@@ -92,7 +92,7 @@ pub(super) async fn whole(
         let state = state_before(room, &event)?;
         Ok(room.detach_state(state))
     };
-    let (mut state, began) = (room.run_admitted(Priority::Bulk, 1, detach).await?, now().time);
+    let (mut state, began) = (room.run_admitted(Priority::Bulk, detach).await?, now().time);
     let list = move || Pace::Polite.run(|| (state.event_ids().into(), state.auth_chain().into()));
     let lists = blocking::spawn(list).await.map_err(JobError::internal);
     matrix.rooms.context().charge(&reader, Cost { time: now().since(began), bytes: 0 });

@@ -55,7 +55,7 @@ impl Directory {
             return Err(JobError::forbidden("the room held here has another create event"));
         }
         self.intake.parked.changed.notify_one();
-        room.run_admitted(Priority::Live, 1, |_| Ok(())).await?;
+        room.run_admitted(Priority::Live, |_| Ok(())).await?;
         Ok(room)
     }
 }

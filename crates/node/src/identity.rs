@@ -31,7 +31,7 @@ pub(crate) fn load_key(server: &str, path: &Path) -> Result<SigningKey> {
     read().with_context(|| cannot_use(path))
 }
 
-/// Synapse keeps the first key that it sees under an ID, so a new key never reuses one.
+/// Makes a key with a new ID, because Synapse keeps the first key that it sees under an ID.
 pub(crate) fn new_key(server: &ServerName) -> SigningKey {
     SigningKey::from_seed(server, &format!("ed25519:{}", random_name(8)), rand::random())
 }

@@ -55,7 +55,7 @@ impl KeyExchange {
         let (before, new) = (appointments(), room.keys().offer(documents).await);
         if appointments() > before {
             // Every commit saves what the room's keys have gained.
-            room.run_admitted(Priority::Live, 1, |_| Ok(())).await?;
+            room.run_admitted(Priority::Live, |_| Ok(())).await?;
             let replicas = self.rooms.context().settings.replicas.iter().cloned();
             for resident in replicas.chain(self.sync.room(room).residents(TOLD_RESIDENTS)) {
                 let keys = room.keys().clone();
@@ -87,14 +87,15 @@ pub async fn prepare_for_join(
     next.run(Request::from_parts(parts, body)).await
 }
 
-/// The documents show which servers are in the room, so only those who may read it get them.
+/// Serves a room's key documents. They show which servers are in the room, so only those that may
+/// read it get them.
 async fn serve_documents(
     State(exchange): State<KeyExchange>,
     Path(room_id): Path<RoomId>,
     request: Signed,
 ) -> Result<Json<DocumentPage>, MatrixError> {
     let (room, mut query) = (exchange.directory.room(&room_id)?, request.json::<DocumentQuery>()?);
-    room.run_for(&request.origin, Priority::Live, |_| Ok(())).await?;
+    room.require_full_access(&request.origin).await?;
     query.appointments.truncate(MAX_APPOINTMENTS);
     exchange.offer(&room, &query.appointments).await?;
     Ok(Json(room.keys().page(&query)))
@@ -115,7 +116,7 @@ pub async fn complete_documents(store: KeyStore, room: RoomHandle) {
                 lacking.map(|(server, id, _)| MissingKey::from((server.into(), id.into()))),
             ))
         };
-        match room.run_admitted(Priority::Bulk, 1, list).await {
+        match room.run_admitted(Priority::Bulk, list).await {
             Ok(wanted) if wanted.is_empty() => return,
             Ok(wanted) => {
                 keys.seek(wanted.clone(), None).await;

@@ -73,7 +73,7 @@ impl Pace {
     #[cfg(not(target_os = "linux"))]
     fn lower_this_thread(self) {}
 
-    /// Where that is not allowed, the work is only less considerate.
+    /// Lowers the thread's priority. If the system refuses that, the work runs at its normal one.
     #[cfg(target_os = "linux")]
     fn lower_this_thread(self) {
         use thread_priority::{NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};

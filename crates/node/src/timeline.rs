@@ -99,8 +99,7 @@ impl Timeline {
         Ok(Batch { events, next: (!below.is_empty()).then_some(Token::Below(below)), is_limited })
     }
 
-    /// Returns a future that ends once there may be events after the token of a batch that is yet
-    /// to be read.
+    /// Begins to watch for new events. Call it before reading a batch.
     pub fn watch(&self) -> Watch {
         match self {
             Self::Member(member) => Watch::Member(member.clone()),
@@ -137,7 +136,8 @@ fn after_event(
     let wanted = after.and_then(|(id, _)| room.position(&id)).map(|position| position + 1);
     let start = wanted.unwrap_or(room.end().back(limit));
     let end = room.end().min(start + limit);
-    // A goodbye is shown because of the leave after it, so the events up to the present are judged.
+    // A user's last message is shown only because of the leave that follows it, so all events up to
+    // the present are judged.
     let (age, judged_to) =
         if room.end() - start <= RECENT { (Age::New, room.end()) } else { (Age::Old, end) };
     let mut events = judge(room, start.until(judged_to), age)?;
@@ -163,7 +163,8 @@ fn handed_over(
     let Some(Ending::Resident(handover)) = ending else {
         return Ok(Batch { is_limited: true, ..after_event(room, None, limit)? });
     };
-    let start = from.position.saturating_sub(handover.first) as usize;
+    let start =
+        from.position.saturating_sub(handover.first).min(handover.events.len() as u64) as usize;
     let ids = handover.events.iter().skip(start).take(limit);
     let positions = Vec::from_iter(ids.filter_map(|id| room.position(id)));
     let is_last = start + limit >= handover.events.len();

@@ -111,7 +111,8 @@ impl WriteBatches {
                 Err(_) => {}
             }
         }
-        // Duplicates too: they may be here from an attempt that failed for want of a copy.
+        // Duplicates are copied too, since they may be here from an attempt that failed for want of
+        // a copy.
         self.replicas.save_copies(&saved).await?;
         Ok(outcomes)
     }

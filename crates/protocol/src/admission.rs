@@ -26,7 +26,7 @@ pub enum Source {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "StoredSender")]
 pub struct Sender {
-    /// The server's name. Names are free to make.
+    /// The server's name. Anybody can make up new ones.
     pub name: ServerName,
     /// The address that its request came from, if there was a request and the address is known.
     pub address: Option<IpAddr>,

@@ -11,7 +11,8 @@ use roomstate_event::ServerName;
 
 use crate::{Time, Timers};
 
-/// About 300 MB. That is 16 streams of a room with two million events.
+/// The events of all streams together, which take about 300 MB. That is 16 streams of a room with
+/// two million events.
 const MAX_EVENTS: usize = 32 << 20;
 /// A stream's buffers count as this many events, so there are 256 streams at most.
 const MIN_EVENTS_PER_STREAM: usize = 128 << 10;

@@ -40,7 +40,7 @@ async fn observe(State(server): State<Arc<Server>>, request: Request, next: Next
     response
 }
 
-/// The framework refuses an unusable path or query in plain text.
+/// Gives Matrix's error shape to axum's plain-text refusals of a path or a query.
 async fn in_matrix_shape(response: Response) -> Response {
     let (status, kind) = (response.status(), response.headers().get(header::CONTENT_TYPE));
     if !status.is_client_error() || !kind.is_some_and(|it| it.as_bytes().starts_with(b"text/plain"))

@@ -16,14 +16,15 @@ use tokio::time::timeout;
 
 use crate::Server;
 
-/// Of rooms, joins and convictions each.
+/// How many rooms, joins and convictions are listed, of each.
 const MOST_LISTED: usize = 100;
-/// Of heads, missing events and missing keys, for each room.
+/// How many forward extremities, missing events and missing keys are named for each room.
 const MOST_NAMED: usize = 20;
-/// A busy room is what an operator most needs to hear of, so the answer does not wait long for one.
+/// How long the answer waits for a room's details. An operator most needs to hear of a room that is
+/// busy.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-/// How it is doing, in all its rooms or in the one that is named.
+/// How the server is doing, in all its rooms or in the one that is named.
 pub(crate) async fn overview(server: &Arc<Server>, only: Option<&RoomId>) -> Overview {
     let wanted = |room_id: &RoomId| only.is_none_or(|only| only == room_id);
     let mut rooms = server.rooms();
@@ -82,7 +83,7 @@ pub(crate) fn memberships(server: &Server) -> Vec<MembershipOverview> {
 
 /// The servers that are proven to have lied.
 pub(crate) fn convicted(server: &Server) -> Vec<Convicted> {
-    let convictions = server.witnessing.convictions().all();
+    let convictions = server.witness.convictions().all();
     let convictions = convictions.iter();
     convictions.map(|it| Convicted { server: it.server().into(), event_id: it.event() }).collect()
 }

@@ -12,7 +12,8 @@ use tracing_subscriber::prelude::*;
 
 use crate::{AppState, Server, federation_routes, serve};
 
-/// One for each busy room. They are started on demand and end when they have been idle a while.
+/// Each busy room takes one blocking thread. They are started on demand and end when they have been
+/// idle a while.
 const MAX_BLOCKING_THREADS: usize = 256;
 /// How long a stopping server waits for a room's job. Leaving one unfinished loses nothing that
 /// was acknowledged.
@@ -98,7 +99,8 @@ pub fn termination() -> io::Result<impl Future<Output = ()>> {
     Ok(async { drop(tokio::signal::ctrl_c().await) })
 }
 
-/// systemd hears that the server listens. Catching up may need replicas that start after it.
+/// Tells systemd that the server is ready as soon as it listens, since catching up may need
+/// replicas that start after it.
 fn tell_service_manager() {
     #[cfg(unix)]
     let _ = sd_notify::notify(&[sd_notify::NotifyState::Ready]);

@@ -23,16 +23,17 @@ use tokio::sync::{Semaphore, SetOnce};
 
 use crate::assumed::AssumedGaps;
 
-/// Each holds a copy of its conflict, and keeps a core busy.
+/// How many explanations are worked out at once. Each holds a copy of its conflict, and keeps a
+/// core busy.
 const MAX_EXPLANATIONS: usize = 2;
 
 /// One server's parts, wired together. Only the local API and the process around it see it.
 pub struct Server {
     context: Arc<Context>,
     client: Client,
-    keyring: Keyring,
     pub(crate) proving: proving::Proving,
-    /// One at a time: a second would get a frozen file from before it was asked for.
+    /// Backups take turns, since a second one would get a file that was frozen before it was asked
+    /// for.
     pub(crate) backups: Arc<Semaphore>,
     pub(crate) explanations: Arc<Semaphore>,
     pub(crate) rooms: Rooms,
@@ -47,7 +48,7 @@ pub struct Server {
     pub(crate) joins: Arc<join::Joins>,
     pub(crate) directory: Directory,
     pub(crate) key_exchange: KeyExchange,
-    pub(crate) witnessing: witness::Witness,
+    pub(crate) witness: witness::Witness,
     pub(crate) disputes: witness::Disputes,
     pub(crate) witness_client: witness::WitnessClient,
     pub(crate) listening: SetOnce<()>,
@@ -71,7 +72,7 @@ impl FromRef<AppState> for Losses {
 
 impl FromRef<AppState> for Keyring {
     fn from_ref(state: &AppState) -> Self {
-        state.0.keyring.clone()
+        state.0.keyring().clone()
     }
 }
 
@@ -90,14 +91,14 @@ impl Server {
         let (settings, keyring) = (&context.settings, context.keys.keyring().clone());
         let convictions =
             witness::Convictions::load(context.records.clone(), &settings.witnesses.servers)?;
-        let witnessing = witness::Witness::new(client.signing_key().clone(), convictions.clone());
+        let witness = witness::Witness::new(client.signing_key().clone(), convictions.clone());
         let witness_client =
             witness::WitnessClient::new(client.clone(), keyring.clone(), convictions);
         let unfinished = join::unfinished_rooms(&context.records)?;
         let rooms = Rooms::find(context.clone(), Arc::new(AssumedGaps), |room_id| {
             unfinished.contains(room_id)
         })?;
-        let disputes = witness::Disputes::new(client.clone(), rooms.clone(), witnessing.clone());
+        let disputes = witness::Disputes::new(client.clone(), rooms.clone(), witness.clone());
         let join_parts = join::Parts {
             client: client.clone(),
             keys: context.keys.clone(),
@@ -124,7 +125,7 @@ impl Server {
             context.clone(),
             client.clone(),
             witness_client.clone(),
-            witnessing.convictions().clone(),
+            witness.convictions().clone(),
         )?;
         let directory =
             Directory::new(rooms.clone(), replicas.clone(), members.clone(), intake.clone());
@@ -148,7 +149,7 @@ impl Server {
             joins: joins.clone(),
             members: members.clone(),
             witness_client: witness_client.clone(),
-            convictions: witnessing.convictions().clone(),
+            convictions: witness.convictions().clone(),
         })?;
         Ok(Arc::new(Self {
             key_exchange: KeyExchange::new(rooms.clone(), directory.clone(), sync.clone()),
@@ -158,12 +159,11 @@ impl Server {
             proving,
             backups: Arc::new(Semaphore::new(1)),
             explanations: Arc::new(Semaphore::new(MAX_EXPLANATIONS)),
-            witnessing,
+            witness,
             witness_client,
             disputes,
             joins,
             members,
-            keyring,
             author,
             replicas,
             client,
@@ -202,16 +202,6 @@ impl Server {
         self.rooms.all()
     }
 
-    /// Starts to hold the room of a create event whose signature the caller has checked. If a room
-    /// with that ID is held already it stays as it is, and must have the same create event.
-    pub async fn hold_room(
-        self: &Arc<Self>,
-        create: Pdu,
-        standing: Standing,
-    ) -> Result<RoomHandle, MatrixError> {
-        Ok(self.directory.hold(create, standing).await?)
-    }
-
     /// Joins a room. Returns once stage 1 has passed or failed; the rest goes on by itself, also
     /// after a restart. The stream gives each new status until the join has gone as far as asked.
     ///
@@ -235,7 +225,8 @@ impl Server {
         self.author.send(room, draft, txn_id, &self.matrix).await
     }
 
-    /// For a server that is about to leave for good. Nobody can check its join without its key.
+    /// Has other servers fetch our key before this server stops for good, since nobody could check
+    /// its join without it.
     pub async fn leave_key_behind(&self, room_id: &RoomId) {
         self.joins.leave_key_behind(room_id).await;
     }
@@ -273,11 +264,6 @@ impl Server {
         self.client.signing_key()
     }
 
-    /// A copy of the keys from this server's own sources, for work that takes long.
-    pub fn keys_snapshot(&self) -> Arc<roomstate_event::Keys> {
-        self.keys().snapshot()
-    }
-
     /// The keys that count in each room.
     pub fn keys(&self) -> &keys::KeyStore {
         &self.context.keys
@@ -285,7 +271,7 @@ impl Server {
 
     /// Other servers' keys, from this server's own sources. They authenticate requests and witnesses.
     pub fn keyring(&self) -> &Keyring {
-        &self.keyring
+        self.keys().keyring()
     }
 
     /// For requests to other servers.

@@ -29,7 +29,7 @@ pub fn federation_routes(server: &Server) -> Router<AppState> {
         client: server.client().clone(),
         sync: server.sync.clone(),
         replicas: server.replicas().clone(),
-        witness: server.witnessing.clone(),
+        witness: server.witness.clone(),
         proving: server.proving.clone(),
         relay: Arc::new(server.matrix.clone()),
     };
@@ -116,7 +116,7 @@ fn start_tasks(server: &Arc<Server>) {
         // Any job loads a room. Few at a time, so that a thousand rooms are not a thousand threads.
         let loads = futures::stream::iter(rooms);
         futures::StreamExt::for_each_concurrent(loads, 4, |room| async move {
-            let _ = room.run_admitted(Priority::Bulk, 1, |_| Ok(())).await;
+            let _ = room.run_admitted(Priority::Bulk, |_| Ok(())).await;
         })
         .await;
     });
@@ -128,7 +128,7 @@ fn start_tasks(server: &Arc<Server>) {
     server.rooms.for_each_room(move |room| {
         roomstate_node::key_exchange::complete_documents(keys.clone(), room)
     });
-    let convictions = server.witnessing.convictions().clone();
+    let convictions = server.witness.convictions().clone();
     let is_convicted = move |name: &str| convictions.is_convicted(name);
     server.spawn(roomstate_node::intake::keep_evicting(server.rooms.clone(), is_convicted));
     server.rooms.for_each_room(roomstate_node::rooms::keep_resuming);

@@ -16,7 +16,7 @@ use crate::Server;
 
 const PARKED_PER_PAGE: usize = 128;
 
-/// The server owns its syncs, so they must not own it.
+/// The server, as its syncs and replicas see it. It owns them, so they hold it weakly.
 pub(crate) struct SyncHost(pub Weak<Server>);
 
 impl SyncHost {
@@ -48,7 +48,7 @@ impl Host for SyncHost {
     }
 
     fn is_witness_in_demand(&self) -> bool {
-        self.0.upgrade().is_some_and(|server| server.witnessing.is_in_demand())
+        self.0.upgrade().is_some_and(|server| server.witness.is_in_demand())
     }
 
     fn followers_digest(&self, room: &mut LiveRoom) -> Result<u32, JobError> {
@@ -112,7 +112,7 @@ impl replicas::Host for SyncHost {
             let signed = server.sync().keep_signed(creates, &replica).await;
             let is_whole = signed.len() == listed;
             for create in signed {
-                if let Err(error) = server.hold_room(create, standing).await {
+                if let Err(error) = server.directory.hold(create, standing).await {
                     tracing::warn!(replica = replica.as_str(), %error, "cannot hold a replica's room");
                 }
             }

@@ -49,7 +49,7 @@ fn conspire(cast: &Cast, liar: &Rogue) {
         exchange.changed(async move |bytes| {
             let join = Pdu::parse(&join, RoomVersion::V12).unwrap();
             let (room, keys) =
-                (server.room(&join.room_id().into()).unwrap(), server.keys_snapshot());
+                (server.room(&join.room_id().into()).unwrap(), server.keys().snapshot());
             let mut welcome = Welcome::from_bytes(bytes).unwrap();
             let forge = move |room: &mut LiveRoom| {
                 let parents = At::heads(join.prev_events().iter().copied());

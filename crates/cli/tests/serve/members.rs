@@ -499,6 +499,18 @@ fn a_member_becomes_a_resident_while_its_user_talks_and_its_client_misses_nothin
 }
 
 #[test]
+fn a_token_from_beyond_a_former_members_timeline_does_not_upset_the_room() {
+    let harbor = Harbor::new(4, "12");
+    let (member, mut reader) = (harbor.member(), harbor.reader());
+    reader.until(&member, &harbor.say(&member, "new", "as a member"));
+    harbor.join(&member, "resident");
+    eventually(|| harbor.standing(&member).is_null());
+    let (epoch, _) = reader.next.as_ref().unwrap().split_once('.').unwrap();
+    let reply = member.get(&format!("{}?limit=500&from={epoch}.{}", reader.path, u64::MAX));
+    assert_eq!((reply.status, &reply.json["events"]), (200, &json!([])));
+}
+
+#[test]
 fn a_member_that_becomes_a_resident_while_it_fills_a_gap_still_shows_all_of_that_gap() {
     let harbor = Harbor::new(4, "12");
     let (mut member, mut reader) = (harbor.member(), harbor.reader());

@@ -42,7 +42,7 @@ impl Author {
             let unsigned = draft_dummy(room, senders, parents)?;
             sign_and_admit(room, unsigned, &key).map(drop)
         };
-        room.run_admitted(Priority::Live, 1, merge).await
+        room.run_admitted(Priority::Live, merge).await
     }
 
     /// Merges a room's ancient branches after a random delay. It begins again whenever a costly
@@ -95,7 +95,7 @@ async fn note_sender(room: &RoomHandle, has_sender: bool) {
         room.present().note_dummy_sender(has_sender);
         Ok(())
     };
-    let _ = room.run_admitted(Priority::Live, 1, note).await;
+    let _ = room.run_admitted(Priority::Live, note).await;
 }
 
 fn senders(room: &mut LiveRoom) -> Result<Vec<String>, JobError> {

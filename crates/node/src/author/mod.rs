@@ -127,7 +127,7 @@ impl Author {
 
         let event = match request.and_then(|request| self.refusals.take(request)) {
             Some(id) => {
-                let read = room.run_admitted(Priority::Live, 1, move |room| Ok(room.event(&id)?));
+                let read = room.run_admitted(Priority::Live, move |room| Ok(room.event(&id)?));
                 read.await.inspect_err(|_| self.refusals.remember(request, id))?
             }
             None => None,
@@ -177,7 +177,7 @@ impl Author {
             if let Some(invite) = memberships.remote_invite(room, &draft).await? {
                 let id = invite.id();
                 let note = move |room: &mut LiveRoom| retries::note(room, transaction, id);
-                return room.run_admitted(priority, 1, note).await.map(|()| invite);
+                return room.run_admitted(priority, note).await.map(|()| invite);
             }
         }
         let save = |draft| {

@@ -95,7 +95,7 @@ pub(super) async fn watch_membership(room: &RoomHandle, join: &Join, event: &Pdu
     loop {
         let event = event.clone();
         let look = move |room: &mut LiveRoom| loss_of_membership(room, &event);
-        match room.run_admitted(Priority::Live, 1, look).await {
+        match room.run_admitted(Priority::Live, look).await {
             Ok(loss)
                 if loss.as_ref().map(|it| it.0) == join.status().and_then(|it| it.withdrawn) => {}
             Ok(Some((withdrawal, reason))) => join.withdraw(withdrawal, reason).await,

@@ -45,7 +45,7 @@ impl Proving {
                 room.adopt_merge(resolution);
                 Ok(())
             };
-            room.run_admitted(Priority::Bulk, 1, adopt).await
+            room.run_admitted(Priority::Bulk, adopt).await
         };
         tokio::spawn(work).await.map_err(JobError::unavailable)?
     }

@@ -222,7 +222,7 @@ async fn serve_own_note(
     Signed { origin, .. }: Signed,
 ) -> Result<Json<OriginNote>, MatrixError> {
     let room = notes.rooms.get(&room_id).ok_or_else(|| JobError::not_found("no such room here"))?;
-    room.run_for(&origin, Priority::Live, |_| Ok(())).await?;
+    room.require_full_access(&origin).await?;
     notes.count_origins(&room).await?;
     Ok(Json(room.run_for(&origin, Priority::Bulk, move |room| notes.own(room)).await?))
 }

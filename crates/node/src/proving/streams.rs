@@ -80,7 +80,7 @@ impl Stream {
             room.require_incarnation(incarnation)?;
             Ok((prover.next(room, &keys)?, prover))
         };
-        let (piece, prover) = self.room.run_admitted(Priority::Bulk, 1, job).await?;
+        let (piece, prover) = self.room.run_admitted(Priority::Bulk, job).await?;
         self.streams.lock().pause(now().time, self.id, prover);
         Ok(piece.map(|piece| (piece, self)))
     }

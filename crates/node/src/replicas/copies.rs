@@ -186,9 +186,7 @@ async fn save(
         // The sender lists us and we do not list it, so it gets back only what any member would.
         let is_one_room = events.iter().all(|it| room_id_of(it) == room_id_of(&events[0]));
         let room = room.as_ref().filter(|_| is_one_room).ok_or_else(not_listed)?;
-        room.run_for(&request.origin, Priority::Live, |_| Ok(()))
-            .await
-            .map_err(|_| not_listed())?;
+        room.require_full_access(&request.origin).await.map_err(|_| not_listed())?;
     }
     let documents = documents.and_then(|line| serde_json::from_slice(line).ok());
     for (room_id, documents) in documents.unwrap_or_else(Vec::<(RoomId, Vec<String>)>::new) {

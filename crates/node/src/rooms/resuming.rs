@@ -14,7 +14,7 @@ pub async fn keep_resuming(room: RoomHandle) {
         tokio::select! {
             biased;
             _ = due.changed() => {}
-            () = sleep_until(time) => match room.run_admitted(Priority::Backlog, 1, resume_all).await {
+            () = sleep_until(time) => match room.run_admitted(Priority::Backlog, resume_all).await {
                 Ok(begun) => begun.into_iter().for_each(|it| room.spawn(finish(room.clone(), it))),
                 Err(_) => sleep_until(Some(now().time + Timers::DEFAULT.retry_hint)).await,
             }
@@ -24,5 +24,5 @@ pub async fn keep_resuming(room: RoomHandle) {
 
 async fn finish(room: RoomHandle, merge: Begun) {
     let adopt = merge.work_out(room.room_id()).await;
-    let _ = room.run_admitted(Priority::Live, 1, adopt).await;
+    let _ = room.run_admitted(Priority::Live, adopt).await;
 }

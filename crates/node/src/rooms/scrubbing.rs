@@ -14,7 +14,7 @@ pub async fn keep_scrubbing(room: RoomHandle, records: Records) {
         tokio::time::sleep(Timers::DEFAULT.scrub_delay).await;
         // The room's file comes last, because scrubbing it withdraws the request.
         if records.run(Database::scrub).await.unwrap_or(false) {
-            let _ = room.run_admitted(Priority::Live, 1, |room| Ok(room.log_mut().scrub()?)).await;
+            let _ = room.run_admitted(Priority::Live, |room| Ok(room.log_mut().scrub()?)).await;
         }
     }
 }

@@ -11,6 +11,6 @@ pub async fn keep_warming_up(room: RoomHandle) {
             room.unfold_some();
             Ok(room.log_mut().check_some_records()?)
         };
-        let _ = room.run_admitted(Priority::Bulk, 1, job).await;
+        let _ = room.run_admitted(Priority::Bulk, job).await;
     }
 }

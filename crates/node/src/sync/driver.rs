@@ -70,7 +70,7 @@ impl Driver {
             };
             Ok(Vec::from_iter(join_contacts(room).map(recall)))
         };
-        let stored = self.sync.room.run_admitted(Priority::Live, 1, list).await;
+        let stored = self.sync.room.run_admitted(Priority::Live, list).await;
         stored.into_iter().flatten().for_each(|input| self.sync.tell(input));
     }
 
@@ -87,7 +87,7 @@ impl Driver {
             room.fall_behind(need.is_loss());
             Ok(())
         };
-        let _ = self.sync.room.run_admitted(Priority::Live, 1, fall_behind).await;
+        let _ = self.sync.room.run_admitted(Priority::Live, fall_behind).await;
     }
 
     fn need_in(&self, standing: Standing) -> Option<(Need, u64)> {
@@ -124,7 +124,7 @@ impl Driver {
                 // A contact may be there on hearsay, or banned since, and a link shows every event.
                 let mesh = sync.mesh()?;
                 let permit = mesh.permit(&name);
-                sync.room.run_for(&name, Priority::Live, |_| Ok(())).await.ok()?;
+                sync.room.require_full_access(&name).await.ok()?;
                 mesh.dial(permit);
                 None
             })),
@@ -158,7 +158,7 @@ impl Driver {
             }
             Ok(is_caught_up)
         };
-        if matches!(self.sync.room.run_admitted(Priority::Live, 1, declare).await, Ok(true)) {
+        if matches!(self.sync.room.run_admitted(Priority::Live, declare).await, Ok(true)) {
             self.sync.recovered.fetch_max(serial, Ordering::AcqRel);
             self.syncing.recovery.notify_one();
             self.need = None;

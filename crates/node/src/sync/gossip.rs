@@ -64,7 +64,7 @@ pub(super) async fn keep_publishing(syncing: Syncing, sync: Arc<RoomSync>) {
                 batch.iter().flat_map(|commit| commit.events()).filter(is_accepted).collect();
             write_messages(room, &keys, accepted)
         };
-        let messages = sync.room.run_admitted(Priority::Live, 1, pack).await;
+        let messages = sync.room.run_admitted(Priority::Live, pack).await;
         messages.into_iter().flatten().for_each(|message| mesh.publish(message));
         sleep(TIMERS.gossip_batch).await;
     }

@@ -74,7 +74,7 @@ pub(super) async fn keep_fetching_whole_copies(syncing: Syncing, sync: Arc<RoomS
         sleep(pause).await;
         summary.mark_unchanged();
         let choose = |room: &mut LiveRoom| Ok((room.redacted().len(), some_of(room.redacted())));
-        let Ok((count, ids)) = sync.room.run_admitted(Priority::Bulk, 1, choose).await else {
+        let Ok((count, ids)) = sync.room.run_admitted(Priority::Bulk, choose).await else {
             continue;
         };
         if std::mem::replace(&mut last_count, count) != count || count == 0 {

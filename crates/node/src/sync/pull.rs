@@ -50,7 +50,7 @@ pub(super) async fn sync_with(syncing: &Syncing, sync: &RoomSync, request: &Requ
     let prepare = move |room: &mut LiveRoom| {
         Ok((role_as_source(room, &name)?, log::newest(room, is_replica)))
     };
-    let (newest, is_metered) = match room.run_admitted(Priority::Live, 1, prepare).await {
+    let (newest, is_metered) = match room.run_admitted(Priority::Live, prepare).await {
         // A stranger is told nothing, and is never recommended. If it has a join, it will offer that.
         Ok((Role::Stranger, _)) => return Report::new(request, Outcome::Absent),
         Ok((role, newest)) => (newest.filter(|_| !room.is_in_background()), role.is_metered()),

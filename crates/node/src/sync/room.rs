@@ -67,7 +67,7 @@ impl RoomSync {
         }
         let (contact, referrer) = (name.into(), referrer.map(Into::into));
         let add = move |room: &mut LiveRoom| Ok(add_join_contact(room, contact, referrer)?);
-        self.room.run_admitted(Priority::Live, 1, add).await?;
+        self.room.run_admitted(Priority::Live, add).await?;
         self.heard_from(name, true);
         Ok(())
     }

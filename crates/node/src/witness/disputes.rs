@@ -231,7 +231,7 @@ async fn serve_dispute(
     let signed = Signed::from_bytes(&request.body).map_err(MatrixError::invalid_param)?;
     let room = disputes.room(&room_id)?;
     // A fraud proof shows events.
-    room.run_for(&request.origin, Priority::Live, |_| Ok(())).await?;
+    room.require_full_access(&request.origin).await?;
     errors::detached(async move { Ok(disputes.dispute(&room, signed).await?) }).await
 }
 

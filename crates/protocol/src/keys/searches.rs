@@ -33,7 +33,7 @@ struct Queue<Key> {
 }
 
 impl<Sender: Ord + Clone, Key: Ord + Clone> Searches<Sender, Key> {
-    /// No searches.
+    /// Begins with no key to seek.
     pub fn new(random: Random) -> Self {
         Self { queues: BTreeMap::new(), random }
     }

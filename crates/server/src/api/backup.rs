@@ -26,7 +26,7 @@ const BLOCK_BYTES: u64 = 512;
 
 type Pieces = BoxStream<'static, Result<Vec<u8>, MatrixError>>;
 
-/// Whose turn it takes to read a file.
+/// The part of the server that has a file open, and through which it is read.
 #[derive(Clone)]
 enum Owner {
     Server(Arc<Server>),
@@ -61,7 +61,7 @@ pub(super) async fn backup(
     });
     let keys = stream::once(async move {
         drop(turn);
-        let json = server.keys_snapshot().to_json().into_bytes();
+        let json = server.keys().snapshot().to_json().into_bytes();
         let folder = server.folder();
         let small_files = [
             // Whoever restores this has lost what came later, even if no replica in reach can say so.
@@ -110,7 +110,7 @@ impl Owner {
         match self {
             Self::Server(server) => Ok(server.records().run(work).await?),
             Self::Room(room) => {
-                Ok(room.run_admitted(Priority::Bulk, 1, |room| Ok(work(room.log_mut())?)).await?)
+                Ok(room.run_admitted(Priority::Bulk, |room| Ok(work(room.log_mut())?)).await?)
             }
         }
     }

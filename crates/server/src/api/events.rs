@@ -153,7 +153,7 @@ pub(super) async fn export(
     let chunks = futures::StreamExt::then(slices, move |first| {
         let room = room.clone();
         async move {
-            let job = room.run_admitted(Priority::Bulk, 1, move |room| {
+            let job = room.run_admitted(Priority::Bulk, move |room| {
                 room.require_incarnation(incarnation)?;
                 let positions = (first..length.min(first + EXPORTED_PER_JOB)).map(Position::new);
                 Ok(positions.map(|at| room.event_at(at)).collect::<Result<Vec<_>, _>>()?)

@@ -124,14 +124,14 @@ pub(super) struct Resets {
 }
 
 impl Resets {
-    /// Takes them ancestors first.
+    /// Lists the newest of `all`, which has ancestors first.
     pub fn of(all: &[Reset]) -> Self {
         Self { resets: all.iter().rev().take(MOST_RESETS).cloned().collect(), total: all.len() }
     }
 }
 
 impl Focus {
-    /// Works the explanation out in short visits to the room.
+    /// Works the explanation out in short jobs.
     pub async fn explain(
         self,
         reader: &impl RoomReader,

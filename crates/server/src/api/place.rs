@@ -2,7 +2,7 @@
 
 use axum::http::HeaderName;
 use roomstate_certificate::{At, Hash};
-use roomstate_event::{EventId, RoomId, ServerName};
+use roomstate_event::{EventId, RoomId};
 use roomstate_federation::MatrixError;
 use roomstate_node::member::MemberStatus;
 use roomstate_node::room_path;
@@ -136,7 +136,7 @@ impl Place {
 
     fn find(&self, room: &mut LiveRoom) -> Result<(At, Option<usize>), JobError> {
         if let (None, None, Some(name)) = (&self.at, &self.heads, &self.extremities) {
-            return find_extremities(room, &name.into());
+            return find_extremities(room, name);
         }
         let Some(at) = self.spelt_out()? else {
             room.require_serving()?;
@@ -222,7 +222,7 @@ pub(super) fn waiting_in(server: &Server, room: &RoomHandle) -> usize {
 
 /// The forward extremities that a link names, as the room's length at the time and their digest.
 /// Positions survive a restart. On a replica they differ, and its present extremities may still fit.
-fn find_extremities(room: &LiveRoom, name: &ServerName) -> Result<(At, Option<usize>), JobError> {
+fn find_extremities(room: &LiveRoom, name: &str) -> Result<(At, Option<usize>), JobError> {
     let (moment, wanted): (usize, Hash) = name
         .split_once('.')
         .and_then(|(moment, digest)| moment.parse().ok().zip(digest.parse().ok()))

@@ -77,7 +77,7 @@ impl RoomReader for LiveReader {
             room.require_incarnation(incarnation)?;
             job(room)
         };
-        Ok(self.room.run_admitted(Priority::Bulk, 1, job).await?)
+        Ok(self.room.run_admitted(Priority::Bulk, job).await?)
     }
 
     fn keys(&self) -> Option<RoomKeys> {

@@ -59,7 +59,7 @@ pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoRespo
     metrics.waiting_events.set(rooms.iter().map(|room| room.waiting as i64).sum());
     metrics.parked_events.set(server.intake().parked.count() as i64);
     metrics.replicas.set(server.replicas().all().len() as i64);
-    metrics.convicted_servers.set(server.witnessing.convictions().all().len() as i64);
+    metrics.convicted_servers.set(server.witness.convictions().all().len() as i64);
     metrics.awaited_replicas.set(server.replicas().awaited().len() as i64);
     let cut_off = server.rooms().into_iter().filter(|room| room.keys().has_no_notary_in_reach());
     metrics.rooms_without_notary_in_reach.set(cut_off.count() as i64);

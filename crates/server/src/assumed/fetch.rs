@@ -24,7 +24,7 @@ impl<'a> Holder<'a> {
         Ok(Self { history: RemoteHistory { matrix, room, holder } })
     }
 
-    /// Its word on the state before an event. The events that this takes are saved like any
+    /// Asks the server for the state before an event. The events of that state are saved like any
     /// others: their signatures are checked, and they wait for their ancestors.
     pub async fn state(&self, at: EventId) -> Result<Vec<EventId>, MatrixError> {
         let [state, chain] = self.history.state_ids(at).await.map_err(|it| self.failure(it))?;
@@ -44,7 +44,7 @@ impl<'a> Holder<'a> {
         Ok(state)
     }
 
-    /// Its copy of an event, unchecked.
+    /// Asks the server for its copy of an event, which is not checked here.
     pub async fn copy(&self, id: EventId) -> Result<Pdu, MatrixError> {
         let events = self.history.event(id).await.map_err(|it| self.failure(it))?;
         events.into_iter().next().ok_or_else(|| self.failure("it sent no event"))

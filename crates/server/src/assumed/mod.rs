@@ -98,7 +98,8 @@ pub(crate) async fn assume(
     Ok(room.run(Priority::Bulk, move |room| keep(room, assumption, origin)).await?)
 }
 
-/// Only the content is taken on trust. The ID, the room and the signatures are checked.
+/// Checks a redacted copy that is to be assumed. Only its content is taken on trust. The ID, the
+/// room and the signatures are checked.
 async fn admit_copy(room: &RoomHandle, id: EventId, event: Pdu) -> Result<Assumption, MatrixError> {
     if event.id() != id || event.room_id() != room.room_id() {
         return Err(MatrixError::invalid_param(format!("that is not {id} of this room")));

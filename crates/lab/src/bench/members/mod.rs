@@ -218,9 +218,10 @@ impl Bench<'_> {
         let events = Vec::from_iter(harbor.parse_all(&backlog)?.iter().map(|event| event.id()));
         let (backlog, token, before) = (&backlog.join("\n"), self.token()?, self.usage()?);
         thread::scope(|scope| {
-            let import =
-                |resident: &'_ Server| scope.spawn(move || resident.post("/_roomstate/v1/import", backlog));
-            let imports = Vec::from_iter(self.scene.residents.iter().map(import));
+            let imports = self.scene.residents.iter().map(|resident| {
+                scope.spawn(move || resident.post("/_roomstate/v1/import", backlog))
+            });
+            let imports = Vec::from_iter(imports);
             imports.into_iter().try_for_each(|import| import.join().expect("no panic"))
         })?;
         let imported_at = Instant::now();

@@ -69,7 +69,7 @@ async fn answer(
     }
     // Whoever is in the room can have us compare forward extremities with it anyway.
     if let Some(via) = hint.via
-        && room.run_for(&via, Priority::Live, |_| Ok(())).await.is_ok()
+        && room.require_full_access(&via).await.is_ok()
     {
         resident.sync.room(&room).heard_from(&via, true);
     }

@@ -133,7 +133,7 @@ async fn ask_named_witnesses(room: &RoomHandle, client: &WitnessClient) -> Resul
         });
         Ok((asked, ours))
     };
-    let (asked, ours) = room.run_admitted(Priority::Live, 1, begin).await?;
+    let (asked, ours) = room.run_admitted(Priority::Live, begin).await?;
     if asked.is_empty() {
         return Ok(false);
     }
@@ -147,5 +147,5 @@ async fn ask_named_witnesses(room: &RoomHandle, client: &WitnessClient) -> Resul
         room.slot::<KeptStatements>().0.end_round(asked, round, &Timers::DEFAULT);
         Ok(true)
     };
-    room.run_admitted(Priority::Live, 1, end).await
+    room.run_admitted(Priority::Live, end).await
 }

@@ -255,6 +255,14 @@ impl RoomHandle {
         Ok(self.run(priority, job).await?)
     }
 
+    /// Refuses a remote server unless it may read the whole room.
+    pub async fn require_full_access(
+        &self,
+        server: &ServerName,
+    ) -> Result<(), roomstate_federation::MatrixError> {
+        self.run_for(server, Priority::Live, |_| Ok(())).await
+    }
+
     /// If the state at `at` is an old one, gets it ready in jobs so short that joins hardly wait for
     /// them. It stays ready for as long as the result is held.
     pub async fn recall(&self, at: &At) -> Result<Option<SemaphorePermit<'_>>, JobError> {
@@ -293,12 +301,11 @@ impl RoomHandle {
         Ok(())
     }
 
-    /// Like [`run`](Self::run), for work that some other limit has let in. It is never refused,
-    /// but its weight counts against later jobs. A bulk job waits for its caller's budget.
+    /// Like [`run`](Self::run), for work that some other limit has let in. It is never refused, but
+    /// it counts against later jobs. A bulk job waits for its caller's budget.
     pub async fn run_admitted<T: Send + 'static>(
         &self,
         priority: Priority,
-        weight: usize,
         job: impl FnOnce(&mut LiveRoom) -> Result<T, JobError> + Send + 'static,
     ) -> Result<T, JobError> {
         let (sender, context) = (caller(), &self.0.context);
@@ -307,7 +314,7 @@ impl RoomHandle {
         {
             tokio::time::sleep(refusal.retry_after().unwrap_or_default()).await;
         }
-        self.run_admitted_as(sender, priority, weight, job).await
+        self.run_admitted_as(sender, priority, 1, job).await
     }
 
     /// Like [`run_admitted`](Self::run_admitted), and at the expense of `sender`, if there is one.
