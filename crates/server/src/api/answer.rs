@@ -60,6 +60,7 @@ pub(super) struct Resolved {
     history: String,
     /// Only in an answer about the present.
     #[serde(flatten)]
+    #[schema(value_type = Present)]
     present: Option<Present>,
     /// Only from a member: how long ago its witnesses found that the anchor lacked nothing.
     #[serde(skip_serializing_if = "Option::is_none")]

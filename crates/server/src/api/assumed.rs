@@ -31,7 +31,7 @@ pub(super) struct Assume {
     #[schema(value_type = Option<String>)]
     from: Option<ServerName>,
     /// The IDs of the state's events. They and their auth chains have to be saved here.
-    #[schema(value_type = Option<Vec<String>>)]
+    #[schema(value_type = Option<Vec<super::openapi::EventId>>)]
     state: Option<Vec<EventId>>,
     /// The redacted copy.
     #[schema(value_type = Option<Object>)]
@@ -116,8 +116,11 @@ pub(super) struct AssumedQuery {
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/assumptions",
+    operation_id = "list_assumptions",
     params(("room_id" = String, Path)),
-    responses((status = 200, body = Assumptions), (status = 404, body = Error))
+    responses(
+        (status = 200, description = "The operator's assumptions about the room", body = Assumptions)
+    )
 )]
 pub(super) async fn list(
     State(server): State<Arc<Server>>,
@@ -138,8 +141,9 @@ pub(super) async fn list(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/gaps/{event_id}",
+    operation_id = "get_gaps",
     params(("room_id" = String, Path), ("event_id" = String, Path)),
-    responses((status = 200, body = Gaps), (status = 404, body = Error))
+    responses((status = 200, description = "What the event waits for", body = Gaps))
 )]
 pub(super) async fn gaps(
     State(server): State<Arc<Server>>,
@@ -161,10 +165,15 @@ pub(super) async fn gaps(
 #[utoipa::path(
     put,
     path = "/_roomstate/v1/rooms/{room_id}/assumptions/{kind}/{event_id}",
-    params(("room_id" = String, Path), ("kind" = String, Path, description = "`state` or `copy`"), ("event_id" = String, Path)),
+    operation_id = "make_assumption",
+    params(
+        ("room_id" = String, Path),
+        ("kind" = String, Path, description = "`state` or `copy`", pattern = "^(state|copy)$"),
+        ("event_id" = String, Path)
+    ),
     request_body = Assume,
     responses(
-        (status = 200, body = Assumption),
+        (status = 200, description = "The assumption is saved", body = Assumption),
         (status = 400, description = "There is no need, or that is not the event", body = Error),
         (status = 403, description = "The copy is not validly signed", body = Error),
         (status = 502, description = "The server in `from` did not give it", body = Error)
@@ -195,8 +204,13 @@ pub(super) async fn make(
 #[utoipa::path(
     delete,
     path = "/_roomstate/v1/rooms/{room_id}/assumptions/{kind}/{event_id}",
-    params(("room_id" = String, Path), ("kind" = String, Path), ("event_id" = String, Path)),
-    responses((status = 200, body = Object), (status = 404, body = Error))
+    operation_id = "withdraw_assumption",
+    params(
+        ("room_id" = String, Path),
+        ("kind" = String, Path, description = "`state` or `copy`", pattern = "^(state|copy)$"),
+        ("event_id" = String, Path)
+    ),
+    responses((status = 200, description = "The assumption is withdrawn", body = Object))
 )]
 pub(super) async fn withdraw(
     State(server): State<Arc<Server>>,
@@ -215,9 +229,10 @@ pub(super) async fn withdraw(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/assumed",
+    operation_id = "get_assumed_state",
     params(("room_id" = String, Path), AssumedQuery),
     responses(
-        (status = 409, body = AssumedAnswer),
+        (status = 409, description = "The state rests on an assumption", body = AssumedAnswer),
         (status = 404, description = "No assumption gives a state there", body = Error)
     )
 )]

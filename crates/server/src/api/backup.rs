@@ -40,8 +40,9 @@ enum Owner {
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/backup",
+    operation_id = "get_backup",
     responses(
-        (status = 200, body = Vec<u8>, content_type = "application/x-tar"),
+        (status = 200, description = "The data folder as a tar archive", body = super::Binary, content_type = "application/x-tar"),
         (status = 429, description = "Another backup is under way", body = super::Error)
     )
 )]

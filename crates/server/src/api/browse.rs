@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
-use super::Error;
 use super::place::{Located, Place, Present};
 use super::reader::{LiveReader, RoomReader};
 use super::unresolvable::NotYetResolvable;
@@ -168,6 +167,7 @@ pub(super) struct Matches {
     next: Option<usize>,
     /// Only in an answer about the present.
     #[serde(flatten)]
+    #[schema(value_type = Present)]
     present: Option<Present>,
 }
 
@@ -177,8 +177,9 @@ pub(super) struct Matches {
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/graph",
+    operation_id = "get_graph",
     params(("room_id" = String, Path), Focus),
-    responses((status = 200, body = Graph), (status = 404, body = Error))
+    responses((status = 200, description = "The events around that one", body = Graph))
 )]
 pub(super) async fn graph(
     State(server): State<Arc<Server>>,
@@ -194,8 +195,12 @@ pub(super) async fn graph(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/search",
+    operation_id = "search_state",
     params(("room_id" = String, Path), Place, SearchQuery),
-    responses((status = 200, body = Matches), (status = 404, body = Error), (status = 409, body = NotYetResolvable))
+    responses(
+        (status = 200, description = "A page of the entries that match", body = Matches),
+        (status = 409, description = "An event is not yet resolvable", body = NotYetResolvable)
+    )
 )]
 pub(super) async fn search(
     State(server): State<Arc<Server>>,

@@ -14,7 +14,6 @@ use roomstate_node::{LiveRoom, Priority, errors};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::Error;
 use super::place::Place;
 use super::unresolvable::NotYetResolvable;
 use crate::Server;
@@ -34,8 +33,11 @@ pub(super) struct Part {
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/seals",
+    operation_id = "get_seal_page",
     params(("room_id" = String, Path), Part),
-    responses((status = 200, body = SealPage), (status = 404, body = Error))
+    responses(
+        (status = 200, description = "The events at those positions, with their seals", body = SealPage)
+    )
 )]
 pub(super) async fn seal_page(
     State(server): State<Arc<Server>>,
@@ -50,9 +52,12 @@ pub(super) async fn seal_page(
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/rooms/{room_id}/seals",
+    operation_id = "get_seals",
     params(("room_id" = String, Path)),
-    request_body = Vec<String>,
-    responses((status = 200, body = Vec<Option<String>>), (status = 404, body = Error))
+    request_body = Vec<super::openapi::EventId>,
+    responses(
+        (status = 200, description = "Each event's seal, or null if it is not resolved here", body = Vec<Option<String>>)
+    )
 )]
 pub(super) async fn seals(
     State(server): State<Arc<Server>>,
@@ -68,8 +73,12 @@ pub(super) async fn seals(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/state_ids",
+    operation_id = "get_state_ids",
     params(("room_id" = String, Path), Place),
-    responses((status = 200, body = Vec<String>), (status = 404, body = Error), (status = 409, body = NotYetResolvable))
+    responses(
+        (status = 200, description = "The IDs of the state's events", body = Vec<String>),
+        (status = 409, description = "An event is not yet resolvable", body = NotYetResolvable)
+    )
 )]
 pub(super) async fn state_ids(
     State(server): State<Arc<Server>>,
@@ -92,9 +101,12 @@ pub(super) async fn state_ids(
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/rooms/{room_id}/state_keys",
+    operation_id = "get_state_keys",
     params(("room_id" = String, Path)),
-    request_body = Vec<String>,
-    responses((status = 200, body = Vec<Option<Vec<String>>>), (status = 404, body = Error))
+    request_body = Vec<super::openapi::EventId>,
+    responses(
+        (status = 200, description = "Each event's type and state key, or null", body = Vec<Option<Vec<String>>>)
+    )
 )]
 pub(super) async fn state_keys(
     State(server): State<Arc<Server>>,

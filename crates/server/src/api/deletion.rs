@@ -22,6 +22,7 @@ use crate::Server;
 #[utoipa::path(
     delete,
     path = "/_roomstate/v1/rooms/{room_id}",
+    operation_id = "delete_room",
     params(("room_id" = String, Path)),
     responses(
         (status = 200, description = "The room is deleted, or was already", body = Object),
@@ -60,6 +61,7 @@ pub(super) async fn delete_room(
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/rooms/{room_id}/undelete",
+    operation_id = "undelete_room",
     params(("room_id" = String, Path)),
     responses(
         (status = 200, description = "The room is no longer refused", body = Object),

@@ -18,7 +18,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::answer::{AnswerQuery, Resolved, padded_base64};
 use super::place::Place;
 use super::unresolvable::NotYetResolvable;
-use super::{Error, raw_json};
+use super::{raw_json};
 use crate::Server;
 
 #[derive(Deserialize, IntoParams)]
@@ -30,6 +30,7 @@ pub(super) struct EntryName {
 }
 
 #[derive(Serialize, ToSchema)]
+#[schema(as = ProvenEntry)]
 pub(super) struct Entry {
     #[serde(flatten)]
     answer: Resolved,
@@ -83,8 +84,12 @@ pub(super) struct Page {
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/entry",
+    operation_id = "get_entry",
     params(("room_id" = String, Path), EntryName, Place, AnswerQuery),
-    responses((status = 200, body = Entry), (status = 404, body = Error), (status = 409, body = NotYetResolvable))
+    responses(
+        (status = 200, description = "The entry or its absence, with the proof", body = Entry),
+        (status = 409, description = "An event is not yet resolvable", body = NotYetResolvable)
+    )
 )]
 pub(super) async fn one(
     State(server): State<Arc<Server>>,
@@ -131,8 +136,12 @@ impl Entry {
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/entries",
+    operation_id = "get_entries",
     params(("room_id" = String, Path), Place, PageWishes),
-    responses((status = 200, body = Page), (status = 404, body = Error), (status = 409, body = NotYetResolvable))
+    responses(
+        (status = 200, description = "A page of the state", body = Page),
+        (status = 409, description = "An event is not yet resolvable", body = NotYetResolvable)
+    )
 )]
 pub(super) async fn page(
     State(server): State<Arc<Server>>,

@@ -14,7 +14,6 @@ use roomstate_room::Position;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::Error;
 use super::lines::Lines;
 use super::place::{WAITING_HEADER, waiting_in};
 use crate::Server;
@@ -66,8 +65,9 @@ pub(super) struct Part {
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/events",
-    request_body(content = String, content_type = "application/x-ndjson"),
-    responses((status = 200, body = Acknowledgement), (status = 429, body = Error))
+    operation_id = "save_events",
+    request_body(content = Option<super::Binary>, content_type = "application/x-ndjson"),
+    responses((status = 200, description = "The saved events are durable", body = Acknowledgement))
 )]
 pub(super) async fn save(
     State(server): State<Arc<Server>>,
@@ -84,8 +84,9 @@ pub(super) async fn save(
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/import",
-    request_body(content = String, content_type = "application/x-ndjson"),
-    responses((status = 200, body = Imported), (status = 429, body = Error))
+    operation_id = "import_events",
+    request_body(content = Option<super::Binary>, content_type = "application/x-ndjson"),
+    responses((status = 200, description = "The saved events are durable", body = Imported))
 )]
 pub(super) async fn import(
     State(server): State<Arc<Server>>,
@@ -133,10 +134,10 @@ async fn acknowledge(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/export",
+    operation_id = "export_events",
     params(("room_id" = String, Path), Part),
     responses(
-        (status = 200, body = String, content_type = "application/x-ndjson"),
-        (status = 404, body = Error)
+        (status = 200, description = "The resolved events, one a line, ancestors first", body = super::Binary, content_type = "application/x-ndjson")
     )
 )]
 pub(super) async fn export(
@@ -170,8 +171,9 @@ pub(super) async fn export(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/events/{event_id}",
+    operation_id = "get_event",
     params(("room_id" = String, Path), ("event_id" = String, Path)),
-    responses((status = 200, description = "The PDU", body = Object), (status = 404, body = Error))
+    responses((status = 200, description = "The PDU", body = Object))
 )]
 pub(super) async fn one(
     State(server): State<Arc<Server>>,

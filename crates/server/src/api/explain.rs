@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
 
-use super::Error;
 use super::place::{Located, Place, parse_event_id};
 use super::reader::{EVENTS_PER_SLICE, LiveReader, RoomReader};
 use super::state::resolved;
@@ -46,11 +45,11 @@ pub(super) struct Focus {
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/explain",
+    operation_id = "explain_state",
     params(("room_id" = String, Path), Place, Focus),
     responses(
-        (status = 200, body = Explanation),
-        (status = 404, body = Error),
-        (status = 409, body = NotYetResolvable)
+        (status = 200, description = "Why the room has that state", body = Explanation),
+        (status = 409, description = "An event is not yet resolvable", body = NotYetResolvable)
     )
 )]
 pub(super) async fn explain(
@@ -80,8 +79,9 @@ pub(super) async fn explain(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/resets",
+    operation_id = "list_resets",
     params(("room_id" = String, Path)),
-    responses((status = 200, body = Resets), (status = 404, body = Error))
+    responses((status = 200, description = "The room's state resets", body = Resets))
 )]
 pub(super) async fn resets(
     State(server): State<Arc<Server>>,

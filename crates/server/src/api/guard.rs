@@ -34,7 +34,7 @@ pub(super) async fn guard(
 ) -> Result<Response, MatrixError> {
     let path = request.uri().path();
     match &token {
-        _ if matches!(path, "/health" | "/ready") || inspector::serves(path) => {}
+        _ if is_probe(path) || inspector::serves(path) => {}
         Some(token) => require_token(request.headers(), token)?,
         None => refuse_other_sites(&request)?,
     }
@@ -43,6 +43,10 @@ pub(super) async fn guard(
         response.headers_mut().insert(name, HeaderValue::from_static(value));
     }
     Ok(response)
+}
+
+pub(super) fn is_probe(path: &str) -> bool {
+    matches!(path, "/health" | "/ready")
 }
 
 fn require_token(headers: &HeaderMap, token: &str) -> Result<(), MatrixError> {

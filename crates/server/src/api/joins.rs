@@ -7,7 +7,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use roomstate_api::overview::Convicted;
 use roomstate_certificate::chunk::Range;
@@ -22,6 +22,13 @@ use utoipa::{IntoParams, ToSchema};
 use super::{Error, json_body};
 use crate::Server;
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct StreamQuery {
+    /// `false` waits for the last status, and gives it alone as plain JSON. Generated clients need that.
+    stream: Option<bool>,
+}
+
 /// Join a room that this server does not hold
 ///
 /// The answer begins once stage 1 has passed. It has one status a line, until the stage that was
@@ -32,10 +39,15 @@ use crate::Server;
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/rooms/{room_id}/join",
-    params(("room_id" = String, Path)),
+    operation_id = "join_room",
+    params(("room_id" = String, Path), StreamQuery),
     request_body = JoinRequest,
     responses(
-        (status = 200, body = JoinStatus, content_type = "application/x-ndjson"),
+        (
+            status = 200,
+            description = "One status a line, or with `stream=false` the last one",
+            content((JoinStatus = "application/json"), (JoinStatus = "application/x-ndjson"))
+        ),
         (status = 403, description = "The user is banned, or the room is closed", body = Error),
         (status = 502, description = "No contact gave a join that could be verified", body = Error)
     )
@@ -43,8 +55,9 @@ use crate::Server;
 pub(super) async fn join(
     State(server): State<Arc<Server>>,
     Path(room_id): Path<RoomId>,
+    Query(StreamQuery { stream }): Query<StreamQuery>,
     body: Body,
-) -> Result<impl IntoResponse, MatrixError> {
+) -> Result<Response, MatrixError> {
     super::deletion::undelete(&server, &room_id).await?;
     let request: JoinRequest = json_body(body).await?;
     let join = |request| server.joins.join(Arc::new(server.matrix.clone()), &room_id, request);
@@ -56,19 +69,30 @@ pub(super) async fn join(
         }
         statuses => (statuses?, None),
     };
-    let lines = statuses.take_until(server.stop().requested()).map(move |status| {
-        let status = further.clone().map_or(status.clone(), |it| it.with_progress_of(status));
+    let statuses = statuses.take_until(server.stop().requested()).map(move |status| {
+        further.clone().map_or(status.clone(), |it| it.with_progress_of(status))
+    });
+    if stream == Some(false) {
+        let last = statuses.fold(None, |_, status| std::future::ready(Some(status))).await;
+        let last = last.ok_or_else(|| errors::unavailable("the server is stopping"))?;
+        return Ok(Json(last).into_response());
+    }
+    let lines = statuses.map(|status| {
         Ok::<_, Infallible>(serde_json::to_string(&status).unwrap_or_default() + "\n")
     });
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)))
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
 }
 
 /// Where a join stands
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/join",
+    operation_id = "get_join",
     params(("room_id" = String, Path)),
-    responses((status = 200, body = JoinStatus), (status = 404, body = Error), (status = 503, description = "Stage 1 is under way", body = Error))
+    responses(
+        (status = 200, description = "The join's status", body = JoinStatus),
+        (status = 503, description = "Stage 1 is under way", body = Error)
+    )
 )]
 pub(super) async fn status(
     State(server): State<Arc<Server>>,
@@ -90,6 +114,7 @@ pub(super) async fn status(
 #[utoipa::path(
     delete,
     path = "/_roomstate/v1/rooms/{room_id}/join",
+    operation_id = "forget_join",
     params(("room_id" = String, Path)),
     responses(
         (status = 200, description = "The join is forgotten", body = Object),
@@ -117,6 +142,7 @@ pub(super) struct Wanted {
 }
 
 #[derive(Serialize, ToSchema)]
+#[schema(as = JoinedPage)]
 pub(super) struct Page {
     entries: Vec<Entry>,
     /// Absent on the last page.
@@ -131,7 +157,7 @@ struct Entry {
     event_id: EventId,
     /// Whether only a redacted copy has come so far.
     redacted: bool,
-    #[schema(value_type = Object)]
+    #[schema(value_type = Option<Object>)]
     event: Option<Box<RawValue>>,
 }
 
@@ -139,8 +165,11 @@ struct Entry {
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/join/state",
+    operation_id = "get_join_state",
     params(("room_id" = String, Path), Wanted),
-    responses((status = 200, body = inline(Page)), (status = 404, body = Error))
+    responses(
+        (status = 200, description = "A page of the state before the join", body = Page)
+    )
 )]
 pub(super) async fn state(
     State(server): State<Arc<Server>>,
@@ -178,7 +207,14 @@ pub(super) async fn state(
 }
 
 /// The servers that are proven to have lied
-#[utoipa::path(get, path = "/_roomstate/v1/fraud", responses((status = 200, body = Vec<Convicted>)))]
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/fraud",
+    operation_id = "list_fraud_proofs",
+    responses(
+        (status = 200, description = "The servers that are proven to have lied", body = Vec<Convicted>)
+    )
+)]
 pub(super) async fn convicted(State(server): State<Arc<Server>>) -> Json<Vec<Convicted>> {
     Json(crate::overview::convicted(&server))
 }
@@ -187,8 +223,11 @@ pub(super) async fn convicted(State(server): State<Arc<Server>>) -> Json<Vec<Con
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/fraud/{server}",
+    operation_id = "get_fraud_proof",
     params(("server" = String, Path)),
-    responses((status = 200, content_type = "application/octet-stream"), (status = 404, body = Error))
+    responses(
+        (status = 200, description = "The fraud proof, for `roomstate verify`", body = super::Binary, content_type = "application/octet-stream")
+    )
 )]
 pub(super) async fn fraud_proof(
     State(server): State<Arc<Server>>,

@@ -69,6 +69,7 @@ pub(super) struct Added {
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/keys",
+    operation_id = "get_keys",
     params(Scope),
     responses((status = 200, description = "The keys, by server and key ID", body = Object))
 )]
@@ -92,6 +93,7 @@ pub(super) async fn known_keys(
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/keys/approve",
+    operation_id = "approve_key",
     request_body = KeyChoice,
     responses(
         (status = 200, description = "The approved keys, as a `KEYS` file", body = Object),
@@ -114,6 +116,7 @@ pub(super) async fn approve_key(
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/keys/appoint",
+    operation_id = "appoint_notary",
     request_body = KeyChoice,
     responses(
         (status = 200, description = "The appointments", body = Appointed),
@@ -144,8 +147,11 @@ pub(super) async fn appoint_notary(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/keys",
+    operation_id = "get_key_documents",
     params(("room_id" = String, Path)),
-    responses((status = 200, description = "The lines", body = String, content_type = "application/x-ndjson"))
+    responses(
+        (status = 200, description = "The lines", body = super::Binary, content_type = "application/x-ndjson")
+    )
 )]
 pub(super) async fn key_documents(
     State(server): State<Arc<Server>>,
@@ -164,8 +170,9 @@ pub(super) async fn key_documents(
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/rooms/{room_id}/keys",
+    operation_id = "add_key_documents",
     params(("room_id" = String, Path)),
-    request_body(content = String, content_type = "application/x-ndjson"),
+    request_body(content = Option<super::Binary>, content_type = "application/x-ndjson"),
     responses((status = 200, description = "How many were new", body = Added))
 )]
 pub(super) async fn add_key_documents(

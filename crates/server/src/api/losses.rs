@@ -34,6 +34,7 @@ pub(super) struct AcceptedLosses {
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/losses/accept",
+    operation_id = "accept_losses",
     request_body = Option<Acceptance>,
     responses((status = 200, description = "The losses that were accepted", body = AcceptedLosses))
 )]
@@ -43,7 +44,9 @@ pub(super) async fn accept_losses(
 ) -> Result<Json<AcceptedLosses>, MatrixError> {
     let Acceptance { room_id } = match read_body(body, MAX_JSON_BYTES).await?.trim_ascii() {
         [] => Acceptance::default(),
-        json => serde_json::from_slice(json).map_err(MatrixError::bad_json)?,
+        json => {
+ let acceptance: Option<_> = serde_json::from_slice(json).map_err(MatrixError::bad_json)?;
+ acceptance.unwrap_or_default() }
     };
     let chosen =
         move |loss: &Loss| room_id.is_none() || loss.room_id.as_deref() == room_id.as_deref();

@@ -34,6 +34,7 @@ pub(super) struct ChangeMembership {
     via: Vec<ServerName>,
     /// As for sending an event. It has no effect on a change that goes through another server.
     #[serde(alias = "transaction_id")]
+    #[schema(min_length = 1, max_length = 255)]
     txn_id: Option<String>,
 }
 
@@ -51,10 +52,11 @@ pub(super) struct InviteList {
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/rooms/{room_id}/membership",
+    operation_id = "change_membership",
     params(("room_id" = String, Path)),
     request_body = ChangeMembership,
     responses(
-        (status = 200, body = Sent),
+        (status = 200, description = "The event is saved", body = Sent),
         (status = 403, description = "The rules forbid it", body = Error),
         (status = 502, description = "The invited user's server, or all in `via`, cannot be reached", body = Error)
     )
@@ -100,7 +102,12 @@ pub(super) async fn change(
 /// The invites from other servers that this server's users have not answered
 ///
 /// To accept one, join through the sender's server. To decline it, leave.
-#[utoipa::path(get, path = "/_roomstate/v1/invites", responses((status = 200, body = InviteList)))]
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/invites",
+    operation_id = "list_invites",
+    responses((status = 200, description = "The open invites", body = InviteList))
+)]
 pub(super) async fn invites(State(server): State<Arc<Server>>) -> Json<InviteList> {
     Json(InviteList { invites: server.matrix.invites() })
 }

@@ -19,6 +19,7 @@ mod losses;
 mod member;
 mod members;
 pub(crate) mod offline;
+mod openapi;
 mod overview;
 mod place;
 mod reader;
@@ -38,40 +39,16 @@ use roomstate_event::Pdu;
 use roomstate_federation::{MatrixError, read_body};
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use self::openapi::{Binary, Error};
 use crate::{AppState, Server};
 
 const MAX_JSON_BYTES: usize = 128 << 10;
 
-#[derive(OpenApi)]
-#[openapi(
-    info(
-        title = "roomstate",
-        description = "The local API. Errors have Matrix's shape. Any request can get 429 (a queue \
-                       is full) or 503 (catching up or stopping), both with `Retry-After`."
-    ),
-    security((), ("token" = [])),
-    components(schemas(Error))
-)]
-struct Api;
-
-/// An error.
-#[derive(ToSchema)]
-#[expect(dead_code, reason = "it describes what `MatrixError` sends")]
-struct Error {
-    #[schema(example = "M_LIMIT_EXCEEDED")]
-    errcode: String,
-    error: String,
-    /// Present if the same request may succeed later.
-    retry_after_ms: Option<u64>,
-}
-
 pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
-    let (guarded, mut description) = OpenApiRouter::with_openapi(Api::openapi())
+    let (guarded, description) = OpenApiRouter::new()
         .routes(routes!(status::health))
         .routes(routes!(status::ready))
         .routes(routes!(status::metrics))
@@ -116,8 +93,7 @@ pub(crate) fn routes(server: &Arc<Server>) -> Router<AppState> {
         .routes(routes!(joins::convicted))
         .routes(routes!(joins::fraud_proof))
         .split_for_parts();
-    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let description = openapi::complete(description);
     guarded
         .route("/openapi.json", get(async move || Json(description)))
         .route("/inspector/verifier.wasm", get(inspector::verifier))

@@ -11,7 +11,6 @@ use roomstate_node::sync::ServerAgreement;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::Error;
 use crate::Server;
 
 #[derive(Deserialize, IntoParams)]
@@ -23,7 +22,13 @@ pub(super) struct Only {
 }
 
 /// Rooms, heads, what events wait for, replicas, joins and fraud proofs
-#[utoipa::path(get, path = "/_roomstate/v1/status", params(Only), responses((status = 200, body = Overview)))]
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/status",
+    operation_id = "get_status",
+    params(Only),
+    responses((status = 200, description = "How the server is doing", body = Overview))
+)]
 pub(super) async fn overview(
     State(server): State<Arc<Server>>,
     Query(only): Query<Only>,
@@ -37,8 +42,11 @@ pub(super) async fn overview(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/peers",
+    operation_id = "list_peers",
     params(("room_id" = String, Path)),
-    responses((status = 200, body = Vec<ServerAgreement>), (status = 404, body = Error))
+    responses(
+        (status = 200, description = "Whether each server agrees with this one", body = Vec<ServerAgreement>)
+    )
 )]
 pub(super) async fn peers(
     State(server): State<Arc<Server>>,

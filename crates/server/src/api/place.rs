@@ -46,16 +46,19 @@ pub(super) struct Located {
     is_costly: bool,
 }
 
-/// What an answer about the present leaves out.
+/// What an answer about the present leaves out. Other answers have none of these fields.
 #[derive(Clone, Default, Serialize, ToSchema)]
 pub(super) struct Present {
     /// How many saved events cannot be resolved yet, for want of an ancestor or a key. Unless it
     /// is 0, the room's real state may be quite different from this one.
+    #[schema(required = false)]
     pub waiting: usize,
     /// It is false after a restart, until one of the room's other servers has been heard.
+    #[schema(required = false)]
     pub caught_up: bool,
     /// How many forward extremities `heads` leave out. It is 0, unless resolving them all takes
     /// long. Meanwhile `heads` are the parents that a new event would get.
+    #[schema(required = false)]
     pub unmerged: usize,
     /// In that case, the path of the state of all forward extremities. It waits for the answer.
     #[serde(skip_serializing_if = "Option::is_none")]

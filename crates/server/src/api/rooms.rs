@@ -55,7 +55,7 @@ pub(super) struct CreateRoom {
     #[schema(example = "@alice:example.org")]
     creator: String,
     /// From "6" to "12", which is the default.
-    #[schema(value_type = Option<String>)]
+    #[schema(value_type = Option<String>, pattern = "^([6-9]|1[0-2])$")]
     room_version: Option<RoomVersion>,
     /// The default is "public".
     join_rule: Option<String>,
@@ -70,6 +70,7 @@ pub(super) struct CreateRoom {
     creation_content: Map<String, Value>,
     /// Makes the request safe to retry: with an ID that this creator has used, it returns the earlier room.
     #[serde(alias = "transaction_id")]
+    #[schema(min_length = 1, max_length = 255)]
     txn_id: Option<String>,
 }
 
@@ -105,6 +106,7 @@ pub(super) struct SendEvent {
     /// Makes the request safe to retry: with an ID that this sender has used for this type in
     /// this room, it returns the earlier event.
     #[serde(alias = "transaction_id")]
+    #[schema(min_length = 1, max_length = 255)]
     txn_id: Option<String>,
 }
 
@@ -123,7 +125,12 @@ pub(super) struct Sent {
 }
 
 /// The rooms that this server holds
-#[utoipa::path(get, path = "/_roomstate/v1/rooms", responses((status = 200, body = RoomList)))]
+#[utoipa::path(
+    get,
+    path = "/_roomstate/v1/rooms",
+    operation_id = "list_rooms",
+    responses((status = 200, description = "The rooms", body = RoomList))
+)]
 pub(super) async fn list(State(server): State<Arc<Server>>) -> Json<RoomList> {
     let parked = server.intake().parked.overview(|_| true, usize::MAX, 0).into_iter();
     let parked: HashMap<_, _> = parked.map(|room| (room.room_id, room.events)).collect();
@@ -155,8 +162,12 @@ pub(super) async fn list(State(server): State<Arc<Server>>) -> Json<RoomList> {
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/rooms",
+    operation_id = "create_room",
     request_body = CreateRoom,
-    responses((status = 200, body = Created), (status = 403, body = Error))
+    responses(
+        (status = 200, description = "The room is saved", body = Created),
+        (status = 403, description = "The rules forbid it", body = Error)
+    )
 )]
 pub(super) async fn create(
     State(server): State<Arc<Server>>,
@@ -193,9 +204,13 @@ pub(super) async fn create(
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/rooms/{room_id}/send",
+    operation_id = "send_event",
     params(("room_id" = String, Path)),
     request_body = SendEvent,
-    responses((status = 200, body = Sent), (status = 403, description = "The rules forbid it", body = Error))
+    responses(
+        (status = 200, description = "The event is saved", body = Sent),
+        (status = 403, description = "The rules forbid it", body = Error)
+    )
 )]
 pub(super) async fn send(
     State(server): State<Arc<Server>>,

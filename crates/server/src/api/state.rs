@@ -33,10 +33,10 @@ const MAX_HEADS_BYTES: usize = 64 << 20;
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/state",
+    operation_id = "get_state",
     params(("room_id" = String, Path), Place, AnswerQuery),
     responses(
-        (status = 200, body = Resolved),
-        (status = 404, body = Error),
+        (status = 200, description = "The state, with its certificate", body = Resolved),
         (status = 422, description = "`since` is too far back. The error has the `history` link", body = Error),
         (status = 503, description = "The server is catching up with the room", body = Error)
     )
@@ -60,11 +60,11 @@ pub(super) async fn current(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/state/{event_id}",
+    operation_id = "get_state_at_event",
     params(("room_id" = String, Path), ("event_id" = String, Path), AnswerQuery),
     responses(
-        (status = 200, body = Resolved),
-        (status = 404, body = Error),
-        (status = 409, body = NotYetResolvable)
+        (status = 200, description = "The verdict and the state before the event, with their certificate", body = Resolved),
+        (status = 409, description = "An event is not yet resolvable", body = NotYetResolvable)
     )
 )]
 pub(super) async fn at_event(
@@ -195,11 +195,11 @@ async fn explain_wait(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/history",
+    operation_id = "get_history_certificate",
     params(("room_id" = String, Path), Place),
     responses(
-        (status = 200, body = Vec<u8>, content_type = "application/octet-stream"),
-        (status = 404, body = Error),
-        (status = 409, body = NotYetResolvable)
+        (status = 200, description = "The certificate", body = super::Binary, content_type = "application/octet-stream"),
+        (status = 409, description = "An event is not yet resolvable", body = NotYetResolvable)
     )
 )]
 pub(super) async fn history(
@@ -223,10 +223,11 @@ pub(super) async fn history(
 #[utoipa::path(
     post,
     path = "/_roomstate/v1/rooms/{room_id}/history",
+    operation_id = "get_history_certificate_after",
     params(("room_id" = String, Path)),
     request_body = Vec<String>,
     responses(
-        (status = 200, description = "The certificate", body = Vec<u8>, content_type = "application/octet-stream"),
+        (status = 200, description = "The certificate", body = super::Binary, content_type = "application/octet-stream"),
         (status = 404, description = "The room or one of the events is unknown", body = Error),
         (status = 409, description = "One of the events is not yet resolvable", body = NotYetResolvable)
     )

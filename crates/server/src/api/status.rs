@@ -15,7 +15,12 @@ use super::Error;
 use crate::Server;
 
 /// Whether the process is alive
-#[utoipa::path(get, path = "/health", responses((status = 200, body = String)))]
+#[utoipa::path(
+    get,
+    path = "/health",
+    operation_id = "get_health",
+    responses((status = 200, description = "The process is alive", body = String))
+)]
 pub(super) async fn health() -> &'static str {
     "OK"
 }
@@ -25,7 +30,15 @@ pub(super) async fn health() -> &'static str {
 /// If not, `awaited_peers` are those that may hold what this server's disk has lost, and
 /// `missing_keys` are the signing keys that hold up a room, as pairs of server and key ID.
 /// `losses` are the known losses. Until they are accepted, a 200 names them too, each on a line.
-#[utoipa::path(get, path = "/ready", responses((status = 200, body = String), (status = 503, body = Error)))]
+#[utoipa::path(
+    get,
+    path = "/ready",
+    operation_id = "get_readiness",
+    responses(
+        (status = 200, description = "The server should get traffic", body = String),
+        (status = 503, description = "The server is not ready, and the error says why", body = Error)
+    )
+)]
 pub(super) async fn ready(State(server): State<Arc<Server>>) -> Result<String, MatrixError> {
     let (is_ready, losses) = (server.is_ready(), server.losses().all());
     if is_ready {
@@ -50,7 +63,12 @@ pub(super) async fn ready(State(server): State<Arc<Server>>) -> Result<String, M
 }
 
 /// Prometheus metrics
-#[utoipa::path(get, path = "/metrics", responses((status = 200, body = String)))]
+#[utoipa::path(
+    get,
+    path = "/metrics",
+    operation_id = "get_metrics",
+    responses((status = 200, description = "The metrics, in Prometheus's format", body = String, content_type = "application/openmetrics-text"))
+)]
 pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoResponse {
     let metrics = server.metrics();
     let rooms: Vec<_> = server.rooms().iter().map(RoomHandle::summary).collect();

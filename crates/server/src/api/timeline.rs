@@ -40,6 +40,7 @@ pub(super) struct Wanted {
 pub(super) struct TimeoutQuery {
     /// How many milliseconds to wait for an event if there is none yet, up to 55,000.
     #[serde(default, alias = "timeout_ms")]
+    #[param(value_type = usize)]
     timeout: u64,
 }
 
@@ -82,6 +83,7 @@ struct TimelineEvent {
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/timeline",
+    operation_id = "get_timeline",
     params(("room_id" = String, Path), Wanted, TimeoutQuery),
     responses(
         (status = 200, description = "The events, oldest first", body = Events),
@@ -125,6 +127,7 @@ pub(super) async fn follow(
 #[utoipa::path(
     get,
     path = "/_roomstate/v1/rooms/{room_id}/messages",
+    operation_id = "get_messages",
     params(("room_id" = String, Path), Wanted),
     responses(
         (status = 200, description = "The events, newest first", body = Events),
