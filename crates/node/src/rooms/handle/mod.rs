@@ -343,9 +343,17 @@ impl RoomHandle {
             }
             Box::new(move || drop(answer.send(result)))
         });
+        self.enqueue(ticket, Job { queued_at: Instant::now(), name, work });
+        receiver
+            .await
+            .map_err(|_| JobError::unavailable("the room is being recovered or closed"))?
+    }
+
+    /// This is not generic, so that the code which starts a worker is not compiled for every job.
+    fn enqueue(&self, ticket: Ticket, job: Job) {
         let had_worker = {
             let mut inbox = self.0.inbox.lock();
-            inbox.queue.push(ticket, Job { queued_at: Instant::now(), name, work });
+            inbox.queue.push(ticket, job);
             std::mem::replace(&mut inbox.has_worker, true)
         };
         if had_worker {
@@ -354,8 +362,5 @@ impl RoomHandle {
             let shared = self.0.clone();
             crate::blocking::spawn(move || worker::work(&shared));
         }
-        receiver
-            .await
-            .map_err(|_| JobError::unavailable("the room is being recovered or closed"))?
     }
 }
