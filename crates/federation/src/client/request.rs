@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use http_body_util::{BodyExt, Full};
 use hyper::upgrade::Upgraded;
 use hyper::{Method, StatusCode, header};
@@ -107,7 +108,12 @@ impl Request {
     }
 
     /// Signs and sends the request. Any status but success is [`ClientError::Refused`].
-    pub async fn send(self) -> Result<Response, ClientError> {
+    pub fn send(self) -> BoxFuture<'static, Result<Response, ClientError>> {
+        // An `async fn` is compiled into each crate that awaits it, here with all of hyper and DNS.
+        Box::pin(self.send_unboxed())
+    }
+
+    async fn send_unboxed(self) -> Result<Response, ClientError> {
         let deadline = Instant::now() + self.timeout;
         let sent = timeout_at(deadline, self.exchange(self.build()?)).await;
         if sent.is_err() {

@@ -17,8 +17,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::answer::{AnswerQuery, Resolved, padded_base64};
 use super::place::Place;
+use super::raw_json;
 use super::unresolvable::NotYetResolvable;
-use super::{raw_json};
 use crate::Server;
 
 #[derive(Deserialize, IntoParams)]

@@ -45,8 +45,10 @@ pub(super) async fn accept_losses(
     let Acceptance { room_id } = match read_body(body, MAX_JSON_BYTES).await?.trim_ascii() {
         [] => Acceptance::default(),
         json => {
- let acceptance: Option<_> = serde_json::from_slice(json).map_err(MatrixError::bad_json)?;
- acceptance.unwrap_or_default() }
+            let acceptance: Option<_> =
+                serde_json::from_slice(json).map_err(MatrixError::bad_json)?;
+            acceptance.unwrap_or_default()
+        }
     };
     let chosen =
         move |loss: &Loss| room_id.is_none() || loss.room_id.as_deref() == room_id.as_deref();
